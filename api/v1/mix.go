@@ -1,0 +1,53 @@
+// Package apiv1 is version 1 of the sketchmix protocol: the generated messages, the protocol's limits, and accessors
+// that both sides share.
+package apiv1
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	// ProtocolVersion is the version that this build sends in Hello.
+	ProtocolVersion = 1
+	// MaxBudgetBytes is the largest budget of a mix. A delta must be smaller than its mix's budget.
+	MaxBudgetBytes = 400_000
+	// MaxInlineBytes is the largest payload that travels inside a session.
+	MaxInlineBytes = 32 << 10
+	// MinCohortSize is the smallest number of studios in a mix, and the smallest quorum of an averaged round.
+	MinCohortSize = 2
+	// MaxCohortSize is the largest number of studios in a mix.
+	MaxCohortSize = 6
+)
+
+// IsFinal reports whether a mix in this state has ended.
+func (x MixState) IsFinal() bool { return x >= MixState_MIX_STATE_COMPLETE }
+
+// GetRequester returns the studio that requested the mix.
+func (x *MixSpec) GetRequester() string { return x.GetRequest().GetCohort()[0].GetStudio() }
+
+// FindMember returns the member index of studio, or -1 if it is not in the cohort.
+func (x *MixSpec) FindMember(studio string) int {
+	return slices.IndexFunc(x.GetRequest().GetCohort(), func(share *Share) bool { return share.GetStudio() == studio })
+}
+
+// GetSeed returns the random seed that all members of the mix share.
+func (x *MixSpec) GetSeed() uint64 { return binary.BigEndian.Uint64(x.GetGenesisHash()) }
+
+// IsActive reports whether the member has not been dropped.
+func (x *MemberStatus) IsActive() bool { return x.GetDropReason() == "" }
+
+// IsSharedWith reports whether this consent covers studio.
+func (x *Sharing) IsSharedWith(studio string) bool {
+	return x.GetIsSharedWithAll() || slices.Contains(x.GetStudios(), studio)
+}
+
+// FindForbiddenStudio returns a member of cohort, other than owner, that owner's consent does not cover, or "".
+func (x *Sharing) FindForbiddenStudio(owner string, cohort []*Share) string {
+	for _, share := range cohort {
+		if share.GetStudio() != owner && !x.IsSharedWith(share.GetStudio()) {
+			return share.GetStudio()
+		}
+	}
+	return ""
+}

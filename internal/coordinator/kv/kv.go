@@ -1,0 +1,20 @@
+// Package kv is the storage interface between the state machine and the replica that persists it.
+package kv
+
+// Reader reads an ordered key-value store.
+type Reader interface {
+	// Get returns the value of key, or nil if it is absent. The caller owns the result.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys in [lower, upper) in ascending order until visit returns false. The slices are valid only
+	// during the call, and visit must not write to the store.
+	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
+}
+
+// Batch is a set of writes that become visible atomically. Its reads see its own writes.
+type Batch interface {
+	Reader
+	// Set stores a copy of value, which must not be empty, under key.
+	Set(key, value []byte)
+	// Delete removes key if it is present.
+	Delete(key []byte)
+}

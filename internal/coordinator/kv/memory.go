@@ -1,0 +1,35 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Memory is a Batch without durability, whose writes are visible at once. It is not safe for concurrent use.
+type Memory map[string][]byte
+
+// Get implements Reader.
+func (m Memory) Get(key []byte) ([]byte, error) { return bytes.Clone(m[string(key)]), nil }
+
+// Scan implements Reader.
+func (m Memory) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	var keys []string
+	for key := range m {
+		if key >= string(lower) && key < string(upper) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		if !visit([]byte(key), m[key]) {
+			break
+		}
+	}
+	return nil
+}
+
+// Set implements Batch.
+func (m Memory) Set(key, value []byte) { m[string(key)] = bytes.Clone(value) }
+
+// Delete implements Batch.
+func (m Memory) Delete(key []byte) { delete(m, string(key)) }
