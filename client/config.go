@@ -1,0 +1,95 @@
+// Package client is the Go client of the sketchmix coordinator. It keeps one HTTP/2 connection to one node, fails over
+// to the others, repeats unanswered requests, and delivers each mix's versions in ascending order.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// DialFunc opens a plain TCP connection to a node's client address.
+type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
+
+// Config configures a Client.
+type Config struct {
+	// Addresses are the HOST:PORT client addresses of the nodes. The coordinator's own list replaces them.
+	Addresses []string
+	// TLS holds the studio's certificate and the cluster's authority.
+	TLS *tls.Config
+	// Dial is nil for direct connections. See NewDialer.
+	Dial DialFunc
+	// Observer, if set, records what the client sends and receives.
+	Observer Observer
+	// Logger is nil to discard logs.
+	Logger *slog.Logger
+	// OnAddressesChanged, if set, receives the node addresses whenever they change, so that they can be stored.
+	OnAddressesChanged func([]string)
+	// MaxUplinkBytesPerSecond caps the bytes written to the network. 0 means no cap.
+	MaxUplinkBytesPerSecond int
+}
+
+// Observer records a client's traffic for the history checker. Its methods are called concurrently.
+type Observer interface {
+	ObserveModel(*apiv1.Model)
+	// ObserveUploadStart is called before the first byte of the upload can leave.
+	ObserveUploadStart(header *apiv1.DeltaHeader, payload []byte)
+	// ObserveUploadSent is called once per attempt that carried the payload, when its last byte was written.
+	ObserveUploadSent(header *apiv1.DeltaHeader, digest []byte)
+	// ObserveUploadResult reports the acknowledgement (a nil refusal) or the final refusal.
+	ObserveUploadResult(header *apiv1.DeltaHeader, digest []byte, refusal *apiv1.Refusal)
+	// ObserveMix reports a status as received, before any filtering. requestTime is when the read or session began.
+	ObserveMix(spec *apiv1.MixSpec, status *apiv1.MixStatus, requestTime time.Time)
+	ObserveVersion(mix uint64, version *apiv1.Version)
+	ObserveCheckpoint(mix uint64, checkpoint *apiv1.Checkpoint)
+}
+
+// KnownMix is the version of a mix that the application holds.
+type KnownMix struct {
+	Mix     uint64
+	Version uint32
+	// Hash is the chain hash of Version. If it is nil, the link to the next version is not verified.
+	Hash []byte
+}
+
+// Event is the latest state of one mix. Its messages are read-only.
+type Event struct {
+	// Spec and Status are always set. Status.Version can exceed the last version delivered: the client then downloads
+	// the missing versions, unless the mix has ended, and delivers them in further events.
+	Spec   *apiv1.MixSpec
+	Status *apiv1.MixStatus
+	// Checkpoint, if set, replaces the weights that the application holds, and precedes Versions.
+	Checkpoint *apiv1.Checkpoint
+	// Versions continue from the last version delivered (or known, or version 0) without a gap or a repetition.
+	Versions []*apiv1.Version
+}
+
+// SessionHandler receives a studio's events. Its methods are called one at a time. They must return promptly and must
+// not wait for a call on the Client.
+type SessionHandler interface {
+	// ListKnownMixes returns the mixes that the application believes to be live. It is called for each new connection.
+	// A known mix that has ended gets one event with its final status.
+	ListKnownMixes() []KnownMix
+	HandleEvent(Event)
+	// HandleSynchronized reports, once per connection, that the events so far cover every live or known mix.
+	// unknownMixes are the known mixes that the coordinator has no record of.
+	HandleSynchronized(unknownMixes []uint64)
+	// HandleDisconnect reports that the connection was lost or that no node is reachable. The client keeps trying.
+	HandleDisconnect(err error)
+}
+
+// Permanent failures. Calls and RunSession return them, wrapped, instead of retrying. An incompatible protocol version
+// is a refusal with REFUSAL_CODE_INCOMPATIBLE_PROTOCOL.
+var (
+	// ErrNotAuthorized reports that the coordinator rejects the studio's certificate or key.
+	ErrNotAuthorized = errors.New("the coordinator rejects this studio's certificate; ask the administrator for a new invitation")
+	// ErrWrongAuthority reports that no node presents a certificate of the configured authority.
+	ErrWrongAuthority = errors.New("the nodes' certificates do not verify against the cluster's authority; check the coordinator addresses")
+	// ErrClosed reports a call on a closed Client.
+	ErrClosed = errors.New("the client is closed")
+)
