@@ -1,0 +1,61 @@
+// Package agentclient connects to the local API of a running studio agent.
+package agentclient
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+)
+
+// GetAddressPath returns the file in which a running agent publishes the URL of its local API.
+func GetAddressPath(home string) string { return filepath.Join(home, "agent-address") }
+
+// GetOwnerTokenPath returns the file that holds the token of the account that the agent creates for its owner.
+func GetOwnerTokenPath(home string) string { return filepath.Join(home, "identity", "owner-token") }
+
+// Open returns a client that acts as the owner of the agent that runs in home. The error wraps fs.ErrNotExist until the
+// agent listens. An agent that restarts may listen on another port, so call Open again after a restart.
+func Open(home string) (apiv1connect.AgentServiceClient, error) {
+	url, err := ReadURL(home)
+	if err != nil {
+		return nil, err
+	}
+	token, err := os.ReadFile(GetOwnerTokenPath(home))
+	if err != nil {
+		return nil, fmt.Errorf("read the owner token: %w", err)
+	}
+	return New(url, string(token)), nil
+}
+
+// ReadURL returns the URL of the agent that runs in home.
+func ReadURL(home string) (string, error) {
+	url, err := os.ReadFile(GetAddressPath(home))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", fmt.Errorf("no agent is running with --home %s; start one with `sketchmix studio run`: %w", home, fs.ErrNotExist)
+	}
+	return strings.TrimSpace(string(url)), err
+}
+
+// New returns a client of the agent at url that authenticates with token.
+func New(url, token string) apiv1connect.AgentServiceClient {
+	transport := bearerTransport{authorization: "Bearer " + strings.TrimSpace(token)}
+	return apiv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, url)
+}
+
+// directTransport ignores proxy variables, because local requests hold photos and tokens, and it disables compression,
+// which costs more than it saves on loopback.
+var directTransport = &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}
+
+type bearerTransport struct{ authorization string }
+
+func (b bearerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", b.authorization)
+	return directTransport.RoundTrip(request)
+}
