@@ -1,0 +1,152 @@
+package dataset
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"image"
+	"image/jpeg"
+	"image/png"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/image/bmp"
+	"golang.org/x/image/tiff"
+	"golang.org/x/image/webp"
+	"golang.org/x/sync/semaphore"
+)
+
+// Limits on one image file. They are checked before any pixel is decoded.
+const (
+	// MaxImagePixels is the largest width×height. An A3 page at 600 dpi has 70 million pixels.
+	MaxImagePixels = 80_000_000
+	// MaxImageSidePixels is the largest width or height.
+	MaxImageSidePixels = 65_535
+	// MaxFileBytes is the largest file size.
+	MaxFileBytes = 512 << 20
+)
+
+// decodeBudget bounds the pixels that the whole process decodes at once, and so the decoders' memory.
+var decodeBudget = semaphore.NewWeighted(MaxImagePixels)
+
+// format is an image file format. It is recognized by its signature, whatever the file's extension.
+type format struct {
+	name         string
+	signatures   []string
+	decodeConfig func(io.Reader) (image.Config, error)
+	decode       func(io.Reader) (image.Image, error)
+	// findExif returns the file's TIFF-structured metadata, or nil.
+	findExif func(file *io.SectionReader) *io.SectionReader
+}
+
+var formats = []format{
+	{"PNG", []string{"\x89PNG"}, png.DecodeConfig, png.Decode, findPNGExif},
+	{"JPEG", []string{"\xff\xd8"}, jpeg.DecodeConfig, jpeg.Decode, findJPEGExif},
+	{"TIFF", []string{"II*\x00", "MM\x00*"}, tiff.DecodeConfig, tiff.Decode, func(file *io.SectionReader) *io.SectionReader { return file }},
+	{"WebP", []string{"RIFF"}, webp.DecodeConfig, decodeWebP, findWebPExif},
+	{"BMP", []string{"BM"}, bmp.DecodeConfig, bmp.Decode, func(*io.SectionReader) *io.SectionReader { return nil }},
+}
+
+const formatNames = "PNG, JPEG, TIFF, WebP or BMP"
+
+var imageExtensions = []string{".png", ".jpg", ".jpeg", ".jpe", ".jfif", ".tif", ".tiff", ".webp", ".bmp", ".dib"}
+
+// ReadPhoto decodes one image file to size×size luminance values, exactly as Load decodes a training photo.
+func ReadPhoto(reader io.Reader, size int) ([]uint8, error) {
+	if err := validateSize(size); err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(io.LimitReader(reader, MaxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	reduced, err := decodeImage(context.Background(), io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), size)
+	if err != nil {
+		return nil, err
+	}
+	return convertToPhoto(reduced)
+}
+
+func validateSize(size int) error {
+	const maxSize = 1024
+	if size < 1 || size > maxSize {
+		return fmt.Errorf("model image size %d is outside the range 1 to %d", size, maxSize)
+	}
+	return nil
+}
+
+// decodeImage decodes file, applies its orientation and reduces it to size×size cells.
+func decodeImage(ctx context.Context, file *io.SectionReader, size int) (reduced *reducedImage, err error) {
+	fileFormat, err := detectFormat(file)
+	if err != nil {
+		return nil, err
+	}
+	describeFailure := func(cause any) error {
+		return fmt.Errorf("corrupt or unsupported %s file (%v); copy it again or export it as PNG", fileFormat.name, cause)
+	}
+	// A decoder's panic on one malformed file must not end the agent.
+	defer func() {
+		if cause := recover(); cause != nil {
+			reduced, err = nil, describeFailure(cause)
+		}
+	}()
+	config, err := fileFormat.decodeConfig(io.NewSectionReader(file, 0, file.Size()))
+	if err != nil {
+		return nil, describeFailure(err)
+	}
+	pixelCount := int64(config.Width) * int64(config.Height)
+	if min(config.Width, config.Height) < 1 {
+		return nil, describeFailure(fmt.Sprintf("%dx%d pixels", config.Width, config.Height))
+	}
+	if max(config.Width, config.Height) > MaxImageSidePixels || pixelCount > MaxImagePixels {
+		return nil, fmt.Errorf("image of %dx%d pixels exceeds the limit of %d pixels in total and %d per side; scale it down",
+			config.Width, config.Height, MaxImagePixels, MaxImageSidePixels)
+	}
+	if err := decodeBudget.Acquire(ctx, pixelCount); err != nil {
+		return nil, err
+	}
+	defer decodeBudget.Release(pixelCount)
+	decoded, err := fileFormat.decode(io.NewSectionReader(file, 0, file.Size()))
+	if err != nil {
+		return nil, describeFailure(err)
+	}
+	return reduceImage(decoded, size).applyOrientation(readOrientation(fileFormat.findExif(file))), nil
+}
+
+func detectFormat(file *io.SectionReader) (*format, error) {
+	if file.Size() == 0 {
+		return nil, errors.New("file is empty; copy it again")
+	}
+	if file.Size() > MaxFileBytes {
+		return nil, fmt.Errorf("file exceeds the limit of %d bytes; scale it down or compress it", MaxFileBytes)
+	}
+	header := make([]byte, min(4, file.Size()))
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return nil, err
+	}
+	for index := range formats {
+		if slices.ContainsFunc(formats[index].signatures, func(signature string) bool { return strings.HasPrefix(string(header), signature) }) {
+			return &formats[index], nil
+		}
+	}
+	return nil, errors.New("content is not " + formatNames + "; export it in one of these formats")
+}
+
+// decodeWebP expands the luma of lossy WebP from its range of 16 to 235. The image package assumes JPEG's range of
+// 0 to 255, which would turn white paper gray.
+func decodeWebP(reader io.Reader) (image.Image, error) {
+	decoded, err := webp.Decode(reader)
+	var luma []uint8
+	switch lossy := decoded.(type) {
+	case *image.YCbCr:
+		luma = lossy.Y
+	case *image.NYCbCrA:
+		luma = lossy.Y
+	}
+	for index, value := range luma {
+		luma[index] = uint8(min(255, (max(0, int(value)-16)*255+219/2)/219))
+	}
+	return decoded, err
+}

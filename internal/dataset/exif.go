@@ -1,0 +1,131 @@
+package dataset
+
+import (
+	"encoding/binary"
+	"io"
+)
+
+// Metadata is optional: every function here treats a malformed structure as an absent one.
+
+const (
+	uprightOrientation = 1
+	// maxChunkCount bounds the walk over a file's segments or chunks.
+	maxChunkCount = 1 << 16
+)
+
+// readBytes returns length bytes at offset, or nil if the file ends before them.
+func readBytes(file *io.SectionReader, offset int64, length int) []byte {
+	buffer := make([]byte, length)
+	if count, _ := file.ReadAt(buffer, offset); count < length {
+		return nil
+	}
+	return buffer
+}
+
+const exifPrefix = "Exif\x00\x00"
+
+// selectExif returns a chunk's payload without exifPrefix, which JPEG requires and some PNG and WebP writers add.
+func selectExif(file *io.SectionReader, offset, length int64) *io.SectionReader {
+	if prefixLength := int64(len(exifPrefix)); length >= prefixLength && hasExifPrefix(file, offset) {
+		offset, length = offset+prefixLength, length-prefixLength
+	}
+	return io.NewSectionReader(file, offset, length)
+}
+
+func hasExifPrefix(file *io.SectionReader, offset int64) bool {
+	return string(readBytes(file, offset, len(exifPrefix))) == exifPrefix
+}
+
+// findJPEGExif walks the segments (0xff, marker, 16-bit length that includes itself) up to the first scan.
+func findJPEGExif(file *io.SectionReader) *io.SectionReader {
+	const startOfScan, application1 = 0xda, 0xe1
+	offset := int64(2)
+	for range maxChunkCount {
+		header := readBytes(file, offset, 4)
+		if header == nil {
+			break
+		}
+		if header[0] != 0xff || header[1] == 0xff || header[1] == 0 { // padding between segments
+			offset++
+			continue
+		}
+		length := int64(binary.BigEndian.Uint16(header[2:]))
+		if header[1] == startOfScan || length < 2 {
+			break
+		}
+		if header[1] == application1 && hasExifPrefix(file, offset+4) {
+			return selectExif(file, offset+4, length-2)
+		}
+		offset += 2 + length
+	}
+	return nil
+}
+
+// findPNGExif walks the chunks (32-bit length, type, payload, checksum).
+func findPNGExif(file *io.SectionReader) *io.SectionReader {
+	offset := int64(8)
+	for range maxChunkCount {
+		header := readBytes(file, offset, 8)
+		if header == nil {
+			break
+		}
+		length := int64(binary.BigEndian.Uint32(header))
+		if string(header[4:]) == "eXIf" {
+			return selectExif(file, offset+8, length)
+		}
+		offset += 12 + length
+	}
+	return nil
+}
+
+// findWebPExif walks the chunks (type, 32-bit length, payload padded to an even length).
+func findWebPExif(file *io.SectionReader) *io.SectionReader {
+	offset := int64(12)
+	for range maxChunkCount {
+		header := readBytes(file, offset, 8)
+		if header == nil {
+			break
+		}
+		length := int64(binary.LittleEndian.Uint32(header[4:]))
+		if string(header[:4]) == "EXIF" {
+			return selectExif(file, offset+8, length)
+		}
+		offset += 8 + length + length%2
+	}
+	return nil
+}
+
+// readOrientation returns the Orientation tag (1 to 8) of the first directory of a TIFF structure, which may be nil.
+func readOrientation(exif *io.SectionReader) int {
+	const orientationTag, longType, entryBytes = 0x0112, 4, 12
+	if exif == nil {
+		return uprightOrientation
+	}
+	header := readBytes(exif, 0, 8)
+	if header == nil {
+		return uprightOrientation
+	}
+	var order binary.ByteOrder = binary.BigEndian
+	if string(header[:2]) == "II" {
+		order = binary.LittleEndian
+	}
+	directoryOffset := int64(order.Uint32(header[4:]))
+	entryCount := readBytes(exif, directoryOffset, 2)
+	if entryCount == nil {
+		return uprightOrientation
+	}
+	for index := range int64(order.Uint16(entryCount)) {
+		entry := readBytes(exif, directoryOffset+2+index*entryBytes, entryBytes)
+		if entry == nil {
+			break
+		}
+		value := uint32(order.Uint16(entry[8:]))
+		if order.Uint16(entry[2:]) == longType {
+			value = order.Uint32(entry[8:])
+		}
+		if order.Uint16(entry) == orientationTag && value >= 1 && value <= 8 {
+			return int(value)
+		}
+	}
+	return uprightOrientation
+}
