@@ -35,7 +35,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-	// One line per command.
+		// One line per command.
+		newDatasetCommand(),
 	)
 	return root
 }
