@@ -1,0 +1,114 @@
+package pki
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+)
+
+const profileFormatVersion = 1
+
+// Node names a coordinator node and its addresses, as HOST:PORT.
+type Node struct {
+	Name          string `json:"name"`
+	ClientAddress string `json:"client_address"`
+	PeerAddress   string `json:"peer_address"`
+}
+
+// Profile is the part of an identity that is not a key.
+type Profile struct {
+	FormatVersion int `json:"format_version"`
+	// Nodes are the last known members of the cluster. Only nodes and the administrator have them.
+	Nodes []Node `json:"nodes,omitempty"`
+
+	// The remaining fields belong to studios.
+
+	// Addresses are the last known client addresses of the nodes.
+	Addresses []string `json:"addresses,omitempty"`
+	// DataDirectory is the absolute path of the studio's photos and sketches. It may be empty.
+	DataDirectory string `json:"data_directory,omitempty"`
+	// Sharing is the owner's consent.
+	Sharing *apiv1.Sharing `json:"sharing,omitempty"`
+}
+
+// GetProfile returns the profile in the home, or the previous one while that file is unreadable. The caller must not
+// modify its slices.
+func (c *Credentials) GetProfile() Profile {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.loadProfile()
+}
+
+// UpdateProfile durably changes the profile.
+func (c *Credentials) UpdateProfile(update func(*Profile)) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	profile := c.loadProfile()
+	update(&profile)
+	if c.home != "" {
+		if err := writeProfile(c.home, profile); err != nil {
+			return err
+		}
+	}
+	c.profile = profile
+	return nil
+}
+
+// GetAddresses returns the last known client addresses of the nodes.
+func (c *Credentials) GetAddresses() []string {
+	profile := c.GetProfile()
+	addresses := slices.Clone(profile.Addresses)
+	for _, node := range profile.Nodes {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	return addresses
+}
+
+// SetAddresses stores a studio's client addresses of the nodes, if they have changed.
+func (c *Credentials) SetAddresses(addresses []string) error {
+	if slices.Equal(c.GetProfile().Addresses, addresses) {
+		return nil
+	}
+	return c.UpdateProfile(func(profile *Profile) { profile.Addresses = slices.Clone(addresses) })
+}
+
+func (c *Credentials) loadProfile() Profile {
+	if c.home != "" {
+		if profile, err := readProfile(c.home); err == nil {
+			c.profile = profile
+		}
+	}
+	return c.profile
+}
+
+func readProfile(home string) (Profile, error) {
+	path := filepath.Join(GetIdentityDirectory(home), profileFile)
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return Profile{}, err
+	}
+	var profile Profile
+	err = json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), &profile)
+	if profile.FormatVersion > profileFormatVersion {
+		return Profile{}, fmt.Errorf("%s has format_version %d, and this release reads up to %d: install a newer sketchmix", path, profile.FormatVersion, profileFormatVersion)
+	}
+	if err != nil {
+		return Profile{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return profile, nil
+}
+
+func writeProfile(home string, profile Profile) error {
+	profile.FormatVersion = profileFormatVersion
+	encoded, err := json.MarshalIndent(profile, "", "  ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), append(encoded, '\n'))
+}
