@@ -3,9 +3,8 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
+	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
@@ -13,36 +12,72 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Run executes the command that arguments name and returns the process's exit code.
+// Run executes the command that arguments name and returns the process's exit code. It reports the error or the
+// signal that ended the command.
 func Run(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	root := newRootCommand()
 	root.SetArgs(arguments)
-	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "sketchmix:", err)
-		return 1
+	command, err := root.ExecuteContextC(ctx)
+	if ctx.Err() != nil {
+		newLogger(command).Info("exiting", "reason", context.Cause(ctx).Error())
 	}
-	return 0
+	if err == nil {
+		return 0
+	}
+	if root.Flag("log-format").Value.String() == "json" {
+		newLogger(command).Error("exiting", "reason", err.Error())
+	} else {
+		fmt.Fprintln(os.Stderr, "sketchmix:", err)
+	}
+	return 1
 }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "sketchmix",
-		Short:         "Train sketch generators across studios while the drawings stay on each studio's machines",
-		Example:       "  sketchmix demo",
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Use:               "sketchmix",
+		Short:             "Train sketch generators across studios while the drawings stay on each studio's machines",
+		Example:           "  sketchmix demo",
+		Version:           getBuildVersion(),
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command) },
 	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
+	})
+	flags := root.PersistentFlags()
+	flags.String("home", getDefaultHome(), "`directory` of this process's identity and state")
+	flags.String("config", "", "YAML `file` with values of flags (default: config.yaml in the home, if it exists)")
+	flags.String("log-format", "text", "`format` of log records: text or json")
+	flags.TextVar(new(slog.Level), "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
+	_ = root.MarkPersistentFlagDirname("home") // cannot fail: the flag exists
 	root.AddCommand(
 		// One line per command.
+		newAdminCommand(),
+		newClusterCommand(),
+		newCoordinatorCommand(),
 		newDatasetCommand(),
+		newStudioCommand(),
+		newVersionCommand(),
 	)
 	return root
 }
 
-func writeJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
+// newGroupCommand returns a command that only holds subcommands. An unknown subcommand is an error.
+func newGroupCommand(name, description, example string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:     name,
+		Short:   description,
+		Example: example,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 {
+				return fmt.Errorf("unknown command %q; see `%s --help`", arguments[0], command.CommandPath())
+			}
+			return command.Help()
+		},
+	}
+	group.AddCommand(subcommands...)
+	return group
 }

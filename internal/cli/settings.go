@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+// getHome returns the value of --home.
+func getHome(command *cobra.Command) string { return command.Flag("home").Value.String() }
+
+func getDefaultHome() string {
+	directory, err := os.UserConfigDir()
+	if err != nil {
+		return ".sketchmix"
+	}
+	return filepath.Join(directory, "sketchmix")
+}
+
+// newLogger returns the logger that --log-format and --log-level select. It writes to standard error.
+func newLogger(command *cobra.Command) *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(command.Flag("log-level").Value.String())) // the flag has validated it
+	options := &slog.HandlerOptions{Level: level}
+	if command.Flag("log-format").Value.String() == "json" {
+		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
+	}
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+}
+
+// applySettings gives each flag that is not on the command line the value of its environment variable (--log-level
+// is SKETCHMIX_LOG_LEVEL), or else its value in the configuration file. It runs before every command, so no
+// command may define a PersistentPreRunE of its own.
+func applySettings(command *cobra.Command) error {
+	flags := command.Flags()
+	var err error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := "SKETCHMIX_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Name != "help" && flag.Name != "version" {
+			if setErr := flags.Set(flag.Name, value); setErr != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
+			}
+		}
+	})
+	if err == nil {
+		err = applyConfigFile(command)
+	}
+	if format := command.Flag("log-format").Value.String(); err == nil && format != "text" && format != "json" {
+		return fmt.Errorf("--log-format is %q, expected text or json", format)
+	}
+	return err
+}
+
+// applyConfigFile reads a mapping whose keys are global flags, such as "log-level", or commands, such as "studio run".
+// The value of a command is a mapping of its flags, and takes precedence over the global keys.
+func applyConfigFile(command *cobra.Command) error {
+	path := command.Flag("config").Value.String()
+	isDefault := path == ""
+	if isDefault {
+		path = filepath.Join(getHome(command), "config.yaml")
+	}
+	encoded, err := os.ReadFile(path)
+	if isDefault && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("configuration file: %w", err)
+	}
+	var settings map[string]yaml.Node
+	if err = yaml.Unmarshal(encoded, &settings); err == nil {
+		err = applyConfig(command, settings)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func applyConfig(command *cobra.Command, settings map[string]yaml.Node) error {
+	root, values := command.Root(), map[string]yaml.Node{}
+	var commandValues map[string]yaml.Node
+	for key, node := range settings {
+		if root.PersistentFlags().Lookup(key) != nil {
+			values[key] = node
+			continue
+		}
+		target, rest, err := root.Find(strings.Fields(key))
+		if err != nil || len(rest) > 0 || target.HasSubCommands() {
+			return fmt.Errorf("line %d: key %q is neither a global flag nor a whole command such as \"studio run\"", node.Line, key)
+		}
+		if target == command {
+			if err := node.Decode(&commandValues); err != nil {
+				return fmt.Errorf("key %q must hold a mapping of flags: %w", key, err)
+			}
+		}
+	}
+	maps.Copy(values, commandValues)
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if err := setFlagFromNode(command, name, values[name]); err != nil {
+			return fmt.Errorf("line %d: %w", values[name].Line, err)
+		}
+	}
+	return nil
+}
+
+func setFlagFromNode(command *cobra.Command, name string, node yaml.Node) error {
+	flag := command.Flags().Lookup(name)
+	if flag == nil {
+		return fmt.Errorf("`%s` has no flag --%s", command.CommandPath(), name)
+	}
+	if flag.Changed {
+		return nil
+	}
+	var value string
+	if node.Kind == yaml.SequenceNode {
+		var items []string
+		if err := node.Decode(&items); err != nil {
+			return err
+		}
+		value = strings.Join(items, ",")
+	} else if err := node.Decode(&value); err != nil {
+		return err
+	}
+	return command.Flags().Set(name, value)
+}
