@@ -1,0 +1,71 @@
+package main
+
+// vector is the index of a SIMD register.
+type vector int
+
+// register is the index of a general-purpose register.
+type register int
+
+// argumentsRegister holds the address of the routine's arguments struct. It is never an index register.
+const argumentsRegister register = 0
+
+// address is base + index + displacement, in bytes. An index of 0 means no index.
+type address struct {
+	base, index  register
+	displacement int
+}
+
+// operation is a lane-wise operation with two operands.
+type operation int
+
+const (
+	add operation = iota
+	subtract
+	multiply
+	divide
+	maximum
+	minimum
+)
+
+// target describes one instruction set.
+type target struct {
+	name           string
+	laneCount      int // float32 lanes in one register.
+	vectorCount    int // SIMD registers that routines may allocate.
+	multiplyTiles  []tile
+	correlateTiles []tile
+}
+
+// tile is the shape of a block of accumulators. Lists of tiles are in order of preference and end with 1x1.
+type tile struct{ rowCount, columnCount int }
+
+// backend emits the instructions of one instruction set. The destination is the first parameter.
+type backend interface {
+	getTarget() target
+	beginRoutine(name string)
+	endRoutine()
+
+	loadInteger(destination register, source address)
+	addInteger(destination register, source address)
+	addRegister(destination, source register)
+	addImmediate(destination register, value int)
+	defineLabel(label string)
+	jump(label string)
+	jumpIfLess(value register, limit int, label string)
+	decrementAndJumpIfNonzero(counter register, label string)
+
+	load(destination vector, source address)
+	broadcast(destination vector, source address)
+	store(destination address, source vector)
+	setZero(destination vector)
+	apply(kind operation, destination, left, right vector)
+	// multiplyAdd computes accumulator += left * right.
+	multiplyAdd(accumulator, left, right vector)
+	computeSquareRoot(destination, source vector)
+	// scaleWhereNotPositive multiplies value by factor in the lanes where condition <= 0. It overwrites condition.
+	scaleWhereNotPositive(value, factor, condition vector)
+	// addPairs sets left to the sums of adjacent lanes of left, followed by those of right. It overwrites right.
+	addPairs(left, right vector)
+	// prepareAddPairs loads the constants of addPairs.
+	prepareAddPairs()
+}

@@ -1,0 +1,180 @@
+package main
+
+import (
+	"github.com/mmcloughlin/avo/attr"
+	"github.com/mmcloughlin/avo/build"
+	"github.com/mmcloughlin/avo/operand"
+	"github.com/mmcloughlin/avo/reg"
+)
+
+var x86Registers = [registerCount]reg.Register{
+	reg.RAX, reg.RBX, reg.RCX, reg.RDX, reg.RSI, reg.RDI, reg.R8, reg.R9, reg.R10, reg.R11, reg.R12, reg.R13, reg.R14, reg.R15,
+}
+
+const notGreaterPredicate = 0x1a // _CMP_NGT_UQ
+
+// x86 holds the instructions that AVX2 and AVX-512 have in common.
+type x86 struct {
+	*build.Context
+	width reg.Spec
+}
+
+func (x x86) getVector(index vector) reg.Register {
+	return reg.Vector.Lookup(reg.Index(index), x.width)
+}
+
+func getMemory(source address) operand.Mem {
+	memory := operand.Mem{Base: x86Registers[source.base], Disp: source.displacement}
+	if source.index != argumentsRegister {
+		memory.Index, memory.Scale = x86Registers[source.index], 1
+	}
+	return memory
+}
+
+func (x x86) beginRoutine(name string) {
+	x.Function(name)
+	x.Attributes(attr.NOSPLIT)
+	x.SignatureExpr("func(arguments *byte)")
+	x.Load(x.Param("arguments"), x86Registers[argumentsRegister])
+}
+
+func (x x86) endRoutine() {
+	x.VZEROUPPER()
+	x.RET()
+}
+
+func (x x86) loadInteger(destination register, source address) {
+	x.MOVQ(getMemory(source), x86Registers[destination])
+}
+
+func (x x86) addInteger(destination register, source address) {
+	x.ADDQ(getMemory(source), x86Registers[destination])
+}
+
+func (x x86) addRegister(destination, source register) {
+	x.ADDQ(x86Registers[source], x86Registers[destination])
+}
+
+func (x x86) addImmediate(destination register, value int) {
+	x.ADDQ(operand.I32(value), x86Registers[destination])
+}
+
+func (x x86) defineLabel(label string) { x.Label(label) }
+
+func (x x86) jump(label string) { x.JMP(operand.LabelRef(label)) }
+
+func (x x86) jumpIfLess(value register, limit int, label string) {
+	x.CMPQ(x86Registers[value], operand.I32(limit))
+	x.JL(operand.LabelRef(label))
+}
+
+func (x x86) decrementAndJumpIfNonzero(counter register, label string) {
+	x.DECQ(x86Registers[counter])
+	x.JNZ(operand.LabelRef(label))
+}
+
+func (x x86) load(destination vector, source address) {
+	x.VMOVUPS(getMemory(source), x.getVector(destination))
+}
+
+func (x x86) broadcast(destination vector, source address) {
+	x.VBROADCASTSS(getMemory(source), x.getVector(destination))
+}
+
+func (x x86) store(destination address, source vector) {
+	x.VMOVUPS(x.getVector(source), getMemory(destination))
+}
+
+func (x x86) setZero(destination vector) {
+	zeroed := x.getVector(destination)
+	x.VXORPS(zeroed, zeroed, zeroed)
+}
+
+func (x x86) apply(kind operation, destination, left, right vector) {
+	emit := map[operation]func(...operand.Op){
+		add: x.VADDPS, subtract: x.VSUBPS, multiply: x.VMULPS, divide: x.VDIVPS, maximum: x.VMAXPS, minimum: x.VMINPS,
+	}[kind]
+	emit(x.getVector(right), x.getVector(left), x.getVector(destination))
+}
+
+func (x x86) multiplyAdd(accumulator, left, right vector) {
+	x.VFMADD231PS(x.getVector(right), x.getVector(left), x.getVector(accumulator))
+}
+
+func (x x86) computeSquareRoot(destination, source vector) {
+	x.VSQRTPS(x.getVector(source), x.getVector(destination))
+}
+
+// avx512 reserves Z30 and Z31 as scratch registers.
+type avx512 struct {
+	x86
+	pairIndices operand.Mem
+}
+
+func newAVX512(context *build.Context) avx512 {
+	context.StaticGlobal("pairIndices")
+	context.DataAttributes(attr.RODATA | attr.NOPTR)
+	for parity := range 2 {
+		for lane := range 16 {
+			context.AppendDatum(operand.U32(2*lane + parity))
+		}
+	}
+	return avx512{x86{context, reg.S512}, operand.NewDataAddr(operand.NewStaticSymbol("pairIndices"), 0)}
+}
+
+func (avx512) getTarget() target {
+	return target{
+		name: "AVX512", laneCount: 16, vectorCount: 30,
+		multiplyTiles:  []tile{{4, 4}, {3, 8}, {1, 8}, {4, 1}, {1, 1}},
+		correlateTiles: []tile{{4, 4}, {1, 8}, {8, 1}, {1, 1}},
+	}
+}
+
+func (x avx512) scaleWhereNotPositive(value, factor, condition vector) {
+	x.VXORPS(reg.Z31, reg.Z31, reg.Z31)
+	x.VCMPPS(operand.U8(notGreaterPredicate), reg.Z31, x.getVector(condition), reg.K1)
+	x.VMULPS(x.getVector(factor), x.getVector(value), reg.K1, x.getVector(value))
+}
+
+func (x avx512) prepareAddPairs() {
+	x.VMOVUPS(x.pairIndices.Offset(vectorBytes), reg.Z30)
+}
+
+func (x avx512) addPairs(left, right vector) {
+	x.VMOVUPS(x.pairIndices, reg.Z31)
+	x.VPERMI2PS(x.getVector(right), x.getVector(left), reg.Z31)
+	x.VPERMT2PS(x.getVector(right), reg.Z30, x.getVector(left))
+	x.VADDPS(reg.Z31, x.getVector(left), x.getVector(left))
+}
+
+// avx2 uses Y15 as a scratch register in scaleWhereNotPositive. Registers are allocated from Y0 upwards, and the
+// element-wise routines that call it need fewer than 16.
+type avx2 struct{ x86 }
+
+func newAVX2(context *build.Context) avx2 { return avx2{x86{context, reg.S256}} }
+
+func (avx2) getTarget() target {
+	return target{
+		name: "AVX2", laneCount: 8, vectorCount: 16,
+		multiplyTiles:  []tile{{3, 4}, {2, 4}, {1, 8}, {4, 1}, {1, 1}},
+		correlateTiles: []tile{{3, 4}, {2, 4}, {1, 8}, {8, 1}, {1, 1}},
+	}
+}
+
+func (x avx2) scaleWhereNotPositive(value, factor, condition vector) {
+	if max(value, factor, condition) == 15 {
+		panic("scaleWhereNotPositive: an operand is in the scratch register Y15")
+	}
+	x.VXORPS(reg.Y15, reg.Y15, reg.Y15)
+	x.VCMPPS(operand.U8(notGreaterPredicate), reg.Y15, x.getVector(condition), x.getVector(condition))
+	x.VMULPS(x.getVector(factor), x.getVector(value), reg.Y15)
+	x.VBLENDVPS(x.getVector(condition), reg.Y15, x.getVector(value), x.getVector(value))
+}
+
+func (avx2) prepareAddPairs() {}
+
+func (x avx2) addPairs(left, right vector) {
+	const orderQuarters0213 = 0xd8
+	x.VHADDPS(x.getVector(right), x.getVector(left), x.getVector(left))
+	x.VPERMPD(operand.U8(orderQuarters0213), x.getVector(left), x.getVector(left))
+}

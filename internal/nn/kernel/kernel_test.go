@@ -1,0 +1,157 @@
+package kernel
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// testCase creates the random operands of one call and records them, so that two runs can be compared in full,
+// including the vectors between rows that no kernel may write.
+type testCase struct {
+	random   *rand.Rand
+	shape    Shape
+	recorded [][]Vector
+}
+
+func newTestCase(seed uint64) *testCase {
+	random := rand.New(rand.NewPCG(seed, 0))
+	columnCount := []int{1, 3, 4, 8, 13, 16}[random.IntN(6)]
+	return &testCase{random: random, shape: Shape{RowCount: 1 + random.IntN(5), ColumnCount: columnCount, RowStride: columnCount + random.IntN(3)}}
+}
+
+func (c *testCase) createVectors(count int) []Vector {
+	vectors := make([]Vector, count)
+	values := Flatten(vectors)
+	for i := range values {
+		values[i] = 2*c.random.Float32() - 1
+	}
+	c.recorded = append(c.recorded, vectors)
+	return vectors
+}
+
+func (c *testCase) createConstant() Vector { return c.createVectors(1)[0] }
+
+func (c *testCase) createOperand() []Vector {
+	return c.createVectors(c.shape.RowCount*c.shape.RowStride + 1)
+}
+
+func (c *testCase) createPositiveOperand() []Vector {
+	operand := c.createOperand()
+	for i, value := range Flatten(operand) {
+		Flatten(operand)[i] = value + 1.5
+	}
+	return operand
+}
+
+func (c *testCase) createOperands(maxCount int) [][]Vector {
+	operands := make([][]Vector, 1+c.random.IntN(maxCount))
+	for i := range operands {
+		operands[i] = c.createOperand()
+	}
+	return operands
+}
+
+// createMatrix returns a row-major or a column-major matrix.
+func (c *testCase) createMatrix(outputCount, inputCount int) Matrix[Vector] {
+	values := c.createVectors(outputCount * inputCount)
+	if c.random.IntN(2) == 0 {
+		return Matrix[Vector]{values, inputCount, 1}
+	}
+	return Matrix[Vector]{values, 1, outputCount}
+}
+
+func (c *testCase) recordSums(first, second Vector) {
+	c.recorded = append(c.recorded, []Vector{first, second})
+}
+
+var kernelCalls = map[string]func(c *testCase){
+	"Multiply": func(c *testCase) {
+		outputs, inputs := c.createOperands(9), c.createOperands(12)
+		weights, biases := c.createMatrix(len(outputs), len(inputs)), [][]float32{nil, Flatten(c.createVectors(1))}[c.random.IntN(2)]
+		Multiply(outputs, inputs, Matrix[float32]{Flatten(weights.Values), weights.OutputStride, weights.InputStride}, biases, c.shape)
+	},
+	"MultiplyLanes": func(c *testCase) {
+		outputs, inputs := c.createOperands(9), c.createOperands(9)
+		MultiplyLanes(outputs, inputs, c.createMatrix(len(outputs), len(inputs)), c.shape)
+	},
+	"Correlate": func(c *testCase) {
+		lefts, rights := c.createOperands(10), c.createOperands(8)
+		results := c.createMatrix(len(lefts), len(rights))
+		Correlate(results.Values, results.OutputStride, results.InputStride, lefts, rights, c.shape)
+	},
+	"AddLaneSums": func(c *testCase) { AddLaneSums(Flatten(c.createVectors(4))[:c.random.IntN(60)], c.createVectors(60)) },
+	"Combine": func(c *testCase) {
+		Combine(c.createOperand(), c.createOperand(), c.createOperand(), c.createConstant(), c.createConstant(), c.createConstant(), c.shape)
+	},
+	"Ramp": func(c *testCase) {
+		Ramp(c.createOperand(), c.createOperand(), c.createConstant(), c.createConstant(), -0.2, 0.6, c.shape)
+	},
+	"SetProduct": func(c *testCase) { SetProduct(c.createOperand(), c.createOperand(), c.createOperand(), c.shape) },
+	"AddAffine": func(c *testCase) {
+		AddAffine(c.createOperand(), c.createOperand(), c.createOperand(), c.createOperand(), c.shape)
+	},
+	"SumMoments": func(c *testCase) { c.recordSums(SumMoments(c.createOperand(), c.createOperand(), c.shape)) },
+	"Activate": func(c *testCase) {
+		Activate(c.createOperand(), c.createOperand(), c.createConstant(), c.createConstant(), 2*c.random.Float32()-1, c.shape)
+	},
+	"ActivateBackward": func(c *testCase) {
+		c.recordSums(ActivateBackward(c.createOperand(), c.createOperand(), c.createConstant(), c.createConstant(), -0.5, c.shape))
+	},
+	"ConvertToDeviations": func(c *testCase) { ConvertToDeviations(c.createOperand(), c.createOperand(), 1e-4, c.shape) },
+	"ConvertToDeviationsBackward": func(c *testCase) {
+		ConvertToDeviationsBackward(c.createOperand(), c.createOperand(), c.createOperand(), c.createPositiveOperand(), c.shape)
+	},
+	"UpdateAdam": func(c *testCase) {
+		UpdateAdam(c.createOperand(), c.createOperand(), c.createOperand(), c.createPositiveOperand(), AdamStep{0.8, 0.99, 0.1, 0.01})
+	},
+}
+
+func runWithInstructionSet(set *instructionSet, run func()) {
+	previous := active
+	defer func() { active = previous }()
+	active = set
+	run()
+}
+
+func TestAssemblyMatchesReference(t *testing.T) {
+	for _, set := range getSupportedInstructionSets() {
+		for name, call := range kernelCalls {
+			t.Run(set.name+"/"+name, rapid.MakeCheck(func(t *rapid.T) {
+				seed := rapid.Uint64().Draw(t, "seed")
+				expected, actual := newTestCase(seed), newTestCase(seed)
+				runWithInstructionSet(nil, func() { call(expected) })
+				runWithInstructionSet(set, func() { call(actual) })
+				for operand := range expected.recorded {
+					actualValues := Flatten(actual.recorded[operand])
+					for i, value := range Flatten(expected.recorded[operand]) {
+						if !(math.Abs(float64(value-actualValues[i])) <= 1e-4) {
+							t.Fatalf("shape %+v, operand %d, index %d: got %g, expected %g", expected.shape, operand, i, actualValues[i], value)
+						}
+					}
+				}
+			}))
+		}
+	}
+}
+
+func TestShortOperandPanics(t *testing.T) {
+	long, short, shape := make([]Vector, 9), make([]Vector, 8), Shape{RowCount: 2, ColumnCount: 4, RowStride: 5}
+	require.PanicsWithValue(t, "kernel: an operand has length 8, expected at least 9", func() { SetProduct(long, long, short, shape) })
+	require.PanicsWithValue(t, "kernel: weights has length 1, expected at least 2", func() {
+		Multiply([][]Vector{long}, [][]Vector{long, long}, Matrix[float32]{make([]float32, 1), 1, 1}, nil, shape)
+	})
+}
+
+func TestAdamMomentsStayNormalUnderZeroGradient(t *testing.T) {
+	const smallestNormal = 0x1p-126
+	values, gradients, means, squares := make([]Vector, 1), []Vector{Broadcast(-1)}, make([]Vector, 1), make([]Vector, 1)
+	for range 20_000 {
+		UpdateAdam(values, gradients, means, squares, AdamStep{0.8, 0.99, 0.1, 1e-8})
+	}
+	require.Greater(t, means[0][0], float32(smallestNormal))
+	require.Greater(t, squares[0][0], float32(smallestNormal))
+}

@@ -1,0 +1,259 @@
+package nn
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
+)
+
+const testSize = 8
+
+func createRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+func listTensorValues(tensor Tensor) (values []*float32) {
+	for _, plane := range tensor {
+		for y := range plane.GetSize() {
+			values = append(values, listVectorValues(plane.GetRow(y))...)
+		}
+	}
+	return values
+}
+
+func listVectorValues(vectors []Vector) []*float32 { return listValues(kernel.Flatten(vectors)) }
+
+func listValues(floats []float32) (values []*float32) {
+	for i := range floats {
+		values = append(values, &floats[i])
+	}
+	return values
+}
+
+func fillUniform(random *rand.Rand, values []*float32, low, high float32) {
+	for _, value := range values {
+		*value = low + (high-low)*random.Float32()
+	}
+}
+
+func createRandomTensor(random *rand.Rand, channelCount, size int) Tensor {
+	tensor := NewTensor(channelCount, size)
+	fillUniform(random, listTensorValues(tensor), -1, 1)
+	return tensor
+}
+
+func copyValues(values []*float32) (copied []float32) {
+	for _, value := range values {
+		copied = append(copied, *value)
+	}
+	return copied
+}
+
+// createLinearLoss returns a function that runs forward and returns Σ output·outputGradient, for the current outputGradient.
+func createLinearLoss(forward func(), output, outputGradient []*float32) func() float64 {
+	weights := copyValues(outputGradient)
+	return func() (loss float64) {
+		forward()
+		for i, value := range output {
+			loss += float64(*value) * float64(weights[i])
+		}
+		return loss
+	}
+}
+
+// requireGradient compares gradients with central differences of computeLoss along random directions of inputs.
+func requireGradient(t *testing.T, name string, computeLoss func() float64, inputs, gradients []*float32) {
+	t.Helper()
+	const stepSize = 3e-4
+	random, original, direction := createRandom(), copyValues(inputs), make([]float32, len(inputs))
+	computeLossAt := func(distance float32) float64 {
+		for i, input := range inputs {
+			*input = original[i] + distance*direction[i]
+		}
+		return computeLoss()
+	}
+	for range 3 {
+		var derivative, squareSum float64
+		for i, gradient := range gradients {
+			direction[i] = 2*random.Float32() - 1
+			derivative += float64(*gradient * direction[i])
+			squareSum += float64(*gradient * *gradient)
+		}
+		difference := (computeLossAt(stepSize) - computeLossAt(-stepSize)) / (2 * stepSize)
+		require.InDelta(t, difference, derivative, 0.02*math.Sqrt(squareSum), name)
+	}
+	computeLossAt(0)
+}
+
+var convolutionShapes = [][2]int{{1, 16}, {6, 16}, {16, 16}, {16, 1}, {5, 3}, {12, 32}}
+
+func createRandomConvolution(random *rand.Rand, inputCount, outputCount int) *Convolution {
+	convolution := NewConvolution(inputCount, outputCount, true)
+	for _, parameter := range convolution.GetParameters() {
+		parameter.FillUniform(random, 0.3)
+	}
+	return convolution
+}
+
+func TestConvolutionMatchesDefinition(t *testing.T) {
+	const image = 5
+	for _, shape := range convolutionShapes {
+		for _, size := range []int{4, 12, 16} {
+			random := createRandom()
+			convolution, input, output := createRandomConvolution(random, shape[0], shape[1]), createRandomTensor(random, shape[0], size), NewTensor(shape[1], size)
+			convolution.Forward(output, input)
+			var expected, actual []float32
+			for index := range len(output) * size * size {
+				channel, y, x := index/size/size, index/size%size, index%size
+				sum := convolution.Biases.Values[channel]
+				for k := range len(input) * TapCount {
+					if sourceY, sourceX := y+k%TapCount/3-1, x+k%3-1; min(sourceY, sourceX) >= 0 && max(sourceY, sourceX) < size {
+						sum += convolution.Weights.Values[k*len(output)+channel] * input[k/TapCount].GetRow(sourceY)[sourceX][image]
+					}
+				}
+				expected, actual = append(expected, sum), append(actual, output[channel].GetRow(y)[x][image])
+			}
+			require.InDeltaSlice(t, expected, actual, 1e-4, "shape %v, size %d", shape, size)
+		}
+	}
+}
+
+func TestConvolutionGradients(t *testing.T) {
+	for _, shape := range convolutionShapes {
+		t.Run(fmt.Sprint(shape), func(t *testing.T) {
+			random := createRandom()
+			convolution := createRandomConvolution(random, shape[0], shape[1])
+			input, inputGradient := createRandomTensor(random, shape[0], testSize), createRandomTensor(random, shape[0], testSize)
+			output, outputGradient := NewTensor(shape[1], testSize), createRandomTensor(random, shape[1], testSize)
+			computeLoss := createLinearLoss(func() { convolution.Forward(output, input) }, listTensorValues(output), listTensorValues(outputGradient))
+			convolution.BackwardParameters(input, outputGradient)
+			for _, parameter := range convolution.GetParameters() {
+				requireGradient(t, "parameter", computeLoss, listValues(parameter.Values), listValues(parameter.Gradients))
+			}
+			for _, count := range []int{(shape[0] + 1) / 2, shape[0]} {
+				convolution.BackwardInput(inputGradient[:count], outputGradient)
+				requireGradient(t, "input", computeLoss, listTensorValues(input[:count]), listTensorValues(inputGradient[:count]))
+			}
+		})
+	}
+}
+
+func TestLeakyReLUGradient(t *testing.T) {
+	random, layer := createRandom(), LeakyReLU{Slope: -0.5}
+	input, output, gradient := createRandomTensor(random, 2, testSize), NewTensor(2, testSize), createRandomTensor(random, 2, testSize)
+	computeLoss := createLinearLoss(func() { layer.Forward(output, input) }, listTensorValues(output), listTensorValues(gradient))
+	layer.Backward(gradient, input)
+	requireGradient(t, "input", computeLoss, listTensorValues(input), listTensorValues(gradient))
+}
+
+func TestConditionalNormGradients(t *testing.T) {
+	for _, isFrozen := range []bool{false, true} {
+		random, norm := createRandom(), NewConditionalNorm(3, 0.2)
+		input, output, gradient := NewTensor(3, 4), NewTensor(3, 4), NewTensor(3, 4)
+		fillUniform(random, listTensorValues(input), -1, 2)
+		for i, value := range listTensorValues(input) { // A gradient that depends on the input has large terms through the statistics.
+			*listTensorValues(gradient[i/256:][:1])[i%256] = *value + random.Float32()
+		}
+		fillUniform(random, listVectorValues(norm.Scales), 0.5, 2)
+		fillUniform(random, listVectorValues(norm.Shifts), -1, 1)
+		norm.Forward(output, input)
+		norm.IsFrozen = isFrozen
+		computeLoss := createLinearLoss(func() { norm.Forward(output, input) }, listTensorValues(output), listTensorValues(gradient))
+		computeLoss()
+		norm.Backward(gradient, input)
+		requireGradient(t, "input", computeLoss, listTensorValues(input), listTensorValues(gradient))
+		requireGradient(t, "scales", computeLoss, listVectorValues(norm.Scales), listVectorValues(norm.ScaleGradients))
+		requireGradient(t, "shifts", computeLoss, listVectorValues(norm.Shifts), listVectorValues(norm.ShiftGradients))
+	}
+}
+
+func TestConditionalNormTracksStatistics(t *testing.T) {
+	norm, input, output := NewConditionalNorm(1, 1), NewTensor(1, 16), NewTensor(1, 16)
+	fillUniform(createRandom(), listTensorValues(input), 1, 7)
+	for range 100 {
+		norm.Forward(output, input)
+	}
+	require.InDelta(t, 4, norm.RunningMeans[0], 0.1)
+	require.InDelta(t, 3, norm.RunningVariances[0], 0.1)
+	sum, squareSum := output[0].SumMoments(output[0])
+	require.InDelta(t, 0, sum.Sum()/4096, 1e-3)
+	require.InDelta(t, 1, squareSum.Sum()/4096, 1e-3)
+}
+
+func TestRegionPoolStatisticsAndGradient(t *testing.T) {
+	for _, shape := range [][2]int{{8, 8}, {7, 5}, {3, 24}} {
+		channelCount, regionCount := shape[0], shape[1]
+		random, pool := createRandom(), NewRegionPool(channelCount, regionCount, testSize)
+		features, featureGradients, regions := createRandomTensor(random, channelCount, testSize), NewTensor(channelCount, testSize), NewTensor(regionCount, testSize)
+		fillUniform(random, listTensorValues(regions), 0, 2.0/testSize/testSize)
+		statistics, statisticGradients := make([]Vector, pool.GetStatisticCount()), make([]Vector, pool.GetStatisticCount())
+		fillUniform(random, listVectorValues(statisticGradients), -1, 1)
+		computeLoss := createLinearLoss(func() { pool.Forward(statistics, features, regions) }, listVectorValues(statistics), listVectorValues(statisticGradients))
+		computeLoss()
+
+		const channel, region, image = 2, 3, 9
+		var mean, meanSquare float64
+		for index := range testSize * testSize {
+			weight, value := regions[region].GetRow(index / testSize)[index%testSize][image], features[channel].GetRow(index / testSize)[index%testSize][image]
+			mean, meanSquare = mean+float64(weight*value), meanSquare+float64(weight*value*value)
+		}
+		require.InDelta(t, mean, statistics[channel*regionCount+region][image], 1e-5)
+		require.InDelta(t, math.Sqrt(meanSquare-mean*mean+1e-4), statistics[(channelCount+channel)*regionCount+region][image], 1e-5)
+
+		pool.Backward(featureGradients, statisticGradients, statistics, features, regions)
+		requireGradient(t, "features", computeLoss, listTensorValues(features), listTensorValues(featureGradients))
+	}
+}
+
+func TestProjectionGradient(t *testing.T) {
+	random := createRandom()
+	projection := NewProjection(CreateOrthonormalRows(random, 5, 12), 12)
+	input, inputGradient, output, outputGradient := make([]Vector, 12*8), make([]Vector, 12*8), make([]Vector, 5*8), make([]Vector, 5*8)
+	fillUniform(random, listVectorValues(input), -1, 1)
+	fillUniform(random, listVectorValues(outputGradient), -1, 1)
+	projection.Backward(inputGradient, outputGradient)
+	computeLoss := createLinearLoss(func() { projection.Forward(output, input) }, listVectorValues(output), listVectorValues(outputGradient))
+	requireGradient(t, "input", computeLoss, listVectorValues(input), listVectorValues(inputGradient))
+
+	projection.Forward(output, inputGradient)
+	require.InDeltaSlice(t, kernel.Flatten(outputGradient), kernel.Flatten(output), 1e-5, "orthonormal rows give P·Pᵀ = I")
+}
+
+func TestAdamMatchesDefinition(t *testing.T) {
+	const meanDecay, squareDecay, learningRate = 0.8, 0.99, 0.1
+	parameter := NewParameter(19)
+	adam := NewAdam([]*Parameter{parameter}, meanDecay, squareDecay)
+	var value, mean, square float64
+	for step, gradient := range []float64{0.5, -2, 0, 1e-3} {
+		parameter.Gradients[18] += float32(gradient)
+		adam.Step(learningRate)
+		mean, square = meanDecay*mean+(1-meanDecay)*gradient, squareDecay*square+(1-squareDecay)*gradient*gradient
+		value -= learningRate * mean / (1 - math.Pow(meanDecay, float64(step+1))) / (math.Sqrt(square/(1-math.Pow(squareDecay, float64(step+1)))) + 1e-8)
+		require.InDelta(t, value, parameter.Values[18], 1e-6)
+	}
+}
+
+func TestPlaneOperations(t *testing.T) {
+	source, result, pixels := NewPlane(4), NewPlane(4), make([]uint8, 16)
+	source.SetImage(3, []uint8{0, 51, 102, 255, 15: 0})
+	requireFirstRow := func(expected ...uint8) {
+		t.Helper()
+		result.ReadImage(pixels, 3)
+		require.Equal(t, expected, pixels[:4])
+	}
+	result.SetRamp(source, 0.5, 0.1)
+	requireFirstRow(255, 191, 64, 0)
+	result.SetAffine(source, Vector{3: 2}, Vector{3: -0.6})
+	requireFirstRow(0, 0, 51, 255)
+	result.SetAbsolute(result)
+	requireFirstRow(153, 51, 51, 255)
+	result.SetFiltered(source, &[TapCount]float32{5: 1})
+	requireFirstRow(51, 102, 255, 0)
+	result.SetWeightedSum(result, 1, source, -1)
+	requireFirstRow(51, 51, 153, 0)
+	result.SetProduct(source, source)
+	requireFirstRow(0, 10, 41, 255)
+}
