@@ -3,6 +3,8 @@ package cli
 import "github.com/spf13/cobra"
 
 func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Create, inspect and change the coordinator cluster", "  sketchmix cluster status --home consortium/admin")// One line per command.
-
+	return newGroupCommand("cluster", "Create, inspect and change the coordinator cluster",
+		"  sketchmix cluster status --home consortium/admin",
+		// One line per command.
+	)
 }

@@ -3,6 +3,8 @@ package cli
 import "github.com/spf13/cobra"
 
 func newStudioCommand() *cobra.Command {
-	return newGroupCommand("studio", "Join a consortium and run a studio's agent", "  sketchmix studio run")// One line per command.
-
+	return newGroupCommand("studio", "Join a consortium and run a studio's agent",
+		"  sketchmix studio run",
+		// One line per command.
+	)
 }
