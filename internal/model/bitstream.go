@@ -1,0 +1,91 @@
+package model
+
+import "encoding/binary"
+
+// maxFieldBits is the widest field that one unaligned 64-bit load or store covers.
+const maxFieldBits = 56
+
+// bitReader reads bit fields from the least significant bit. Bits past the end read as zero; see isOverrun.
+type bitReader struct {
+	data     []byte
+	position int // in bits
+}
+
+// peekWord returns at least maxFieldBits bits, starting at position.
+func (r *bitReader) peekWord(position int) uint64 {
+	offset := position >> 3
+	if offset+8 <= len(r.data) {
+		return binary.LittleEndian.Uint64(r.data[offset:]) >> (position & 7)
+	}
+	var word uint64
+	for i := len(r.data) - 1; i >= offset; i-- {
+		word = word<<8 | uint64(r.data[i])
+	}
+	return word >> (position & 7)
+}
+
+func (r *bitReader) readBits(bitCount int) uint64 {
+	value := r.peekWord(r.position) & (1<<bitCount - 1)
+	r.position += bitCount
+	return value
+}
+
+// readBitmap fills the first countWords(bitCount) words of target. Bits past bitCount become zero.
+func (r *bitReader) readBitmap(target *bitmap, bitCount int) {
+	shift := uint(r.position & 7)
+	source := r.data[min(r.position>>3, len(r.data)):]
+	i := 0
+	for ; i < bitCount/64 && len(source) > 8; i++ {
+		target[i] = binary.LittleEndian.Uint64(source)>>shift | uint64(source[8])<<1<<(63-shift)
+		source = source[8:]
+	}
+	r.position += i * 64
+	for ; i*64 < bitCount; i++ {
+		width := min(64, bitCount-i*64)
+		target[i] = r.readBits(width / 2)
+		target[i] |= r.readBits(width-width/2) << (width / 2)
+	}
+}
+
+// skipPadding advances to a byte boundary and reports whether the skipped bits are zero.
+func (r *bitReader) skipPadding() bool { return r.readBits(-r.position&7) == 0 }
+
+func (r *bitReader) isOverrun() bool { return r.position > len(r.data)*8 }
+
+// bitWriter appends bit fields from the least significant bit.
+type bitWriter struct {
+	data         []byte
+	pending      uint64
+	pendingCount uint // below 64
+}
+
+// writeBits appends value, which must be below 1 << bitCount. bitCount is at most 64.
+func (w *bitWriter) writeBits(value uint64, bitCount int) {
+	w.pending |= value << (w.pendingCount & 63)
+	total := w.pendingCount + uint(bitCount)
+	if total >= 64 {
+		w.data = binary.LittleEndian.AppendUint64(w.data, w.pending)
+		w.pending = value >> (64 - w.pendingCount)
+	}
+	w.pendingCount = total & 63
+}
+
+// writeBitmap appends the first bitCount bits of source. The rest of the last word must be zero.
+func (w *bitWriter) writeBitmap(source []uint64, bitCount int) {
+	data, pending, shift := w.data, w.pending, w.pendingCount&63
+	for _, word := range source[:bitCount/64] {
+		data = binary.LittleEndian.AppendUint64(data, pending|word<<shift)
+		pending = word >> 1 >> (63 - shift)
+	}
+	w.data, w.pending = data, pending
+	if bitCount%64 != 0 {
+		w.writeBits(source[bitCount/64], bitCount%64)
+	}
+}
+
+// writePadding advances to a byte boundary, after which data holds everything written.
+func (w *bitWriter) writePadding() {
+	length := len(w.data) + int(w.pendingCount+7)/8
+	w.data = binary.LittleEndian.AppendUint64(w.data, w.pending)[:length]
+	w.pending, w.pendingCount = 0, 0
+}

@@ -1,0 +1,141 @@
+package model
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// EncodeDelta returns the payload of trained - base, in fewer than budgetBytes. Both are whole vectors of the phase's
+// kind. It rejects a non-finite value and any change outside the phase's tensors, clips each tensor to its norm bound,
+// and raises the steps until the payload fits.
+func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes int) ([]byte, error) {
+	set, err := l.getTensorSet(phase, budgetBytes)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.checkTrainedWeights(phase, base, trained); err != nil {
+		return nil, err
+	}
+	vector := make([]int32, set.vectorSize)
+	preferredCodes := make([]int, len(set.tensors))
+	for i, tensor := range set.tensors {
+		norm := subtractClipped(tensor.sliceValues(vector), base[tensor.start:], trained[tensor.start:], tensor.Tensor)
+		if norm > 0 {
+			step := norm / math.Sqrt(float64(tensor.size)) * float64(tensor.GetQuantizerStepPermille()) / 1000
+			preferredCodes[i] = findStepCode(uint64(step * roundToNearestStep))
+		}
+	}
+	payload, stepCodes := set.encodeUnderBudget(vector, 1, preferredCodes, budgetBytes)
+	for i, tensor := range set.tensors {
+		stepCodes[i] = clipStepCode(tensor.sliceValues(vector), stepCodes[i], tensor.GetMaxDeltaNorm())
+	}
+	copy(payload, set.appendHeader(nil, stepCodes))
+	return payload, nil
+}
+
+// roundToNearestStep is half of the mean ratio between consecutive steps. findStepCode rounds down.
+const roundToNearestStep = 1.022
+
+func (l *Layout) checkTrainedWeights(phase uint32, base, trained []float32) error {
+	kind := l.getKindSet(l.IsPerMember(phase))
+	if len(base) != kind.vectorSize || len(trained) != kind.vectorSize {
+		return fmt.Errorf("phase %d has a vector of %d weights, but base has %d and trained has %d", phase, kind.vectorSize, len(base), len(trained))
+	}
+	for _, tensor := range kind.tensors {
+		isTrainable := slices.Contains(l.manifest.GetPhases()[phase].GetTensors(), tensor.GetName())
+		for i := tensor.start; i < tensor.start+tensor.size; i++ {
+			if difference := float64(trained[i]) - float64(base[i]); math.IsNaN(difference) || math.IsInf(difference, 0) {
+				return fmt.Errorf("tensor %q is not finite at index %d (base %v, trained %v): training has diverged", tensor.GetName(), i-tensor.start, base[i], trained[i])
+			} else if !isTrainable && difference != 0 {
+				return fmt.Errorf("tensor %q changed at index %d, but phase %d does not train it", tensor.GetName(), i-tensor.start, phase)
+			}
+		}
+	}
+	return nil
+}
+
+// subtractClipped sets target to trained - base in fixed point, scaled down to the norm bound, and returns its norm.
+func subtractClipped(target []int32, base, trained []float32, tensor *apiv1.Tensor) float64 {
+	var squareSum float64
+	for i := range target {
+		difference := float64(trained[i]) - float64(base[i])
+		squareSum += difference * difference
+	}
+	maxNorm := tensor.GetMaxDeltaNorm()
+	scale := min(math.Ldexp(1, int(tensor.GetFractionBits())), float64(maxNorm)/math.Sqrt(squareSum))
+	// Rounding can carry the norm over the bound. The scale then falls by a growing margin, at worst to 0.
+	for margin := 1.0 / 4096; ; margin *= 2 {
+		var fixedSquareSum uint64
+		for i := range target {
+			target[i] = int32(math.RoundToEven((float64(trained[i]) - float64(base[i])) * scale))
+			fixedSquareSum += uint64(int64(target[i]) * int64(target[i]))
+		}
+		if fixedSquareSum <= maxNorm*maxNorm {
+			return math.Sqrt(float64(fixedSquareSum))
+		}
+		scale *= 1 - margin
+	}
+}
+
+// clipStepCode returns the largest code, up to stepCode, at which the levels of values satisfy the norm bound. Rounding
+// to a level at most doubles a value and is exact at step 1, so there is one.
+func clipStepCode(values []int32, stepCode int, maxNorm uint64) int {
+	if stepCode == 0 {
+		return 0
+	}
+	var squareSum uint64
+	levels := make([]int32, min(blockSize, len(values)))
+	by := newDivisor(uint32(decodeStep(stepCode)))
+	for block := range slices.Chunk(values, blockSize) {
+		divideRounded(levels[:len(block)], block, by)
+		squareSum += sumSquares(levels[:len(block)])
+	}
+	for stepCode > 1 && !isWithinNorm(squareSum, decodeStep(stepCode), maxNorm) {
+		stepCode--
+	}
+	return stepCode
+}
+
+// ValidateDelta returns nil if payload is a delta of the phase's tensors within their norm bounds. Its time is linear
+// in the size of the payload and of the tensors, and its memory is constant.
+func (l *Layout) ValidateDelta(phase uint32, payload []byte) *apiv1.Refusal {
+	set, err := l.getTensorSet(phase, apiv1.MaxBudgetBytes)
+	if err != nil {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WRONG_BASE_VERSION, "%v", err)
+	}
+	_, refusal := set.addPayloads(nil, deltaPayload, payload)
+	return refusal
+}
+
+var sumVectorPool = sync.Pool{New: func() any { return new([]int32) }}
+
+// AverageDeltas returns the update of a round: the mean of payloads, rounded to nearest with ties to even, in fewer
+// than budgetBytes. The preferred step of a tensor is the largest step of its n deltas divided by 2n. The result does
+// not depend on the order of payloads. It cannot fail if they have passed ValidateDelta and the budget CheckBudget.
+func (l *Layout) AverageDeltas(phase uint32, payloads [][]byte, budgetBytes int) ([]byte, error) {
+	set, err := l.getTensorSet(phase, budgetBytes)
+	if err != nil {
+		return nil, err
+	}
+	if len(payloads) == 0 || len(payloads) > apiv1.MaxCohortSize {
+		return nil, fmt.Errorf("cannot average %d deltas: expected 1 to %d", len(payloads), apiv1.MaxCohortSize)
+	}
+	sums := sumVectorPool.Get().(*[]int32)
+	defer sumVectorPool.Put(sums)
+	*sums = append((*sums)[:0], make([]int32, set.vectorSize)...)
+	stepCodes, refusal := set.addPayloads(*sums, deltaPayload, payloads...)
+	if refusal != nil {
+		return nil, refusal
+	}
+	for i, code := range stepCodes {
+		if code != 0 {
+			stepCodes[i] = findStepCode(uint64(decodeStep(code)) / uint64(2*len(payloads)))
+		}
+	}
+	update, _ := set.encodeUnderBudget(*sums, len(payloads), stepCodes, budgetBytes)
+	return update, nil
+}

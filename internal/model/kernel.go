@@ -1,0 +1,112 @@
+package model
+
+import "math/bits"
+
+// The kernels work on at most blockSize values. A kernel that writes a bitmap zeroes the rest of its last word.
+
+// maxSquareSum is the value at which sumSquares saturates. It is above the square of every norm bound.
+const maxSquareSum = 1 << 60
+
+// compactNonzero marks the nonzero values of source in plane, and returns them, less decrement, as a prefix of target.
+// source may be a prefix of target.
+func compactNonzero(target *levelBuffer, plane *bitmap, source []int32, decrement int32) []int32 {
+	count := 0
+	for i := 0; i < len(source); i += 64 {
+		var word uint64
+		for j, value := range source[i:min(i+64, len(source))] {
+			isNonzero := uint32(value|-value) >> 31
+			word |= uint64(isNonzero) << (j & 63)
+			target[count] = value - decrement
+			count += int(isNonzero)
+		}
+		plane[i/64] = word
+	}
+	return target[:count]
+}
+
+// expandNonzero inverts compactNonzero. source has one value per set bit of plane and does not overlap target.
+func expandNonzero(target []int32, plane *bitmap, source []int32, increment int32) {
+	clear(target)
+	count := 0
+	for i, word := range plane[:countWords(len(target))] {
+		for ; word != 0; word &= word - 1 {
+			target[i*64+bits.TrailingZeros64(word)] = source[count] + increment
+			count++
+		}
+	}
+}
+
+// splitSigns marks the negative values in signs, replaces each value with its magnitude less 1, and returns their sum.
+func splitSigns(values []int32, signs *bitmap) (sum uint64) {
+	clear(signs[:countWords(len(values))])
+	for i, value := range values {
+		sign := value >> 31
+		signs[i/64] |= uint64(sign&1) << (i & 63)
+		values[i] = (value ^ sign) - sign - 1
+		sum += uint64(values[i])
+	}
+	return sum
+}
+
+// mergeSigns inverts splitSigns.
+func mergeSigns(values []int32, signs *bitmap) {
+	for i, value := range values {
+		sign := -int32(signs[i/64] >> (i & 63) & 1)
+		values[i] = ((value + 1) ^ sign) - sign
+	}
+}
+
+// shiftOutBits moves the lowest bit of each value to plane.
+func shiftOutBits(values []int32, plane *bitmap) {
+	clear(plane[:countWords(len(values))])
+	for i, value := range values {
+		plane[i/64] |= uint64(value&1) << (i & 63)
+		values[i] = value >> 1
+	}
+}
+
+// shiftInBits inverts shiftOutBits.
+func shiftInBits(values []int32, plane *bitmap) {
+	for i, value := range values {
+		values[i] = value<<1 | int32(plane[i/64]>>(i&63)&1)
+	}
+}
+
+// sumSquares returns the sum of the squares of values, or maxSquareSum if that is less.
+func sumSquares(values []int32) (sum uint64) {
+	for _, value := range values {
+		sum = min(sum+uint64(int64(value)*int64(value)), maxSquareSum)
+	}
+	return sum
+}
+
+// addScaled adds levels * step to target and saturates at maxMagnitude.
+func addScaled(target, levels []int32, step int32) {
+	for i, level := range levels[:len(target)] {
+		target[i] = max(-maxMagnitude, min(target[i]+level*step, maxMagnitude))
+	}
+}
+
+// divisor divides by multiplication, exactly for every numerator below 2^31.
+type divisor struct {
+	value, multiplier, shift uint32
+}
+
+func newDivisor(value uint32) divisor {
+	shift := 31 + uint32(bits.Len32(value-1))
+	return divisor{value: value, multiplier: uint32((1<<shift + uint64(value) - 1) / uint64(value)), shift: shift}
+}
+
+// divideRounded sets target to source / by, rounded to nearest with ties to even. Each magnitude plus half of the
+// divisor must be below 2^31.
+func divideRounded(target, source []int32, by divisor) {
+	for i, value := range source[:len(target)] {
+		sign := value >> 31
+		numerator := uint32((value^sign)-sign) + by.value/2
+		quotient := uint32(uint64(numerator) * uint64(by.multiplier) >> (by.shift & 63))
+		if (numerator-quotient*by.value)|by.value&1 == 0 {
+			quotient &^= 1
+		}
+		target[i] = (int32(quotient) ^ sign) - sign
+	}
+}

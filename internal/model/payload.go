@@ -1,0 +1,207 @@
+package model
+
+import (
+	"bytes"
+	"math/bits"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const (
+	formatVersion = 1
+	stepCodeBits  = 9
+	// maxStepCode is the code of 2 * MaxDeltaNorm, a step at which every valid value rounds to 0.
+	maxStepCode = 400
+)
+
+// decodeStep returns the step of a code: 0 to 31, and then 16 steps per power of two.
+func decodeStep(code int) int32 {
+	if code < 32 {
+		return int32(code)
+	}
+	return int32(16+code%16) << (code/16 - 1)
+}
+
+// findStepCode returns the code of the largest step that is not above step, and at least 1.
+func findStepCode(step uint64) int {
+	exponent := max(0, bits.Len64(step)-5)
+	return max(1, min(16*exponent+int(step>>exponent), maxStepCode))
+}
+
+// tensorRange locates a tensor in the vector of its kind.
+type tensorRange struct {
+	*apiv1.Tensor
+	start, size int
+}
+
+func (t tensorRange) sliceValues(vector []int32) []int32 { return vector[t.start : t.start+t.size] }
+
+// tensorSet is the tensors of one payload, in manifest order.
+type tensorSet struct {
+	tensors []tensorRange
+	// vectorSize is the size of all tensors of this kind, and weightCount that of the tensors in the set.
+	vectorSize, weightCount int
+	shapeTag                byte
+}
+
+func (s *tensorSet) addTensor(tensor tensorRange) {
+	s.tensors = append(s.tensors, tensor)
+	s.weightCount += tensor.size
+	s.shapeTag = byte((int(s.shapeTag)*31 + tensor.size) % 251)
+}
+
+func (s *tensorSet) getHeaderBytes() int { return 2 + (len(s.tensors)*stepCodeBits+7)/8 }
+
+func (s *tensorSet) appendHeader(data []byte, stepCodes []int) []byte {
+	writer := bitWriter{data: append(data, formatVersion, s.shapeTag)}
+	for _, code := range stepCodes {
+		writer.writeBits(uint64(code), stepCodeBits)
+	}
+	writer.writePadding()
+	return writer.data
+}
+
+var payloadBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodePayload encodes vector / count, rounded to the given steps.
+func (s *tensorSet) encodePayload(vector []int32, count int, stepCodes []int) []byte {
+	buffer := payloadBufferPool.Get().(*[]byte)
+	defer payloadBufferPool.Put(buffer)
+	*buffer = s.appendHeader((*buffer)[:0], stepCodes)
+	for i, tensor := range s.tensors {
+		*buffer = appendTensor(*buffer, tensor.sliceValues(vector), count, stepCodes[i])
+	}
+	return bytes.Clone(*buffer)
+}
+
+// appendTensor appends the blocks of values / count, rounded to the step of stepCode.
+func appendTensor(data []byte, values []int32, count, stepCode int) []byte {
+	if stepCode == 0 {
+		return data
+	}
+	coder := blockCoderPool.Get().(*blockCoder)
+	defer blockCoderPool.Put(coder)
+	writer := bitWriter{data: data}
+	by := newDivisor(uint32(count) * uint32(decodeStep(stepCode)))
+	for start := 0; start < len(values); start += blockSize {
+		levels := coder.front[:min(blockSize, len(values)-start)]
+		divideRounded(levels, values[start:], by)
+		coder.writeBlock(&writer, levels)
+	}
+	return writer.data
+}
+
+// payloadKind selects the norm bound of a payload, as a multiple of the manifest's.
+type payloadKind uint64
+
+const (
+	// checkpointPayload has no norm bound. Its steps are 0 or 1.
+	checkpointPayload payloadKind = 0
+	deltaPayload      payloadKind = 1
+	// updatePayload allows for rounding, which at most doubles a value.
+	updatePayload payloadKind = 2
+)
+
+// payloadDecoder decodes and validates one payload, block by block.
+type payloadDecoder struct {
+	reader    bitReader
+	kind      payloadKind
+	stepCodes []int
+	// squareSum is that of the current tensor's levels so far.
+	squareSum uint64
+}
+
+func refuseMalformed(format string, arguments ...any) *apiv1.Refusal {
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, format, arguments...)
+}
+
+func (s *tensorSet) readHeader(payload []byte, kind payloadKind) (payloadDecoder, *apiv1.Refusal) {
+	decoder := payloadDecoder{reader: bitReader{data: payload, position: 16}, kind: kind}
+	switch {
+	case len(payload) > 0 && payload[0] != formatVersion:
+		return decoder, refuseMalformed("the payload has format version %d, and this build reads version %d", payload[0], formatVersion)
+	case len(payload) > 1 && payload[1] != s.shapeTag:
+		return decoder, refuseMalformed("the payload has shape tag %d, expected %d for %d weights in %d tensors: check the model and the phase",
+			payload[1], s.shapeTag, s.weightCount, len(s.tensors))
+	case len(payload) < s.getHeaderBytes():
+		return decoder, refuseMalformed("the payload is truncated after %d bytes of a %d-byte header", len(payload), s.getHeaderBytes())
+	}
+	maxCode := maxStepCode
+	if kind == checkpointPayload {
+		maxCode = 1
+	}
+	decoder.stepCodes = make([]int, len(s.tensors))
+	for i, tensor := range s.tensors {
+		if decoder.stepCodes[i] = int(decoder.reader.readBits(stepCodeBits)); decoder.stepCodes[i] > maxCode {
+			return decoder, refuseMalformed("tensor %q has step code %d, above the limit of %d", tensor.GetName(), decoder.stepCodes[i], maxCode)
+		}
+	}
+	if !decoder.reader.skipPadding() {
+		return decoder, refuseMalformed("the padding of the header is not zero")
+	}
+	return decoder, nil
+}
+
+// addBlock decodes the block at index start of a tensor, and adds its values to vector unless that is nil.
+func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step int32, start int, vector []int32) *apiv1.Refusal {
+	levelCount := min(blockSize, tensor.size-start)
+	nonzeroLevels, err := coder.readBlock(&d.reader, levelCount)
+	if err != nil {
+		return refuseMalformed("tensor %q, block at index %d: %v", tensor.GetName(), start, err)
+	}
+	if start == 0 {
+		d.squareSum = 0
+	}
+	if d.kind != checkpointPayload {
+		maxNorm := uint64(d.kind) * tensor.GetMaxDeltaNorm()
+		if d.squareSum += sumSquares(nonzeroLevels); !isWithinNorm(d.squareSum, step, maxNorm) {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED,
+				"tensor %q exceeds max_delta_norm %d: its step is %d and its squared levels sum to at least %d; clip the delta",
+				tensor.GetName(), maxNorm, step, d.squareSum)
+		}
+	}
+	if vector != nil && len(nonzeroLevels) > 0 {
+		addScaled(tensor.sliceValues(vector)[start:start+levelCount], coder.expandBlock(nonzeroLevels, levelCount), step)
+	}
+	return nil
+}
+
+func isWithinNorm(levelSquareSum uint64, step int32, maxNorm uint64) bool {
+	return levelSquareSum <= maxNorm*maxNorm/(uint64(step)*uint64(step))
+}
+
+// addPayloads validates payloads and adds their values to vector unless that is nil. It interleaves their blocks, so
+// that each part of vector is loaded into the cache once. It returns the largest step code of each tensor.
+func (s *tensorSet) addPayloads(vector []int32, kind payloadKind, payloads ...[]byte) ([]int, *apiv1.Refusal) {
+	decoders := make([]payloadDecoder, len(payloads))
+	for i, payload := range payloads {
+		var refusal *apiv1.Refusal
+		if decoders[i], refusal = s.readHeader(payload, kind); refusal != nil {
+			return nil, refusal
+		}
+	}
+	coder := blockCoderPool.Get().(*blockCoder)
+	defer blockCoderPool.Put(coder)
+	maxStepCodes := make([]int, len(s.tensors))
+	for tensorIndex, tensor := range s.tensors {
+		for start := 0; start < tensor.size; start += blockSize {
+			for i := range decoders {
+				code := decoders[i].stepCodes[tensorIndex]
+				if code == 0 {
+					continue
+				}
+				maxStepCodes[tensorIndex] = max(maxStepCodes[tensorIndex], code)
+				if refusal := decoders[i].addBlock(coder, tensor, decodeStep(code), start, vector); refusal != nil {
+					return nil, refusal
+				}
+			}
+		}
+	}
+	for _, decoder := range decoders {
+		if byteCount := len(decoder.reader.data) - decoder.reader.position/8; byteCount > 0 {
+			return nil, refuseMalformed("the payload has %d trailing bytes after its last block", byteCount)
+		}
+	}
+	return maxStepCodes, nil
+}

@@ -1,0 +1,44 @@
+package model
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func newSyntheticLayout(t testing.TB, deltaBytes int) *Layout {
+	model, err := NewSyntheticModel(deltaBytes)
+	require.NoError(t, err)
+	layout, err := NewLayout(model)
+	require.NoError(t, err)
+	return layout
+}
+
+func TestSyntheticDeltasAreValidAndCloseToTheirSize(t *testing.T) {
+	for _, deltaBytes := range []int{32, 300, 2048, 16_000, 399_999} {
+		layout := newSyntheticLayout(t, deltaBytes)
+		require.EqualValues(t, 12, layout.GetRoundCount())
+		var payloads [][]byte
+		for seed := range uint64(3) {
+			payload := layout.GenerateSyntheticDelta(0, seed)
+			require.Nil(t, layout.ValidateDelta(0, payload))
+			require.LessOrEqual(t, len(payload), deltaBytes)
+			require.Greater(t, len(payload), deltaBytes*97/100-12)
+			require.Equal(t, payload, layout.GenerateSyntheticDelta(0, seed))
+			require.NotContains(t, payloads, payload)
+			payloads = append(payloads, payload)
+		}
+		update, err := layout.AverageDeltas(0, payloads, apiv1.MaxBudgetBytes)
+		require.NoError(t, err)
+		require.Less(t, len(update), apiv1.MaxBudgetBytes)
+		t.Logf("deltaBytes %d: deltas of %d, %d and %d bytes, update of %d", deltaBytes, len(payloads[0]), len(payloads[1]), len(payloads[2]), len(update))
+		require.Nil(t, layout.ValidateDelta(1, layout.GenerateSyntheticDelta(1, 0)))
+	}
+}
+
+func TestSyntheticModelRefusesTheBudget(t *testing.T) {
+	_, err := NewSyntheticModel(apiv1.MaxBudgetBytes)
+	require.ErrorContains(t, err, "is 400000, expected 32 to 399999")
+}
