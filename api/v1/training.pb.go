@@ -494,6 +494,136 @@ func (x *StyleResult) GetWarmStart() []byte {
 	return nil
 }
 
+// TrainingTask is the unit of work of an executor. It holds one of pretrain_seed, round and generator.
+type TrainingTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Model         string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	PretrainSeed  *uint64                `protobuf:"varint,2,opt,name=pretrain_seed,json=pretrainSeed,proto3,oneof" json:"pretrain_seed,omitempty"`
+	Round         *RoundTask             `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
+	Generator     *GeneratorTask         `protobuf:"bytes,4,opt,name=generator,proto3" json:"generator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrainingTask) Reset() {
+	*x = TrainingTask{}
+	mi := &file_api_v1_training_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrainingTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrainingTask) ProtoMessage() {}
+
+func (x *TrainingTask) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrainingTask.ProtoReflect.Descriptor instead.
+func (*TrainingTask) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TrainingTask) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *TrainingTask) GetPretrainSeed() uint64 {
+	if x != nil && x.PretrainSeed != nil {
+		return *x.PretrainSeed
+	}
+	return 0
+}
+
+func (x *TrainingTask) GetRound() *RoundTask {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+func (x *TrainingTask) GetGenerator() *GeneratorTask {
+	if x != nil {
+		return x.Generator
+	}
+	return nil
+}
+
+// TrainingResult holds the field that corresponds to the task's.
+type TrainingResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Base          []byte                 `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
+	Round         *RoundResult           `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
+	Generator     *GeneratorResult       `protobuf:"bytes,3,opt,name=generator,proto3" json:"generator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrainingResult) Reset() {
+	*x = TrainingResult{}
+	mi := &file_api_v1_training_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrainingResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrainingResult) ProtoMessage() {}
+
+func (x *TrainingResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrainingResult.ProtoReflect.Descriptor instead.
+func (*TrainingResult) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TrainingResult) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *TrainingResult) GetRound() *RoundResult {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+func (x *TrainingResult) GetGenerator() *GeneratorResult {
+	if x != nil {
+		return x.Generator
+	}
+	return nil
+}
+
 var File_api_v1_training_proto protoreflect.FileDescriptor
 
 const file_api_v1_training_proto_rawDesc = "" +
@@ -538,7 +668,17 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12$\n" +
 	"\x0eheld_out_error\x18\x02 \x01(\x01R\fheldOutError\x12\x1d\n" +
 	"\n" +
-	"warm_start\x18\x03 \x01(\fR\twarmStartB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"warm_start\x18\x03 \x01(\fR\twarmStart\"\xca\x01\n" +
+	"\fTrainingTask\x12\x14\n" +
+	"\x05model\x18\x01 \x01(\tR\x05model\x12(\n" +
+	"\rpretrain_seed\x18\x02 \x01(\x04H\x00R\fpretrainSeed\x88\x01\x01\x12-\n" +
+	"\x05round\x18\x03 \x01(\v2\x17.sketchmix.v1.RoundTaskR\x05round\x129\n" +
+	"\tgenerator\x18\x04 \x01(\v2\x1b.sketchmix.v1.GeneratorTaskR\tgeneratorB\x10\n" +
+	"\x0e_pretrain_seed\"\x92\x01\n" +
+	"\x0eTrainingResult\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\fR\x04base\x12/\n" +
+	"\x05round\x18\x02 \x01(\v2\x19.sketchmix.v1.RoundResultR\x05round\x12;\n" +
+	"\tgenerator\x18\x03 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\tgeneratorB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_training_proto_rawDescOnce sync.Once
@@ -552,7 +692,7 @@ func file_api_v1_training_proto_rawDescGZIP() []byte {
 	return file_api_v1_training_proto_rawDescData
 }
 
-var file_api_v1_training_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_v1_training_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_v1_training_proto_goTypes = []any{
 	(*RoundTask)(nil),       // 0: sketchmix.v1.RoundTask
 	(*RoundResult)(nil),     // 1: sketchmix.v1.RoundResult
@@ -560,15 +700,21 @@ var file_api_v1_training_proto_goTypes = []any{
 	(*MemberStyle)(nil),     // 3: sketchmix.v1.MemberStyle
 	(*GeneratorResult)(nil), // 4: sketchmix.v1.GeneratorResult
 	(*StyleResult)(nil),     // 5: sketchmix.v1.StyleResult
+	(*TrainingTask)(nil),    // 6: sketchmix.v1.TrainingTask
+	(*TrainingResult)(nil),  // 7: sketchmix.v1.TrainingResult
 }
 var file_api_v1_training_proto_depIdxs = []int32{
 	3, // 0: sketchmix.v1.GeneratorTask.members:type_name -> sketchmix.v1.MemberStyle
 	5, // 1: sketchmix.v1.GeneratorResult.styles:type_name -> sketchmix.v1.StyleResult
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: sketchmix.v1.TrainingTask.round:type_name -> sketchmix.v1.RoundTask
+	2, // 3: sketchmix.v1.TrainingTask.generator:type_name -> sketchmix.v1.GeneratorTask
+	1, // 4: sketchmix.v1.TrainingResult.round:type_name -> sketchmix.v1.RoundResult
+	4, // 5: sketchmix.v1.TrainingResult.generator:type_name -> sketchmix.v1.GeneratorResult
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_training_proto_init() }
@@ -576,13 +722,14 @@ func file_api_v1_training_proto_init() {
 	if File_api_v1_training_proto != nil {
 		return
 	}
+	file_api_v1_training_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_training_proto_rawDesc), len(file_api_v1_training_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,57 @@
+package scheduler
+
+import "time"
+
+const (
+	// smoothingDivisor gives each new measurement a weight of 1/4 in a moving average.
+	smoothingDivisor = 4
+	// Assumptions that the first measurement replaces.
+	initialRoundDuration   = 20 * time.Millisecond
+	initialTaskDuration    = time.Second
+	initialDurationPerByte = 8 * time.Microsecond // 1 Mbit/s
+)
+
+// costClass groups the jobs that take about the same time.
+type costClass struct {
+	kind  Kind
+	model string
+	phase uint32
+}
+
+// estimates holds moving averages of measured durations.
+type estimates struct {
+	computeDurations map[costClass]time.Duration
+	secondsPerByte   float64
+}
+
+func newEstimates() estimates {
+	return estimates{computeDurations: map[costClass]time.Duration{}, secondsPerByte: initialDurationPerByte.Seconds()}
+}
+
+func getCostClass(job *Job) costClass { return costClass{job.Kind, job.Model, job.Phase} }
+
+func (e *estimates) recordCompute(job *Job, duration time.Duration) {
+	class := getCostClass(job)
+	if average, isMeasured := e.computeDurations[class]; isMeasured {
+		duration = average + (duration-average)/smoothingDivisor
+	}
+	e.computeDurations[class] = duration
+}
+
+func (e *estimates) estimateCompute(job *Job) time.Duration {
+	if average, isMeasured := e.computeDurations[getCostClass(job)]; isMeasured {
+		return average
+	}
+	if job.Kind == KindRound {
+		return initialRoundDuration
+	}
+	return initialTaskDuration
+}
+
+func (e *estimates) recordUpload(sizeBytes int, duration time.Duration) {
+	e.secondsPerByte += (duration.Seconds()/float64(sizeBytes) - e.secondsPerByte) / smoothingDivisor
+}
+
+func (e *estimates) estimateUpload(sizeBytes int) time.Duration {
+	return time.Duration(e.secondsPerByte * float64(sizeBytes) * float64(time.Second))
+}

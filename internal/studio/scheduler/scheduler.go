@@ -1,0 +1,201 @@
+// Package scheduler orders a studio's compute and uplink work over all its mixes. It has no I/O and no clock: the caller
+// reports what happened and when, and Dispatch returns the jobs that may proceed. policy.go holds every tunable choice.
+//
+// A job moves through these stages, and Remove takes it out of any of them:
+//
+//	QueueCompute -> Dispatch -> FinishCompute -> QueueUpload -> Dispatch -> FinishUpload
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// Kind is what a job computes.
+type Kind int
+
+// The kinds of job. Only a round uploads.
+const (
+	KindPretrain Kind = iota
+	KindRound
+	KindGenerator
+	// KindRecovery trains the lost generator of a mix that has ended.
+	KindRecovery
+)
+
+type stage int
+
+const (
+	stageIdle stage = iota
+	stageComputeQueued
+	stageComputing
+	stageComputed
+	stageUploadQueued
+	stageUploading
+)
+
+// Job is one task and, for a round, the upload of its delta. The exported fields must not change while it is scheduled.
+type Job struct {
+	Kind Kind
+	// Mix is the mix's number. A lower number is an older mix.
+	Mix   uint64
+	Model string
+	Phase uint32
+	// IsSkippable is set for a round that the mix's result does not depend on this studio for.
+	IsSkippable bool
+	// EstimatedDeltaBytes is 0 for a job that uploads nothing.
+	EstimatedDeltaBytes int
+
+	// uploadBytes is EstimatedDeltaBytes until QueueUpload supplies the actual size.
+	uploadBytes int
+	stage       stage
+	stageStart  time.Time
+}
+
+// isLarge reports whether the job's upload occupies the uplink for long enough to need ordering.
+func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
+
+// Scheduler is not safe for concurrent use.
+type Scheduler struct {
+	slotCount   int
+	isSuspended bool
+	// jobs holds every job whose stage is not stageIdle, in order of arrival.
+	jobs      []*Job
+	estimates estimates
+	// lastGeneratorEnd is when a generator job last released its slot.
+	lastGeneratorEnd time.Time
+	// lastUploadEnd is when a large upload last ended. Large uploads are sent one after another.
+	lastUploadEnd time.Time
+}
+
+// New returns a scheduler with slotCount compute slots.
+func New(slotCount int) *Scheduler {
+	return &Scheduler{slotCount: slotCount, estimates: newEstimates()}
+}
+
+// SetSuspended stops or resumes the dispatch of compute work. Uploads continue.
+func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended }
+
+// QueueCompute makes job wait for a slot.
+func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
+	job.uploadBytes = job.EstimatedDeltaBytes
+	s.setStage(job, stageComputeQueued, now)
+}
+
+// FinishCompute releases job's slot. The time for which a completed task held it updates the estimates.
+func (s *Scheduler) FinishCompute(job *Job, isCompleted bool, now time.Time) {
+	if isCompleted {
+		s.estimates.recordCompute(job, now.Sub(job.stageStart))
+	}
+	if job.Kind == KindGenerator {
+		s.lastGeneratorEnd = now
+	}
+	s.setStage(job, stageComputed, now)
+}
+
+// QueueUpload makes job wait for the uplink. A job with a stored delta starts here.
+func (s *Scheduler) QueueUpload(job *Job, sizeBytes int, now time.Time) {
+	job.uploadBytes = sizeBytes
+	s.setStage(job, stageUploadQueued, now)
+}
+
+// FinishUpload removes job. The duration of an acknowledged large upload updates the estimates.
+func (s *Scheduler) FinishUpload(job *Job, isAcknowledged bool, now time.Time) {
+	if job.isLarge() {
+		if isAcknowledged {
+			s.estimates.recordUpload(job.uploadBytes, now.Sub(findLater(job.stageStart, s.lastUploadEnd)))
+		}
+		s.lastUploadEnd = now
+	}
+	s.Remove(job)
+}
+
+// Remove releases whatever job holds. The job may be queued again.
+func (s *Scheduler) Remove(job *Job) {
+	job.stage = stageIdle
+	s.jobs = slices.DeleteFunc(s.jobs, func(other *Job) bool { return other == job })
+}
+
+// Dispatch returns the jobs that now hold a slot and those that may now upload. Call it after every other change.
+func (s *Scheduler) Dispatch(now time.Time) (computeJobs, uploadJobs []*Job) {
+	for job := s.selectUpload(now); job != nil; job = s.selectUpload(now) {
+		s.setStage(job, stageUploading, now)
+		uploadJobs = append(uploadJobs, job)
+	}
+	for job := s.selectCompute(now); job != nil; job = s.selectCompute(now) {
+		s.setStage(job, stageComputing, now)
+		computeJobs = append(computeJobs, job)
+	}
+	return computeJobs, uploadJobs
+}
+
+// EstimateBacklog returns the time that the slots or the uplink, whichever is busier, need for the scheduled jobs.
+func (s *Scheduler) EstimateBacklog(now time.Time) time.Duration {
+	var computeTime time.Duration
+	uploadBytes := 0
+	for _, job := range s.jobs {
+		switch job.stage {
+		case stageComputeQueued:
+			computeTime += s.EstimateCompute(job)
+		case stageComputing:
+			computeTime += max(0, s.EstimateCompute(job)-now.Sub(job.stageStart))
+		default:
+		}
+		uploadBytes += job.uploadBytes
+	}
+	return max(computeTime/time.Duration(s.slotCount), s.estimates.estimateUpload(uploadBytes))
+}
+
+// EstimateCompute returns the time for which job will hold a slot.
+func (s *Scheduler) EstimateCompute(job *Job) time.Duration { return s.estimates.estimateCompute(job) }
+
+func (s *Scheduler) selectUpload(now time.Time) *Job {
+	isFull := s.countJobs(func(job *Job) bool { return job.stage == stageUploading && job.isLarge() }) >= maxLargeUploadCount
+	return s.selectFirst(now, func(job *Job) bool { return job.stage == stageUploadQueued && !(isFull && job.isLarge()) })
+}
+
+func (s *Scheduler) selectCompute(now time.Time) *Job {
+	if s.isSuspended || s.countJobs(func(job *Job) bool { return job.stage == stageComputing }) >= s.slotCount {
+		return nil
+	}
+	largeDeltaCount := s.countJobs(func(job *Job) bool { return job.stage >= stageComputing && job.isLarge() })
+	return s.selectFirst(now, func(job *Job) bool {
+		return job.stage == stageComputeQueued && (!job.isLarge() || largeDeltaCount < s.getLargeDeltaLimit(job))
+	})
+}
+
+func (s *Scheduler) selectFirst(now time.Time, isEligible func(*Job) bool) *Job {
+	var first *Job
+	for _, job := range s.jobs {
+		if isEligible(job) && (first == nil || s.compareJobs(job, first, now) < 0) {
+			first = job
+		}
+	}
+	return first
+}
+
+func (s *Scheduler) countJobs(isCounted func(*Job) bool) int {
+	count := 0
+	for _, job := range s.jobs {
+		if isCounted(job) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Scheduler) setStage(job *Job, next stage, now time.Time) {
+	if job.stage == stageIdle {
+		s.jobs = append(s.jobs, job)
+	}
+	job.stage, job.stageStart = next, now
+}
+
+func findLater(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}

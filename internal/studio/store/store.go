@@ -1,0 +1,225 @@
+// Package store holds a studio agent's state in one Pebble database.
+//
+// Writes reach the log in call order and are durable after the next Sync. Concurrent Sync calls share one fsync. So a
+// crash loses a suffix of the unsynced writes, and never an earlier write without the later ones.
+//
+// Keys begin with one byte. Numbers are big-endian, so that keys sort by them.
+//
+//	f                    format version
+//	s                    studio and cluster that own the store
+//	c                    highest mix number copied from the coordinator's list
+//	m mix                storepb.MixRecord
+//	i id                 number of the studio's own mix with that ID
+//	l mix                present while the mix is live
+//	v mix version        apiv1.GetVersionsResponse, while the mix is live
+//	d mix                storepb.Delta, while the mix is live
+//	g mix                storepb.Generator; removed only by DeleteMix
+//	b model              pretrained base generator
+//	w model 0x00 studio  warm start of a style
+//	e time sequence      apiv1.LedgerEntry
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+)
+
+const formatVersion = 1
+
+const (
+	prefixFormat    = 'f'
+	prefixOwner     = 's'
+	prefixCursor    = 'c'
+	prefixMix       = 'm'
+	prefixID        = 'i'
+	prefixLive      = 'l'
+	prefixVersion   = 'v'
+	prefixDelta     = 'd'
+	prefixGenerator = 'g'
+	prefixBase      = 'b'
+	prefixWarmStart = 'w'
+	prefixLedger    = 'e'
+)
+
+// Store is safe for concurrent use. A getter returns nil for a record that does not exist.
+type Store struct {
+	database *pebble.DB
+}
+
+// Open opens or creates the store in directory, and locks it against other processes. owner identifies the studio and
+// its cluster. Mix numbers are unique only within a cluster, so a store of another owner is refused.
+func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {
+	database, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: pebbleLogger{logger}})
+	if err != nil {
+		return nil, fmt.Errorf("open the state directory %s (is another agent running with the same --home?): %w", directory, err)
+	}
+	store := &Store{database: database}
+	if err := store.checkHeader(owner); err != nil {
+		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
+	}
+	return store, nil
+}
+
+func (s *Store) checkHeader(owner string) error {
+	version, err := s.getNumber([]byte{prefixFormat})
+	if err != nil {
+		return err
+	}
+	if version == 0 {
+		return errors.Join(s.put([]byte{prefixOwner}, []byte(owner)), s.putNumber([]byte{prefixFormat}, formatVersion), s.Sync())
+	}
+	if version > formatVersion {
+		return fmt.Errorf("format version %d is newer than %d; install a newer sketchmix", version, formatVersion)
+	}
+	storedOwner, err := s.get([]byte{prefixOwner})
+	if err == nil && string(storedOwner) != owner {
+		return fmt.Errorf("it belongs to %s, but the identity is %s; use another --home", storedOwner, owner)
+	}
+	return err
+}
+
+// Sync makes all earlier writes durable.
+func (s *Store) Sync() error { return s.database.LogData(nil, pebble.Sync) }
+
+// Close syncs and closes the store.
+func (s *Store) Close() error { return errors.Join(s.Sync(), s.database.Close()) }
+
+// GetBase returns the pretrained base generator of model.
+func (s *Store) GetBase(model string) ([]byte, error) { return s.get(makeTextKey(prefixBase, model)) }
+
+// PutBase stores the pretrained base generator of model.
+func (s *Store) PutBase(model string, base []byte) error {
+	return s.put(makeTextKey(prefixBase, model), base)
+}
+
+// GetWarmStart returns what was last learned of studio's style with model.
+func (s *Store) GetWarmStart(model, studio string) ([]byte, error) {
+	return s.get(makeTextKey(prefixWarmStart, model+"\x00"+studio))
+}
+
+// PutWarmStart stores what was learned of studio's style with model.
+func (s *Store) PutWarmStart(model, studio string, warmStart []byte) error {
+	return s.put(makeTextKey(prefixWarmStart, model+"\x00"+studio), warmStart)
+}
+
+func makeTextKey(prefix byte, text string) []byte { return append([]byte{prefix}, text...) }
+
+func makeKey(prefix byte, numbers ...uint64) []byte {
+	key := []byte{prefix}
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+func (s *Store) get(key []byte) ([]byte, error) {
+	value, closer, err := s.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return append([]byte{}, value...), closer.Close()
+}
+
+func (s *Store) put(key, value []byte) error { return s.database.Set(key, value, pebble.NoSync) }
+
+// getNumber returns 0 for a key that does not exist.
+func (s *Store) getNumber(key []byte) (uint64, error) {
+	value, err := s.get(key)
+	number, _ := binary.Uvarint(value)
+	return number, err
+}
+
+func (s *Store) putNumber(key []byte, number uint64) error {
+	return s.put(key, binary.AppendUvarint(nil, number))
+}
+
+// messagePointer is the pointer type of the generated message T.
+type messagePointer[T any] interface {
+	*T
+	proto.Message
+}
+
+func getMessage[T any, P messagePointer[T]](store *Store, key []byte) (P, error) {
+	value, err := store.get(key)
+	if value == nil {
+		return nil, err
+	}
+	message := P(new(T))
+	return message, proto.Unmarshal(value, message)
+}
+
+func putMessage(writer pebble.Writer, key []byte, message proto.Message) error {
+	value, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return writer.Set(key, value, pebble.NoSync)
+}
+
+// ErrStop, returned by a visitor, ends an iteration without an error.
+var ErrStop = errors.New("stop the iteration")
+
+// keyRange is the keys from lower up to, and not including, upper.
+type keyRange struct {
+	lower, upper []byte
+	isReversed   bool
+}
+
+func makePrefixRange(prefix byte) keyRange {
+	return keyRange{lower: []byte{prefix}, upper: []byte{prefix + 1}}
+}
+
+// visitRange calls visit with a key and a value that are valid only during the call.
+func visitRange(reader pebble.Reader, keys keyRange, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
+	if err != nil {
+		return err
+	}
+	seek, advance := iterator.First, iterator.Next
+	if keys.isReversed {
+		seek, advance = iterator.Last, iterator.Prev
+	}
+	for isValid := seek(); isValid && err == nil; isValid = advance() {
+		err = visit(iterator.Key(), iterator.Value())
+	}
+	if errors.Is(err, ErrStop) {
+		err = nil
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func visitMessages[T any, P messagePointer[T]](store *Store, keys keyRange, visit func(P) error) error {
+	return visitRange(store.database, keys, func(key, value []byte) error {
+		message := P(new(T))
+		if err := proto.Unmarshal(value, message); err != nil {
+			return fmt.Errorf("record %x is corrupt: %w", bytes.Clone(key), err)
+		}
+		return visit(message)
+	})
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (p pebbleLogger) Infof(format string, arguments ...any) {
+	p.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (p pebbleLogger) Errorf(format string, arguments ...any) {
+	p.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when its log cannot be written.
+func (p pebbleLogger) Fatalf(format string, arguments ...any) {
+	p.Errorf(format, arguments...)
+	panic(fmt.Sprintf(format, arguments...))
+}
