@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 		newCoordinatorCommand(),
 		newDatasetCommand(),
+		newScenarioCommand(),
 		newStudioCommand(),
 		newVersionCommand(),
 	)

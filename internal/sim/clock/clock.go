@@ -1,0 +1,38 @@
+// Package clock provides the cancellable waits of a simulation.
+package clock
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// SleepUntil returns nil at wakeTime, or the cause of ctx's cancellation if that comes first.
+func SleepUntil(ctx context.Context, wakeTime time.Time) error {
+	if duration := time.Until(wakeTime); duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// RetryUntilSuccess calls attempt, with interval between calls, until it returns nil or ctx ends. The error then wraps
+// the cause of the cancellation and quotes the last attempt's error.
+func RetryUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) error {
+	for {
+		attemptErr := attempt()
+		if attemptErr == nil {
+			return nil
+		}
+		if err := SleepUntil(ctx, time.Now().Add(interval)); err != nil {
+			return fmt.Errorf("%w (last attempt: %s)", err, attemptErr.Error())
+		}
+	}
+}
+
+// ConvertSeconds converts a time in seconds, the unit of scenarios and reports, to a duration.
+func ConvertSeconds(seconds float64) time.Duration {
+	return time.Duration(seconds * float64(time.Second))
+}

@@ -1,0 +1,22 @@
+package process
+
+import (
+	"os"
+	"syscall"
+)
+
+func newProcessAttributes() *syscall.SysProcAttr {
+	return nil
+}
+
+func getPeakRSSBytes(state *os.ProcessState) int64 {
+	return state.SysUsage().(*syscall.Rusage).Maxrss
+}
+
+// setPaused does not wait, because macOS suspends the whole task when it delivers SIGSTOP.
+func setPaused(child *os.Process, isPaused bool) error {
+	if isPaused {
+		return child.Signal(syscall.SIGSTOP)
+	}
+	return child.Signal(syscall.SIGCONT)
+}

@@ -1,0 +1,46 @@
+package process
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/sim/clock"
+)
+
+// stopTimeout bounds the wait for a thread that is in an uninterruptible system call, such as fsync.
+const stopTimeout = time.Minute
+
+// newProcessAttributes makes the kernel kill the child when the simulator dies.
+func newProcessAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
+
+func getPeakRSSBytes(state *os.ProcessState) int64 {
+	return int64(state.SysUsage().(*syscall.Rusage).Maxrss) << 10 //nolint:unconvert // Maxrss is int32 on 32-bit platforms.
+}
+
+func setPaused(child *os.Process, isPaused bool) error {
+	if !isPaused {
+		return child.Signal(syscall.SIGCONT)
+	}
+	if err := child.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	return clock.RetryUntilSuccess(ctx, time.Millisecond, func() error {
+		paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", child.Pid))
+		for _, path := range paths {
+			// The thread's state follows the parenthesized command name. An unreadable file is an exited thread.
+			if content, readErr := os.ReadFile(path); readErr == nil && !bytes.Contains(content, []byte(") T ")) {
+				return fmt.Errorf("%s reports a thread that has not stopped", path)
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,169 @@
+// Package scenario reads, validates, generates and writes the input of a simulation.
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Scenario describes a consortium, its mix requests and the faults that it suffers.
+type Scenario struct {
+	Name string `json:"name"`
+	// Seed determines the drawn data.
+	Seed             int64    `json:"seed"`
+	CoordinatorNodes int      `json:"coordinator_nodes"`
+	Studios          []Studio `json:"studios"`
+	Mixes            []Mix    `json:"mixes"`
+	Faults           []Fault  `json:"faults"`
+}
+
+// Studio describes one studio's data, compute and link. A rate of 0 is unlimited.
+type Studio struct {
+	ID           string `json:"id"`
+	Pairs        int    `json:"pairs"`
+	Workstations int    `json:"workstations"`
+	ComputeSlots int    `json:"compute_slots"`
+	// ComputeSlowdown is the time that a task holds its slot, as a multiple of its CPU time.
+	ComputeSlowdown float64 `json:"compute_slowdown"`
+	UplinkKbps      float64 `json:"uplink_kbps"`
+	DownlinkKbps    float64 `json:"downlink_kbps"`
+	RoundTripMs     float64 `json:"rtt_ms"`
+}
+
+// Mix is one request.
+type Mix struct {
+	AtSeconds float64 `json:"at_s"`
+	Requester string  `json:"requester"`
+	// Weights holds the cohort, including the requester.
+	Weights map[string]float64 `json:"weights"`
+}
+
+// ListCohort returns the requester, followed by the other members in ascending order of ID.
+func (m Mix) ListCohort() []string {
+	partners := slices.DeleteFunc(slices.Sorted(maps.Keys(m.Weights)), func(id string) bool { return id == m.Requester })
+	return append([]string{m.Requester}, partners...)
+}
+
+// Action is what a fault does to its target.
+type Action string
+
+// The fault actions. ActionStall stops a studio's training while its agent keeps sending heartbeats.
+const (
+	ActionKill      Action = "kill"
+	ActionPause     Action = "pause"
+	ActionPartition Action = "partition"
+	ActionThrottle  Action = "throttle"
+	ActionWipe      Action = "wipe"
+	ActionRollback  Action = "rollback"
+	ActionStall     Action = "stall"
+)
+
+// Fault targets other than a studio ID. NodePrefix followed by an index from 0 names one node.
+const (
+	NodePrefix     = "coordinator:"
+	TargetLeader   = NodePrefix + "leader"
+	TargetFollower = NodePrefix + "follower"
+	TargetAllNodes = NodePrefix + "all"
+)
+
+// Directions of a one-way partition, as seen from the target.
+const (
+	DirectionInbound  = "inbound"
+	DirectionOutbound = "outbound"
+)
+
+// Fault is one scheduled failure.
+type Fault struct {
+	AtSeconds float64 `json:"at_s"`
+	Action    Action  `json:"action"`
+	Target    string  `json:"target"`
+	// DurationSeconds is nil for a permanent fault.
+	DurationSeconds *float64 `json:"duration_s,omitempty"`
+	// UplinkKbps is the rate of ActionThrottle.
+	UplinkKbps float64 `json:"uplink_kbps,omitempty"`
+	// Direction limits ActionPartition to one direction. Empty is both.
+	Direction string `json:"direction,omitempty"`
+}
+
+// ParseNodeIndex returns N if the target is coordinator:N.
+func (f Fault) ParseNodeIndex() (nodeIndex int, isNodeIndex bool) {
+	suffix, hasPrefix := strings.CutPrefix(f.Target, NodePrefix)
+	nodeIndex, err := strconv.Atoi(suffix)
+	return nodeIndex, hasPrefix && err == nil
+}
+
+// FindStudio returns the index of the studio with the given ID, or -1.
+func (s *Scenario) FindStudio(id string) int {
+	return slices.IndexFunc(s.Studios, func(studio Studio) bool { return studio.ID == id })
+}
+
+// ReadFile reads and validates a scenario. It ignores unknown fields and a UTF-8 byte order mark.
+func ReadFile(path string) (*Scenario, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the scenario: %w", err)
+	}
+	scenario, err := parseScenario(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf")))
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	return scenario, nil
+}
+
+func parseScenario(content []byte) (*Scenario, error) {
+	scenario := &Scenario{CoordinatorNodes: 3}
+	if err := json.Unmarshal(content, scenario); err != nil {
+		if syntaxErr, isSyntaxErr := errors.AsType[*json.SyntaxError](err); isSyntaxErr {
+			return nil, fmt.Errorf("line %d: %w", bytes.Count(content[:syntaxErr.Offset], []byte("\n"))+1, err)
+		}
+		return nil, err
+	}
+	for i := range scenario.Studios {
+		studio := &scenario.Studios[i]
+		if studio.ComputeSlots == 0 {
+			studio.ComputeSlots = 1
+		}
+		if studio.ComputeSlowdown == 0 {
+			studio.ComputeSlowdown = 1
+		}
+	}
+	return scenario, scenario.Validate()
+}
+
+// WriteJSON writes the scenario with one studio, mix or fault per line.
+func (s *Scenario) WriteJSON(writer io.Writer) error {
+	name, nameErr := json.Marshal(s.Name)
+	studios, studiosErr := formatList(s.Studios)
+	mixes, mixesErr := formatList(s.Mixes)
+	faults, faultsErr := formatList(s.Faults)
+	if err := errors.Join(nameErr, studiosErr, mixesErr, faultsErr); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(writer,
+		"{\n \"name\": %s,\n \"seed\": %d,\n \"coordinator_nodes\": %d,\n \"studios\": %s,\n \"mixes\": %s,\n \"faults\": %s\n}\n",
+		name, s.Seed, s.CoordinatorNodes, studios, mixes, faults)
+	return err
+}
+
+func formatList[Item any](items []Item) (string, error) {
+	if len(items) == 0 {
+		return "[]", nil
+	}
+	lines := make([]string, len(items))
+	for i, item := range items {
+		line, err := json.Marshal(item)
+		if err != nil {
+			return "", err
+		}
+		lines[i] = "  " + string(line)
+	}
+	return "[\n" + strings.Join(lines, ",\n") + "\n ]", nil
+}

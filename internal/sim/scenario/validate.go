@@ -1,0 +1,129 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+const (
+	minCohortSize = 2
+	maxCohortSize = 6
+	// maxSeconds is one year, far below the range of time.Duration.
+	maxSeconds = 365 * 24 * 3600
+)
+
+// Validate returns an error that names the first invalid field.
+func (s *Scenario) Validate() error {
+	if s.CoordinatorNodes != 1 && s.CoordinatorNodes != 3 && s.CoordinatorNodes != 5 {
+		return fmt.Errorf("coordinator_nodes is %d; expected 1, 3 or 5", s.CoordinatorNodes)
+	}
+	if len(s.Mixes) == 0 {
+		return errors.New("mixes is empty; expected at least 1 mix")
+	}
+	isStudio := map[string]bool{}
+	for i, studio := range s.Studios {
+		if isStudio[studio.ID] {
+			return fmt.Errorf("studios[%d]: id %q is a duplicate", i, studio.ID)
+		}
+		isStudio[studio.ID] = true
+		if err := validateStudio(studio); err != nil {
+			return fmt.Errorf("studios[%d]: %w", i, err)
+		}
+	}
+	for i, mix := range s.Mixes {
+		if err := validateMix(mix, isStudio); err != nil {
+			return fmt.Errorf("mixes[%d]: %w", i, err)
+		}
+	}
+	for i, fault := range s.Faults {
+		if err := s.validateFault(fault, isStudio[fault.Target]); err != nil {
+			return fmt.Errorf("faults[%d]: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func validateStudio(studio Studio) error {
+	switch {
+	case studio.ID == "" || strings.HasPrefix(studio.ID, NodePrefix):
+		return fmt.Errorf("id is %q; expected a non-empty ID that does not begin with %q", studio.ID, NodePrefix)
+	case studio.Pairs < 0:
+		return fmt.Errorf("pairs is %d; expected at least 0", studio.Pairs)
+	case studio.ComputeSlots < 1:
+		return fmt.Errorf("compute_slots is %d; expected at least 1", studio.ComputeSlots)
+	case studio.ComputeSlowdown < 1:
+		return fmt.Errorf("compute_slowdown is %g; expected at least 1", studio.ComputeSlowdown)
+	case studio.UplinkKbps < 0 || studio.DownlinkKbps < 0 || studio.RoundTripMs < 0:
+		return fmt.Errorf("uplink_kbps, downlink_kbps and rtt_ms are %g, %g and %g; expected no negative value",
+			studio.UplinkKbps, studio.DownlinkKbps, studio.RoundTripMs)
+	}
+	return nil
+}
+
+func validateMix(mix Mix, isStudio map[string]bool) error {
+	if len(mix.Weights) < minCohortSize || len(mix.Weights) > maxCohortSize {
+		return fmt.Errorf("weights has %d studios; expected %d to %d", len(mix.Weights), minCohortSize, maxCohortSize)
+	}
+	if _, isMember := mix.Weights[mix.Requester]; !isMember {
+		return fmt.Errorf("weights lacks the requester %q", mix.Requester)
+	}
+	for _, id := range mix.ListCohort() {
+		if !isStudio[id] {
+			return fmt.Errorf("weights names %q, which is not in studios", id)
+		}
+		if mix.Weights[id] <= 0 {
+			return fmt.Errorf("the weight of %q is %g; expected a positive number", id, mix.Weights[id])
+		}
+	}
+	return validateSeconds("at_s", mix.AtSeconds)
+}
+
+func (s *Scenario) validateFault(fault Fault, isStudioTarget bool) error {
+	nodeIndex, isNodeIndex := fault.ParseNodeIndex()
+	switch {
+	case isNodeIndex && (nodeIndex < 0 || nodeIndex >= s.CoordinatorNodes):
+		return fmt.Errorf("target is %q; expected a node index from 0 to %d", fault.Target, s.CoordinatorNodes-1)
+	case fault.Target == TargetFollower && s.CoordinatorNodes == 1:
+		return fmt.Errorf("target is %q, but coordinator_nodes is 1", fault.Target)
+	case !isStudioTarget && !isNodeIndex && fault.Target != TargetLeader && fault.Target != TargetFollower && fault.Target != TargetAllNodes:
+		return fmt.Errorf("target is %q; expected a studio ID, %s, %s, %s or %sN", fault.Target, TargetLeader, TargetFollower, TargetAllNodes, NodePrefix)
+	}
+	if err := validateAction(fault, isStudioTarget); err != nil {
+		return err
+	}
+	if fault.DurationSeconds != nil {
+		if err := validateSeconds("duration_s", *fault.DurationSeconds); err != nil {
+			return err
+		}
+	}
+	return validateSeconds("at_s", fault.AtSeconds)
+}
+
+func validateAction(fault Fault, isStudioTarget bool) error {
+	switch fault.Action {
+	case ActionKill, ActionPause, ActionWipe, ActionRollback:
+	case ActionPartition:
+		if fault.Direction != "" && fault.Direction != DirectionInbound && fault.Direction != DirectionOutbound {
+			return fmt.Errorf("direction is %q; expected %s, %s or no direction", fault.Direction, DirectionInbound, DirectionOutbound)
+		}
+	case ActionThrottle:
+		if fault.UplinkKbps <= 0 {
+			return fmt.Errorf("uplink_kbps is %g; a throttle needs a positive rate", fault.UplinkKbps)
+		}
+	case ActionStall:
+		if !isStudioTarget {
+			return fmt.Errorf("target is %q; a stall needs a studio ID", fault.Target)
+		}
+	default:
+		return fmt.Errorf("action is %q; expected kill, pause, partition, throttle, wipe, rollback or stall", fault.Action)
+	}
+	return nil
+}
+
+func validateSeconds(field string, seconds float64) error {
+	if seconds < 0 || seconds > maxSeconds {
+		return fmt.Errorf("%s is %g; expected 0 to %d", field, seconds, maxSeconds)
+	}
+	return nil
+}
