@@ -29,16 +29,6 @@ type Score struct {
 	BlendedFraction float64 `json:"blended_fraction"`
 }
 
-// describer returns the descriptor of a sketch of one garment.
-type describer func(ink *plane) []float64
-
-// metric defines descriptors and how they are compared.
-type metric struct {
-	newDescriber func(geometry *frame) describer
-	// poolDescriptors maps per-sketch descriptors to those that the blend error compares. Nil keeps them per sketch.
-	poolDescriptors func(descriptors [][]float64) [][]float64
-}
-
 // cohort holds the evaluation garments and the styles to blend.
 type cohort struct {
 	styles   []synthetic.Style
@@ -46,7 +36,8 @@ type cohort struct {
 	size     int
 	garments []*synthetic.Garment
 	frames   []*frame
-	expected []*plane // per garment: the interpolated renderer's mean sketch, blurred, with unit norm
+	pure     [][referenceRenderCount][]*plane // per member: independent renders of every garment
+	expected []*plane                         // per garment: the interpolated renderer's mean sketch, blurred, with unit norm
 }
 
 // referenceRenderCount is the number of renders over which random phases and marks are averaged.
@@ -67,7 +58,11 @@ func newCohort(requester synthetic.Studio, styles []synthetic.Style, weights []f
 	for _, garment := range c.garments {
 		c.frames, c.expected = append(c.frames, newFrame(garment)), append(c.expected, &plane{})
 	}
+	c.pure = make([][referenceRenderCount][]*plane, len(styles))
 	for renderIndex := range referenceRenderCount {
+		for memberIndex, style := range styles {
+			c.pure[memberIndex][renderIndex] = c.renderReference(style, renderIndex)
+		}
 		for index, ink := range c.renderReference(synthetic.InterpolateStyles(styles, weights), renderIndex) {
 			addScaled(c.expected[index][:], ink[:], 1)
 		}
@@ -171,7 +166,7 @@ func NewEvaluator(styles []synthetic.Style, weights []float64, size int) (*Evalu
 	if err != nil {
 		return nil, err
 	}
-	basic, err := newScorer(members, metric{newDescriber: newBasicDescriber})
+	basic, err := newScorer(members, newPerSketchMetric(members.frames, newBasicDescriber))
 	if err != nil {
 		return nil, err
 	}

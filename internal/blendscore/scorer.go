@@ -8,25 +8,45 @@ import (
 // descriptorSet holds one descriptor per sketch, or per group of sketches.
 type descriptorSet = [][]float64
 
+// metric describes one sketch per garment. The blend error compares the second result, which may pool sketches.
+type metric func(sketches []*plane) (perSketch, pooled descriptorSet)
+
+// describer returns the descriptor of a sketch of one garment.
+type describer func(ink *plane) []float64
+
+// newPerSketchMetric returns a metric that pools nothing.
+func newPerSketchMetric(frames []*frame, newDescriber func(*frame) describer) metric {
+	describers := make([]describer, len(frames))
+	for index, geometry := range frames {
+		describers[index] = newDescriber(geometry)
+	}
+	return func(sketches []*plane) (perSketch, pooled descriptorSet) {
+		for index, ink := range sketches {
+			perSketch = append(perSketch, describers[index](ink))
+		}
+		return perSketch, perSketch
+	}
+}
+
 // scorer applies one metric to one cohort.
 type scorer struct {
-	metric     metric
-	describers []describer     // per garment
-	members    []descriptorSet // per member: each garment's descriptor, averaged over the reference renders
-	pooled     []descriptorSet // per member: the pooled descriptors, averaged over the reference renders
+	describeSketches metric
+	members          []descriptorSet // per member: each garment's descriptor, averaged over the reference renders
+	pooled           []descriptorSet // per member: the pooled descriptors, averaged over the reference renders
+	own              []descriptorSet // per reference render: the requester's pooled descriptors
 }
 
 func newScorer(c *cohort, definition metric) (*scorer, error) {
-	s := &scorer{metric: definition}
-	for _, geometry := range c.frames {
-		s.describers = append(s.describers, definition.newDescriber(geometry))
-	}
+	s := &scorer{describeSketches: definition}
 	var renderWeights [referenceRenderCount]float64
-	for _, style := range c.styles {
+	for memberIndex, sketches := range c.pure {
 		var renders, pooledRenders [referenceRenderCount]descriptorSet
 		for index := range renders {
-			renders[index], pooledRenders[index] = s.describeSketches(c.renderReference(style, index))
+			renders[index], pooledRenders[index] = s.describeSketches(sketches[index])
 			renderWeights[index] = 1.0 / referenceRenderCount
+		}
+		if memberIndex == 0 {
+			s.own = pooledRenders[:]
 		}
 		s.members = append(s.members, mixSets(renders[:], renderWeights[:]))
 		s.pooled = append(s.pooled, mixSets(pooledRenders[:], renderWeights[:]))
@@ -37,22 +57,16 @@ func newScorer(c *cohort, definition metric) (*scorer, error) {
 	return s, nil
 }
 
-func (s *scorer) describeSketches(sketches []*plane) (perSketch, pooled descriptorSet) {
-	for index, ink := range sketches {
-		perSketch = append(perSketch, s.describers[index](ink))
-	}
-	if s.metric.poolDescriptors == nil {
-		return perSketch, perSketch
-	}
-	return perSketch, s.metric.poolDescriptors(perSketch)
-}
-
 // scorePlanes returns every field of Score but Retrieval, which does not depend on the metric.
 func (s *scorer) scorePlanes(sketches []*plane, weights []float64) Score {
 	perSketch, pooled := s.describeSketches(sketches)
 	target := mixSets(s.pooled, weights)
+	var ownDistance float64
+	for _, render := range s.own {
+		ownDistance += measureMeanDistance(render, target) / referenceRenderCount
+	}
 	score := Score{
-		BlendError:      measureMeanDistance(pooled, target) / measureMeanDistance(s.pooled[0], target),
+		BlendError:      measureMeanDistance(pooled, target) / ownDistance,
 		Shares:          fitShares(s.pooled, pooled),
 		BlendedFraction: s.measureBlendedFraction(perSketch, weights),
 	}

@@ -7,13 +7,16 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
-// Studio is a source of pairs. The zero value of every field but Style and CategoryWeights is usable.
+// Studio is a source of pairs.
 type Studio struct {
 	// Seed determines the studio's garments.
 	Seed  uint64
 	Style Style
 	// CategoryWeights are the relative frequencies of the garment categories.
 	CategoryWeights [CategoryCount]float64
+	Camera          Camera
+	// FashionMNIST, if not nil, supplies the garments.
+	FashionMNIST *FashionMNIST
 }
 
 // NewStudio returns studio studioIndex of the consortium that seed determines. The first 45 studios have
@@ -91,7 +94,7 @@ func (s Studio) RenderPairs(count, size int) *dataset.Pairs {
 		random := newRandom(s.Seed, uint64(index))
 		// The sketch has its own generator because the photo consumes a number of values that depends on size.
 		sketchRandom := newRandom(random.Uint64(), 0)
-		garment := s.sampleGarment(random, s.sampleCategory(random), size)
+		garment := s.sampleGarment(random, s.sampleCategory(random), size, false)
 		copy(pairs.GetPhoto(index), garment.Photo)
 		copy(pairs.GetSketch(index), s.Style.RenderSketch(garment, sketchRandom))
 	}
@@ -104,7 +107,7 @@ func (s Studio) RenderEvaluationGarments(count, size int) []*Garment {
 	const evaluationSeed = 999
 	garments := make([]*Garment, count)
 	for index := range garments {
-		garments[index] = s.sampleGarment(newRandom(evaluationSeed, 1<<63+uint64(index)), index%CategoryCount, size)
+		garments[index] = s.sampleGarment(newRandom(evaluationSeed, 1<<63+uint64(index)), index%CategoryCount, size, true)
 	}
 	return garments
 }
@@ -120,14 +123,17 @@ func (s Studio) sampleCategory(random *rand.Rand) int {
 	return selected
 }
 
-func (s Studio) sampleGarment(random *rand.Rand, category, size int) *Garment {
-	garment := sampleSilhouette(random, category, size)
-	shade, slope := sampleUniform(random, 0.4, 0.85), sampleUniform(random, -0.015, 0.015)
-	garment.Photo = make([]uint8, size*size)
-	for index, mask := range garment.Mask {
-		x, _ := garment.getPixelCenter(index)
-		garment.Tone[index] = mask * (shade + slope*(x-FrameUnits/2))
-		garment.Photo[index] = quantizeUnit(0.05 + garment.Tone[index] + 0.03*random.NormFloat64())
+func (s Studio) sampleGarment(random *rand.Rand, category, size int, isForEvaluation bool) *Garment {
+	var garment *Garment
+	switch {
+	case s.FashionMNIST == nil:
+		garment = sampleSilhouette(random, category, size)
+		s.Camera.shadeGarment(canvas{garment, random})
+	case isForEvaluation:
+		garment = s.FashionMNIST.test.sampleGarment(random, category, size)
+	default:
+		garment = s.FashionMNIST.training.sampleGarment(random, category, size)
 	}
+	s.Camera.takePhoto(canvas{garment, random})
 	return garment
 }

@@ -40,6 +40,11 @@ type pixel struct {
 	x, y, distance float64
 }
 
+func (g *Garment) getPixel(index int) pixel {
+	x, y := g.getPixelCenter(index)
+	return pixel{index, x, y, g.Distance[index]}
+}
+
 // field gives a pattern's value at each pixel of one sketch.
 type field func(at pixel) float64
 
@@ -105,8 +110,7 @@ func (s Style) RenderSketch(garment *Garment, random *rand.Rand) []uint8 {
 	}
 	sketch := make([]uint8, len(garment.Mask))
 	for index, mask := range garment.Mask {
-		at := pixel{index: index, distance: garment.Distance[index]}
-		at.x, at.y = garment.getPixelCenter(index)
+		at := garment.getPixel(index)
 		var sums [targetCount]float64
 		for i := range layers {
 			if target := layers[i].target; (target != insideInk || mask > 0) && (target != outsideInk || mask < 1) {
