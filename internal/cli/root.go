@@ -61,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		newDatasetCommand(),
 		newScenarioCommand(),
 		newStudioCommand(),
+		newVerifyCommand(),
 		newVersionCommand(),
 	)
 	return root

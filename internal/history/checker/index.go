@@ -1,0 +1,157 @@
+package checker
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/history"
+)
+
+const (
+	maxLineBytes    = 16 << 20
+	maxExcerptBytes = 600
+)
+
+// lineLocation is all that stays in memory of a record until its mix is checked.
+type lineLocation struct {
+	offset            int64
+	sizeBytes, number int32
+}
+
+// event is a parsed line.
+type event struct {
+	history.Record
+	location lineLocation
+}
+
+// historyIndex is a history whose structure has been validated.
+type historyIndex struct {
+	file        *os.File
+	payloads    history.PayloadStore
+	recordCount int
+	linesByMix  map[uint64][]lineLocation
+	// models holds the first record of each model with distinct contents, by name.
+	models map[string][]*event
+	// sequences holds the latest sequence number of each source.
+	sequences map[string]uint64
+}
+
+func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
+	index := &historyIndex{
+		file: file, payloads: history.NewPayloadStore(file.Name()),
+		linesByMix: map[uint64][]lineLocation{}, models: map[string][]*event{}, sequences: map[string]uint64{},
+	}
+	scanner := bufio.NewScanner(file)
+	scanner.Buffer(make([]byte, 1<<20), maxLineBytes)
+	var offset, nextOffset int64
+	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
+		advance, line, err := bufio.ScanLines(data, isAtEnd)
+		offset, nextOffset = nextOffset, nextOffset+int64(advance)
+		return advance, line, err
+	})
+	var last history.Envelope
+	for scanner.Scan() && ctx.Err() == nil {
+		index.recordCount++
+		last = history.Envelope{}
+		err := json.Unmarshal(scanner.Bytes(), &last)
+		if err == nil {
+			err = index.addLine(last, lineLocation{offset, int32(len(scanner.Bytes())), int32(index.recordCount)})
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d is not a valid record: %w", index.recordCount, err)
+		}
+	}
+	switch err := errors.Join(scanner.Err(), ctx.Err()); {
+	case err != nil:
+		return nil, fmt.Errorf("after line %d: %w", index.recordCount, err)
+	case len(index.linesByMix) == 0:
+		return nil, fmt.Errorf("the history is empty: none of its %d records is about a mix", index.recordCount)
+	case last.Kind != history.KindEnd:
+		return nil, fmt.Errorf("the history is truncated: its last line, %d, is not an end record; merge the files of running or killed studios first", index.recordCount)
+	case last.Source == "" && last.RecordCount != index.recordCount-1:
+		return nil, fmt.Errorf("the history has %d records before its end record, which expects %d", index.recordCount-1, last.RecordCount)
+	}
+	return index, nil
+}
+
+func (x *historyIndex) addLine(envelope history.Envelope, location lineLocation) error {
+	if envelope.Kind == history.KindEnd && envelope.Source == "" {
+		return nil
+	}
+	if envelope.Kind == history.KindOpen && envelope.FormatVersion != history.FormatVersion {
+		return fmt.Errorf("it has format version %d, and this build reads version %d", envelope.FormatVersion, history.FormatVersion)
+	}
+	if x.sequences[envelope.Source]++; envelope.Sequence != x.sequences[envelope.Source] {
+		return fmt.Errorf("it has sequence number %d of source %q, expected %d: a line is missing or repeated", envelope.Sequence, envelope.Source, x.sequences[envelope.Source])
+	}
+	switch envelope.Kind {
+	case history.KindOpen, history.KindEnd:
+	case history.KindModel:
+		model, err := x.readEvent(location)
+		if err != nil {
+			return err
+		}
+		name := model.Manifest.GetName()
+		if !slices.ContainsFunc(x.models[name], func(other *event) bool { return hashModel(other) == hashModel(model) }) {
+			x.models[name] = append(x.models[name], model)
+		}
+	default:
+		x.linesByMix[envelope.Mix] = append(x.linesByMix[envelope.Mix], location)
+	}
+	return nil
+}
+
+func (x *historyIndex) readLine(location lineLocation) ([]byte, error) {
+	line := make([]byte, location.sizeBytes)
+	_, err := x.file.ReadAt(line, location.offset)
+	return line, err
+}
+
+func (x *historyIndex) readEvent(location lineLocation) (*event, error) {
+	parsed := &event{location: location}
+	line, err := x.readLine(location)
+	if err == nil {
+		err = json.Unmarshal(line, &parsed.Record)
+	}
+	if err == nil && !hasRequiredFields(&parsed.Record) {
+		err = fmt.Errorf("kind %q is unknown or lacks a required field", parsed.Kind)
+	}
+	return parsed, err
+}
+
+func hasRequiredFields(record *history.Record) bool {
+	if record.Studio == "" || slices.ContainsFunc(record.Rows, func(row history.Row) bool { return row.Payload == nil }) {
+		return false
+	}
+	switch record.Kind {
+	case history.KindModel:
+		return record.Manifest != nil && record.Payload != nil && len(record.Rows) == 1
+	case history.KindUploadStart:
+		return record.Header.GetMix() == record.Mix && record.Payload != nil
+	case history.KindUploadSent, history.KindUploadResult:
+		return record.Header.GetMix() == record.Mix && record.Digest != nil
+	case history.KindStatus:
+		return record.Status != nil && record.RequestTimeNs != 0
+	case history.KindVersion:
+		return record.Receipt != nil
+	case history.KindCheckpoint:
+		return record.Receipt != nil && record.Payload != nil
+	}
+	return record.Kind == history.KindDelivery
+}
+
+// quoteEvent returns the start of an event's line.
+func (x *historyIndex) quoteEvent(quoted *event) Event {
+	location := quoted.location
+	location.sizeBytes = min(location.sizeBytes, maxExcerptBytes)
+	line, err := x.readLine(location)
+	if err != nil {
+		line = []byte(err.Error())
+	}
+	return Event{Line: int(location.number), Record: string(line)}
+}

@@ -1,0 +1,195 @@
+package checker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/history"
+)
+
+// mixChecker checks the events of one mix.
+type mixChecker struct {
+	index       *historyIndex
+	toleranceNs int64
+	number      uint64
+	result      Result
+	// events and every other list of events are in time order.
+	events, statuses []*event
+	spec             *apiv1.MixSpec
+	model            *event
+	// observations holds the version and checkpoint events by version number.
+	observations map[uint32][]*event
+	uploads      []*upload
+	uploadsByKey map[uploadKey]*upload
+	// firstDroppedVersions holds, for each member that a status shows as dropped, the earliest version whose round can
+	// have closed after the drop.
+	firstDroppedVersions map[int]uint32
+}
+
+func (c Checker) checkMix(ctx context.Context, index *historyIndex, number uint64) (*Result, error) {
+	mix := &mixChecker{
+		index: index, toleranceNs: c.ClockTolerance.Nanoseconds(), number: number,
+		result:       Result{AcceptedBytesByStudio: map[string]int64{}},
+		observations: map[uint32][]*event{}, uploadsByKey: map[uploadKey]*upload{}, firstDroppedVersions: map[int]uint32{},
+	}
+	if err := mix.loadEvents(ctx); err != nil {
+		return nil, err
+	}
+	if mix.checkSpec() {
+		mix.findDrops()
+		mix.checkStatuses()
+		mix.checkDeliveries()
+		if err := mix.checkVersions(ctx); err != nil {
+			return nil, err
+		}
+		mix.checkUploads()
+	}
+	return &mix.result, nil
+}
+
+func (m *mixChecker) loadEvents(ctx context.Context) error {
+	for _, location := range m.index.linesByMix[m.number] {
+		parsed, err := m.index.readEvent(location)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return fmt.Errorf("line %d: %w", location.number, err)
+		}
+		m.events = append(m.events, parsed)
+	}
+	slices.SortStableFunc(m.events, func(a, b *event) int { return cmp.Compare(a.TimeNs, b.TimeNs) })
+	for _, current := range m.events {
+		switch current.Kind {
+		case history.KindStatus:
+			m.statuses = append(m.statuses, current)
+		case history.KindVersion, history.KindCheckpoint:
+			m.observations[current.Receipt.GetVersion()] = append(m.observations[current.Receipt.GetVersion()], current)
+		case history.KindUploadStart, history.KindUploadSent, history.KindUploadResult:
+			m.addUploadEvent(current)
+		}
+	}
+	return nil
+}
+
+func (m *mixChecker) reportViolation(rule Rule, events []*event, format string, arguments ...any) {
+	if m.result.ViolationCount++; m.result.ViolationCount > maxViolationsPerMix {
+		return
+	}
+	violation := Violation{Rule: rule, Mix: m.number, Message: fmt.Sprintf(format, arguments...)}
+	for _, offending := range events {
+		violation.Events = append(violation.Events, m.index.quoteEvent(offending))
+	}
+	m.result.Violations = append(m.result.Violations, violation)
+}
+
+// isBefore reports whether earlier certainly happened before timeNs on the clock of source.
+func (m *mixChecker) isBefore(earlier *event, source string, timeNs int64) bool {
+	if earlier.Source == source {
+		return earlier.TimeNs < timeNs
+	}
+	return earlier.TimeNs+m.toleranceNs < timeNs
+}
+
+// isFromCoordinator reports whether the coordinator, by this event, gave out data of the mix or accepted a delta.
+func (e *event) isFromCoordinator() bool {
+	return e.Kind != history.KindUploadStart && e.Kind != history.KindUploadSent && e.Refusal == nil
+}
+
+// checkSpec finds the spec and the model, and reports whether the other checks can run.
+func (m *mixChecker) checkSpec() bool {
+	specIndex := slices.IndexFunc(m.statuses, func(status *event) bool { return status.Spec != nil })
+	if specIndex < 0 {
+		if i := slices.IndexFunc(m.events, (*event).isFromCoordinator); i >= 0 {
+			m.reportViolation(RuleMissingRecord, m.events[i:i+1], "no studio recorded the spec of the mix")
+		}
+		return false
+	}
+	first := m.statuses[specIndex]
+	m.spec = first.Spec
+	for _, current := range m.events {
+		if current.Spec != nil && !proto.Equal(current.Spec, m.spec) {
+			m.reportViolation(RuleFork, []*event{first, current}, "studios %s and %s received different specs", first.Studio, current.Studio)
+		}
+		if current.Kind != history.KindUploadResult && current.isFromCoordinator() && m.spec.FindMember(current.Studio) < 0 {
+			m.reportViolation(RuleDisclosure, []*event{current}, "studio %s is outside the cohort and received a %s", current.Studio, current.Kind)
+		}
+	}
+	if budgetBytes := m.spec.GetRequest().GetBudgetBytes(); budgetBytes > apiv1.MaxBudgetBytes {
+		m.reportViolation(RuleOverBudget, []*event{first}, "budget_bytes is %d, above %d", budgetBytes, apiv1.MaxBudgetBytes)
+	}
+	name := m.spec.GetRequest().GetModel()
+	models := m.index.models[name]
+	switch {
+	case len(models) > 1:
+		m.reportViolation(RuleFork, models[:2], "studios received different contents of model %q", name)
+	case len(models) == 0 && len(m.observations) > 0:
+		m.reportViolation(RuleMissingRecord, []*event{first}, "no studio recorded model %q", name)
+	case len(models) == 0:
+		return true
+	case !isManifestUsable(models[0].Manifest):
+		m.reportViolation(RuleWrongWeights, models, "model %q has no phase, an empty phase, or more than %d weights", name, maxWeightCount)
+	default:
+		m.model = models[0]
+		if expected := hashGenesis(m.spec, hashModel(m.model)); string(m.spec.GetGenesisHash()) != expected {
+			m.reportViolation(RuleBrokenChain, []*event{first, m.model}, "the genesis hash is %x, expected %x", m.spec.GetGenesisHash(), expected)
+		}
+		return true
+	}
+	return false
+}
+
+func (m *mixChecker) getCohort() []*apiv1.Share { return m.spec.GetRequest().GetCohort() }
+
+func (m *mixChecker) getBudgetBytes() int { return int(m.spec.GetRequest().GetBudgetBytes()) }
+
+func (m *mixChecker) findDrops() {
+	lastActiveVersions := map[int]uint32{}
+	for _, current := range m.statuses {
+		for i, member := range current.Status.GetMembers() {
+			if member.IsActive() {
+				lastActiveVersions[i] = max(lastActiveVersions[i], current.Status.GetVersion())
+			} else {
+				m.firstDroppedVersions[i] = 0
+			}
+		}
+	}
+	for i := range m.firstDroppedVersions {
+		m.firstDroppedVersions[i] = lastActiveVersions[i] + 1
+	}
+}
+
+// mayBeDropped reports whether a member can have been dropped before the round that creates version closed.
+func (m *mixChecker) mayBeDropped(memberIndex int, version uint32) bool {
+	first, isDropped := m.firstDroppedVersions[memberIndex]
+	return isDropped && version >= first
+}
+
+func (m *mixChecker) isEverDropped(memberIndex int) bool {
+	_, isDropped := m.firstDroppedVersions[memberIndex]
+	return isDropped
+}
+
+// findMinQuorum returns the smallest quorum that the cohort allows for the round that creates version.
+func (m *mixChecker) findMinQuorum(version uint32) int {
+	if m.model != nil && version > countPlannedRounds(m.model.Manifest) {
+		return 1
+	}
+	activeCount := 0
+	for i := range m.getCohort() {
+		if !m.mayBeDropped(i, version) {
+			activeCount++
+		}
+	}
+	return max(apiv1.MinCohortSize, activeCount/2+1)
+}
+
+// findReceipt returns the first event with the receipt of version, or nil.
+func (m *mixChecker) findReceipt(version uint32) *event {
+	if len(m.observations[version]) == 0 {
+		return nil
+	}
+	return m.observations[version][0]
+}

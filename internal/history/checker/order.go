@@ -1,0 +1,160 @@
+package checker
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/history"
+)
+
+// progress is what an event proves about its mix. No field ever decreases.
+type progress struct {
+	version, round uint32
+	hasEnded       bool
+}
+
+func (e *event) getProgress() progress {
+	switch {
+	case e.Kind == history.KindStatus:
+		return progress{e.Status.GetVersion(), e.Status.GetRound(), e.Status.GetState().IsFinal()}
+	case e.Receipt != nil:
+		return progress{version: e.Receipt.GetVersion(), round: e.Receipt.GetRound()}
+	case e.Kind == history.KindUploadResult && e.Refusal == nil:
+		return progress{version: e.Header.GetBaseVersion(), round: e.Header.GetRound()}
+	}
+	return progress{}
+}
+
+func (p progress) isBehind(other progress) bool {
+	return p.version < other.version || p.round < other.round || other.hasEnded && !p.hasEnded
+}
+
+// progressLog holds, in time order, the events that were ahead of all before them.
+type progressLog []*event
+
+func (l *progressLog) addEvent(current *event) {
+	if len(*l) == 0 || (*l)[len(*l)-1].getProgress().isBehind(current.getProgress()) {
+		*l = append(*l, current)
+	}
+}
+
+// findEventAhead returns an event from before timeNs that is ahead of state, or nil.
+func (l progressLog) findEventAhead(state progress, timeNs int64) *event {
+	count := sort.Search(len(l), func(i int) bool { return l[i].TimeNs >= timeNs })
+	if count > 0 && state.isBehind(l[count-1].getProgress()) {
+		return l[count-1]
+	}
+	return nil
+}
+
+// checkStatuses checks that no session goes backwards, and that no read is behind what was seen before it began. The
+// second rule extends the first across connections and restarts. Concurrent reads may return in any order.
+func (m *mixChecker) checkStatuses() {
+	type session struct {
+		source        string
+		requestTimeNs int64
+	}
+	latestBySession := map[session]*event{}
+	logsBySource := map[string]*progressLog{}
+	var globalLog progressLog
+	var final *event
+	for _, current := range m.events {
+		if logsBySource[current.Source] == nil {
+			logsBySource[current.Source] = new(progressLog)
+		}
+		logsBySource[current.Source].addEvent(current)
+		globalLog.addEvent(current)
+		if current.Kind != history.KindStatus {
+			continue
+		}
+		state, key := current.getProgress(), session{current.Source, current.RequestTimeNs}
+		ahead := logsBySource[current.Source].findEventAhead(state, current.RequestTimeNs)
+		if ahead == nil {
+			ahead = globalLog.findEventAhead(state, current.RequestTimeNs-m.toleranceNs)
+		}
+		if previous := latestBySession[key]; previous != nil && state.isBehind(previous.getProgress()) {
+			m.reportViolation(RuleRegression, []*event{previous, current}, "a session of studio %s received %+v after %+v", current.Studio, state, previous.getProgress())
+		} else if ahead != nil {
+			m.reportViolation(RuleStaleRead, []*event{ahead, current}, "a read of studio %s returned %+v, but began after studio %s saw %+v",
+				current.Studio, state, ahead.Studio, ahead.getProgress())
+		}
+		latestBySession[key] = current
+		if state.hasEnded && final == nil {
+			final = current
+		}
+	}
+	if final != nil {
+		m.checkFinalStatus(final)
+	}
+}
+
+func (m *mixChecker) checkFinalStatus(final *event) {
+	status := final.Status
+	for _, current := range m.events {
+		if state := current.getProgress(); state.version > status.GetVersion() ||
+			state.hasEnded && (state.version != status.GetVersion() || current.Status.GetState() != status.GetState()) {
+			m.reportViolation(RuleFork, []*event{final, current}, "the mix ended as %v at version %d, which a %s of studio %s contradicts",
+				status.GetState(), status.GetVersion(), current.Kind, current.Studio)
+			break
+		}
+	}
+	isComplete := status.GetState() == apiv1.MixState_MIX_STATE_COMPLETE
+	if !isComplete && status.GetState() != apiv1.MixState_MIX_STATE_PARTIAL {
+		return
+	}
+	if m.model == nil || m.findReceipt(status.GetVersion()) == nil {
+		m.reportViolation(RuleMissingRecord, []*event{final}, "the mix is %v, but no studio received its final version, %d", status.GetState(), status.GetVersion())
+		return
+	}
+	if roundCount := countPlannedRounds(m.model.Manifest); status.GetVersion() < roundCount || len(status.GetMembers()) != len(m.getCohort()) {
+		m.reportViolation(RuleMissingRow, []*event{final}, "the mix is %v with %d of %d rounds and %d of %d members",
+			status.GetState(), status.GetVersion(), roundCount, len(status.GetMembers()), len(m.getCohort()))
+		return
+	}
+	for i, member := range status.GetMembers() {
+		lacksRow := isPerMemberVersion(m.model.Manifest, status.GetVersion()) && (member.GetRowCount() == 0 || !m.mayHaveRow(i, status.GetVersion()))
+		if member.IsActive() && lacksRow || !member.IsActive() && isComplete {
+			m.reportViolation(RuleMissingRow, []*event{final}, "the mix is %v without a committed row of studio %s", status.GetState(), m.getCohort()[i].GetStudio())
+		}
+	}
+}
+
+// mayHaveRow reports whether a per-member version up to lastVersion has a row of the member, or was not observed.
+func (m *mixChecker) mayHaveRow(memberIndex int, lastVersion uint32) bool {
+	for version := lastVersion; version > 0 && isPerMemberVersion(m.model.Manifest, version); version-- {
+		if observed := m.findReceipt(version); observed == nil || findContribution(observed.Receipt, memberIndex) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func findContribution(receipt *apiv1.Receipt, memberIndex int) *apiv1.Contribution {
+	i := slices.IndexFunc(receipt.GetContributions(), func(contribution *apiv1.Contribution) bool {
+		return int(contribution.GetMemberIndex()) == memberIndex
+	})
+	if i < 0 {
+		return nil
+	}
+	return receipt.GetContributions()[i]
+}
+
+// checkDeliveries checks the order in which each process handed versions to its application. A process may download
+// any version that it asks for, and after a restart it resumes from the version that it has stored.
+func (m *mixChecker) checkDeliveries() {
+	latestBySource := map[string]*event{}
+	for _, current := range m.events {
+		if current.Kind != history.KindDelivery {
+			continue
+		}
+		if previous := latestBySource[current.Source]; previous != nil && current.Version < previous.Version {
+			m.reportViolation(RuleRegression, []*event{previous, current}, "studio %s was given version %d after version %d", current.Studio, current.Version, previous.Version)
+		}
+		latestBySource[current.Source] = current
+		if observed := m.findReceipt(current.Version); observed == nil || !bytes.Equal(observed.Receipt.GetHash(), current.Digest) {
+			m.reportViolation(RuleFork, []*event{current}, "studio %s was given version %d with hash %x, which is not in the chain", current.Studio, current.Version, current.Digest)
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package checker
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/history"
+)
+
+// tensorValues holds fixed-point weights by tensor name.
+type tensorValues map[string][]int32
+
+func (v tensorValues) addTensors(tensors []*apiv1.Tensor, decoded []decodedTensor) {
+	for i, tensor := range tensors {
+		if v[tensor.GetName()] == nil {
+			v[tensor.GetName()] = make([]int32, len(decoded[i].levels))
+		}
+		values, step := v[tensor.GetName()], decodeStep(decoded[i].stepCode)
+		for j, level := range decoded[i].levels {
+			values[j] = int32(max(-maxMagnitude, min(int64(values[j])+int64(level)*step, maxMagnitude)))
+		}
+	}
+}
+
+// mixWeights is the recomputed weights of a mix. It is behind the version being checked after a gap in the chain.
+type mixWeights struct {
+	version uint32
+	shared  tensorValues
+	// rows holds the deltas of each member, which are added up only for a checkpoint.
+	rows map[int][]*upload
+}
+
+// newWeights returns version 0. shared stays nil if the mix has no checkpoint to compare it with.
+func (m *mixChecker) newWeights() *mixWeights {
+	weights := &mixWeights{rows: map[int][]*upload{}}
+	if slices.ContainsFunc(m.events, func(current *event) bool { return current.Kind == history.KindCheckpoint }) {
+		weights.shared = m.decodeValues(m.model, m.model.Payload, apiv1.TensorKind_TENSOR_KIND_AVERAGED)
+	}
+	return weights
+}
+
+// decodeRecorded returns the tensors of a payload of the event holder, or nil after reporting why it cannot.
+func (m *mixChecker) decodeRecorded(holder *event, payload *history.Payload, tensors []*apiv1.Tensor) []decodedTensor {
+	data, err := m.index.payloads.LoadPayload(payload)
+	if err != nil {
+		m.reportViolation(RuleMissingRecord, []*event{holder}, "%v", err)
+		return nil
+	}
+	decoded, err := decodePayload(data, tensors)
+	if err != nil {
+		m.reportViolation(RuleWrongWeights, []*event{holder}, "the payload with digest %x does not decode: %v", payload.Digest, err)
+		return nil
+	}
+	return decoded
+}
+
+// decodeValues returns the weights in a payload of all tensors of a kind, or nil after reporting why it cannot.
+func (m *mixChecker) decodeValues(holder *event, payload *history.Payload, kind apiv1.TensorKind) tensorValues {
+	tensors := listKindTensors(m.model.Manifest, kind)
+	decoded := m.decodeRecorded(holder, payload, tensors)
+	if decoded == nil {
+		return nil
+	}
+	values := tensorValues{}
+	values.addTensors(tensors, decoded)
+	return values
+}
+
+// recomputeVersion validates the deltas of a version, compares its update with their mean, and advances weights.
+func (m *mixChecker) recomputeVersion(first *event, deltas []*upload, weights *mixWeights) {
+	version := first.Receipt.GetVersion()
+	tensors := listPhaseTensors(m.model.Manifest, findPhase(m.model.Manifest, version))
+	sums, maxStepCodes := m.sumDeltas(deltas, tensors)
+	if sums == nil {
+		return
+	}
+	if isPerMemberVersion(m.model.Manifest, version) {
+		for _, delta := range deltas {
+			memberIndex := m.spec.FindMember(delta.studio)
+			weights.rows[memberIndex] = append(weights.rows[memberIndex], delta)
+		}
+	} else {
+		update := m.checkUpdate(version, deltas, tensors, sums, maxStepCodes)
+		if update == nil {
+			return
+		}
+		if weights.shared != nil {
+			weights.shared.addTensors(tensors, update)
+		}
+	}
+	m.result.RecomputedVersionCount++
+	if weights.version == version-1 {
+		weights.version = version
+	}
+}
+
+// sumDeltas returns the sum of deltas and the largest step code of each tensor, or nil if any delta is invalid.
+func (m *mixChecker) sumDeltas(deltas []*upload, tensors []*apiv1.Tensor) (tensorValues, []int) {
+	if len(deltas) == 0 {
+		return nil, nil
+	}
+	sums, maxStepCodes := tensorValues{}, make([]int, len(tensors))
+	for _, delta := range deltas {
+		decoded := m.decodeRecorded(delta.start, delta.start.Payload, tensors)
+		if decoded == nil {
+			return nil, nil
+		}
+		for i, tensor := range tensors {
+			if !decoded[i].isWithinNorm(int64(tensor.GetMaxDeltaNorm())) {
+				m.reportViolation(RuleWrongWeights, []*event{delta.start}, "the committed delta of studio %s exceeds the norm bound of tensor %q", delta.studio, tensor.GetName())
+				return nil, nil
+			}
+			maxStepCodes[i] = max(maxStepCodes[i], decoded[i].stepCode)
+		}
+		sums.addTensors(tensors, decoded) // Within the norm bounds, a sum does not saturate.
+	}
+	return sums, maxStepCodes
+}
+
+// checkUpdate returns the update of version, or nil if it is wrong or no studio received it.
+func (m *mixChecker) checkUpdate(version uint32, deltas []*upload, tensors []*apiv1.Tensor, sums tensorValues, maxStepCodes []int) []decodedTensor {
+	i := slices.IndexFunc(m.observations[version], func(observed *event) bool { return observed.Kind == history.KindVersion && observed.Payload != nil })
+	if i < 0 {
+		m.result.UnobservedVersionCount++
+		return nil
+	}
+	holder := m.observations[version][i]
+	if holder.Payload.SizeBytes >= m.getBudgetBytes() {
+		m.reportViolation(RuleOverBudget, []*event{holder}, "the update of version %d has %d bytes, and the budget is %d", version, holder.Payload.SizeBytes, m.getBudgetBytes())
+	}
+	update := m.decodeRecorded(holder, holder.Payload, tensors)
+	if update == nil {
+		return nil
+	}
+	// An update may have coarser steps than the preferred ones only in order to fit, so it must then use its budget.
+	mayBeCoarser := holder.Payload.SizeBytes >= m.getBudgetBytes()/16
+	for i, tensor := range tensors {
+		if err := compareWithMean(update[i], sums[tensor.GetName()], int64(len(deltas)), maxStepCodes[i], mayBeCoarser); err != nil {
+			events := []*event{holder}
+			for _, delta := range deltas {
+				events = append(events, delta.start)
+			}
+			m.reportViolation(RuleWrongWeights, events, "the update of version %d is not the mean of its %d deltas: tensor %q %v", version, len(deltas), tensor.GetName(), err)
+			return nil
+		}
+	}
+	return update
+}
+
+// compareWithMean checks that update is sums / count, rounded to its step with ties to even.
+func compareWithMean(update decodedTensor, sums []int32, count int64, maxStepCode int, mayBeCoarser bool) error {
+	preferredCode := min(1, maxStepCode)
+	for decodeStep(preferredCode+1) <= decodeStep(maxStepCode)/(2*count) {
+		preferredCode++
+	}
+	if update.stepCode < preferredCode || update.stepCode > preferredCode && !mayBeCoarser {
+		return fmt.Errorf("has step %d, expected %d", decodeStep(update.stepCode), decodeStep(preferredCode))
+	}
+	divisor := count * decodeStep(update.stepCode)
+	for i, level := range update.levels {
+		doubledError := 2 * (int64(sums[i]) - int64(level)*divisor)
+		if distance := max(doubledError, -doubledError); distance > divisor || distance == divisor && level%2 != 0 {
+			return fmt.Errorf("has level %d at index %d, where the deltas sum to %d and the step is %d", level, i, sums[i], decodeStep(update.stepCode))
+		}
+	}
+	return nil
+}
+
+// checkCheckpoint compares a checkpoint with the recomputed weights, unless an earlier version was not recomputed.
+func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVisible func(memberIndex int) bool) {
+	version := observed.Receipt.GetVersion()
+	if version == 0 && !bytes.Equal(observed.Receipt.GetHash(), m.spec.GetGenesisHash()) {
+		m.reportViolation(RuleBrokenChain, []*event{observed}, "the checkpoint of version 0 has hash %x, expected %x", observed.Receipt.GetHash(), m.spec.GetGenesisHash())
+	}
+	if weights.version != version {
+		return
+	}
+	compare := func(payload *history.Payload, kind apiv1.TensorKind, expected tensorValues) {
+		for name, values := range m.decodeValues(observed, payload, kind) {
+			if !slices.Equal(values, expected[name]) {
+				m.reportViolation(RuleWrongWeights, []*event{observed}, "tensor %q in the checkpoint of version %d is not the sum of its updates", name, version)
+			}
+		}
+	}
+	compare(observed.Payload, apiv1.TensorKind_TENSOR_KIND_AVERAGED, weights.shared)
+	for _, row := range observed.Rows {
+		compare(row.Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, m.recomputeRow(weights.rows[int(row.MemberIndex)]))
+	}
+	for i := range m.getCohort() {
+		isPresent := slices.ContainsFunc(observed.Rows, func(row history.Row) bool { return int(row.MemberIndex) == i })
+		if len(weights.rows[i]) > 0 && isVisible(i) && !isPresent && !m.isEverDropped(i) {
+			m.reportViolation(RuleMissingRow, []*event{observed}, "studio %s received the checkpoint of version %d without the row of member %d", observed.Studio, version, i)
+		}
+	}
+}
+
+func (m *mixChecker) recomputeRow(deltas []*upload) tensorValues {
+	row := m.decodeValues(m.model, m.model.Rows[0].Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER)
+	tensors := listPhaseTensors(m.model.Manifest, uint32(len(m.model.Manifest.GetPhases())-1))
+	for _, delta := range deltas {
+		if decoded := m.decodeRecorded(delta.start, delta.start.Payload, tensors); decoded != nil && row != nil {
+			row.addTensors(tensors, decoded)
+		}
+	}
+	return row
+}

@@ -1,0 +1,65 @@
+// Package history records what a studio's client sends and receives, as JSON lines, for the checker in the
+// subpackage. docs/formats.md specifies the format.
+package history
+
+import (
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// FormatVersion is the version of the record format. Each KindOpen record carries it.
+const FormatVersion = 1
+
+// Kind says which fields of a Record are set.
+type Kind string
+
+// The kinds of record, with their fields.
+const (
+	KindOpen         Kind = "open"          // FormatVersion
+	KindModel        Kind = "model"         // Manifest, Payload (initial_shared), Rows (initial_row)
+	KindUploadStart  Kind = "upload_start"  // Header, Payload
+	KindUploadSent   Kind = "upload_sent"   // Header, Digest
+	KindUploadResult Kind = "upload_result" // Header, Digest, and Refusal unless acknowledged
+	KindStatus       Kind = "status"        // Status, RequestTimeNs, and Spec unless the source has recorded it
+	KindVersion      Kind = "version"       // Receipt, Payload (the update), Rows
+	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows
+	KindDelivery     Kind = "delivery"      // Version, Digest (the version's hash)
+	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
+)
+
+// Envelope is the part of a record that does not depend on its kind.
+type Envelope struct {
+	Kind   Kind   `json:"kind"`
+	Studio string `json:"studio,omitempty"`
+	// Source identifies one Recorder, and so one run of one process.
+	Source string `json:"source,omitempty"`
+	// Sequence counts the source's records from 1, so that a missing line is detected.
+	Sequence uint64 `json:"sequence,omitempty"`
+	// TimeNs is the Unix time: before the first byte for KindUploadStart, and after the event for every other kind.
+	TimeNs        int64  `json:"time_ns,omitempty"`
+	Mix           uint64 `json:"mix,omitempty"`
+	FormatVersion int    `json:"format_version,omitempty"`
+	// RecordCount is the number of lines before this one.
+	RecordCount int `json:"record_count,omitempty"`
+}
+
+// Record is one line of a history.
+type Record struct {
+	Envelope
+	Header        *apiv1.DeltaHeader `json:"header,omitempty"`
+	Refusal       *apiv1.Refusal     `json:"refusal,omitempty"`
+	Version       uint32             `json:"version,omitempty"`
+	Digest        []byte             `json:"digest,omitempty"`
+	RequestTimeNs int64              `json:"request_time_ns,omitempty"`
+	Status        *apiv1.MixStatus   `json:"status,omitempty"`
+	Spec          *apiv1.MixSpec     `json:"spec,omitempty"`
+	Manifest      *apiv1.Manifest    `json:"manifest,omitempty"`
+	Receipt       *apiv1.Receipt     `json:"receipt,omitempty"`
+	Payload       *Payload           `json:"payload,omitempty"`
+	Rows          []Row              `json:"rows,omitempty"`
+}
+
+// Row is the payload of one member's per-member tensors.
+type Row struct {
+	MemberIndex uint32   `json:"member_index"`
+	Payload     *Payload `json:"payload"`
+}
