@@ -3,84 +3,219 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
-// Client is safe for concurrent use. Every call retries across failovers until it has an answer or ctx ends.
-// A refusal is returned as an error: see apiv1.FindRefusal.
-type Client struct{}
+const (
+	// MinUplinkBytesPerSecond is the smallest uplink cap: twice the rate below which a node refuses a body.
+	MinUplinkBytesPerSecond = 4096
+	uplinkBurstBytes        = 4096
+)
+
+// errKeyRejected is the result of a linearizable read, so unlike a TLS alert it holds for every node.
+var errKeyRejected = fmt.Errorf("%w", ErrNotAuthorized)
+
+// Client is safe for concurrent use. Every call retries across failovers and overload until it has an answer or ctx
+// ends. A refusal is returned as an error: see apiv1.FindRefusal.
+type Client struct {
+	config     Config
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	// token identifies this client's claims.
+	token                    uint64
+	uplinkLimiter            *rate.Limiter // nil without a cap
+	sentBytes, receivedBytes atomic.Uint64
+	backlogMs                atomic.Int64 // -1 until SetBacklog
+	requests                 *requestQueue
+	offerSlots, bodySlot     *semaphore.Weighted
+
+	mutex        sync.Mutex // guards the fields below
+	addresses    []string
+	supervisor   *supervisor
+	subscription *subscription
+	stopStream   context.CancelCauseFunc
+	lastFailure  error // nil while the session is synchronized
+}
 
 // New returns a client. It connects on first use.
-func New(config Config) (*Client, error) { return nil, errors.ErrUnsupported }
-
-// NewDialer returns a dialer that connects through the HTTP CONNECT proxy at proxyURL, or directly if it is empty.
-func NewDialer(proxyURL string) (DialFunc, error) { return nil, errors.ErrUnsupported }
-
-// Close ends all calls and the connection.
-func (c *Client) Close() {}
-
-// RunSession delivers events to handler until ctx ends or a permanent failure occurs. Uploads and skips work with
-// or without it. A nil handler subscribes to nothing.
-func (c *Client) RunSession(ctx context.Context, handler SessionHandler) error {
-	return errors.ErrUnsupported
+func New(config Config) (*Client, error) {
+	if len(config.Addresses) == 0 || config.TLS == nil {
+		return nil, errors.New("client.Config needs TLS and at least one entry in Addresses")
+	}
+	for _, address := range config.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("coordinator address %q is invalid, expected HOST:PORT", address)
+		}
+	}
+	if config.Dial == nil {
+		config.Dial = dialDirect
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Observer == nil {
+		config.Observer = nopObserver{}
+	}
+	client := &Client{
+		config: config, token: rand.Uint64() | 1, addresses: slices.Compact(slices.Sorted(slices.Values(config.Addresses))),
+		requests: newRequestQueue(), offerSlots: semaphore.NewWeighted(offerSlotCount), bodySlot: semaphore.NewWeighted(1),
+	}
+	if limit := config.MaxUplinkBytesPerSecond; limit != 0 {
+		if limit < MinUplinkBytesPerSecond {
+			return nil, fmt.Errorf("the uplink cap is %d bytes per second, expected at least %d", limit, MinUplinkBytesPerSecond)
+		}
+		client.uplinkLimiter = rate.NewLimiter(rate.Limit(limit), max(uplinkBurstBytes, limit/50))
+	}
+	client.backlogMs.Store(-1)
+	client.ctx, client.stop = context.WithCancelCause(context.Background())
+	return client, nil
 }
 
-// UploadDelta returns nil once the delta is acknowledged. Large payloads of concurrent calls are sent one after
-// another in call order, so keep two or three calls in flight to keep the uplink busy.
-func (c *Client) UploadDelta(ctx context.Context, header *apiv1.DeltaHeader, payload []byte) error {
-	return errors.ErrUnsupported
-}
-
-// Skip asks to be excused from a round.
-func (c *Client) Skip(ctx context.Context, mix uint64, round uint32) error {
-	return errors.ErrUnsupported
+// Close ends all calls with ErrClosed and closes the connection.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.stop(ErrClosed)
+	c.mutex.Unlock()
+	c.goroutines.Wait()
 }
 
 // SetBacklog sets the queued work that the next message reports.
-func (c *Client) SetBacklog(backlog time.Duration) {}
+func (c *Client) SetBacklog(backlog time.Duration) {
+	c.backlogMs.Store(min(max(backlog.Milliseconds(), 0), 1<<32-1))
+}
 
 // GetByteCounts returns the bytes on the wire so far, TLS included.
-func (c *Client) GetByteCounts() (sent, received uint64) { return 0, 0 }
-
-// GetVersions visits the versions after known in ascending order. RunSession calls it by itself for live mixes.
-func (c *Client) GetVersions(ctx context.Context, known KnownMix, visit func(*apiv1.GetVersionsResponse) error) error {
-	return errors.ErrUnsupported
+func (c *Client) GetByteCounts() (sent, received uint64) {
+	return c.sentBytes.Load(), c.receivedBytes.Load()
 }
 
-func (c *Client) GetModel(ctx context.Context, name string) (*apiv1.Model, error) {
-	return nil, errors.ErrUnsupported
-}
-func (c *Client) CreateMix(ctx context.Context, request *apiv1.MixRequest) (*apiv1.Mix, error) {
-	return nil, errors.ErrUnsupported
-}
-func (c *Client) GetMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {
-	return nil, errors.ErrUnsupported
+func (c *Client) getAddresses() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.addresses
 }
 
-// ListMixes returns one page of mixes with numbers above afterMix, and none after the last page.
-func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, error) {
-	return nil, errors.ErrUnsupported
-}
-func (c *Client) CancelMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {
-	return nil, errors.ErrUnsupported
-}
-func (c *Client) DropMembers(ctx context.Context, request *apiv1.DropMembersRequest) (*apiv1.Mix, error) {
-	return nil, errors.ErrUnsupported
-}
-func (c *Client) ApproveMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {
-	return nil, errors.ErrUnsupported
-}
-func (c *Client) CompleteMix(ctx context.Context, request *apiv1.CompleteMixRequest) (*apiv1.Mix, error) {
-	return nil, errors.ErrUnsupported
-}
-func (c *Client) SetSharing(ctx context.Context, sharing *apiv1.Sharing) error {
-	return errors.ErrUnsupported
-}
-func (c *Client) ListPartners(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
-	return nil, errors.ErrUnsupported
+func (c *Client) setAddresses(addresses []string) {
+	addresses = slices.Sorted(slices.Values(addresses))
+	c.mutex.Lock()
+	hasChanged := !slices.Equal(c.addresses, addresses)
+	c.addresses = addresses
+	c.mutex.Unlock()
+	if hasChanged && c.config.OnAddressesChanged != nil {
+		c.config.OnAddressesChanged(slices.Clone(addresses))
+	}
 }
 
-// Leave removes the studio from the consortium and returns the requesters that hold its style.
-func (c *Client) Leave(ctx context.Context) ([]string, error) { return nil, errors.ErrUnsupported }
+// reportDisconnect logs only the first failure of an outage above the debug level.
+func (c *Client) reportDisconnect(err error) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.mutex.Lock()
+	level, subscription := slog.LevelDebug, c.subscription
+	if c.lastFailure == nil {
+		level = slog.LevelWarn
+	}
+	c.lastFailure = err
+	c.mutex.Unlock()
+	c.config.Logger.Log(c.ctx, level, "no session with the coordinator; retrying", "error", err)
+	subscription.reportDisconnect(err)
+}
+
+func (c *Client) reportConnect(address string) {
+	c.mutex.Lock()
+	c.lastFailure = nil
+	c.mutex.Unlock()
+	c.config.Logger.Info("connected to the coordinator", "address", address)
+}
+
+// explainTimeout returns the error of ctx, with the reason why the client is disconnected.
+func (c *Client) explainTimeout(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lastFailure == nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%w (%s)", ctx.Err(), c.lastFailure.Error())
+}
+
+// callWithFailover repeats attempt, on whichever connection is open, until it succeeds or fails for a lasting reason.
+func (c *Client) callWithFailover(ctx context.Context, attempt func(context.Context, *connection) error) error {
+	supervisor := c.startSupervisor()
+	for {
+		conn, err := supervisor.waitForConnection(ctx)
+		if err != nil {
+			return err
+		}
+		// The attempt does not inherit the deadline of ctx, which would cost a header in every request.
+		attemptCtx, cancel := context.WithCancel(conn.ctx)
+		stop := context.AfterFunc(ctx, cancel)
+		err = translateError(attempt(attemptCtx, conn))
+		stop()
+		cancel()
+		switch refusal := apiv1.FindRefusal(err); {
+		case err == nil:
+			return nil
+		case isTransient(refusal):
+			c.config.Logger.Debug("retrying a refused call", "error", err)
+			if err := waitForRetry(ctx, refusal); err != nil {
+				return err
+			}
+		case refusal != nil, errors.Is(err, errKeyRejected):
+			return err
+		case ctx.Err() != nil:
+			return c.explainTimeout(ctx)
+		case connect.CodeOf(err) == connect.CodeUnavailable:
+			conn.fail(err)
+		case conn.ctx.Err() == nil:
+			return err
+		}
+	}
+}
+
+// translateError converts a Connect error to a refusal or a permanent failure where it is one.
+func translateError(err error) error {
+	if refusal := rpc.DecodeRefusal(err); refusal != nil {
+		return refusal
+	}
+	if connect.CodeOf(err) == connect.CodeUnauthenticated {
+		return fmt.Errorf("%w: %w", errKeyRejected, err)
+	}
+	return err
+}
+
+// isTransient reports whether the node expects the same request again.
+func isTransient(refusal *apiv1.Refusal) bool { return refusal.GetRetryAfterMs() > 0 }
+
+func waitForRetry(ctx context.Context, refusal *apiv1.Refusal) error {
+	delay := time.Duration(refusal.GetRetryAfterMs()) * time.Millisecond
+	if err := sleep(ctx, delay+rand.N(delay)); err != nil {
+		return fmt.Errorf("%w (%s)", err, refusal.GetMessage())
+	}
+	return nil
+}
+
+type nopObserver struct{}
+
+func (nopObserver) ObserveModel(*apiv1.Model)                                      {}
+func (nopObserver) ObserveUploadStart(*apiv1.DeltaHeader, []byte)                  {}
+func (nopObserver) ObserveUploadSent(*apiv1.DeltaHeader, []byte)                   {}
+func (nopObserver) ObserveUploadResult(*apiv1.DeltaHeader, []byte, *apiv1.Refusal) {}
+func (nopObserver) ObserveMix(*apiv1.MixSpec, *apiv1.MixStatus, time.Time)         {}
+func (nopObserver) ObserveVersion(uint64, *apiv1.Version)                          {}
+func (nopObserver) ObserveCheckpoint(uint64, *apiv1.Checkpoint)                    {}

@@ -18,7 +18,7 @@ type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
 
 // Config configures a Client.
 type Config struct {
-	// Addresses are the HOST:PORT client addresses of the nodes. The coordinator's own list replaces them.
+	// Addresses are the HOST:PORT client addresses of the nodes. The coordinator's own list takes precedence.
 	Addresses []string
 	// TLS holds the studio's certificate and the cluster's authority.
 	TLS *tls.Config

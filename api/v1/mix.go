@@ -14,6 +14,8 @@ const (
 	MaxBudgetBytes = 400_000
 	// MaxInlineBytes is the largest payload that travels inside a session.
 	MaxInlineBytes = 32 << 10
+	// MaxRequestBytes is the largest message that a node accepts from a studio.
+	MaxRequestBytes = 256 << 10
 	// MinCohortSize is the smallest number of studios in a mix, and the smallest quorum of an averaged round.
 	MinCohortSize = 2
 	// MaxCohortSize is the largest number of studios in a mix.

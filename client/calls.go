@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+)
+
+type service = apiv1connect.CoordinatorServiceClient
+
+type unaryMethod[Request, Response any] = func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+func callUnary[Request, Response any](ctx context.Context, client *Client, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+	var message *Response
+	err := client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
+		response, err := method(conn.service, ctx, connect.NewRequest(request))
+		if err == nil {
+			message = response.Msg
+		}
+		return err
+	})
+	return message, err
+}
+
+func callForMix[Request any](ctx context.Context, client *Client, method unaryMethod[Request, apiv1.MixResponse], request *Request) (*apiv1.Mix, error) {
+	requestTime := time.Now()
+	response, err := callUnary(ctx, client, method, request)
+	if err != nil {
+		return nil, err
+	}
+	return client.acceptMix(response.GetMix(), requestTime), nil
+}
+
+// acceptMix records a mix that a call returned, and replaces its status if an event has overtaken the response.
+func (c *Client) acceptMix(mix *apiv1.Mix, requestTime time.Time) *apiv1.Mix {
+	c.config.Observer.ObserveMix(mix.GetSpec(), mix.GetStatus(), requestTime)
+	return c.getSubscription().reconcileMix(mix)
+}
+
+// GetModel returns a registered model.
+func (c *Client) GetModel(ctx context.Context, name string) (*apiv1.Model, error) {
+	response, err := callUnary(ctx, c, service.GetModel, &apiv1.GetModelRequest{Name: name})
+	if err == nil {
+		c.config.Observer.ObserveModel(response.GetModel())
+	}
+	return response.GetModel(), err
+}
+
+// CreateMix creates a mix, or returns the one that an equal request has created.
+func (c *Client) CreateMix(ctx context.Context, request *apiv1.MixRequest) (*apiv1.Mix, error) {
+	return callForMix(ctx, c, service.CreateMix, &apiv1.CreateMixRequest{Request: request})
+}
+
+// GetMix returns a mix that includes the studio.
+func (c *Client) GetMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {
+	return callForMix(ctx, c, service.GetMix, &apiv1.MixReference{Mix: mix})
+}
+
+// ListMixes returns one page of mixes with numbers above afterMix, and none after the last page.
+func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, error) {
+	requestTime := time.Now()
+	response, err := callUnary(ctx, c, service.ListMixes, &apiv1.ListMixesRequest{AfterMix: afterMix})
+	mixes := response.GetMixes()
+	for i, mix := range mixes {
+		mixes[i] = c.acceptMix(mix, requestTime)
+	}
+	return mixes, err
+}
+
+// CancelMix cancels a mix that the studio has requested.
+func (c *Client) CancelMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {
+	return callForMix(ctx, c, service.CancelMix, &apiv1.MixReference{Mix: mix})
+}
+
+// DropMembers lets the requester finish without the named members, and lets a member veto a mix by naming itself.
+func (c *Client) DropMembers(ctx context.Context, request *apiv1.DropMembersRequest) (*apiv1.Mix, error) {
+	return callForMix(ctx, c, service.DropMembers, request)
+}
+
+// ApproveMix gives the studio's approval to a mix that needs it.
+func (c *Client) ApproveMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {
+	return callForMix(ctx, c, service.ApproveMix, &apiv1.MixReference{Mix: mix})
+}
+
+// CompleteMix reports that the requester has durably stored a generator trained against the final version.
+func (c *Client) CompleteMix(ctx context.Context, request *apiv1.CompleteMixRequest) (*apiv1.Mix, error) {
+	return callForMix(ctx, c, service.CompleteMix, request)
+}
+
+// SetSharing replaces the studio's consent.
+func (c *Client) SetSharing(ctx context.Context, sharing *apiv1.Sharing) error {
+	_, err := callUnary(ctx, c, service.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
+	return err
+}
+
+// ListPartners returns the other studios and the studio's own consent.
+func (c *Client) ListPartners(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
+	return callUnary(ctx, c, service.ListPartners, &apiv1.ListPartnersRequest{})
+}
+
+// Leave removes the studio from the consortium and returns the requesters that hold its style.
+func (c *Client) Leave(ctx context.Context) ([]string, error) {
+	response, err := callUnary(ctx, c, service.Leave, &apiv1.LeaveRequest{})
+	return response.GetStyleHolders(), err
+}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+)
+
+const (
+	connectTimeout = 5 * time.Second
+	// A connection has failed after silenceTimeout plus silenceRoundTripCount round trips without a byte from the node,
+	// which sends a heartbeat every 400 ms.
+	silenceTimeout        = 1400 * time.Millisecond
+	silenceRoundTripCount = 2
+	// silenceRecheckDelay lets the reader drain the socket when this process, not the node, was suspended.
+	silenceRecheckDelay = 100 * time.Millisecond
+	// maxRoundTripTime caps the estimate, which one slow handshake would otherwise inflate.
+	maxRoundTripTime = 400 * time.Millisecond
+	// receiveWindowBytes bounds the downloaded data that a reply can queue behind.
+	receiveWindowBytes = 192 << 10
+	// maxResponseBytes allows for a checkpoint with six rows of the largest model.
+	maxResponseBytes = 256 << 20
+)
+
+// connection is one HTTP/2 connection to one node.
+type connection struct {
+	address string
+	// ctx ends when the connection has failed, with the reason as its cause.
+	ctx           context.Context
+	fail          context.CancelCauseFunc
+	service       apiv1connect.CoordinatorServiceClient
+	http          *http.ClientConn
+	startTime     time.Time
+	roundTripTime time.Duration
+	lastRead      atomic.Int64 // nanoseconds since startTime
+}
+
+// openConnection dials address and completes the TLS handshake. ctx bounds only the setup.
+func (c *Client) openConnection(ctx context.Context, address string) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	socket, err := c.config.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	conn := &connection{address: address, startTime: time.Now()}
+	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
+	context.AfterFunc(conn.ctx, func() { _ = socket.Close() })
+	if err := conn.performHandshake(ctx, &meteredSocket{Conn: socket, client: c, connection: conn}, c.config.TLS); err != nil {
+		conn.fail(err)
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (c *connection) performHandshake(ctx context.Context, socket net.Conn, config *tls.Config) error {
+	config = config.Clone()
+	config.NextProtos = []string{"h2"}
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(c.address)
+	}
+	secured := tls.Client(socket, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
+			return fmt.Errorf("%w: %w", ErrWrongAuthority, err)
+		}
+		return err
+	}
+	c.roundTripTime = min(time.Since(c.startTime), maxRoundTripTime)
+
+	// The transport treats the secured socket as a plain one, so that securedSocket sees the TLS alerts.
+	transport := &http.Transport{
+		Protocols:          new(http.Protocols),
+		DisableCompression: true,
+		HTTP2:              &http.HTTP2Config{MaxReceiveBufferPerConnection: receiveWindowBytes},
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return &securedSocket{Conn: secured, connection: c}, nil
+		},
+	}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	var err error
+	c.http, err = transport.NewClientConn(ctx, "http", c.address)
+	c.service = apiv1connect.NewCoordinatorServiceClient(c, "https://coordinator",
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseBytes))
+	return err
+}
+
+// Do implements connect.HTTPClient.
+func (c *connection) Do(request *http.Request) (*http.Response, error) {
+	request.Header["User-Agent"] = nil
+	if request.ContentLength < 0 {
+		request.Body = rpc.NewEnvelopeReader(request.Body, apiv1.MaxRequestBytes)
+	}
+	return c.http.RoundTrip(request)
+}
+
+// watchSilence fails the connection once the node has been silent for too long.
+func (c *connection) watchSilence() {
+	timeout := silenceTimeout + silenceRoundTripCount*c.roundTripTime
+	for {
+		lastRead := c.lastRead.Load()
+		if sleep(c.ctx, time.Duration(lastRead)+timeout-time.Since(c.startTime)) != nil {
+			return
+		}
+		if c.lastRead.Load() == lastRead && sleep(c.ctx, silenceRecheckDelay) == nil && c.lastRead.Load() == lastRead {
+			c.fail(fmt.Errorf("no data received for %v", timeout.Round(time.Millisecond)))
+		}
+	}
+}
+
+// meteredSocket lies below TLS. It counts bytes, records liveness and applies the uplink cap.
+type meteredSocket struct {
+	net.Conn
+	client     *Client
+	connection *connection
+}
+
+func (s *meteredSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	s.client.receivedBytes.Add(uint64(count))
+	s.connection.lastRead.Store(int64(time.Since(s.connection.startTime)))
+	return count, err
+}
+
+func (s *meteredSocket) Write(buffer []byte) (int, error) {
+	total := 0
+	for total < len(buffer) {
+		part := buffer[total:]
+		if limiter := s.client.uplinkLimiter; limiter != nil {
+			part = part[:min(len(part), limiter.Burst())]
+			if err := limiter.WaitN(s.connection.ctx, len(part)); err != nil {
+				return total, err
+			}
+		}
+		count, err := s.Conn.Write(part)
+		s.client.sentBytes.Add(uint64(count))
+		total += count
+		if err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// securedSocket lies above TLS. It fails the connection before any stream sees the error.
+type securedSocket struct {
+	net.Conn
+	connection *connection
+}
+
+func (s *securedSocket) Read(buffer []byte) (int, error) {
+	count, err := s.Conn.Read(buffer)
+	if err == nil {
+		return count, nil
+	}
+	cause := err
+	// In TLS 1.3, the alert that rejects a client certificate arrives after the client's handshake has returned.
+	if alert, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && alert.Op == "remote error" {
+		cause = fmt.Errorf("%w: %w", ErrNotAuthorized, err)
+	}
+	s.connection.fail(cause)
+	return count, err
+}
+
+// Write leaves the report of a failure to Read, which may still find the node's alert in the receive buffer.
+func (s *securedSocket) Write(buffer []byte) (int, error) {
+	count, err := s.Conn.Write(buffer)
+	if err != nil {
+		_ = sleep(s.connection.ctx, silenceRecheckDelay)
+		s.connection.fail(err)
+	}
+	return count, err
+}
+
+func (s *securedSocket) Close() error {
+	s.connection.fail(net.ErrClosed)
+	return nil
+}
+
+// sleep returns ctx's error if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,225 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const (
+	// The next node is dialed in parallel after hedgeDelay plus hedgeRoundTripCount round trips without a handshake.
+	hedgeDelay          = 250 * time.Millisecond
+	hedgeRoundTripCount = 3
+	initialRoundTrip    = 200 * time.Millisecond
+	minBackoff          = 100 * time.Millisecond
+	maxBackoff          = 2 * time.Second
+	// stableLifetime is the age at which a connection's failure no longer counts toward the backoff.
+	stableLifetime = 2 * time.Second
+	// drainDelay lets calls finish after a permanent failure, such as the Leave call that caused it.
+	drainDelay = time.Second
+)
+
+// supervisor keeps a connection open, from the client's first use until a permanent failure.
+type supervisor struct {
+	client *Client
+	// ctx ends with the permanent failure or ErrClosed as its cause.
+	ctx  context.Context
+	stop context.CancelCauseFunc
+
+	// The client's mutex guards these two.
+	connection  *connection
+	reconnected chan struct{} // closed and replaced when connection changes
+
+	// Only run uses these.
+	failures      map[string]error // by address, since the last backoff or stable connection
+	lastAddress   string
+	roundTripTime time.Duration
+}
+
+// startSupervisor returns the running supervisor, and starts one if there is none.
+func (c *Client) startSupervisor() *supervisor {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.supervisor == nil || c.supervisor.ctx.Err() != nil {
+		started := &supervisor{client: c, reconnected: make(chan struct{}), failures: map[string]error{}, roundTripTime: initialRoundTrip}
+		started.ctx, started.stop = context.WithCancelCause(c.ctx)
+		c.supervisor = started
+		if c.ctx.Err() == nil {
+			c.goroutines.Go(func() { started.stop(started.run()) })
+		}
+	}
+	return c.supervisor
+}
+
+// waitForConnection returns a connection that has not failed yet.
+func (s *supervisor) waitForConnection(ctx context.Context) (*connection, error) {
+	for {
+		s.client.mutex.Lock()
+		conn, reconnected := s.connection, s.reconnected
+		s.client.mutex.Unlock()
+		if conn != nil && conn.ctx.Err() == nil && s.ctx.Err() == nil {
+			return conn, nil
+		}
+		select {
+		case <-reconnected:
+		case <-s.ctx.Done():
+			return nil, context.Cause(s.ctx)
+		case <-ctx.Done():
+			return nil, s.client.explainTimeout(ctx)
+		}
+	}
+}
+
+// run tries every node once, without a delay, before each backoff.
+func (s *supervisor) run() error {
+	backoff := minBackoff
+	for s.ctx.Err() == nil {
+		conn := s.dialAnyNode()
+		if conn == nil {
+			if err := s.findPermanentFailure(); err != nil {
+				return err
+			}
+			s.client.reportDisconnect(s.describeFailures())
+			_ = sleep(s.ctx, backoff/2+rand.N(backoff))
+			backoff = min(2*backoff, maxBackoff)
+			clear(s.failures)
+			continue
+		}
+		err := s.useConnection(conn)
+		if errors.Is(err, errKeyRejected) {
+			time.AfterFunc(drainDelay, func() { conn.fail(err) })
+			return err
+		}
+		conn.fail(err)
+		s.client.reportDisconnect(fmt.Errorf("node %s: %w", conn.address, err))
+		if time.Since(conn.startTime) < stableLifetime {
+			s.failures[conn.address] = err
+		} else {
+			backoff = minBackoff
+			clear(s.failures)
+		}
+	}
+	return nil
+}
+
+// useConnection publishes conn to the calls, and runs the session on it until it fails.
+func (s *supervisor) useConnection(conn *connection) error {
+	s.lastAddress, s.roundTripTime = conn.address, conn.roundTripTime
+	s.client.mutex.Lock()
+	s.connection = conn
+	close(s.reconnected)
+	s.reconnected = make(chan struct{})
+	s.client.mutex.Unlock()
+	s.client.goroutines.Go(conn.watchSilence)
+	for {
+		if err := s.client.runStream(conn); !errors.Is(err, errResubscribe) {
+			return err
+		}
+	}
+}
+
+// listCandidates returns the addresses that have not failed, in random order. The node that was just left, and
+// configured addresses that the coordinator does not list, come last.
+func (s *supervisor) listCandidates() []string {
+	announced := s.client.getAddresses()
+	candidates := slices.Concat(announced, s.client.config.Addresses)
+	slices.Sort(candidates)
+	candidates = slices.DeleteFunc(slices.Compact(candidates), func(address string) bool { return s.failures[address] != nil })
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	getRank := func(address string) int {
+		switch {
+		case address == s.lastAddress:
+			return 2
+		case !slices.Contains(announced, address):
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(candidates, func(first, second string) int { return getRank(first) - getRank(second) })
+	return candidates
+}
+
+// dialAnyNode returns the first connection that completes its handshake, or nil if every candidate has failed.
+func (s *supervisor) dialAnyNode() *connection {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	attempts := make(chan dialAttempt)
+	candidates := s.listCandidates()
+	for runningCount := 0; runningCount > 0 || len(candidates) > 0; {
+		var timeout <-chan time.Time
+		if len(candidates) > 0 {
+			address := candidates[0]
+			candidates = candidates[1:]
+			runningCount++
+			s.client.goroutines.Go(func() { s.client.attemptDial(ctx, address, attempts) })
+		}
+		if len(candidates) > 0 {
+			timeout = time.After(hedgeDelay + hedgeRoundTripCount*s.roundTripTime)
+		} else if len(s.failures) > 0 {
+			// A silent node must not delay the next attempt on the nodes that have refused.
+			timeout = time.After(silenceTimeout + hedgeRoundTripCount*s.roundTripTime)
+		}
+		select {
+		case attempt := <-attempts:
+			if attempt.err == nil {
+				return attempt.connection
+			}
+			s.failures[attempt.address] = attempt.err
+			runningCount--
+		case <-timeout:
+			if len(candidates) == 0 {
+				return nil
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+type dialAttempt struct {
+	address    string
+	connection *connection
+	err        error
+}
+
+func (c *Client) attemptDial(ctx context.Context, address string, attempts chan<- dialAttempt) {
+	conn, err := c.openConnection(ctx, address)
+	select {
+	case attempts <- dialAttempt{address, conn, err}:
+	case <-ctx.Done():
+		if err == nil {
+			conn.fail(ctx.Err())
+		}
+	}
+}
+
+// findPermanentFailure returns a failure that a retry cannot resolve, if a majority of the nodes report it.
+// One misconfigured or outdated node is no reason to give up.
+func (s *supervisor) findPermanentFailure() error {
+	var permanent []error
+	for address, err := range s.failures {
+		isIncompatible := apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL
+		if isIncompatible || errors.Is(err, ErrNotAuthorized) || errors.Is(err, ErrWrongAuthority) {
+			permanent = append(permanent, fmt.Errorf("node %s: %w", address, err))
+		}
+	}
+	if 2*len(permanent) <= len(s.client.getAddresses()) {
+		return nil
+	}
+	return permanent[0]
+}
+
+func (s *supervisor) describeFailures() error {
+	description := "no coordinator node is available"
+	for _, address := range slices.Sorted(maps.Keys(s.failures)) {
+		description += fmt.Sprintf("; %s: %v", address, s.failures[address])
+	}
+	return errors.New(description)
+}

@@ -1,0 +1,260 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const (
+	maxDownloadCount = 4
+	// downloadRetryDelay follows a download that failed for another reason than a failover.
+	downloadRetryDelay = 5 * time.Second
+)
+
+// trackedMix is the delivery state of one mix. Neither position nor status ever moves backward.
+type trackedMix struct {
+	position KnownMix
+	// spec and status are nil until the first event.
+	spec          *apiv1.MixSpec
+	status        *apiv1.MixStatus
+	isDownloading bool
+}
+
+func (m *trackedMix) needsDownload() bool {
+	return m.status.GetVersion() > m.position.Version && !m.status.GetState().IsFinal()
+}
+
+// subscription merges the session's events and the downloads into one ordered sequence of handler calls.
+// The methods that the client calls accept a nil receiver.
+type subscription struct {
+	client    *Client
+	handler   SessionHandler
+	ctx       context.Context
+	downloads sync.WaitGroup
+
+	mutex         sync.Mutex // guards the fields below, and is held during handler calls
+	mixes         map[uint64]*trackedMix
+	queuedMixes   map[uint64]*trackedMix // those that wait for a download slot
+	downloadCount int
+}
+
+// RunSession delivers events to handler until ctx ends or a permanent failure occurs, and returns the reason.
+// Uploads and skips work with or without it. A nil handler subscribes to nothing.
+func (c *Client) RunSession(ctx context.Context, handler SessionHandler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if handler != nil {
+		started := &subscription{client: c, handler: handler, ctx: ctx, mixes: map[uint64]*trackedMix{}, queuedMixes: map[uint64]*trackedMix{}}
+		if !c.swapSubscription(nil, started) {
+			return errors.New("RunSession is already running with a handler")
+		}
+		defer func() {
+			started.mutex.Lock()
+			cancel()
+			started.mutex.Unlock()
+			started.downloads.Wait()
+			c.swapSubscription(started, nil)
+		}()
+	}
+	supervisor := c.startSupervisor()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-supervisor.ctx.Done():
+		return context.Cause(supervisor.ctx)
+	}
+}
+
+func (c *Client) getSubscription() *subscription {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.subscription
+}
+
+func (c *Client) swapSubscription(expected, replacement *subscription) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.subscription != expected {
+		return false
+	}
+	c.subscription = replacement
+	if c.stopStream != nil {
+		c.stopStream(errResubscribe)
+	}
+	return true
+}
+
+// runLocked calls action under the mutex, unless there is no subscription or it has ended.
+func (s *subscription) runLocked(action func()) {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ctx.Err() == nil {
+		action()
+	}
+}
+
+func (s *subscription) trackMix(number uint64) *trackedMix {
+	if s.mixes[number] == nil {
+		s.mixes[number] = &trackedMix{position: KnownMix{Mix: number}}
+	}
+	return s.mixes[number]
+}
+
+func (s *subscription) forgetMix(number uint64) {
+	delete(s.mixes, number)
+	delete(s.queuedMixes, number)
+}
+
+func (s *subscription) listKnownMixes() (references []*apiv1.VersionReference) {
+	s.runLocked(func() {
+		for _, known := range s.handler.ListKnownMixes() {
+			if mix := s.trackMix(known.Mix); known.Version > mix.position.Version {
+				mix.position = known
+			}
+		}
+		for number, mix := range s.mixes {
+			references = append(references, &apiv1.VersionReference{Mix: number, Version: mix.position.Version})
+		}
+	})
+	return references
+}
+
+func (s *subscription) reportDisconnect(err error) {
+	s.runLocked(func() { s.handler.HandleDisconnect(err) })
+}
+
+func isOlderStatus(status, other *apiv1.MixStatus) bool {
+	return status.GetVersion() < other.GetVersion() || status.GetRound() < other.GetRound() ||
+		(other.GetState().IsFinal() && !status.GetState().IsFinal())
+}
+
+// reconcileMix returns the newer of a call's result and the last event, and keeps later events from preceding it.
+func (s *subscription) reconcileMix(result *apiv1.Mix) *apiv1.Mix {
+	s.runLocked(func() {
+		switch mix := s.mixes[result.GetSpec().GetNumber()]; {
+		case mix == nil:
+		case isOlderStatus(result.GetStatus(), mix.status):
+			result = &apiv1.Mix{Spec: result.GetSpec(), Status: mix.status}
+		case isOlderStatus(mix.status, result.GetStatus()):
+			mix.status = result.GetStatus()
+		}
+	})
+	return result
+}
+
+func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTime time.Time) {
+	if len(response.GetEvents()) == 0 && !response.GetIsSynchronized() {
+		return
+	}
+	s.runLocked(func() {
+		for _, event := range response.GetEvents() {
+			s.handleEvent(event, requestTime)
+		}
+		if response.GetIsSynchronized() {
+			for _, number := range response.GetUnknownMixes() {
+				s.forgetMix(number)
+			}
+			s.handler.HandleSynchronized(response.GetUnknownMixes())
+		}
+		s.startDownloads()
+	})
+}
+
+func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time) {
+	mix := s.trackMix(event.GetMix())
+	if event.GetSpec() != nil {
+		mix.spec = event.GetSpec()
+	}
+	if mix.position.Version == 0 {
+		mix.position.Hash = mix.spec.GetGenesisHash()
+	}
+	s.client.config.Observer.ObserveMix(mix.spec, event.GetStatus(), requestTime)
+	if !isOlderStatus(event.GetStatus(), mix.status) {
+		mix.status = event.GetStatus()
+	}
+	delivery := Event{Spec: mix.spec, Status: mix.status}
+	for _, version := range event.GetVersions() {
+		// A version that does not verify is downloaded again, which reports the error.
+		if s.acceptLink(mix, &apiv1.GetVersionsResponse{Version: version}) {
+			delivery.Versions = append(delivery.Versions, version)
+		}
+	}
+	s.handler.HandleEvent(delivery)
+	if event.GetStatus().GetState().IsFinal() {
+		s.forgetMix(event.GetMix())
+	} else {
+		s.queueDownload(mix)
+	}
+}
+
+// acceptLink reports whether link is the next to deliver.
+func (s *subscription) acceptLink(mix *trackedMix, link *apiv1.GetVersionsResponse) bool {
+	if !mix.position.isContinuedBy(link) || mix.position.advanceVersion(link) != nil {
+		return false
+	}
+	s.client.observeLink(mix.position.Mix, link)
+	return true
+}
+
+func (s *subscription) queueDownload(mix *trackedMix) {
+	if mix.needsDownload() && !mix.isDownloading && s.mixes[mix.position.Mix] == mix {
+		s.queuedMixes[mix.position.Mix] = mix
+	}
+}
+
+// startDownloads serves the oldest mixes first.
+func (s *subscription) startDownloads() {
+	for s.downloadCount < maxDownloadCount && len(s.queuedMixes) > 0 {
+		mix := s.queuedMixes[slices.Min(slices.Collect(maps.Keys(s.queuedMixes)))]
+		position := mix.position
+		delete(s.queuedMixes, position.Mix)
+		if mix.needsDownload() {
+			mix.isDownloading = true
+			s.downloadCount++
+			s.downloads.Go(func() { s.downloadMix(mix, position) })
+		}
+	}
+}
+
+func (s *subscription) downloadMix(mix *trackedMix, position KnownMix) {
+	linkCount := 0
+	err := s.client.downloadVersions(s.ctx, position, func(link *apiv1.GetVersionsResponse) error {
+		linkCount++
+		s.runLocked(func() { s.deliverLink(mix, link) })
+		return nil
+	})
+	s.runLocked(func() {
+		s.downloadCount--
+		s.startDownloads()
+	})
+	if (err != nil || linkCount == 0) && s.ctx.Err() == nil {
+		s.client.config.Logger.Error("cannot download the versions of a mix; retrying", "mix", position.Mix, "after_version", position.Version, "error", err)
+		_ = sleep(s.ctx, downloadRetryDelay)
+	}
+	s.runLocked(func() {
+		mix.isDownloading = false
+		s.queueDownload(mix)
+		s.startDownloads()
+	})
+}
+
+func (s *subscription) deliverLink(mix *trackedMix, link *apiv1.GetVersionsResponse) {
+	// A version ahead of the status arrives again with its own event, or with the download that follows that event.
+	if s.mixes[mix.position.Mix] != mix || getReceipt(link).GetVersion() > mix.status.GetVersion() || !s.acceptLink(mix, link) {
+		return
+	}
+	delivery := Event{Spec: mix.spec, Status: mix.status, Checkpoint: link.GetCheckpoint()}
+	if link.GetVersion() != nil {
+		delivery.Versions = []*apiv1.Version{link.GetVersion()}
+	}
+	s.handler.HandleEvent(delivery)
+}

@@ -1,0 +1,52 @@
+// Package rpc holds what both ends of a Connect call share: the encoding of refusals, and the framing of streams.
+package rpc
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// statusCodes maps a refusal to the status that generic clients see. The default is CodeFailedPrecondition.
+var statusCodes = map[apiv1.RefusalCode]connect.Code{
+	apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST:    connect.CodeInvalidArgument,
+	apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN:        connect.CodeNotFound,
+	apiv1.RefusalCode_REFUSAL_CODE_MODEL_UNKNOWN:      connect.CodeNotFound,
+	apiv1.RefusalCode_REFUSAL_CODE_STUDIO_UNKNOWN:     connect.CodeNotFound,
+	apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED:        connect.CodeAlreadyExists,
+	apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS:       connect.CodeAlreadyExists,
+	apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED:         connect.CodePermissionDenied,
+	apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED:      connect.CodePermissionDenied,
+	apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID: connect.CodePermissionDenied,
+	apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED:         connect.CodeResourceExhausted,
+}
+
+// EncodeRefusal returns a Connect error that carries refusal as its detail.
+func EncodeRefusal(refusal *apiv1.Refusal) *connect.Error {
+	code, isMapped := statusCodes[refusal.GetCode()]
+	if !isMapped {
+		code = connect.CodeFailedPrecondition
+	}
+	encoded := connect.NewError(code, refusal)
+	if detail, err := connect.NewErrorDetail(refusal); err == nil {
+		encoded.AddDetail(detail)
+	}
+	return encoded
+}
+
+// DecodeRefusal returns the refusal that a Connect error carries, or nil.
+func DecodeRefusal(err error) *apiv1.Refusal {
+	encoded, isConnectError := errors.AsType[*connect.Error](err)
+	if !isConnectError {
+		return nil
+	}
+	for _, detail := range encoded.Details() {
+		value, _ := detail.Value()
+		if refusal, isRefusal := value.(*apiv1.Refusal); isRefusal {
+			return refusal
+		}
+	}
+	return nil
+}
