@@ -296,6 +296,7 @@ type Overview struct {
 	EndedMixCounts map[string]uint32 `protobuf:"bytes,3,rep,name=ended_mix_counts,json=endedMixCounts,proto3" json:"ended_mix_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Settings       *Settings         `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	Manifests      []*Manifest       `protobuf:"bytes,5,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	Members        []*NodeAddress    `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -361,6 +362,13 @@ func (x *Overview) GetSettings() *Settings {
 func (x *Overview) GetManifests() []*Manifest {
 	if x != nil {
 		return x.Manifests
+	}
+	return nil
+}
+
+func (x *Overview) GetMembers() []*NodeAddress {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -894,14 +902,15 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\"\x16\n" +
 	"\x14RevokeStudioResponse\"\x17\n" +
 	"\x15RegisterModelResponse\"\x14\n" +
-	"\x12GetOverviewRequest\"\xef\x02\n" +
+	"\x12GetOverviewRequest\"\xa4\x03\n" +
 	"\bOverview\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x120\n" +
 	"\n" +
 	"live_mixes\x18\x02 \x03(\v2\x11.sketchmix.v1.MixR\tliveMixes\x12T\n" +
 	"\x10ended_mix_counts\x18\x03 \x03(\v2*.sketchmix.v1.Overview.EndedMixCountsEntryR\x0eendedMixCounts\x122\n" +
 	"\bsettings\x18\x04 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x124\n" +
-	"\tmanifests\x18\x05 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\x1aA\n" +
+	"\tmanifests\x18\x05 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\x123\n" +
+	"\amembers\x18\x06 \x03(\v2\x19.sketchmix.v1.NodeAddressR\amembers\x1aA\n" +
 	"\x13EndedMixCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"I\n" +
@@ -1000,40 +1009,41 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	17, // 2: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
 	20, // 3: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
 	21, // 4: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	22, // 5: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	9,  // 6: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	9,  // 7: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	0,  // 8: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	2,  // 9: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	2,  // 10: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	20, // 11: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.Settings
-	23, // 12: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	5,  // 13: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	24, // 14: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	25, // 15: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	8,  // 16: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	9,  // 17: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
-	11, // 18: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	13, // 19: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	15, // 20: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 21: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	3,  // 22: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	26, // 23: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	20, // 24: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	4,  // 25: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	6,  // 26: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	27, // 27: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	7,  // 28: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	10, // 29: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	12, // 30: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	12, // 31: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	14, // 32: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	16, // 33: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	21, // [21:34] is the sub-list for method output_type
-	8,  // [8:21] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 5: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	22, // 6: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	9,  // 7: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	9,  // 8: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	0,  // 9: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	2,  // 10: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	2,  // 11: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	20, // 12: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.Settings
+	23, // 13: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	5,  // 14: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	24, // 15: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	25, // 16: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	8,  // 17: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	9,  // 18: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
+	11, // 19: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	13, // 20: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	15, // 21: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 22: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	3,  // 23: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	26, // 24: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	20, // 25: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	4,  // 26: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	6,  // 27: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	27, // 28: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	7,  // 29: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	10, // 30: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	12, // 31: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	12, // 32: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	14, // 33: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	16, // 34: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	22, // [22:35] is the sub-list for method output_type
+	9,  // [9:22] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }

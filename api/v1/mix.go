@@ -5,6 +5,7 @@ package apiv1
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 )
 
 const (
@@ -52,4 +53,9 @@ func (x *Sharing) FindForbiddenStudio(owner string, cohort []*Share) string {
 		}
 	}
 	return ""
+}
+
+// GetName returns the state as users see it, such as "running".
+func (x MixState) GetName() string {
+	return strings.ToLower(strings.TrimPrefix(x.String(), "MIX_STATE_"))
 }

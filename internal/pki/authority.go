@@ -76,9 +76,9 @@ func (a *Authority) IssueNode(name, host string) (*Credentials, error) {
 	return &Credentials{authority: a.root.Leaf, keyPair: keyPair, issuer: issuer}, err
 }
 
-// RenewNode returns a new certificate chain for the key of an existing node certificate.
-func (a *Authority) RenewNode(certificate *x509.Certificate, host string) ([][]byte, error) {
-	return signCertificate(newNodeTemplate(certificate.Subject.CommonName, host), certificate.PublicKey, a.root)
+// RenewNode returns a new certificate chain for the existing key of a node.
+func (a *Authority) RenewNode(name, host string, publicKey crypto.PublicKey) ([][]byte, error) {
+	return signCertificate(newNodeTemplate(name, host), publicKey, a.root)
 }
 
 // IssueStudio returns a certificate chain for a studio's DER-encoded public key. c must be a node's credentials.

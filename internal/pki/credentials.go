@@ -115,6 +115,9 @@ func (c *Credentials) Save(home string, profile Profile) error {
 // GetIdentity returns the subject of the certificate.
 func (c *Credentials) GetIdentity() Identity { return parseIdentity(c.loadKeyPair().Leaf) }
 
+// GetCertificate returns the DER-encoded certificate.
+func (c *Credentials) GetCertificate() []byte { return c.loadKeyPair().Leaf.Raw }
+
 // GetExpiry returns the end of the certificate's validity.
 func (c *Credentials) GetExpiry() time.Time { return c.loadKeyPair().Leaf.NotAfter }
 

@@ -11,6 +11,8 @@
 package pki
 
 import (
+	"bytes"
+	"crypto/ecdsa"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -43,7 +45,9 @@ type Identity struct {
 	Role Role
 	// Name is the studio ID or the node name.
 	Name string
-	// KeyFingerprint is the SHA-256 of the DER-encoded public key.
+	// PublicKey is DER-encoded.
+	PublicKey []byte
+	// KeyFingerprint is the SHA-256 of PublicKey.
 	KeyFingerprint []byte
 }
 
@@ -74,6 +78,17 @@ func HashPublicKey(publicKey []byte) []byte {
 	return digest[:]
 }
 
+// ValidatePublicKey checks that a studio's public key is an ECDSA key in the DER encoding that its certificate will have.
+func ValidatePublicKey(publicKey []byte) error {
+	key, _ := x509.ParsePKIXPublicKey(publicKey)
+	if _, isECDSA := key.(*ecdsa.PublicKey); isECDSA {
+		if encoded, _ := x509.MarshalPKIXPublicKey(key); bytes.Equal(encoded, publicKey) {
+			return nil
+		}
+	}
+	return errors.New("public_key is not a DER-encoded ECDSA public key")
+}
+
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
 
 // ValidateName checks a studio ID or a node name. parameter names the value in the error.
@@ -85,7 +100,8 @@ func ValidateName(parameter, name string) error {
 }
 
 func parseIdentity(certificate *x509.Certificate) Identity {
-	identity := Identity{Name: certificate.Subject.CommonName, KeyFingerprint: HashPublicKey(certificate.RawSubjectPublicKeyInfo)}
+	publicKey := certificate.RawSubjectPublicKeyInfo
+	identity := Identity{Name: certificate.Subject.CommonName, PublicKey: publicKey, KeyFingerprint: HashPublicKey(publicKey)}
 	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
 		identity.Role = Role(units[0])
 	}

@@ -17,8 +17,8 @@ const profileFormatVersion = 1
 // Node names a coordinator node and its addresses, as HOST:PORT.
 type Node struct {
 	Name          string `json:"name"`
-	ClientAddress string `json:"client_address"`
 	PeerAddress   string `json:"peer_address"`
+	ClientAddress string `json:"client_address"`
 }
 
 // Profile is the part of an identity that is not a key.

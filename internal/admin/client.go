@@ -1,0 +1,139 @@
+// Package admin implements the operations of the consortium's administrator, and the studio's side of enrolment and
+// certificate renewal. The commands and the simulator call it.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// Client calls the cluster as its administrator. It is safe for concurrent use. A call retries across failovers
+// until it has an answer or ctx ends, and returns a refusal as an error: see apiv1.FindRefusal.
+type Client struct {
+	home        string
+	credentials *pki.Credentials
+	dial        client.DialFunc
+	pool        *nodePool
+}
+
+// NewClient returns a client with the identity in the administrator's home. A nil dial connects directly.
+func NewClient(home string, dial client.DialFunc) (*Client, error) {
+	credentials, err := pki.OpenRoleCredentials(home, pki.RoleAdmin)
+	if err != nil {
+		return nil, err
+	}
+	pool := &nodePool{httpClient: newHTTPClient(credentials.GetClientTLS(), dial), getAddresses: credentials.GetAddresses}
+	return &Client{home: home, credentials: credentials, dial: dial, pool: pool}, nil
+}
+
+// Close closes the client's idle connections.
+func (c *Client) Close() { c.pool.httpClient.CloseIdleConnections() }
+
+// Invitation is the result of Invite.
+type Invitation struct {
+	Studio string `json:"studio"`
+	// Token is a secret: its holder can enroll as the studio.
+	Token     string    `json:"token"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// Invite returns a single-use token that enrolls studio, or replaces the key of an enrolled studio.
+func (c *Client) Invite(ctx context.Context, studio string, lifetime time.Duration) (*Invitation, error) {
+	if err := pki.ValidateName("studio ID", studio); err != nil {
+		return nil, err
+	}
+	if lifetime < time.Millisecond {
+		return nil, fmt.Errorf("the invitation's lifetime is %s, expected a positive duration", lifetime)
+	}
+	token := c.credentials.NewToken(studio, nil)
+	request := &apiv1.InviteRequest{Studio: studio, InvitationFingerprint: token.GetFingerprint(), LifetimeMs: uint64(lifetime.Milliseconds())}
+	response, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.Invite, request)
+	if err != nil {
+		return nil, err
+	}
+	token.Addresses = response.GetNodeAddresses()
+	return &Invitation{Studio: studio, Token: token.Encode(), ExpiresAt: time.UnixMilli(response.GetExpiresUnixMs()).UTC()}, nil
+}
+
+// RevokeStudio invalidates the studio's key and closes its connections. Its mixes wait until it enrolls again.
+func (c *Client) RevokeStudio(ctx context.Context, studio string) error {
+	_, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.RevokeStudio, &apiv1.StudioReference{Studio: studio})
+	return err
+}
+
+// RemoveStudio revokes the studio, drops it from its mixes and deletes its style heads. It returns the requesters
+// that have already received one.
+func (c *Client) RemoveStudio(ctx context.Context, studio string) (*apiv1.LeaveResponse, error) {
+	return callAdmin(ctx, c, apiv1connect.AdminServiceClient.RemoveStudio, &apiv1.StudioReference{Studio: studio})
+}
+
+// UpdateSettings changes the nonzero fields of update and returns all settings.
+func (c *Client) UpdateSettings(ctx context.Context, update *apiv1.Settings) (*apiv1.Settings, error) {
+	return callAdmin(ctx, c, apiv1connect.AdminServiceClient.UpdateSettings, update)
+}
+
+// RegisterModel makes a model available to new mixes.
+func (c *Client) RegisterModel(ctx context.Context, model *apiv1.Model) error {
+	_, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.RegisterModel, model)
+	return err
+}
+
+// GetOverview returns the studios, the live mixes, the settings and the models.
+func (c *Client) GetOverview(ctx context.Context) (*apiv1.Overview, error) {
+	return callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetOverview, &apiv1.GetOverviewRequest{})
+}
+
+// ListMixes returns one page of mixes with numbers above afterMix, and none after the last page.
+func (c *Client) ListMixes(ctx context.Context, afterMix uint64) ([]*apiv1.Mix, error) {
+	response, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.ListMixes, &apiv1.ListMixesRequest{AfterMix: afterMix})
+	return response.GetMixes(), err
+}
+
+// ListReceipts returns the receipts of a mix's committed and refused rounds.
+func (c *Client) ListReceipts(ctx context.Context, mix uint64) ([]*apiv1.Receipt, error) {
+	response, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.ListReceipts, &apiv1.MixReference{Mix: mix})
+	return response.GetReceipts(), err
+}
+
+// WriteBackup replaces the file at path with a backup of the live cluster. A failure leaves the file unchanged.
+func (c *Client) WriteBackup(ctx context.Context, path string) error {
+	var fileErr error // a local failure, which another node cannot repair
+	err := c.pool.callAnyNode(ctx, func(url string) error {
+		err := atomicfile.WriteStream(path, func(writer io.Writer) error { return c.downloadBackup(ctx, url, writer) })
+		if _, isNodeError := errors.AsType[*connect.Error](err); isNodeError {
+			return err
+		}
+		fileErr = err
+		return nil
+	})
+	return errors.Join(err, fileErr)
+}
+
+func (c *Client) downloadBackup(ctx context.Context, url string, writer io.Writer) error {
+	stream, err := apiv1connect.NewAdminServiceClient(c.pool.httpClient, url).GetBackup(ctx, connect.NewRequest(&apiv1.GetBackupRequest{}))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		if _, err := writer.Write(stream.Msg().GetData()); err != nil {
+			return err
+		}
+	}
+	return stream.Err()
+}
+
+func callAdmin[Request, Response any](ctx context.Context, c *Client, method unaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request) (*Response, error) {
+	return callUnary(ctx, c.pool, apiv1connect.NewAdminServiceClient, method, request)
+}

@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+)
+
+const (
+	connectTimeout = 5 * time.Second
+	// pingInterval detects a paused or partitioned node, without limiting the duration of a large transfer.
+	pingInterval  = 3 * time.Second
+	retryInterval = 100 * time.Millisecond
+	// maxRetryInterval bounds the exponential backoff between passes over the nodes.
+	maxRetryInterval = time.Second
+)
+
+// nodePool sends each call to one node, and repeats it on the others until it has an answer.
+type nodePool struct {
+	httpClient   *http.Client
+	getAddresses func() []string
+
+	mutex       sync.Mutex // guards lastAddress
+	lastAddress string     // the node that answered last
+}
+
+func newHTTPClient(config *tls.Config, dial client.DialFunc) *http.Client {
+	if dial == nil {
+		dial, _ = client.NewDialer("") // cannot fail without a proxy URL
+	}
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: connectTimeout,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: connectTimeout},
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			return dial(ctx, address)
+		},
+	}}
+}
+
+// unaryMethod is a method expression of a generated client, such as apiv1connect.AdminServiceClient.Invite.
+type unaryMethod[Service, Request, Response any] = func(Service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+func callUnary[Service, Request, Response any](
+	ctx context.Context, pool *nodePool, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
+	method unaryMethod[Service, Request, Response], request *Request,
+) (*Response, error) {
+	var message *Response
+	err := pool.callAnyNode(ctx, func(url string) error {
+		response, err := method(newService(pool.httpClient, url), ctx, connect.NewRequest(request))
+		if err == nil {
+			message = response.Msg
+		}
+		return err
+	})
+	return message, err
+}
+
+// callAnyNode calls attempt with the URL of one node after another, until it succeeds, fails permanently or ctx ends.
+func (p *nodePool) callAnyNode(ctx context.Context, attempt func(url string) error) error {
+	failures := map[string]error{}
+	for interval := retryInterval; ; interval = min(2*interval, maxRetryInterval) {
+		addresses, certificateErrorCount := p.listAddresses(), 0
+		for _, address := range addresses {
+			err := attempt("https://" + address)
+			if err == nil {
+				p.mutex.Lock()
+				p.lastAddress = address
+				p.mutex.Unlock()
+				return nil
+			}
+			if permanentErr := findPermanentError(err); permanentErr != nil {
+				return permanentErr
+			}
+			if ctx.Err() == nil || failures[address] == nil {
+				failures[address] = explainCertificateError(err)
+			}
+			if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError {
+				certificateErrorCount++
+			}
+		}
+		if certificateErrorCount == len(addresses) {
+			return fmt.Errorf("no coordinator node has a valid certificate:\n%w", joinFailures(addresses, failures))
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return fmt.Errorf("no coordinator node answered (%w); check that a majority of the nodes is running and reachable:\n%w", ctx.Err(), joinFailures(addresses, failures))
+		}
+	}
+}
+
+// listAddresses returns all addresses, beginning with the node that answered last.
+func (p *nodePool) listAddresses() []string {
+	addresses := p.getAddresses()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := max(slices.Index(addresses, p.lastAddress), 0)
+	return slices.Concat(addresses[index:], addresses[:index])
+}
+
+func joinFailures(addresses []string, failures map[string]error) error {
+	var joined error
+	for _, address := range addresses {
+		joined = errors.Join(joined, fmt.Errorf("  %s: %w", address, failures[address]))
+	}
+	return joined
+}
+
+// findPermanentError returns the error to report if every node would answer with err, and otherwise nil.
+func findPermanentError(err error) error {
+	if refusal := rpc.DecodeRefusal(err); refusal != nil {
+		if refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED {
+			return nil
+		}
+		return refusal
+	}
+	switch connect.CodeOf(err) {
+	case connect.CodePermissionDenied, connect.CodeUnauthenticated, connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
+		return err
+	default:
+		return nil
+	}
+}
+
+func explainCertificateError(err error) error {
+	if invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); isInvalid && invalid.Reason == x509.Expired {
+		return fmt.Errorf("%w: correct this machine's clock, or have the administrator run `sketchmix cluster renew`", err)
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+package admin
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// AdminHomeName is the name of the administrator's home in the output directory of InitCluster.
+const AdminHomeName = "admin"
+
+// InitCluster creates a new authority, the administrator's home outputDirectory/admin, and the home
+// outputDirectory/NAME of each node. It never replaces a file. If outputDirectory already holds a cluster of the
+// same nodes, it changes nothing and returns false. In particular it does not recreate a node's home that has moved
+// to its machine, because a second copy of an initial member could vote twice.
+func InitCluster(outputDirectory string, nodes []pki.Node) (isCreated bool, err error) {
+	if err := validateInitialNodes(nodes); err != nil {
+		return false, err
+	}
+	if existing, err := pki.OpenCredentials(filepath.Join(outputDirectory, AdminHomeName)); err == nil {
+		if existingNodes := existing.GetProfile().Nodes; !slices.Equal(sortNodes(existingNodes), sortNodes(nodes)) {
+			return false, fmt.Errorf("%s already holds a cluster with the nodes %v: change it with `sketchmix cluster add` and `remove`, or pass another --output", outputDirectory, existingNodes)
+		}
+		return false, nil
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return false, err
+	}
+	clusterID := rand.Text()
+	err = createHomes(outputDirectory, append(listNames(nodes), AdminHomeName), func(name, home string) error {
+		if name == AdminHomeName {
+			return saveAdminHome(authority, home, nodes)
+		}
+		if err := saveNodeHome(authority, home, name, nodes); err != nil {
+			return err
+		}
+		return replica.Bootstrap(pki.GetStateDirectory(home), name, clusterID, convertToPeers(nodes))
+	})
+	return err == nil, err
+}
+
+// RestoreCluster creates the home outputDirectory/NAME of each node of a new cluster that has the state of a backup
+// and the authority of adminHome, and points adminHome at it. The new cluster fails every mix that was live.
+func RestoreCluster(adminHome, backupPath, outputDirectory string, nodes []pki.Node) error {
+	if err := validateInitialNodes(nodes); err != nil {
+		return err
+	}
+	credentials, err := pki.OpenRoleCredentials(adminHome, pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	authority, err := pki.OpenAuthority(adminHome)
+	if err != nil {
+		return err
+	}
+	startEpoch, err := proto.Marshal(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: &statepb.StartEpoch{UnixMs: time.Now().UnixMilli()}}})
+	if err != nil {
+		return err
+	}
+	clusterID := rand.Text()
+	err = createHomes(outputDirectory, listNames(nodes), func(name, home string) error {
+		backup, err := os.Open(backupPath)
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		if err := saveNodeHome(authority, home, name, nodes); err != nil {
+			return err
+		}
+		if err := replica.Restore(backup, pki.GetStateDirectory(home), name, clusterID, convertToPeers(nodes), startEpoch); err != nil {
+			return fmt.Errorf("restore %s: %w", backupPath, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return credentials.UpdateProfile(func(profile *pki.Profile) { profile.Nodes = sortNodes(nodes) })
+}
+
+// IssueMonitor writes credentials that may only read metrics and health into home, or renews those that it holds.
+func IssueMonitor(adminHome, home string) error {
+	authority, err := pki.OpenAuthority(adminHome)
+	if err != nil {
+		return err
+	}
+	if _, err := pki.OpenRoleCredentials(home, pki.RoleMonitor); err != nil && !errors.Is(err, pki.ErrNoIdentity) {
+		return fmt.Errorf("the output directory holds another identity: %w", err)
+	}
+	credentials, err := authority.IssueClient(pki.RoleMonitor, "monitor")
+	if err != nil {
+		return err
+	}
+	return credentials.Save(home, pki.Profile{})
+}
+
+func validateInitialNodes(nodes []pki.Node) error {
+	if count := len(nodes); count != 1 && count != 3 && count != 5 {
+		return fmt.Errorf("the node count is %d, expected 1, 3 or 5: pass --node once for each", count)
+	}
+	return validateNodes(nodes)
+}
+
+// createHomes calls create for each name in a temporary directory, and then renames the homes into outputDirectory.
+// It refuses to start if one of them exists.
+func createHomes(outputDirectory string, names []string, create func(name, home string) error) error {
+	for _, name := range names {
+		home := filepath.Join(outputDirectory, name)
+		if _, err := os.Lstat(home); err == nil {
+			return fmt.Errorf("%s exists and is never replaced: pass another --output", home)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+		return err
+	}
+	temporaryDirectory, err := os.MkdirTemp(outputDirectory, ".incomplete-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	for _, name := range names {
+		if err := create(name, filepath.Join(temporaryDirectory, name)); err != nil {
+			return err
+		}
+	}
+	for _, name := range names {
+		if err := atomicfile.Rename(filepath.Join(temporaryDirectory, name), filepath.Join(outputDirectory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func saveAdminHome(authority *pki.Authority, home string, nodes []pki.Node) error {
+	credentials, err := authority.IssueClient(pki.RoleAdmin, "admin")
+	if err != nil {
+		return err
+	}
+	if err := credentials.Save(home, pki.Profile{Nodes: sortNodes(nodes)}); err != nil {
+		return err
+	}
+	return authority.Save(home)
+}
+
+// saveNodeHome writes the identity of the node that has the given name in nodes.
+func saveNodeHome(authority *pki.Authority, home, name string, nodes []pki.Node) error {
+	credentials, err := authority.IssueNode(name, getHost(nodes[findNode(nodes, name)]))
+	if err != nil {
+		return err
+	}
+	return credentials.Save(home, pki.Profile{Nodes: sortNodes(nodes)})
+}
+
+func listNames(nodes []pki.Node) []string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = node.Name
+	}
+	return names
+}
+
+func convertToPeers(nodes []pki.Node) []replica.Peer {
+	peers := make([]replica.Peer, len(nodes))
+	for i, node := range nodes {
+		peers[i] = replica.Peer(node)
+	}
+	return peers
+}
