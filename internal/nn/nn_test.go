@@ -238,7 +238,12 @@ func TestAdamMatchesDefinition(t *testing.T) {
 
 func TestPlaneOperations(t *testing.T) {
 	source, result, pixels := NewPlane(4), NewPlane(4), make([]uint8, 16)
-	source.SetImage(3, []uint8{0, 51, 102, 255, 15: 0})
+	var images [BatchSize][]uint8
+	for image := range images {
+		images[image] = make([]uint8, 16)
+	}
+	copy(images[3], []uint8{0, 51, 102, 255})
+	source.SetImages(&images)
 	requireFirstRow := func(expected ...uint8) {
 		t.Helper()
 		result.ReadImage(pixels, 3)
@@ -256,4 +261,21 @@ func TestPlaneOperations(t *testing.T) {
 	requireFirstRow(51, 51, 153, 0)
 	result.SetProduct(source, source)
 	requireFirstRow(0, 10, 41, 255)
+}
+
+func TestCropsAndTheirGradient(t *testing.T) {
+	for _, size := range []int{4, 16, 32} {
+		random, texture, rowStride := createRandom(), NewParameter((size+4)*(size+4)), size+4
+		texture.FillUniform(random, 1)
+		crops, gradientCrops := Crops{RowStride: rowStride}, Crops{RowStride: rowStride}
+		for image := range BatchSize {
+			offset := random.IntN(5)*rowStride + random.IntN(5)
+			crops.Values[image], gradientCrops.Values[image] = texture.Values[offset:], texture.Gradients[offset:]
+		}
+		output, gradient := NewTensor(1, size), createRandomTensor(random, 1, size)
+		computeLoss := createLinearLoss(func() { output[0].SetCrops(&crops, 4) }, listTensorValues(output), listTensorValues(gradient))
+		gradient[0].AddToCrops(&gradientCrops, 4)
+		requireGradient(t, "texture", computeLoss, listValues(texture.Values), listValues(texture.Gradients))
+		require.Equal(t, 4*crops.Values[7][2*rowStride+3], output[0].GetRow(2)[3][7])
+	}
 }

@@ -87,12 +87,46 @@ func (p Plane) Clear() { clear(p.padded) }
 // Set copies source.
 func (p Plane) Set(source Plane) { copy(p.padded, source.padded) }
 
-// SetImage sets one image of the batch to pixels/255. pixels is in row-major order.
-func (p Plane) SetImage(image int, pixels []uint8) {
+// SetImages sets each image of the batch to its row-major pixels, divided by 255.
+func (p Plane) SetImages(images *[BatchSize][]uint8) {
 	for y := range p.size {
 		row := p.GetRow(y)
-		for x, pixel := range pixels[y*p.size:][:len(row)] {
-			row[x][image] = float32(pixel) * (1.0 / 255)
+		for image, pixels := range images {
+			for x, pixel := range pixels[y*p.size:][:len(row)] {
+				row[x][image] = float32(pixel) * (1.0 / 255)
+			}
+		}
+	}
+}
+
+// Crops selects a square of a row-major array for each image: pixel (y, x) is Values[image][y*RowStride + x].
+// The squares of different images may overlap.
+type Crops struct {
+	Values    [BatchSize][]float32
+	RowStride int
+}
+
+// SetCrops sets each image of the batch to its crop, times scale.
+func (p Plane) SetCrops(crops *Crops, scale float32) {
+	for y := range p.size {
+		row := p.GetRow(y)
+		for image, values := range &crops.Values {
+			for x, value := range values[y*crops.RowStride:][:len(row)] {
+				row[x][image] = value * scale
+			}
+		}
+	}
+}
+
+// AddToCrops adds each image of the batch, times scale, to its crop. It is the backward pass of SetCrops.
+func (p Plane) AddToCrops(crops *Crops, scale float32) {
+	for y := range p.size {
+		row := p.GetRow(y)
+		for image, values := range &crops.Values {
+			values = values[y*crops.RowStride:][:len(row)]
+			for x := range row {
+				values[x] += row[x][image] * scale
+			}
 		}
 	}
 }

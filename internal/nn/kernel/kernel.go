@@ -35,6 +35,15 @@ func (v *Vector) Sum() float32 {
 	return v[0] + v[1] + (v[2] + v[3]) + (v[4] + v[5] + (v[6] + v[7])) + (v[8] + v[9] + (v[10] + v[11]) + (v[12] + v[13] + (v[14] + v[15])))
 }
 
+// Dot returns the sum over the lanes of v·other.
+func (v *Vector) Dot(other *Vector) float32 {
+	var even, odd float32
+	for lane := 0; lane < LaneCount-1; lane += 2 {
+		even, odd = even+v[lane]*other[lane], odd+v[lane+1]*other[lane+1]
+	}
+	return even + odd
+}
+
 // Flatten returns the memory of vectors as a slice of floats.
 func Flatten(vectors []Vector) []float32 {
 	return unsafe.Slice((*float32)(unsafe.Pointer(unsafe.SliceData(vectors))), len(vectors)*LaneCount)
