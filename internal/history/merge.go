@@ -10,14 +10,18 @@ import (
 )
 
 // Merge writes the histories at inputPaths, one after another, to outputPath, and their large payloads to the store
-// beside it. It drops the torn last line of each input, and ends the output with the number of its records.
+// beside it. It drops the torn last line of each input, and encloses them in an open and an end record without a source.
 func Merge(outputPath string, inputPaths ...string) error {
 	outputStore := NewPayloadStore(outputPath)
 	isImported := map[PayloadStore]bool{outputStore: true}
 	return atomicfile.WriteStream(outputPath, func(output io.Writer) error {
 		var recordCount lineCounter
+		output = io.MultiWriter(output, &recordCount)
+		if err := json.NewEncoder(output).Encode(Envelope{Kind: KindOpen, FormatVersion: FormatVersion}); err != nil {
+			return err
+		}
 		for _, path := range inputPaths {
-			if err := copyWholeLines(io.MultiWriter(output, &recordCount), path); err != nil {
+			if err := copyWholeLines(output, path); err != nil {
 				return err
 			}
 			if store := NewPayloadStore(path); !isImported[store] {

@@ -34,6 +34,7 @@ type historyIndex struct {
 	file        *os.File
 	payloads    history.PayloadStore
 	recordCount int
+	isMerged    bool
 	linesByMix  map[uint64][]lineLocation
 	// models holds the first record of each model with distinct contents, by name.
 	models map[string][]*event
@@ -71,8 +72,8 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 		return nil, fmt.Errorf("after line %d: %w", index.recordCount, err)
 	case len(index.linesByMix) == 0:
 		return nil, fmt.Errorf("the history is empty: none of its %d records is about a mix", index.recordCount)
-	case last.Kind != history.KindEnd:
-		return nil, fmt.Errorf("the history is truncated: its last line, %d, is not an end record; merge the files of running or killed studios first", index.recordCount)
+	case last.Kind != history.KindEnd || index.isMerged && last.Source != "":
+		return nil, fmt.Errorf("the history is truncated: its last line, %d, is not its end record; merge the files of running or killed studios first", index.recordCount)
 	case last.Source == "" && last.RecordCount != index.recordCount-1:
 		return nil, fmt.Errorf("the history has %d records before its end record, which expects %d", index.recordCount-1, last.RecordCount)
 	}
@@ -80,11 +81,12 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 }
 
 func (x *historyIndex) addLine(envelope history.Envelope, location lineLocation) error {
-	if envelope.Kind == history.KindEnd && envelope.Source == "" {
-		return nil
-	}
 	if envelope.Kind == history.KindOpen && envelope.FormatVersion != history.FormatVersion {
 		return fmt.Errorf("it has format version %d, and this build reads version %d", envelope.FormatVersion, history.FormatVersion)
+	}
+	if envelope.Source == "" && (envelope.Kind == history.KindOpen || envelope.Kind == history.KindEnd) {
+		x.isMerged = true
+		return nil
 	}
 	if x.sequences[envelope.Source]++; envelope.Sequence != x.sequences[envelope.Source] {
 		return fmt.Errorf("it has sequence number %d of source %q, expected %d: a line is missing or repeated", envelope.Sequence, envelope.Source, x.sequences[envelope.Source])
