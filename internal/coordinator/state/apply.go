@@ -1,0 +1,173 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// Result is the outcome of one command.
+type Result struct {
+	// Refusal is nil if the command succeeded.
+	Refusal *apiv1.Refusal
+	// Mix is the mix after a command that creates, cancels, approves or completes it, or drops its members.
+	Mix *apiv1.Mix
+	// IsDelivered answers a claim whose bytes were accepted earlier.
+	IsDelivered bool
+	// StyleHolders are the requesters that have received a row of a removed studio.
+	StyleHolders []string
+}
+
+// Changes is what a batch changed that connected studios must learn of.
+type Changes struct {
+	// Mixes are snapshots of the mixes whose status changed in more than a member's delivery.
+	Mixes []*apiv1.Mix
+	// RekeyedStudios have been enrolled, revoked or removed.
+	RekeyedStudios []string
+}
+
+// transaction applies one batch.
+type transaction struct {
+	*Machine
+	batch kv.Batch
+	// dirtyMixes maps each live mix that must be written to whether its members must be notified.
+	dirtyMixes      map[*mix]bool
+	dirtyStudios    map[*studio]struct{}
+	rekeyedStudios  []string
+	pendingVersions []*pendingVersion
+	// err is the first storage or encoding error.
+	err error
+}
+
+// Apply applies commands in order and writes their effects to batch. After an error the machine must be discarded.
+func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, Changes, error) {
+	t := &transaction{Machine: m, batch: batch, dirtyMixes: map[*mix]bool{}, dirtyStudios: map[*studio]struct{}{}}
+	results := make([]Result, len(commands))
+	for index, command := range commands {
+		err := t.applyCommand(command, &results[index])
+		if results[index].Refusal = apiv1.FindRefusal(err); results[index].Refusal == nil {
+			t.recordError(err)
+		}
+		if t.err != nil {
+			return nil, Changes{}, t.err
+		}
+	}
+	changes := t.writeChanges()
+	return results, changes, t.err
+}
+
+// applyCommand returns a refusal or a fatal error.
+func (t *transaction) applyCommand(command *statepb.Command, result *Result) error {
+	switch operation := command.Operation.(type) {
+	case *statepb.Command_Tick:
+		t.applyTick(operation.Tick)
+	case *statepb.Command_Presence:
+		t.applyPresence(operation.Presence)
+	case *statepb.Command_StartEpoch:
+		t.startEpoch(operation.StartEpoch)
+	case *statepb.Command_UpdateSettings:
+		return t.updateSettings(operation.UpdateSettings)
+	case *statepb.Command_RegisterModel:
+		return t.registerModel(operation.RegisterModel)
+	case *statepb.Command_Invite:
+		return t.inviteStudio(command.Studio, operation.Invite)
+	case *statepb.Command_Enroll:
+		return t.enrollStudio(command.Studio, operation.Enroll)
+	case *statepb.Command_RevokeStudio:
+		return t.revokeStudio(command.Studio)
+	case *statepb.Command_RemoveStudio:
+		return t.removeStudio(command.Studio, result)
+	case nil:
+		// Skipping a command that a newer node understands would fork the state.
+		return errors.New("the log holds a command that this build does not know: install the release that the other nodes run")
+	default:
+		return t.applyStudioCommand(command, result)
+	}
+	return nil
+}
+
+func (t *transaction) applyStudioCommand(command *statepb.Command, result *Result) error {
+	caller, err := t.findEnrolledStudio(command.Studio)
+	if err != nil {
+		return err
+	}
+	switch operation := command.Operation.(type) {
+	case *statepb.Command_Upload:
+		return t.acceptDelta(caller, operation.Upload)
+	case *statepb.Command_Claim:
+		return t.claimSlot(caller, operation.Claim, result)
+	case *statepb.Command_ReleaseClaim:
+		return t.releaseClaim(caller, operation.ReleaseClaim)
+	case *statepb.Command_Skip:
+		return t.grantSkip(caller, operation.Skip)
+	case *statepb.Command_SetSharing:
+		return t.setSharing(caller, operation.SetSharing)
+	case *statepb.Command_CreateMix:
+		return t.createMix(caller, operation.CreateMix, result)
+	case *statepb.Command_CancelMix:
+		return t.controlMix(caller, operation.CancelMix.Mix, result, t.cancelMix)
+	case *statepb.Command_ApproveMix:
+		return t.controlMix(caller, operation.ApproveMix.Mix, result, t.approveMix)
+	case *statepb.Command_DropMembers:
+		return t.controlMix(caller, operation.DropMembers.Mix, result, func(target *mix, callerIndex int) error {
+			return t.dropNamedMembers(target, callerIndex, operation.DropMembers)
+		})
+	case *statepb.Command_CompleteMix:
+		return t.controlMix(caller, operation.CompleteMix.Mix, result, func(target *mix, callerIndex int) error {
+			return t.completeMix(target, callerIndex, operation.CompleteMix)
+		})
+	default:
+		return fmt.Errorf("command %T has no handler", operation)
+	}
+}
+
+// markDirty schedules a live mix to be written at the end of the batch.
+func (t *transaction) markDirty(changed *mix) {
+	if _, isDirty := t.dirtyMixes[changed]; !isDirty {
+		t.dirtyMixes[changed] = false
+	}
+}
+
+// markChanged is markDirty with a notification of the members.
+func (t *transaction) markChanged(changed *mix) { t.dirtyMixes[changed] = true }
+
+func (t *transaction) markStudioDirty(changed *studio) { t.dirtyStudios[changed] = struct{}{} }
+
+func (t *transaction) writeChanges() Changes {
+	t.finishVersions()
+	changes := Changes{RekeyedStudios: t.rekeyedStudios}
+	for _, dirty := range slices.SortedFunc(maps.Keys(t.dirtyMixes), compareMixes) {
+		if t.dirtyMixes[dirty] {
+			changes.Mixes = append(changes.Mixes, dirty.takeSnapshot())
+		}
+		if dirty.Status.State.IsFinal() {
+			t.removeLiveMix(dirty)
+		} else {
+			t.writeRecord(newKey(livePrefix, dirty.Spec.Number), dirty.MixRecord)
+		}
+	}
+	for dirty := range t.dirtyStudios {
+		t.writeRecord(newKey(studioPrefix).addName(dirty.Studio.Id), dirty.StudioRecord)
+	}
+	t.writeRecord(newKey(globalsPrefix), t.globals)
+	return changes
+}
+
+func (t *transaction) writeRecord(recordKey key, record proto.Message) {
+	value, err := proto.Marshal(record)
+	t.recordError(err)
+	t.batch.Set(recordKey, value)
+}
+
+func (t *transaction) recordError(err error) {
+	if t.err == nil {
+		t.err = err
+	}
+}

@@ -1,0 +1,71 @@
+package state
+
+import (
+	"bytes"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+const (
+	hourMs = uint64(time.Hour / time.Millisecond)
+	dayMs  = 24 * hourMs
+	// maxSettingValue, 100 years in milliseconds, keeps sums of logical times far from overflow.
+	maxSettingValue = 36500 * dayMs
+)
+
+func newDefaultSettings() *apiv1.Settings {
+	return &apiv1.Settings{
+		OfflineTimeoutMs:      5000,
+		AbsenceTimeoutMs:      72 * hourMs,
+		MaxRoundDurationMs:    2 * hourMs,
+		WeightRetentionMs:     7 * dayMs,
+		ReceiptRetentionMs:    730 * dayMs,
+		MaxConcurrentMixCount: 100,
+		MaxQueuedMixCount:     10_000,
+	}
+}
+
+func (t *transaction) updateSettings(update *apiv1.Settings) error {
+	settings := proto.CloneOf(t.globals.Settings)
+	proto.Merge(settings, update)
+	fields := settings.ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		if err := checkSetting(settings.ProtoReflect(), fields.Get(index)); err != nil {
+			return err
+		}
+	}
+	if settings.OfflineTimeoutMs < minOfflineTimeoutMs {
+		return newInvalidRequest("offline_timeout_ms is %d and must be at least %d, or the loss of a node would take its studios offline",
+			settings.OfflineTimeoutMs, minOfflineTimeoutMs)
+	}
+	t.globals.Settings = settings
+	return nil
+}
+
+func checkSetting(settings protoreflect.Message, field protoreflect.FieldDescriptor) error {
+	if value := settings.Get(field).Uint(); value > maxSettingValue {
+		return newInvalidRequest("%s is %d and must be at most %d", field.Name(), value, maxSettingValue)
+	}
+	return nil
+}
+
+func (t *transaction) registerModel(registered *apiv1.Model) error {
+	layout, err := model.NewLayout(registered)
+	if err != nil {
+		return newInvalidRequest("%v", err)
+	}
+	name := registered.Manifest.Name
+	if existing := t.layouts[name]; existing == nil {
+		t.layouts[name] = layout
+		t.writeRecord(newKey(modelPrefix).addName(name), registered)
+	} else if !bytes.Equal(existing.GetDigest(), layout.GetDigest()) {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS,
+			"model %q is registered with another manifest or other weights; give the changed model a new name", name)
+	}
+	return nil
+}

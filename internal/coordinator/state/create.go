@@ -1,0 +1,159 @@
+package state
+
+import (
+	"cmp"
+	"regexp"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+const (
+	maxDesignerBytes = 128
+	maxWeightPpm     = 1_000_000
+	// queueRetryMs is the retry hint for a requester whose queue is full.
+	queueRetryMs = 60_000
+)
+
+var mixIDPattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,63}$`)
+
+func newInvalidRequest(format string, arguments ...any) error {
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, format, arguments...)
+}
+
+func (t *transaction) createMix(caller *studio, received *apiv1.MixRequest, result *Result) error {
+	request, err := normalizeRequest(caller.Studio.Id, received)
+	if err != nil {
+		return err
+	}
+	idKey := newKey(mixIDPrefix).addName(caller.Studio.Id).addName(request.Id)
+	encodedNumber, err := t.batch.Get(idKey)
+	if err != nil {
+		return err
+	}
+	if encodedNumber != nil {
+		result.Mix, err = t.findRepeatedMix(request, parseLastNumber(encodedNumber))
+		return err
+	}
+	layout, err := t.GetLayout(request.Model)
+	if err != nil {
+		return err
+	}
+	if err := t.checkAdmission(caller, request, layout); err != nil {
+		return err
+	}
+	x := t.addMix(request, layout)
+	t.batch.Set(idKey, key{}.addNumber(x.Spec.Number))
+	// Earlier queued mixes start first, on a tick.
+	if caller.queuedCount == 1 {
+		t.advanceMix(x)
+	}
+	result.Mix = x.takeSnapshot()
+	return nil
+}
+
+// normalizeRequest validates the parts of a request that do not depend on the state. It returns a copy with the effective
+// budget and without unknown fields, which a client could otherwise use to store arbitrary data.
+func normalizeRequest(callerID string, received *apiv1.MixRequest) (*apiv1.MixRequest, error) {
+	switch cohortSize := len(received.Cohort); {
+	case !mixIDPattern.MatchString(received.Id):
+		return nil, newInvalidRequest("mix ID %.80q must have 1 to 64 letters, digits, '.', '_' or '-', and begin with a letter or digit", received.Id)
+	case cohortSize < apiv1.MinCohortSize || cohortSize > apiv1.MaxCohortSize:
+		return nil, newInvalidRequest("the cohort has %d studios and must have %d to %d, the requester included", cohortSize, apiv1.MinCohortSize, apiv1.MaxCohortSize)
+	case received.Cohort[0].Studio != callerID:
+		return nil, newInvalidRequest("the cohort must begin with the requester %q, not %.80q", callerID, received.Cohort[0].Studio)
+	case received.BudgetBytes > apiv1.MaxBudgetBytes:
+		return nil, newInvalidRequest("budget_bytes is %d and must be at most %d", received.BudgetBytes, apiv1.MaxBudgetBytes)
+	case len(received.Designer) > maxDesignerBytes:
+		return nil, newInvalidRequest("designer has %d bytes and must have at most %d", len(received.Designer), maxDesignerBytes)
+	}
+	request := &apiv1.MixRequest{
+		Id: received.Id, Model: received.Model, Designer: received.Designer,
+		BudgetBytes: cmp.Or(received.BudgetBytes, apiv1.MaxBudgetBytes),
+	}
+	isListed := map[string]bool{}
+	for _, share := range received.Cohort {
+		if isListed[share.Studio] {
+			return nil, newInvalidRequest("studio %.80q is in the cohort twice", share.Studio)
+		}
+		if share.WeightPpm == 0 || share.WeightPpm > maxWeightPpm {
+			return nil, newInvalidRequest("weight_ppm of studio %.80q is %d and must be from 1 to %d", share.Studio, share.WeightPpm, maxWeightPpm)
+		}
+		isListed[share.Studio] = true
+		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: share.Studio, WeightPpm: share.WeightPpm})
+	}
+	return request, nil
+}
+
+func (t *transaction) findRepeatedMix(request *apiv1.MixRequest, number uint64) (*apiv1.Mix, error) {
+	existing, _, err := t.findMix(t.batch, request.Cohort[0].Studio, number)
+	if err != nil && apiv1.FindRefusal(err) == nil {
+		return nil, err
+	}
+	if existing == nil || !proto.Equal(existing.Spec.Request, request) {
+		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED, "mix ID %q was used for another request; choose a new ID", request.Id)
+	}
+	return existing.takeSnapshot(), nil
+}
+
+func (t *transaction) checkAdmission(caller *studio, request *apiv1.MixRequest, layout *model.Layout) error {
+	if err := layout.CheckBudget(int(request.BudgetBytes)); err != nil {
+		return newInvalidRequest("%v", err)
+	}
+	for _, share := range request.Cohort[1:] {
+		member, err := t.findEnrolledStudio(share.Studio)
+		if err != nil {
+			return err
+		}
+		if forbidden := member.Studio.Sharing.FindForbiddenStudio(share.Studio, request.Cohort); forbidden != "" {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
+				"studio %q does not share its style with studio %.80q; ask its owner, or change the cohort", share.Studio, forbidden)
+		}
+	}
+	if limit := t.globals.Settings.MaxQueuedMixCount; caller.queuedCount >= limit {
+		refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			"studio %q has %d queued mixes, which is the limit; wait for some to finish, or cancel some", caller.Studio.Id, limit)
+		refusal.RetryAfterMs = queueRetryMs
+		return refusal
+	}
+	return nil
+}
+
+// addMix adds a queued mix.
+func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *mix {
+	t.globals.LastMixNumber++
+	number := t.globals.LastMixNumber
+	hash := model.HashGenesis(number, request, layout.GetDigest())
+	x := t.resolveMix(&statepb.MixRecord{
+		Spec:   &apiv1.MixSpec{Number: number, Request: request, GenesisHash: hash, CreatedUnixMs: t.globals.LastTick.GetUnixMs()},
+		Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_QUEUED},
+		Hash:   hash,
+	})
+	for index, member := range x.studios {
+		needsApproval := index > 0 && member.Studio.Sharing.GetRequiresApproval()
+		x.Status.Members = append(x.Status.Members, &apiv1.MemberStatus{NeedsApproval: needsApproval})
+		x.Slots = append(x.Slots, &statepb.Slot{})
+		t.batch.Set(getMembershipPrefix(member.Studio.Id).addNumber(number), marker)
+	}
+	t.addLiveMix(x)
+	t.markChanged(x)
+	return x
+}
+
+func getMembershipPrefix(studioID string) key { return newKey(membershipPrefix).addName(studioID) }
+
+// startMix reports whether the requester's limit allowed a queued mix to start.
+func (t *transaction) startMix(x *mix) bool {
+	requester := x.studios[0]
+	if requester.startedCount >= t.globals.Settings.MaxConcurrentMixCount {
+		return false
+	}
+	requester.queuedCount--
+	requester.startedCount++
+	x.Status.State, x.LastCommitMs = apiv1.MixState_MIX_STATE_RUNNING, t.globals.NowMs
+	t.openNextRound(x)
+	return true
+}

@@ -1,0 +1,13 @@
+// Package state is the coordinator's replicated state machine: studios, models, mixes, rounds and versions.
+//
+// It is pure and deterministic. It reads no clock, uses no floating point, and holds only the metadata of live mixes in
+// memory; payloads and ended mixes are in the injected store. The outcome of a command sequence does not depend on how
+// the sequence is split into batches, nor on whether the machine was reloaded in between.
+//
+// The invariants behind the promises:
+//
+//   - A member has one slot per round, which the first valid delta fills (upload.go).
+//   - A round closes in one command: it commits with a quorum, or it is refused and its deltas are deleted (round.go).
+//   - Round numbers and versions of a mix only increase, and a mix number is never assigned twice.
+//   - A refused command changes nothing.
+package state

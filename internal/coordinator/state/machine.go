@@ -1,0 +1,151 @@
+package state
+
+import (
+	"fmt"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+// Machine is the in-memory part of the state. Reads may run concurrently with each other, but not with Apply.
+type Machine struct {
+	globals *statepb.Globals
+	layouts map[string]*model.Layout
+	studios map[string]*studio
+	// liveMixes holds the mixes that have not ended. During Apply it also holds those that ended in the current batch.
+	liveMixes map[uint64]*mix
+}
+
+// studio is a StudioRecord with the indexes derived from the live mixes.
+type studio struct {
+	*statepb.StudioRecord
+	liveMixes map[uint64]*mix
+	// startedCount and queuedCount partition the unfinished mixes that the studio requested.
+	startedCount, queuedCount uint64
+}
+
+// mix is a MixRecord with its references resolved.
+type mix struct {
+	*statepb.MixRecord
+	layout *model.Layout
+	// studios is by member index.
+	studios []*studio
+	// hasPendingVersion is true while Hash lags Status.Version, until finishVersions runs. It is false between batches.
+	hasPendingVersion bool
+}
+
+// Load builds the machine from store, which may be empty.
+func Load(store kv.Reader) (*Machine, error) {
+	globals, err := readRecord[statepb.Globals](store, newKey(globalsPrefix))
+	if err != nil {
+		return nil, err
+	}
+	if globals == nil {
+		globals = &statepb.Globals{FormatVersion: formatVersion, Settings: newDefaultSettings()}
+	}
+	if globals.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("the coordinator state has format version %d and this build reads version %d: install a newer release",
+			globals.FormatVersion, formatVersion)
+	}
+	machine := &Machine{
+		globals:   globals,
+		layouts:   map[string]*model.Layout{},
+		studios:   map[string]*studio{},
+		liveMixes: map[uint64]*mix{},
+	}
+	for _, load := range []func(kv.Reader) error{machine.loadModels, machine.loadStudios, machine.loadLiveMixes} {
+		if err := load(store); err != nil {
+			return nil, err
+		}
+	}
+	return machine, nil
+}
+
+func (m *Machine) loadModels(store kv.Reader) error {
+	models, err := readRecords[apiv1.Model](store, newKey(modelPrefix))
+	if err != nil {
+		return err
+	}
+	for _, stored := range models {
+		if m.layouts[stored.Manifest.Name], err = model.NewLayout(stored); err != nil {
+			return fmt.Errorf("load model %q: %w", stored.Manifest.Name, err)
+		}
+	}
+	return nil
+}
+
+func (m *Machine) loadStudios(store kv.Reader) error {
+	records, err := readRecords[statepb.StudioRecord](store, newKey(studioPrefix))
+	for _, record := range records {
+		m.addStudio(record)
+	}
+	return err
+}
+
+func (m *Machine) loadLiveMixes(store kv.Reader) error {
+	records, err := readRecords[statepb.MixRecord](store, newKey(livePrefix))
+	for _, record := range records {
+		m.addLiveMix(m.resolveMix(record))
+	}
+	return err
+}
+
+func (m *Machine) addStudio(record *statepb.StudioRecord) *studio {
+	added := &studio{StudioRecord: record, liveMixes: map[uint64]*mix{}}
+	m.studios[record.Studio.Id] = added
+	return added
+}
+
+func (m *Machine) resolveMix(record *statepb.MixRecord) *mix {
+	resolved := &mix{MixRecord: record, layout: m.layouts[record.Spec.Request.Model]}
+	for _, share := range record.Spec.Request.Cohort {
+		resolved.studios = append(resolved.studios, m.studios[share.Studio])
+	}
+	return resolved
+}
+
+func (m *Machine) addLiveMix(added *mix) {
+	m.liveMixes[added.Spec.Number] = added
+	for _, member := range added.studios {
+		member.liveMixes[added.Spec.Number] = added
+	}
+	*added.getRequesterCounter()++
+}
+
+func (m *Machine) removeLiveMix(removed *mix) {
+	delete(m.liveMixes, removed.Spec.Number)
+	for _, member := range removed.studios {
+		delete(member.liveMixes, removed.Spec.Number)
+	}
+}
+
+// getRequesterCounter returns the counter of the requester that includes this unfinished mix.
+func (x *mix) getRequesterCounter() *uint64 {
+	if x.Status.State == apiv1.MixState_MIX_STATE_QUEUED {
+		return &x.studios[0].queuedCount
+	}
+	return &x.studios[0].startedCount
+}
+
+// findMix returns a live or ended mix and the member index of studioID. An empty studioID is the administrator, whose
+// index is -1. The error is a refusal if the mix does not exist or the studio is outside its cohort.
+func (m *Machine) findMix(store kv.Reader, studioID string, number uint64) (*mix, int, error) {
+	found := m.liveMixes[number]
+	if found == nil {
+		record, err := readRecord[statepb.MixRecord](store, newKey(endedPrefix, number))
+		if err != nil {
+			return nil, 0, err
+		}
+		if record != nil {
+			found = m.resolveMix(record)
+		}
+	}
+	if found != nil {
+		if memberIndex := found.Spec.FindMember(studioID); memberIndex >= 0 || studioID == "" {
+			return found, memberIndex, nil
+		}
+	}
+	return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN, "mix %d does not exist or does not include studio %q", number, studioID)
+}

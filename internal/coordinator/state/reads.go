@@ -1,0 +1,172 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+// The reads return values that later commands do not change and that callers must not change. A viewer is a studio ID, or
+// "" for the administrator. An expected error is an *apiv1.Refusal.
+
+func compareMixes(left, right *mix) int { return cmp.Compare(left.Spec.Number, right.Spec.Number) }
+
+func sortMixes(mixes map[uint64]*mix) []*mix {
+	return slices.SortedFunc(maps.Values(mixes), compareMixes)
+}
+
+func (x *mix) takeSnapshot() *apiv1.Mix {
+	return &apiv1.Mix{Spec: x.Spec, Status: proto.CloneOf(x.Status)}
+}
+
+// GetMix returns a live or ended mix that viewer may see.
+func (m *Machine) GetMix(store kv.Reader, viewer string, number uint64) (*apiv1.Mix, error) {
+	x, _, err := m.findMix(store, viewer, number)
+	if err != nil {
+		return nil, err
+	}
+	return x.takeSnapshot(), nil
+}
+
+// ListLiveMixes returns the unfinished mixes that viewer may see, oldest first.
+func (m *Machine) ListLiveMixes(viewer string) []*apiv1.Mix {
+	var visible map[uint64]*mix
+	if viewer == "" {
+		visible = m.liveMixes
+	} else if member := m.studios[viewer]; member != nil {
+		visible = member.liveMixes
+	}
+	snapshots := make([]*apiv1.Mix, 0, len(visible))
+	for _, x := range sortMixes(visible) {
+		snapshots = append(snapshots, x.takeSnapshot())
+	}
+	return snapshots
+}
+
+// ListMixes returns up to limit mixes that viewer may see and whose numbers exceed afterMix, oldest first.
+func (m *Machine) ListMixes(store kv.Reader, viewer string, afterMix uint64, limit int) ([]*apiv1.Mix, error) {
+	if afterMix == math.MaxUint64 {
+		return nil, nil
+	}
+	prefixes := []key{getMembershipPrefix(viewer)}
+	if viewer == "" {
+		prefixes = []key{newKey(livePrefix), newKey(endedPrefix)}
+	}
+	var numbers []uint64
+	for _, prefix := range prefixes {
+		found, err := readLastNumbers(store, prefix.addNumber(afterMix+1), prefix.getUpperBound(), limit)
+		if err != nil {
+			return nil, err
+		}
+		numbers = append(numbers, found...)
+	}
+	slices.Sort(numbers)
+	mixes := make([]*apiv1.Mix, min(limit, len(numbers)))
+	for index := range mixes {
+		var err error
+		if mixes[index], err = m.GetMix(store, viewer, numbers[index]); err != nil {
+			return nil, err
+		}
+	}
+	return mixes, nil
+}
+
+// findWeights is findMix for a reader of versions, which a dropped member or one that has not approved the mix still is.
+func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*mix, int, error) {
+	x, viewerIndex, err := m.findMix(store, viewer, number)
+	if err == nil && x.AreWeightsExpired {
+		return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED, "the weights of mix %d were deleted after their retention period", number)
+	}
+	return x, viewerIndex, err
+}
+
+// filterRows keeps the viewer's own row and, for the requester, those of the active members.
+func (x *mix) filterRows(rows []*apiv1.Row, viewerIndex int) []*apiv1.Row {
+	return slices.DeleteFunc(rows, func(row *apiv1.Row) bool {
+		return int(row.MemberIndex) != viewerIndex && (viewerIndex != 0 || !x.Status.Members[row.MemberIndex].IsActive())
+	})
+}
+
+// GetVersion returns one version, or nil if it is not committed yet or is folded into the checkpoint.
+func (m *Machine) GetVersion(store kv.Reader, viewer string, number uint64, version uint32) (*apiv1.Version, error) {
+	x, viewerIndex, err := m.findWeights(store, viewer, number)
+	if err != nil || version <= x.CheckpointVersion || version > x.Status.Version {
+		return nil, err
+	}
+	stored, err := readRecord[apiv1.Version](store, x.getVersionKey(version))
+	if stored != nil {
+		stored.Rows = x.filterRows(stored.Rows, viewerIndex)
+	}
+	return stored, err
+}
+
+// GetCheckpoint returns the mix's checkpoint, or nil if it has none.
+func (m *Machine) GetCheckpoint(store kv.Reader, viewer string, number uint64) (*apiv1.Checkpoint, error) {
+	x, viewerIndex, err := m.findWeights(store, viewer, number)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := readRecord[apiv1.Checkpoint](store, newKey(checkpointPrefix, number))
+	if stored != nil {
+		stored.Rows = x.filterRows(stored.Rows, viewerIndex)
+	}
+	return stored, err
+}
+
+// ListReceipts returns the receipts of a mix's closed rounds, committed and refused, in round order.
+func (m *Machine) ListReceipts(store kv.Reader, number uint64) ([]*apiv1.Receipt, error) {
+	return readRecords[apiv1.Receipt](store, newKey(receiptPrefix, number))
+}
+
+// GetLayout returns the layout of a registered model.
+func (m *Machine) GetLayout(name string) (*model.Layout, error) {
+	if layout := m.layouts[name]; layout != nil {
+		return layout, nil
+	}
+	return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_UNKNOWN,
+		"model %.80q is not registered; the models are %q", name, slices.Sorted(maps.Keys(m.layouts)))
+}
+
+// GetModel returns a registered model with its initial weights.
+func (m *Machine) GetModel(store kv.Reader, name string) (*apiv1.Model, error) {
+	if _, err := m.GetLayout(name); err != nil {
+		return nil, err
+	}
+	return readRecord[apiv1.Model](store, newKey(modelPrefix).addName(name))
+}
+
+// ListManifests returns the manifests of the registered models, by name.
+func (m *Machine) ListManifests() []*apiv1.Manifest {
+	var manifests []*apiv1.Manifest
+	for _, name := range slices.Sorted(maps.Keys(m.layouts)) {
+		manifests = append(manifests, m.layouts[name].GetManifest())
+	}
+	return manifests
+}
+
+// GetStudio returns a studio that has been invited, or nil.
+func (m *Machine) GetStudio(studioID string) *apiv1.Studio {
+	if found := m.studios[studioID]; found != nil {
+		return proto.CloneOf(found.Studio)
+	}
+	return nil
+}
+
+// ListStudios returns every studio that has been invited, by ID.
+func (m *Machine) ListStudios() []*apiv1.Studio {
+	var studios []*apiv1.Studio
+	for _, studioID := range slices.Sorted(maps.Keys(m.studios)) {
+		studios = append(studios, m.GetStudio(studioID))
+	}
+	return studios
+}
+
+// GetSettings returns the consortium's settings.
+func (m *Machine) GetSettings() *apiv1.Settings { return m.globals.Settings }

@@ -1,0 +1,97 @@
+package state
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const (
+	sweepIntervalMs = 1000
+	// maxSweepCount bounds the work of one tick.
+	maxSweepCount = 500
+)
+
+// sweepExpiredMixes deletes the weights, and later the records, of mixes whose retention period has passed.
+func (t *transaction) sweepExpiredMixes() {
+	if t.globals.NowMs < t.globals.NextSweepMs {
+		return
+	}
+	t.globals.NextSweepMs = t.globals.NowMs + sweepIntervalMs
+	t.sweepQueue(weightExpiryPrefix, t.globals.Settings.WeightRetentionMs, func(x *mix, queueKey key) {
+		t.deletePrefix(newKey(versionPrefix, x.Spec.Number))
+		t.batch.Delete(newKey(checkpointPrefix, x.Spec.Number))
+		x.AreWeightsExpired = true
+		t.writeRecord(newKey(endedPrefix, x.Spec.Number), x.MixRecord)
+		t.batch.Set(append(key{receiptExpiryPrefix}, queueKey[1:]...), marker)
+	})
+	t.sweepQueue(receiptExpiryPrefix, t.globals.Settings.ReceiptRetentionMs, func(x *mix, _ key) {
+		t.deletePrefix(newKey(receiptPrefix, x.Spec.Number))
+		t.batch.Delete(newKey(endedPrefix, x.Spec.Number))
+		for _, member := range x.studios {
+			t.batch.Delete(getMembershipPrefix(member.Studio.Id).addNumber(x.Spec.Number))
+		}
+		t.removeLiveMix(x)
+	})
+}
+
+// sweepQueue removes the entries of an expiry queue that are older than retentionMs, and calls expire for each.
+func (t *transaction) sweepQueue(prefix byte, retentionMs uint64, expire func(x *mix, queueKey key)) {
+	if t.globals.NowMs <= retentionMs {
+		return
+	}
+	for _, queueKey := range t.readKeys(newKey(prefix), newKey(prefix, t.globals.NowMs-retentionMs), maxSweepCount) {
+		x, _, err := t.findMix(t.batch, "", parseLastNumber(queueKey))
+		if t.recordError(err); err != nil {
+			return
+		}
+		expire(x, queueKey)
+		t.batch.Delete(queueKey)
+	}
+}
+
+func (t *transaction) readKeys(lower, upper key, limit int) []key {
+	var keys []key
+	t.recordError(t.batch.Scan(lower, upper, func(scannedKey, _ []byte) bool {
+		keys = append(keys, bytes.Clone(scannedKey))
+		return len(keys) < limit
+	}))
+	return keys
+}
+
+func (t *transaction) deletePrefix(prefix key) {
+	for _, deleted := range t.readKeys(prefix, prefix.getUpperBound(), math.MaxInt) {
+		t.batch.Delete(deleted)
+	}
+}
+
+// deleteRows deletes everything that a mix stores of one member's per-member tensors. Receipts keep the digests.
+func (t *transaction) deleteRows(x *mix, index int) error {
+	t.finishVersions()
+	if x.layout.IsPerMember(x.Status.Phase) && x.hasDelivered(index) {
+		t.batch.Delete(x.getDeltaKey(index))
+	}
+	if x.Status.Members[index].RowCount == 0 {
+		return nil
+	}
+	isMembersRow := func(row *apiv1.Row) bool { return int(row.MemberIndex) == index }
+	versions, err := readRecords[apiv1.Version](t.batch, newKey(versionPrefix, x.Spec.Number))
+	if err != nil {
+		return err
+	}
+	for _, version := range versions {
+		if slices.ContainsFunc(version.Rows, isMembersRow) {
+			version.Rows = slices.DeleteFunc(version.Rows, isMembersRow)
+			t.writeRecord(x.getVersionKey(version.Receipt.Version), version)
+		}
+	}
+	checkpointKey := newKey(checkpointPrefix, x.Spec.Number)
+	checkpoint, err := readRecord[apiv1.Checkpoint](t.batch, checkpointKey)
+	if checkpoint != nil {
+		checkpoint.Rows = slices.DeleteFunc(checkpoint.Rows, isMembersRow)
+		t.writeRecord(checkpointKey, checkpoint)
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+package state
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// maxSharingLength bounds the list in a studio's consent.
+const maxSharingLength = 1000
+
+var studioIDPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+
+func checkStudioID(studioID string) error {
+	if !studioIDPattern.MatchString(studioID) {
+		return newInvalidRequest("studio ID %.80q must have 1 to 63 lowercase letters, digits or '-', and begin with a letter or digit", studioID)
+	}
+	return nil
+}
+
+// isEnrolled reports whether s, which may be nil, has a valid key.
+func (s *studio) isEnrolled() bool { return s != nil && len(s.Studio.KeyFingerprint) > 0 }
+
+func newUnknownStudio(studioID string) error {
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_STUDIO_UNKNOWN, "studio %.80q has not joined the consortium, or was revoked or removed", studioID)
+}
+
+func (m *Machine) findEnrolledStudio(studioID string) (*studio, error) {
+	if found := m.studios[studioID]; found.isEnrolled() {
+		return found, nil
+	}
+	return nil, newUnknownStudio(studioID)
+}
+
+func (t *transaction) inviteStudio(studioID string, invitation *statepb.Invite) error {
+	if err := checkStudioID(studioID); err != nil {
+		return err
+	}
+	if len(invitation.InvitationFingerprint) == 0 {
+		return newInvalidRequest("invitation_fingerprint is empty")
+	}
+	invited := t.studios[studioID]
+	if invited == nil {
+		invited = t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: studioID}})
+	}
+	if !bytes.Equal(invited.RedeemedFingerprint, invitation.InvitationFingerprint) {
+		invited.Invitation = invitation
+		t.markStudioDirty(invited)
+	}
+	return nil
+}
+
+func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) error {
+	invited := t.studios[studioID]
+	if invited.isEnrolled() && bytes.Equal(invited.RedeemedFingerprint, enrollment.InvitationFingerprint) &&
+		bytes.Equal(invited.Studio.KeyFingerprint, enrollment.KeyFingerprint) {
+		return nil
+	}
+	if invited == nil || invited.Invitation == nil || !bytes.Equal(invited.Invitation.InvitationFingerprint, enrollment.InvitationFingerprint) {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
+			"the invitation for studio %.80q was used, replaced or revoked; ask the administrator for a new one", studioID)
+	}
+	if enrollment.UnixMs >= invited.Invitation.ExpiresUnixMs {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
+			"the invitation for studio %q has expired; ask the administrator for a new one", studioID)
+	}
+	if len(enrollment.KeyFingerprint) == 0 {
+		return newInvalidRequest("key_fingerprint is empty")
+	}
+	if err := t.setSharing(invited, enrollment.Sharing); err != nil {
+		return err
+	}
+	invited.Invitation, invited.RedeemedFingerprint = nil, enrollment.InvitationFingerprint
+	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = enrollment.KeyFingerprint, false
+	t.rekeyedStudios = append(t.rekeyedStudios, studioID)
+	return nil
+}
+
+// setSharing also drops the studio from the live mixes that the new consent forbids. Its own mixes are exempt.
+func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
+	if length := len(received.GetStudios()); length > maxSharingLength {
+		return newInvalidRequest("the sharing list has %d studios and must have at most %d", length, maxSharingLength)
+	}
+	for _, studioID := range received.GetStudios() {
+		if err := checkStudioID(studioID); err != nil {
+			return err
+		}
+	}
+	sharing := &apiv1.Sharing{IsSharedWithAll: received.GetIsSharedWithAll(), Studios: received.GetStudios(), RequiresApproval: received.GetRequiresApproval()}
+	owner.Studio.Sharing = sharing
+	t.markStudioDirty(owner)
+	for _, x := range sortMixes(owner.liveMixes) {
+		if index := x.Spec.FindMember(owner.Studio.Id); index > 0 && sharing.FindForbiddenStudio(owner.Studio.Id, x.Spec.Request.Cohort) != "" {
+			t.dropMember(x, index, "stopped sharing its style with this cohort")
+			t.advanceMix(x)
+		}
+	}
+	return nil
+}
+
+func (t *transaction) revokeStudio(studioID string) error {
+	revoked := t.studios[studioID]
+	if revoked == nil {
+		return newUnknownStudio(studioID)
+	}
+	revoked.Invitation, revoked.Studio.KeyFingerprint, revoked.Studio.IsOnline = nil, nil, false
+	t.markStudioDirty(revoked)
+	t.rekeyedStudios = append(t.rekeyedStudios, studioID)
+	return nil
+}
+
+func (t *transaction) removeStudio(studioID string, result *Result) error {
+	if err := t.revokeStudio(studioID); err != nil {
+		return err
+	}
+	removed := t.studios[studioID].Studio
+	removed.IsRemoved, removed.Sharing = true, nil
+	prefix := getMembershipPrefix(studioID)
+	numbers, err := readLastNumbers(t.batch, prefix, prefix.getUpperBound(), math.MaxInt)
+	if err != nil {
+		return err
+	}
+	styleHolders := map[string]bool{}
+	for _, number := range numbers {
+		x, index, err := t.findMix(t.batch, studioID, number)
+		if err != nil {
+			return err
+		}
+		if index > 0 && x.Status.Members[index].RowCount > 0 {
+			styleHolders[x.Spec.GetRequester()] = true
+		}
+		t.dropMember(x, index, "left the consortium")
+		if err := t.deleteRows(x, index); err != nil {
+			return err
+		}
+		t.advanceMix(x)
+	}
+	result.StyleHolders = slices.Sorted(maps.Keys(styleHolders))
+	return nil
+}

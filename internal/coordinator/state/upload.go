@@ -1,0 +1,181 @@
+package state
+
+import (
+	"bytes"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// slotReference is a member's slot in the round that a delta is addressed to.
+type slotReference struct {
+	mix   *mix
+	index int
+	// isDelivered is true if the slot already holds the same bytes. The round may then be closed.
+	isDelivered bool
+}
+
+// findSlot applies every rule for a delta except those on its contents, which the proposing node has checked.
+func (t *transaction) findSlot(caller *studio, header *apiv1.DeltaHeader, sizeBytes uint64, digest []byte) (slotReference, error) {
+	x, index, err := t.findMix(t.batch, caller.Studio.Id, header.GetMix())
+	if err != nil {
+		return slotReference{}, err
+	}
+	slot := slotReference{mix: x, index: index}
+	if budgetBytes := x.Spec.Request.BudgetBytes; sizeBytes >= uint64(budgetBytes) {
+		return slot, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET,
+			"the delta has %d bytes, and mix %d accepts fewer than %d", sizeBytes, header.Mix, budgetBytes)
+	}
+	acceptedDigest, err := t.findAcceptedDigest(x, header.Round, index)
+	switch {
+	case err != nil:
+		return slot, err
+	case len(acceptedDigest) == 0:
+		return slot, x.checkHeader(header, index)
+	case !bytes.Equal(acceptedDigest, digest):
+		return slot, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"studio %q has delivered delta %x for round %d of mix %d, which is not delta %x", caller.Studio.Id, acceptedDigest, header.Round, header.Mix, digest)
+	}
+	slot.isDelivered = true
+	return slot, nil
+}
+
+// findAcceptedDigest returns the digest of the member's delta in an open or closed round, or nil.
+func (t *transaction) findAcceptedDigest(x *mix, round uint32, index int) ([]byte, error) {
+	if x.hasOpenRound() && round == x.Status.Round {
+		return x.Slots[index].Digest, nil
+	}
+	if x.hasPendingVersion {
+		t.finishVersions()
+	}
+	receipt, err := readRecord[apiv1.Receipt](t.batch, newKey(receiptPrefix, x.Spec.Number, uint64(round)))
+	for _, contribution := range receipt.GetContributions() {
+		if int(contribution.MemberIndex) == index {
+			return contribution.Digest, nil
+		}
+	}
+	return nil, err
+}
+
+func (x *mix) checkHeader(header *apiv1.DeltaHeader, index int) error {
+	if err := x.checkOpenRound(header.Round, index); err != nil {
+		return err
+	}
+	if header.BaseVersion != x.Status.Version || header.Phase != x.Status.Phase {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WRONG_BASE_VERSION,
+			"round %d of mix %d has base version %d and phase %d, and the delta has base version %d and phase %d",
+			header.Round, header.Mix, x.Status.Version, x.Status.Phase, header.BaseVersion, header.Phase)
+	}
+	return nil
+}
+
+func (x *mix) checkOpenRound(round uint32, index int) error {
+	switch {
+	case x.Status.State.IsFinal():
+		return x.newEndedRefusal()
+	case !x.hasOpenRound() || round != x.Status.Round:
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_ROUND_CLOSED,
+			"round %d of mix %d is not open; the latest round is %d", round, x.Spec.Number, x.Status.Round)
+	case !x.isEligible(index):
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
+			"round %d of mix %d accepts nothing from studio %q: it was dropped, has not approved the mix, or already has its row",
+			round, x.Spec.Number, x.studios[index].Studio.Id)
+	}
+	return nil
+}
+
+func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload) error {
+	if len(upload.Digest) == 0 || len(upload.Payload) == 0 {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, "the delta's payload or digest is empty")
+	}
+	slot, err := t.findSlot(caller, upload.Header, uint64(len(upload.Payload)), upload.Digest)
+	if err != nil || slot.isDelivered {
+		return err
+	}
+	x := slot.mix
+	x.Slots[slot.index].Digest = upload.Digest
+	x.Status.Members[slot.index].Role = roleDelivered
+	t.batch.Set(x.getDeltaKey(slot.index), upload.Payload)
+	t.markDirty(x)
+	caller.Studio.AcceptedDeltaBytes += uint64(len(upload.Payload))
+	t.recordProgress(caller)
+	t.advanceMix(x)
+	return nil
+}
+
+// claimSlot lets one of a studio's connections send a large delta, so that no other spends the uplink on that round.
+func (t *transaction) claimSlot(caller *studio, offer *apiv1.Offer, result *Result) error {
+	reference, err := t.findSlot(caller, offer.Header, offer.SizeBytes, offer.Digest)
+	if result.IsDelivered = reference.isDelivered; err != nil || reference.isDelivered {
+		return err
+	}
+	slot := reference.mix.Slots[reference.index]
+	if slot.ClaimExpiryMs > t.globals.NowMs && slot.ClaimToken != offer.ClientToken {
+		refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPLOAD_IN_PROGRESS,
+			"another connection of studio %q is sending a delta for round %d of mix %d", caller.Studio.Id, offer.Header.Round, offer.Header.Mix)
+		refusal.RetryAfterMs = uint32(slot.ClaimExpiryMs - t.globals.NowMs)
+		return refusal
+	}
+	slot.ClaimToken, slot.ClaimExpiryMs = offer.ClientToken, t.globals.NowMs+uint64(ClaimDuration/time.Millisecond)
+	slot.HasAskedToSkip = false
+	t.markDirty(reference.mix)
+	t.advanceMix(reference.mix)
+	return nil
+}
+
+func (t *transaction) releaseClaim(caller *studio, offer *apiv1.Offer) error {
+	x, index, err := t.findMix(t.batch, caller.Studio.Id, offer.Header.GetMix())
+	if err != nil {
+		return err
+	}
+	if slot := x.Slots[index]; x.hasOpenRound() && x.Status.Round == offer.Header.Round && slot.ClaimToken == offer.ClientToken {
+		slot.ClaimToken, slot.ClaimExpiryMs = 0, 0
+		t.markDirty(x)
+		t.advanceMix(x)
+	}
+	return nil
+}
+
+func (t *transaction) grantSkip(caller *studio, skip *apiv1.Skip) error {
+	x, index, err := t.findMix(t.batch, caller.Studio.Id, skip.Mix)
+	if err != nil {
+		return err
+	}
+	if err := x.checkOpenRound(skip.Round, index); err != nil {
+		return err
+	}
+	if x.Slots[index].HasAskedToSkip || x.hasDelivered(index) {
+		return nil
+	}
+	if reason := t.findSkipObstacle(x, index); reason != "" {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_SKIP_DENIED, "studio %q cannot skip round %d of mix %d: %s", caller.Studio.Id, skip.Round, skip.Mix, reason)
+	}
+	x.Slots[index].HasAskedToSkip = true
+	t.markDirty(x)
+	t.advanceMix(x)
+	return nil
+}
+
+// findSkipObstacle returns why the member may not skip the open round, or "".
+func (t *transaction) findSkipObstacle(x *mix, index int) string {
+	status := x.Status
+	if x.layout.IsPerMember(status.Phase) && status.Members[index].RowCount == 0 {
+		return "its row is missing"
+	}
+	if status.Version+1 >= x.layout.GetRoundCount() && status.Members[index].ContributionCount == 0 {
+		return "it has contributed to no round, and this is the last"
+	}
+	// A member with a longer backlog keeps its own chance to skip, whichever of the two asks first.
+	remainingCount := x.countMembers(func(other int) bool {
+		if other == index || !x.canContribute(other) {
+			return false
+		}
+		isCommitted := x.hasDelivered(other) || x.Slots[other].ClaimExpiryMs > t.globals.NowMs
+		return isCommitted || !x.Slots[other].HasAskedToSkip && x.studios[other].Studio.BacklogMs <= x.studios[index].Studio.BacklogMs
+	})
+	if remainingCount < status.Quorum {
+		return "the members with a backlog no longer than its own do not form a quorum"
+	}
+	return ""
+}
