@@ -24,6 +24,8 @@ const (
 	// MinUplinkBytesPerSecond is the smallest uplink cap: twice the rate below which a node refuses a body.
 	MinUplinkBytesPerSecond = 4096
 	uplinkBurstBytes        = 4096
+	// maxRetryAfterMs is the longest retry hint that the client follows. The caller decides about a longer wait.
+	maxRetryAfterMs = 5000
 )
 
 // errKeyRejected is the result of a linearizable read, so unlike a TLS alert it holds for every node.
@@ -199,8 +201,10 @@ func translateError(err error) error {
 	return err
 }
 
-// isTransient reports whether the node expects the same request again.
-func isTransient(refusal *apiv1.Refusal) bool { return refusal.GetRetryAfterMs() > 0 }
+// isTransient reports whether the client repeats the request by itself.
+func isTransient(refusal *apiv1.Refusal) bool {
+	return refusal.GetRetryAfterMs() > 0 && refusal.GetRetryAfterMs() <= maxRetryAfterMs
+}
 
 func waitForRetry(ctx context.Context, refusal *apiv1.Refusal) error {
 	delay := time.Duration(refusal.GetRetryAfterMs()) * time.Millisecond
@@ -218,4 +222,5 @@ func (nopObserver) ObserveUploadSent(*apiv1.DeltaHeader, []byte)                
 func (nopObserver) ObserveUploadResult(*apiv1.DeltaHeader, []byte, *apiv1.Refusal) {}
 func (nopObserver) ObserveMix(*apiv1.MixSpec, *apiv1.MixStatus, time.Time)         {}
 func (nopObserver) ObserveVersion(uint64, *apiv1.Version)                          {}
+func (nopObserver) ObserveDelivery(uint64, *apiv1.Receipt)                         {}
 func (nopObserver) ObserveCheckpoint(uint64, *apiv1.Checkpoint)                    {}

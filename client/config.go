@@ -45,8 +45,11 @@ type Observer interface {
 	ObserveUploadResult(header *apiv1.DeltaHeader, digest []byte, refusal *apiv1.Refusal)
 	// ObserveMix reports a status as received, before any filtering. requestTime is when the read or session began.
 	ObserveMix(spec *apiv1.MixSpec, status *apiv1.MixStatus, requestTime time.Time)
+	// ObserveVersion and ObserveCheckpoint report what was received, before any filtering or verification.
 	ObserveVersion(mix uint64, version *apiv1.Version)
 	ObserveCheckpoint(mix uint64, checkpoint *apiv1.Checkpoint)
+	// ObserveDelivery is called for each version and checkpoint just before the SessionHandler receives it.
+	ObserveDelivery(mix uint64, receipt *apiv1.Receipt)
 }
 
 // KnownMix is the version of a mix that the application holds.

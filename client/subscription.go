@@ -183,6 +183,7 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 	}
 	delivery := Event{Spec: mix.spec, Status: mix.status}
 	for _, version := range event.GetVersions() {
+		s.client.config.Observer.ObserveVersion(event.GetMix(), version)
 		// A version that does not verify is downloaded again, which reports the error.
 		if s.acceptLink(mix, &apiv1.GetVersionsResponse{Version: version}) {
 			delivery.Versions = append(delivery.Versions, version)
@@ -201,7 +202,7 @@ func (s *subscription) acceptLink(mix *trackedMix, link *apiv1.GetVersionsRespon
 	if !mix.position.isContinuedBy(link) || mix.position.advanceVersion(link) != nil {
 		return false
 	}
-	s.client.observeLink(mix.position.Mix, link)
+	s.client.config.Observer.ObserveDelivery(mix.position.Mix, getReceipt(link))
 	return true
 }
 
@@ -227,7 +228,7 @@ func (s *subscription) startDownloads() {
 
 func (s *subscription) downloadMix(mix *trackedMix, position KnownMix) {
 	linkCount := 0
-	err := s.client.downloadVersions(s.ctx, position, func(link *apiv1.GetVersionsResponse) error {
+	err := s.client.GetVersions(s.ctx, position, func(link *apiv1.GetVersionsResponse) error {
 		linkCount++
 		s.runLocked(func() { s.deliverLink(mix, link) })
 		return nil

@@ -15,16 +15,8 @@ import (
 var ErrBrokenChain = errors.New("the version does not continue the mix's hash chain")
 
 // GetVersions visits the versions after known in ascending order, preceded by a checkpoint if their updates are gone.
-// RunSession downloads the versions of live mixes by itself.
+// It resumes after a failover. RunSession downloads the versions of live mixes by itself.
 func (c *Client) GetVersions(ctx context.Context, known KnownMix, visit func(*apiv1.GetVersionsResponse) error) error {
-	return c.downloadVersions(ctx, known, func(link *apiv1.GetVersionsResponse) error {
-		c.observeLink(known.Mix, link)
-		return visit(link)
-	})
-}
-
-// downloadVersions resumes after the last visited version when the connection fails.
-func (c *Client) downloadVersions(ctx context.Context, known KnownMix, visit func(*apiv1.GetVersionsResponse) error) error {
 	var visitErr error
 	err := c.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
 		request := &apiv1.GetVersionsRequest{After: &apiv1.VersionReference{Mix: known.Mix, Version: known.Version}}
@@ -34,6 +26,7 @@ func (c *Client) downloadVersions(ctx context.Context, known KnownMix, visit fun
 		}
 		defer func() { _ = stream.Close() }()
 		for stream.Receive() {
+			c.observeLink(known.Mix, stream.Msg())
 			if err := known.advanceVersion(stream.Msg()); err != nil {
 				// Another node may hold an intact copy.
 				conn.fail(err)

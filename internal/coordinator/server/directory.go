@@ -1,0 +1,181 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+// mixDefinition is the immutable part of a mix that an upload is validated against.
+type mixDefinition struct {
+	spec   *apiv1.MixSpec
+	layout *model.Layout
+}
+
+func newMixDefinition(machine *state.Machine, spec *apiv1.MixSpec) (*mixDefinition, error) {
+	layout, err := machine.GetLayout(spec.GetRequest().GetModel())
+	return &mixDefinition{spec: spec, layout: layout}, err
+}
+
+type liveMix struct {
+	*mixDefinition
+	// version is the last one published. The state machine's mutex guards it.
+	version uint32
+}
+
+// directory mirrors the studios and the live mixes, so that uploads, heartbeats and events never wait for Apply.
+type directory struct {
+	mutex   sync.RWMutex // guards the maps
+	studios map[string]*studio
+	mixes   map[uint64]*liveMix
+}
+
+func newDirectory() *directory {
+	return &directory{studios: map[string]*studio{}, mixes: map[uint64]*liveMix{}}
+}
+
+// getStudio returns nil for a studio that has never enrolled.
+func (d *directory) getStudio(id string) *studio {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.studios[id]
+}
+
+func (d *directory) listStudios() []*studio {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return slices.Collect(maps.Values(d.studios))
+}
+
+// findLiveMix returns nil unless the mix is live on this node and includes the studio.
+func (d *directory) findLiveMix(studioID string, number uint64) *mixDefinition {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if mix := d.mixes[number]; mix != nil && mix.spec.FindMember(studioID) >= 0 {
+		return mix.mixDefinition
+	}
+	return nil
+}
+
+// loadState ends every call, because the changes between the old state and the new one are unknown.
+func (d *directory) loadState(machine *state.Machine) error {
+	for _, studio := range d.listStudios() {
+		studio.cancelCalls(newUnavailableError("the node has installed a snapshot"))
+		d.updateKey(machine, studio.id)
+	}
+	for _, studio := range machine.ListStudios() {
+		d.updateKey(machine, studio.GetId())
+	}
+	mixes := map[uint64]*liveMix{}
+	for _, mix := range machine.ListLiveMixes("") {
+		definition, err := newMixDefinition(machine, mix.GetSpec())
+		if err != nil {
+			return err
+		}
+		mixes[mix.GetSpec().GetNumber()] = &liveMix{mixDefinition: definition, version: mix.GetStatus().GetVersion()}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.mixes = mixes
+	return nil
+}
+
+func (d *directory) updateKey(machine *state.Machine, id string) {
+	d.mutex.Lock()
+	if d.studios[id] == nil {
+		d.studios[id] = newStudio(id)
+	}
+	studio := d.studios[id]
+	d.mutex.Unlock()
+	studio.setKey(machine.GetStudio(id).GetKeyFingerprint())
+}
+
+func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, changes state.Changes) error {
+	for _, id := range changes.RekeyedStudios {
+		d.updateKey(machine, id)
+	}
+	for _, mix := range changes.Mixes {
+		previousVersion, err := d.updateMix(machine, mix)
+		if err != nil {
+			return err
+		}
+		d.publishMix(machine, store, mix, previousVersion)
+	}
+	return nil
+}
+
+// updateMix returns the version that was published before.
+func (d *directory) updateMix(machine *state.Machine, mix *apiv1.Mix) (uint32, error) {
+	number, status := mix.GetSpec().GetNumber(), mix.GetStatus()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	live := d.mixes[number]
+	if live == nil {
+		definition, err := newMixDefinition(machine, mix.GetSpec())
+		if err != nil {
+			return 0, err
+		}
+		live = &liveMix{mixDefinition: definition, version: status.GetVersion()}
+		d.mixes[number] = live
+	}
+	previousVersion := live.version
+	live.version = status.GetVersion()
+	if status.GetState().IsFinal() {
+		delete(d.mixes, number)
+	}
+	return previousVersion, nil
+}
+
+// publishMix reads the new versions once for all members, unless they hold rows, which differ by reader.
+func (d *directory) publishMix(machine *state.Machine, store kv.Reader, mix *apiv1.Mix, previousVersion uint32) {
+	var versions []*apiv1.Version
+	isReusable := false
+	for _, share := range mix.GetSpec().GetRequest().GetCohort() {
+		studio := d.getStudio(share.GetStudio())
+		studio.wakeOffers(mix.GetSpec().GetNumber(), mix.GetStatus())
+		for i, outbox := range studio.listSubscribers() {
+			if i == 0 && !isReusable {
+				reader := versionReader{machine: machine, store: store, viewer: studio.id, remainingBytes: maxInlineVersionBytes}
+				versions, isReusable = reader.readVersions(mix, previousVersion), !reader.hasSeenRows
+			}
+			outbox.addEvent(mix, versions)
+		}
+	}
+}
+
+// versionReader reads the versions that are small enough to travel in an event.
+type versionReader struct {
+	machine *state.Machine
+	store   kv.Reader
+	viewer  string
+	// remainingBytes bounds the reads, which block Apply.
+	remainingBytes int
+	hasSeenRows    bool
+}
+
+// readVersions stops at the first version that is large or unreadable. The client requests the rest with GetVersions,
+// which reports any error.
+func (r *versionReader) readVersions(mix *apiv1.Mix, afterVersion uint32) []*apiv1.Version {
+	var versions []*apiv1.Version
+	for number := afterVersion; number < mix.GetStatus().GetVersion() && r.remainingBytes > 0; number++ {
+		version, err := r.machine.GetVersion(r.store, r.viewer, mix.GetSpec().GetNumber(), number+1)
+		if err != nil || version == nil {
+			break
+		}
+		sizeBytes := proto.Size(version)
+		r.remainingBytes -= sizeBytes
+		r.hasSeenRows = r.hasSeenRows || len(version.GetReceipt().GetUpdateDigest()) == 0
+		if sizeBytes > 2*apiv1.MaxInlineBytes {
+			break
+		}
+		versions = append(versions, version)
+	}
+	return versions
+}

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+const (
+	// maintenanceInterval divides state.TickInterval and state.PresenceInterval.
+	maintenanceInterval = 50 * time.Millisecond
+	// stallTimeout is the time without an applied proposal of its own after which a node stops serving. This one test
+	// covers a missing leader, a partition in either direction and a stalled disk. It exceeds state.PresenceInterval
+	// plus an election, and leaves clients time to move within 3 s.
+	stallTimeout = 2400 * time.Millisecond
+)
+
+// Run proposes ticks and presence reports, and tracks whether the node can serve. When ctx ends, it ends all calls
+// and returns nil.
+func (s *Server) Run(ctx context.Context) error {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for step := time.Duration(0); ; step += maintenanceInterval {
+		status := s.node.GetStatus()
+		s.updateAddresses(status)
+		if status.IsLeader && step%state.TickInterval == 0 {
+			s.proposeInBackground(&statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{
+				Term: status.Term, MonotonicMs: uint64(time.Since(s.startTime).Milliseconds()), UnixMs: time.Now().UnixMilli(),
+			}}})
+		}
+		if status.CanServe && (step%state.PresenceInterval == 0 || !s.CanServe()) {
+			s.proposeInBackground(newPresenceCommand(status.Name, s.collectHeartbeats()))
+		}
+		lastApplied := time.Duration(s.lastApplied.Load())
+		s.setCanServe(!status.IsRecovering && lastApplied > 0 && time.Since(s.startTime)-lastApplied < stallTimeout)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			s.setCanServe(false)
+			return nil
+		}
+	}
+}
+
+// CanServe reports whether the node accepts the calls of studios.
+func (s *Server) CanServe() bool { return s.canServe.Load() }
+
+func (s *Server) setCanServe(canServe bool) {
+	if s.canServe.Swap(canServe) == canServe {
+		return
+	}
+	if canServe {
+		s.logger.Info("serving studios")
+		return
+	}
+	err := s.explainUnavailability()
+	s.logger.Warn("not serving studios", "reason", err)
+	for _, studio := range s.directory.listStudios() {
+		studio.cancelCalls(err)
+	}
+}
+
+func (s *Server) explainUnavailability() error {
+	switch status := s.node.GetStatus(); {
+	case len(status.WaitingFor) > 0:
+		return newUnavailableError(fmt.Sprintf("node %q is recovering and waits for %s", status.Name, strings.Join(status.WaitingFor, ", ")))
+	case status.IsRecovering:
+		return newUnavailableError(fmt.Sprintf("node %q is recovering", status.Name))
+	case !status.CanServe:
+		return newUnavailableError(fmt.Sprintf("node %q has no contact with a leader", status.Name))
+	default:
+		return newUnavailableError(fmt.Sprintf("node %q is starting, stopping or unable to commit", status.Name))
+	}
+}
+
+func (s *Server) recordApplied() { s.lastApplied.Store(int64(time.Since(s.startTime))) }
+
+// proposeInBackground ignores a failure, because the next tick or presence report replaces a lost one.
+func (s *Server) proposeInBackground(command *statepb.Command) {
+	encoded, err := proto.Marshal(command)
+	if err == nil {
+		err = s.node.ProposeAsync(encoded, func(_ any, err error) {
+			if err == nil {
+				s.recordApplied()
+			}
+		})
+	}
+	if err != nil {
+		s.logger.Debug("a periodic proposal was not accepted", "error", err)
+	}
+}
+
+func (s *Server) collectHeartbeats() []*statepb.Heartbeat {
+	var heartbeats []*statepb.Heartbeat
+	for _, studio := range s.directory.listStudios() {
+		if studio.wasHeard.Swap(false) {
+			heartbeats = append(heartbeats, studio.getHeartbeat())
+		}
+	}
+	return heartbeats
+}
+
+func (s *studio) getHeartbeat() *statepb.Heartbeat {
+	return &statepb.Heartbeat{Studio: s.id, BacklogMs: s.backlogMs.Load()}
+}
+
+func newPresenceCommand(node string, heartbeats []*statepb.Heartbeat) *statepb.Command {
+	return &statepb.Command{Operation: &statepb.Command_Presence{Presence: &statepb.Presence{Node: node, Heartbeats: heartbeats}}}
+}
+
+func (s *Server) updateAddresses(status replica.Status) {
+	var addresses []string
+	for _, member := range status.Members {
+		addresses = append(addresses, member.ClientAddress)
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	if current := s.addresses.Load(); current == nil || !slices.Equal(*current, addresses) {
+		s.addresses.Store(&addresses)
+	}
+}

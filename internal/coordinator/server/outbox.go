@@ -1,0 +1,157 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const (
+	// maxInlineVersionBytes bounds the versions that wait in one outbox. The client downloads any others.
+	maxInlineVersionBytes = 256 << 10
+	// maxQueuedReplyCount is the number of unsent replies at which a session stops reading.
+	maxQueuedReplyCount = 1024
+	// maxKnownMixCount bounds a Hello, and the ended mixes that wait in the outbox of a client that does not read.
+	maxKnownMixCount = 16384
+)
+
+// dirtyMix is the unsent state of one mix.
+type dirtyMix struct {
+	mix          *apiv1.Mix
+	versions     []*apiv1.Version
+	versionBytes int
+}
+
+// outbox holds what a session has yet to send. A newer status replaces an unsent one, so its size depends on the
+// number of mixes and not on the number of rounds. Its methods never block, so Apply may call them.
+type outbox struct {
+	// hasContent wakes the writer, and hasCapacity the reader.
+	hasContent, hasCapacity chan struct{}
+	onOverflow              func()
+
+	mutex        sync.Mutex // guards the fields below
+	replies      []*apiv1.Reply
+	dirtyMixes   map[uint64]*dirtyMix
+	versionBytes int
+	endedCount   int
+	// unansweredCounts holds back a mix's event while the session has a proposal for it, so that the reply is never later.
+	unansweredCounts map[uint64]int
+	// announcedMixes are the live mixes whose spec the client has.
+	announcedMixes map[uint64]bool
+	// initialMixes are those whose first event must precede is_synchronized.
+	initialMixes   map[uint64]bool
+	isSnapshotDone bool
+	unknownMixes   []uint64
+}
+
+func newOutbox(onOverflow func()) *outbox {
+	return &outbox{
+		hasContent: make(chan struct{}, 1), hasCapacity: make(chan struct{}, 1), onOverflow: onOverflow,
+		dirtyMixes: map[uint64]*dirtyMix{}, unansweredCounts: map[uint64]int{}, announcedMixes: map[uint64]bool{}, initialMixes: map[uint64]bool{},
+	}
+}
+
+// addEvent queues the latest state of a mix with its new versions.
+func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	number := mix.GetSpec().GetNumber()
+	dirty := o.dirtyMixes[number]
+	if dirty == nil {
+		dirty = new(dirtyMix)
+		o.dirtyMixes[number] = dirty
+	}
+	if mix.GetStatus().GetState().IsFinal() && !dirty.mix.GetStatus().GetState().IsFinal() {
+		if o.endedCount++; o.endedCount == 2*maxKnownMixCount {
+			o.onOverflow()
+		}
+	}
+	dirty.mix = mix
+	for _, version := range versions {
+		sizeBytes := proto.Size(version)
+		isConsecutive := len(dirty.versions) == 0 || dirty.versions[len(dirty.versions)-1].GetReceipt().GetVersion()+1 == version.GetReceipt().GetVersion()
+		if !isConsecutive || o.versionBytes+sizeBytes > maxInlineVersionBytes {
+			break
+		}
+		dirty.versions = append(dirty.versions, version)
+		dirty.versionBytes += sizeBytes
+		o.versionBytes += sizeBytes
+	}
+	if o.unansweredCounts[number] == 0 {
+		notify(o.hasContent)
+	}
+}
+
+// finishSnapshot sends is_synchronized after the events that are queued now.
+func (o *outbox) finishSnapshot(unknownMixes []uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for number := range o.dirtyMixes {
+		o.initialMixes[number] = true
+	}
+	o.isSnapshotDone, o.unknownMixes = true, unknownMixes
+	notify(o.hasContent)
+}
+
+// expectReply holds back the events of mix until the matching addReply.
+func (o *outbox) expectReply(mix uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.unansweredCounts[mix]++
+}
+
+func (o *outbox) addReply(mix uint64, reply *apiv1.Reply) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.unansweredCounts[mix]--; o.unansweredCounts[mix] == 0 {
+		delete(o.unansweredCounts, mix)
+	}
+	o.replies = append(o.replies, reply)
+	notify(o.hasContent)
+}
+
+func (o *outbox) isFull() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return len(o.replies) >= maxQueuedReplyCount
+}
+
+// takeResponse empties the outbox into one message, and reports whether that has any content.
+func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	response := &apiv1.SessionResponse{Replies: o.replies}
+	o.replies = nil
+	notify(o.hasCapacity)
+	for number, dirty := range o.dirtyMixes {
+		if o.unansweredCounts[number] == 0 {
+			response.Events = append(response.Events, o.takeEvent(number, dirty))
+		}
+	}
+	slices.SortFunc(response.Events, func(first, second *apiv1.MixEvent) int { return cmp.Compare(first.GetMix(), second.GetMix()) })
+	if o.isSnapshotDone && len(o.initialMixes) == 0 {
+		response.IsSynchronized, response.UnknownMixes = true, o.unknownMixes
+		o.isSnapshotDone, o.unknownMixes = false, nil
+	}
+	return response, len(response.Replies) > 0 || len(response.Events) > 0 || response.IsSynchronized
+}
+
+func (o *outbox) takeEvent(number uint64, dirty *dirtyMix) *apiv1.MixEvent {
+	event := &apiv1.MixEvent{Mix: number, Status: dirty.mix.GetStatus(), Versions: dirty.versions}
+	if !o.announcedMixes[number] {
+		event.Spec = dirty.mix.GetSpec()
+		o.announcedMixes[number] = true
+	}
+	if event.GetStatus().GetState().IsFinal() {
+		delete(o.announcedMixes, number)
+		o.endedCount--
+	}
+	o.versionBytes -= dirty.versionBytes
+	delete(o.dirtyMixes, number)
+	delete(o.initialMixes, number)
+	return event
+}

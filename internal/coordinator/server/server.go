@@ -1,0 +1,164 @@
+// Package server serves CoordinatorService on one node. It validates requests, proposes them to the replica, and
+// answers only with replicated results or with refusals that depend on immutable data.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+)
+
+const (
+	defaultBodyTimeout = 8 * time.Second
+	// maxProposedBodyBytes bounds the large deltas inside the replica, which holds several copies of each.
+	maxProposedBodyBytes = 16 << 20
+)
+
+// Node is the part of replica.Node that the server uses.
+type Node interface {
+	Propose(ctx context.Context, command []byte) (any, error)
+	ProposeAsync(command []byte, onDone func(result any, err error)) error
+	WaitLinearizable(ctx context.Context) error
+	GetStatus() replica.Status
+}
+
+// Config configures a Server.
+type Config struct {
+	// Node must replicate StateMachine.
+	Node         Node
+	StateMachine *StateMachine
+	// Logger is nil to discard logs.
+	Logger *slog.Logger
+	// Registerer is nil to export no metrics.
+	Registerer prometheus.Registerer
+	// BodyTimeout is the longest wait for the next part of a request. 0 selects 8 s.
+	BodyTimeout time.Duration
+}
+
+// Server implements CoordinatorService.
+type Server struct {
+	node         Node
+	stateMachine *StateMachine
+	directory    *directory
+	logger       *slog.Logger
+	metrics      *metrics
+	bodyTimeout  time.Duration
+	startTime    time.Time
+
+	inlinePool, bodyPool, downloadPool *memoryPool
+	// validationSlots and proposedBodyBytes queue the large deltas that have arrived.
+	validationSlots, proposedBodyBytes *semaphore.Weighted
+
+	// lastApplied is when a proposal of this node was last applied, in nanoseconds since startTime; 0 before the first.
+	lastApplied atomic.Int64
+	canServe    atomic.Bool
+	// addresses holds the nodes' client addresses. The pointer changes only when they do.
+	addresses atomic.Pointer[[]string]
+}
+
+// New returns a server that refuses calls as unavailable until Run has reached a leader.
+func New(config Config) *Server {
+	server := &Server{
+		node: config.Node, stateMachine: config.StateMachine, directory: config.StateMachine.directory,
+		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		bodyTimeout: cmp.Or(config.BodyTimeout, defaultBodyTimeout), startTime: time.Now(),
+
+		inlinePool:        newMemoryPool("small requests", 2<<20, 32<<20),
+		bodyPool:          newMemoryPool("large uploads", 4<<20, 512<<20),
+		downloadPool:      newMemoryPool("downloads", 4<<20, 256<<20),
+		validationSlots:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		proposedBodyBytes: semaphore.NewWeighted(maxProposedBodyBytes),
+	}
+	server.metrics = newMetrics(config.Registerer, server)
+	return server
+}
+
+// Propose replicates command and returns its result, which may hold a refusal. It repeats the command while the
+// outcome is unknown.
+func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.Result, error) {
+	encoded, err := proto.Marshal(command)
+	if err != nil {
+		return state.Result{}, err
+	}
+	for {
+		result, err := s.node.Propose(ctx, encoded)
+		switch {
+		case err == nil:
+			s.recordApplied()
+			return result.(state.Result), nil
+		case errors.Is(err, replica.ErrOverloaded):
+			return state.Result{Refusal: newLogOverloadRefusal()}, nil
+		case !errors.Is(err, replica.ErrOutcomeUnknown):
+			return state.Result{}, err
+		case ctx.Err() != nil:
+			return state.Result{}, ctx.Err()
+		}
+	}
+}
+
+func newLogOverloadRefusal() *apiv1.Refusal {
+	return newOverloadRefusal("the node's proposal queue is full")
+}
+
+// proposeForCaller proposes command as the calling studio, and returns a refusal as the error.
+func (s *Server) proposeForCaller(ctx context.Context, command *statepb.Command) (state.Result, error) {
+	command.Studio = getCall(ctx).studio.id
+	result, err := s.Propose(ctx, command)
+	if result.Refusal != nil {
+		return result, result.Refusal
+	}
+	return result, err
+}
+
+// waitLinearizable also fails if the state that it waited for has revoked the caller.
+func (s *Server) waitLinearizable(ctx context.Context) error {
+	return cmp.Or(s.node.WaitLinearizable(ctx), ctx.Err())
+}
+
+func (s *Server) viewLinearizable(ctx context.Context, read func(*state.Machine, kv.Reader) error) error {
+	if err := s.waitLinearizable(ctx); err != nil {
+		return err
+	}
+	return s.stateMachine.View(read)
+}
+
+func newUnavailableError(reason string) error {
+	return connect.NewError(connect.CodeUnavailable, errors.New(reason+"; use another node"))
+}
+
+// encodeError converts a handler's error. Whatever is not the caller's fault is this node's, so the client fails over.
+func (s *Server) encodeError(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if refusal := apiv1.FindRefusal(err); refusal != nil {
+		s.metrics.countRefusal(refusal)
+		return rpc.EncodeRefusal(refusal)
+	}
+	if _, isEncoded := errors.AsType[*connect.Error](err); isEncoded {
+		return err
+	}
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, replica.ErrStopped) {
+		s.logger.Error("a call has failed", "error", err)
+	}
+	return newUnavailableError(err.Error())
+}

@@ -1,0 +1,197 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+const mixPageSize = 256
+
+// service implements apiv1connect.CoordinatorServiceHandler.
+type service struct{ *Server }
+
+type mixResponse = connect.Response[apiv1.MixResponse]
+
+func (s *service) OpenSession(ctx context.Context, stream *sessionStream) error {
+	return s.encodeError(ctx, s.runSession(ctx, stream))
+}
+
+func (s *service) UploadDelta(ctx context.Context, stream *uploadStream) error {
+	return s.encodeError(ctx, s.runUpload(ctx, stream))
+}
+
+// serveRead fills a response from a linearizable view.
+func serveRead[Response any](ctx context.Context, s *service, read func(machine *state.Machine, store kv.Reader, caller string, response *Response) error) (*connect.Response[Response], error) {
+	response := new(Response)
+	err := s.viewLinearizable(ctx, func(machine *state.Machine, store kv.Reader) error {
+		return read(machine, store, getCall(ctx).studio.id, response)
+	})
+	if err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// proposeAdmitted counts command against the studio's small uploads, so that a flood of calls cannot fill the log's queue.
+func (s *service) proposeAdmitted(ctx context.Context, command *statepb.Command) (state.Result, error) {
+	caller, costBytes := getCall(ctx).studio, proto.Size(command)+requestOverheadBytes
+	if refusal := s.inlinePool.reserveBytes(caller, costBytes); refusal != nil {
+		return state.Result{}, refusal
+	}
+	defer s.inlinePool.releaseBytes(caller, costBytes)
+	return s.proposeForCaller(ctx, command)
+}
+
+func (s *service) serveMixCommand(ctx context.Context, command *statepb.Command) (*mixResponse, error) {
+	result, err := s.proposeAdmitted(ctx, command)
+	if err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return connect.NewResponse(&apiv1.MixResponse{Mix: result.Mix}), nil
+}
+
+// reserveDownload accounts for message until the returned function is called.
+func (s *Server) reserveDownload(ctx context.Context, message proto.Message) (func(), error) {
+	owner, sizeBytes := getCall(ctx).studio, proto.Size(message)
+	if refusal := s.downloadPool.reserveBytes(owner, sizeBytes); refusal != nil {
+		return nil, refusal
+	}
+	return func() { s.downloadPool.releaseBytes(owner, sizeBytes) }, nil
+}
+
+func (s *service) GetModel(ctx context.Context, request *connect.Request[apiv1.GetModelRequest]) (*connect.Response[apiv1.GetModelResponse], error) {
+	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, _ string, response *apiv1.GetModelResponse) (err error) {
+		if response.Model, err = machine.GetModel(store, request.Msg.GetName()); err != nil {
+			return err
+		}
+		release, err := s.reserveDownload(ctx, response)
+		if err == nil {
+			getCall(ctx).onFinish = release
+		}
+		return err
+	})
+}
+
+func (s *service) GetMix(ctx context.Context, request *connect.Request[apiv1.MixReference]) (*mixResponse, error) {
+	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.MixResponse) (err error) {
+		response.Mix, err = machine.GetMix(store, caller, request.Msg.GetMix())
+		return err
+	})
+}
+
+func (s *service) ListMixes(ctx context.Context, request *connect.Request[apiv1.ListMixesRequest]) (*connect.Response[apiv1.ListMixesResponse], error) {
+	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListMixesResponse) (err error) {
+		response.Mixes, err = machine.ListMixes(store, caller, request.Msg.GetAfterMix(), mixPageSize)
+		return err
+	})
+}
+
+func (s *service) ListPartners(ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest]) (*connect.Response[apiv1.ListPartnersResponse], error) {
+	return serveRead(ctx, s, func(machine *state.Machine, _ kv.Reader, caller string, response *apiv1.ListPartnersResponse) error {
+		for _, studio := range machine.ListStudios() {
+			if studio.GetId() == caller {
+				response.Sharing = studio.GetSharing()
+			} else if !studio.GetIsRemoved() && studio.GetSharing() != nil {
+				response.Partners = append(response.Partners, &apiv1.Partner{
+					Studio: studio.GetId(), IsOnline: studio.GetIsOnline(),
+					IsSharedWithCaller: studio.GetSharing().IsSharedWith(caller), RequiresApproval: studio.GetSharing().GetRequiresApproval(),
+				})
+			}
+		}
+		return nil
+	})
+}
+
+func (s *service) CreateMix(ctx context.Context, request *connect.Request[apiv1.CreateMixRequest]) (*mixResponse, error) {
+	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_CreateMix{CreateMix: request.Msg.GetRequest()}})
+}
+
+func (s *service) CancelMix(ctx context.Context, request *connect.Request[apiv1.MixReference]) (*mixResponse, error) {
+	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_CancelMix{CancelMix: request.Msg}})
+}
+
+func (s *service) DropMembers(ctx context.Context, request *connect.Request[apiv1.DropMembersRequest]) (*mixResponse, error) {
+	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_DropMembers{DropMembers: request.Msg}})
+}
+
+func (s *service) ApproveMix(ctx context.Context, request *connect.Request[apiv1.MixReference]) (*mixResponse, error) {
+	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_ApproveMix{ApproveMix: request.Msg}})
+}
+
+func (s *service) CompleteMix(ctx context.Context, request *connect.Request[apiv1.CompleteMixRequest]) (*mixResponse, error) {
+	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_CompleteMix{CompleteMix: request.Msg}})
+}
+
+func (s *service) SetSharing(ctx context.Context, request *connect.Request[apiv1.SetSharingRequest]) (*connect.Response[apiv1.SetSharingResponse], error) {
+	if request.Msg.GetSharing() == nil {
+		return nil, s.encodeError(ctx, newInvalidRefusal("sharing is missing; send an empty one to share with no studio"))
+	}
+	if _, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_SetSharing{SetSharing: request.Msg.GetSharing()}}); err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return connect.NewResponse(&apiv1.SetSharingResponse{}), nil
+}
+
+// Leave outlives the cancellation of the studio's calls that its own command causes.
+func (s *service) Leave(ctx context.Context, _ *connect.Request[apiv1.LeaveRequest]) (*connect.Response[apiv1.LeaveResponse], error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallTimeout)
+	defer cancel()
+	result, err := s.proposeForCaller(ctx, &statepb.Command{Operation: &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{}}})
+	if err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return connect.NewResponse(&apiv1.LeaveResponse{StyleHolders: result.StyleHolders}), nil
+}
+
+func (s *service) GetVersions(ctx context.Context, request *connect.Request[apiv1.GetVersionsRequest], stream *connect.ServerStream[apiv1.GetVersionsResponse]) error {
+	return s.encodeError(ctx, s.sendVersions(ctx, request.Msg.GetAfter(), stream))
+}
+
+// sendVersions holds one version at a time, and no lock while it sends.
+func (s *Server) sendVersions(ctx context.Context, after *apiv1.VersionReference, stream *connect.ServerStream[apiv1.GetVersionsResponse]) error {
+	caller := getCall(ctx).studio.id
+	var mix *apiv1.Mix
+	err := s.viewLinearizable(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
+		mix, err = machine.GetMix(store, caller, after.GetMix())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for sent := after.GetVersion(); sent < mix.GetStatus().GetVersion(); {
+		link := new(apiv1.GetVersionsResponse)
+		err := s.stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+			if link.Version, err = machine.GetVersion(store, caller, after.GetMix(), sent+1); link.Version == nil && err == nil {
+				link.Checkpoint, err = machine.GetCheckpoint(store, caller, after.GetMix())
+			}
+			return err
+		})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		next := max(link.GetVersion().GetReceipt().GetVersion(), link.GetCheckpoint().GetReceipt().GetVersion())
+		if next <= sent {
+			return fmt.Errorf("mix %d has neither version %d nor a checkpoint that includes it", after.GetMix(), sent+1)
+		}
+		release, err := s.reserveDownload(ctx, link)
+		if err != nil {
+			return err
+		}
+		err = stream.Send(link)
+		release()
+		if err != nil {
+			return err
+		}
+		sent = next
+	}
+	return nil
+}

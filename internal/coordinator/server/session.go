@@ -1,0 +1,180 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// heartbeatInterval is the longest time between two messages to a client.
+const heartbeatInterval = 400 * time.Millisecond
+
+type sessionStream = connect.BidiStream[apiv1.SessionRequest, apiv1.SessionResponse]
+
+// session is one OpenSession call. It has a reader and a writer goroutine, and others only for a short time.
+type session struct {
+	*call
+	server   *Server
+	ctx      context.Context
+	outbox   *outbox
+	deferred deferredRequests
+}
+
+// runSession writes the session's responses, and returns the cause of its end.
+func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
+	current := &session{call: getCall(ctx), server: s, ctx: ctx}
+	current.outbox = newOutbox(func() {
+		current.cancel(newUnavailableError("the client does not read its events"))
+		go current.connection.closeSocket()
+	})
+	s.metrics.sessionCount.Inc()
+	defer s.metrics.sessionCount.Dec()
+	go func() { current.cancel(current.readRequests(stream)) }()
+
+	heartbeat := time.NewTimer(heartbeatInterval)
+	defer heartbeat.Stop()
+	var sentAddresses *[]string
+	for {
+		isDue := false
+		select {
+		case <-current.outbox.hasContent:
+		case <-heartbeat.C:
+			isDue = true
+		case <-ctx.Done():
+		}
+		if cause := context.Cause(ctx); errors.Is(cause, io.EOF) {
+			return nil
+		} else if cause != nil {
+			return cause
+		}
+		response, hasContent := current.outbox.takeResponse()
+		if !hasContent && !isDue {
+			continue
+		}
+		if addresses := s.addresses.Load(); addresses != sentAddresses {
+			response.NodeAddresses, sentAddresses = *addresses, addresses
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		heartbeat.Reset(heartbeatInterval)
+	}
+}
+
+func (s *session) readRequests(stream *sessionStream) error {
+	timeout := time.AfterFunc(s.server.bodyTimeout, func() { s.cancel(newTimeoutRefusal("no Hello arrived within %v", s.server.bodyTimeout)) })
+	message, err := stream.Receive()
+	timeout.Stop()
+	if err != nil {
+		return err
+	}
+	hello := message.GetHello()
+	if refusal := validateHello(hello); refusal != nil {
+		return refusal
+	}
+	s.recordHeartbeat(message)
+	go func() {
+		if err := s.synchronizeState(hello); err != nil {
+			s.cancel(err)
+		}
+	}()
+	for {
+		if err := s.submitBatch(message); err != nil {
+			return err
+		}
+		if message, err = stream.Receive(); err != nil {
+			return err
+		}
+		if message.GetHello() != nil {
+			return newInvalidRefusal("a session has one Hello, in its first message")
+		}
+		s.recordHeartbeat(message)
+	}
+}
+
+func newInvalidRefusal(format string, arguments ...any) *apiv1.Refusal {
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, format, arguments...)
+}
+
+func validateHello(hello *apiv1.Hello) *apiv1.Refusal {
+	switch {
+	case hello == nil:
+		return newInvalidRefusal("the first message of a session has no Hello")
+	case hello.GetProtocolVersion() != apiv1.ProtocolVersion:
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
+			"the agent uses protocol version %d and the coordinator uses version %d; install a sketchmix release with protocol version %[2]d on this machine",
+			hello.GetProtocolVersion(), apiv1.ProtocolVersion)
+	case len(hello.GetKnownMixes()) > maxKnownMixCount:
+		return newInvalidRefusal("known_mixes has %d entries, expected at most %d", len(hello.GetKnownMixes()), maxKnownMixCount)
+	}
+	return nil
+}
+
+func (s *session) recordHeartbeat(message *apiv1.SessionRequest) {
+	if message.BacklogMs != nil {
+		s.studio.backlogMs.Store(message.GetBacklogMs())
+	}
+	s.studio.wasHeard.Store(true)
+}
+
+// synchronizeState brings the studio online, and queues the state of its mixes as of a linearizable read.
+func (s *session) synchronizeState(hello *apiv1.Hello) error {
+	isOnline := false
+	err := s.server.viewLinearizable(s.ctx, func(machine *state.Machine, _ kv.Reader) error {
+		isOnline = machine.GetStudio(s.studio.id).GetIsOnline()
+		return nil
+	})
+	if err == nil && !isOnline {
+		_, err = s.server.Propose(s.ctx, newPresenceCommand(s.server.node.GetStatus().Name, []*statepb.Heartbeat{s.studio.getHeartbeat()}))
+	}
+	var unknownMixes []uint64
+	if err == nil && hello.GetIsSubscribed() {
+		unknownMixes, err = s.subscribeToMixes(hello.GetKnownMixes())
+	}
+	if err == nil {
+		s.outbox.finishSnapshot(unknownMixes)
+	}
+	return err
+}
+
+// subscribeToMixes takes the snapshot and subscribes in one view, so that no change falls between the two.
+func (s *session) subscribeToMixes(knownMixes []*apiv1.VersionReference) (unknownMixes []uint64, err error) {
+	knownVersions := make(map[uint64]uint32, len(knownMixes))
+	for _, known := range knownMixes {
+		knownVersions[known.GetMix()] = known.GetVersion()
+	}
+	err = s.server.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
+		s.studio.addSubscriber(s.ctx, s.outbox)
+		reader := versionReader{machine: machine, store: store, viewer: s.studio.id, remainingBytes: maxInlineVersionBytes}
+		for _, mix := range machine.ListLiveMixes(s.studio.id) {
+			s.outbox.addEvent(mix, reader.readVersions(mix, knownVersions[mix.GetSpec().GetNumber()]))
+			delete(knownVersions, mix.GetSpec().GetNumber())
+		}
+		return nil
+	})
+	// The remaining mixes have ended or are unknown. Each takes a read from the store, so each gets its own view.
+	for number := range knownVersions {
+		if err != nil {
+			break
+		}
+		err = s.server.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
+			mix, err := machine.GetMix(store, s.studio.id, number)
+			if err == nil {
+				s.outbox.addEvent(mix, nil)
+			}
+			return err
+		})
+		if apiv1.FindRefusal(err) != nil {
+			unknownMixes, err = append(unknownMixes, number), nil
+		}
+	}
+	return unknownMixes, err
+}

@@ -1,0 +1,92 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+var errNotLoaded = errors.New("the node has not loaded its state")
+
+// StateMachine adapts state.Machine to replica.StateMachine, and publishes its changes to the connected studios.
+type StateMachine struct {
+	directory *directory
+
+	mutex   sync.RWMutex // guards the fields below; changes are published under it, so they are in log order
+	machine *state.Machine
+	store   kv.Reader
+}
+
+// NewStateMachine returns a state machine that is empty until the replica calls Load.
+func NewStateMachine() *StateMachine { return &StateMachine{directory: newDirectory()} }
+
+// Load implements replica.StateMachine.
+func (m *StateMachine) Load(store kv.Reader) error {
+	machine, err := state.Load(store)
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.machine, m.store = machine, store
+	return m.directory.loadState(machine)
+}
+
+// Apply implements replica.StateMachine. Each result is a state.Result.
+func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() error) ([]any, error) {
+	commands := make([]*statepb.Command, len(encoded))
+	for i := range encoded {
+		commands[i] = new(statepb.Command)
+		if err := proto.Unmarshal(encoded[i], commands[i]); err != nil {
+			return nil, fmt.Errorf("decode a log entry of %d bytes: %w", len(encoded[i]), err)
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	results, changes, err := m.machine.Apply(batch, commands)
+	if err != nil {
+		return nil, err
+	}
+	if err := commit(); err != nil {
+		return nil, err
+	}
+	if err := m.directory.publishChanges(m.machine, m.store, changes); err != nil {
+		return nil, err
+	}
+	boxed := make([]any, len(results))
+	for i, result := range results {
+		boxed[i] = result
+		if command := commands[i]; result.Refusal == nil {
+			if header := getFreedSlot(command); header != nil {
+				m.directory.getStudio(command.GetStudio()).wakeOffers(header.GetMix(), nil)
+			}
+		}
+	}
+	return boxed, nil
+}
+
+// getFreedSlot returns the round for which command ends the studio's claim, or nil.
+func getFreedSlot(command *statepb.Command) *apiv1.DeltaHeader {
+	if upload := command.GetUpload(); upload != nil {
+		return upload.GetHeader()
+	}
+	return command.GetReleaseClaim().GetHeader()
+}
+
+// View calls read with the applied state, which may be stale unless the caller has waited for a linearizable read.
+// It blocks Apply, so read must be brief and must not wait for the network.
+func (m *StateMachine) View(read func(*state.Machine, kv.Reader) error) error {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if m.machine == nil {
+		return errNotLoaded
+	}
+	return read(m.machine, m.store)
+}

@@ -1,0 +1,191 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// Limits per studio and node.
+const (
+	maxConnectionCount = 128
+	maxCallCount       = 512
+	maxValidationCount = 4
+	// closeDelay lets the errors of a revoked key's calls reach the client before its connections are closed.
+	closeDelay = time.Second
+)
+
+// call is one authenticated request in progress.
+type call struct {
+	studio     *studio
+	connection *connection
+	// cancel ends the call with the given Connect error.
+	cancel context.CancelCauseFunc
+	// onFinish, if the handler sets it, is called after the response was written.
+	onFinish func()
+}
+
+type callKey struct{}
+
+func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// offerWatch wakes a large upload when the answer to its claim may have changed.
+type offerWatch struct {
+	header     *apiv1.DeltaHeader
+	hasChanged chan struct{}
+}
+
+// studio is this node's state for one enrolled studio. Its methods never block, so Apply may call them.
+type studio struct {
+	id string
+	// wasHeard is set by any message and cleared by each presence report.
+	wasHeard atomic.Bool
+	// backlogMs is the last value that a session on this node has reported.
+	backlogMs       atomic.Uint32
+	validationSlots chan struct{}
+
+	mutex          sync.Mutex // guards the fields below
+	keyFingerprint []byte     // empty once revoked
+	connections    map[*connection]struct{}
+	calls          map[*call]struct{}
+	subscribers    []*outbox // copied on write
+	offerWatches   []*offerWatch
+}
+
+func newStudio(id string) *studio {
+	return &studio{
+		id: id, validationSlots: make(chan struct{}, maxValidationCount),
+		connections: map[*connection]struct{}{}, calls: map[*call]struct{}{},
+	}
+}
+
+func newKeyError(id string) error {
+	return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the key of studio %q is not enrolled, or was revoked or replaced", id))
+}
+
+// setKey cuts the calls and connections of the previous key.
+func (s *studio) setKey(fingerprint []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if bytes.Equal(s.keyFingerprint, fingerprint) {
+		return
+	}
+	s.keyFingerprint = fingerprint
+	for call := range s.calls {
+		call.cancel(newKeyError(s.id))
+	}
+	for connection := range s.connections {
+		time.AfterFunc(closeDelay, connection.closeSocket)
+	}
+}
+
+func (s *studio) hasKey(fingerprint []byte) bool {
+	if s == nil {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return bytes.Equal(s.keyFingerprint, fingerprint)
+}
+
+// addCall checks the key again under the mutex, so that setKey cannot miss the call.
+func (s *studio) addCall(added *call, fingerprint []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !bytes.Equal(s.keyFingerprint, fingerprint) {
+		return newKeyError(s.id)
+	}
+	if _, isCounted := s.connections[added.connection]; !isCounted {
+		if len(s.connections) >= maxConnectionCount {
+			time.AfterFunc(closeDelay, added.connection.closeSocket)
+			return newOverloadRefusal("studio %q has %d connections to this node, the limit", s.id, maxConnectionCount)
+		}
+		s.connections[added.connection] = struct{}{}
+		context.AfterFunc(added.connection.ctx, func() { s.removeConnection(added.connection) })
+	}
+	if len(s.calls) >= maxCallCount {
+		return newOverloadRefusal("studio %q has %d calls in progress on this node, the limit", s.id, maxCallCount)
+	}
+	s.calls[added] = struct{}{}
+	return nil
+}
+
+func (s *studio) removeConnection(removed *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, removed)
+}
+
+func (s *studio) removeCall(removed *call) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.calls, removed)
+}
+
+func (s *studio) cancelCalls(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for call := range s.calls {
+		call.cancel(cause)
+	}
+}
+
+// addSubscriber subscribes outbox until ctx ends.
+func (s *studio) addSubscriber(ctx context.Context, added *outbox) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.subscribers = append(slices.Clip(s.subscribers), added)
+	context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.subscribers = slices.DeleteFunc(slices.Clone(s.subscribers), func(other *outbox) bool { return other == added })
+	})
+}
+
+func (s *studio) listSubscribers() []*outbox {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.subscribers
+}
+
+// watchOffer returns a channel that signals, until ctx ends, when the claim for header should be proposed again.
+func (s *studio) watchOffer(ctx context.Context, header *apiv1.DeltaHeader) <-chan struct{} {
+	watch := &offerWatch{header: header, hasChanged: make(chan struct{}, 1)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.offerWatches = append(s.offerWatches, watch)
+	context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.offerWatches = slices.DeleteFunc(s.offerWatches, func(other *offerWatch) bool { return other == watch })
+	})
+	return watch.hasChanged
+}
+
+// wakeOffers signals the offers for mix, except those whose round is still open in status. status may be nil.
+func (s *studio) wakeOffers(mix uint64, status *apiv1.MixStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, watch := range s.offerWatches {
+		isOpen := status != nil && status.GetRound() == watch.header.GetRound() && !status.GetHasFinishedRounds() && !status.GetState().IsFinal()
+		if watch.header.GetMix() == mix && !isOpen {
+			notify(watch.hasChanged)
+		}
+	}
+}
+
+// notify wakes the receiver of a channel of capacity 1.
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,40 @@
+package server
+
+import (
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// readDefinition also finds an ended mix, for which a repeated upload is still acknowledged. Its refusal is valid only
+// after a linearizable read.
+func (s *Server) readDefinition(caller *studio, number uint64) (definition *mixDefinition, err error) {
+	err = s.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
+		mix, err := machine.GetMix(store, caller.id, number)
+		if err == nil {
+			definition, err = newMixDefinition(machine, mix.GetSpec())
+		}
+		return err
+	})
+	return definition, err
+}
+
+func (d *mixDefinition) checkBudget(sizeBytes uint64) *apiv1.Refusal {
+	if budgetBytes := d.spec.GetRequest().GetBudgetBytes(); sizeBytes >= uint64(budgetBytes) {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET,
+			"the delta has %d bytes, expected fewer than %d, the budget of mix %d", sizeBytes, budgetBytes, d.spec.GetNumber())
+	}
+	return nil
+}
+
+// validateDelta limits the cores that one studio's payloads occupy.
+func (d *mixDefinition) validateDelta(sender *studio, header *apiv1.DeltaHeader, payload []byte) *apiv1.Refusal {
+	sender.validationSlots <- struct{}{}
+	defer func() { <-sender.validationSlots }()
+	return d.layout.ValidateDelta(header.GetPhase(), payload)
+}
+
+func newUploadCommand(header *apiv1.DeltaHeader, digest, payload []byte) *statepb.Command {
+	return &statepb.Command{Operation: &statepb.Command_Upload{Upload: &statepb.Upload{Header: header, Digest: digest, Payload: payload}}}
+}
