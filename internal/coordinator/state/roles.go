@@ -69,7 +69,9 @@ func (t *transaction) assignRoles(x *mix) {
 	t.revokeSkips(x)
 	for index := range x.studios {
 		role := t.chooseRole(x, index, isQuorumReachable)
-		if role == roleExpected && x.Status.Members[index].Role != roleExpected {
+		member := x.Status.Members[index]
+		hasReturned := member.IsOffline && x.studios[index].Studio.IsOnline
+		if role == roleExpected && (member.Role != roleExpected || hasReturned) {
 			x.Slots[index].ExpectedSinceMs = t.globals.NowMs
 		}
 		t.setMemberStatus(x, index, role, !isQuorumReachable && x.isParticipant(index) && !x.canContribute(index))

@@ -1,0 +1,147 @@
+package state_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// runRandomWorkload applies a random sequence of valid, invalid and replayed commands.
+func runRandomWorkload(t *rapid.T) *fixture {
+	f := newFixture(t, 2, rapid.Uint32Range(0, 2).Draw(t, "row round count"))
+	f.requireApplied(newSettings(&apiv1.Settings{AbsenceTimeoutMs: 40_000, MaxConcurrentMixCount: 2, WeightRetentionMs: 30_000}))
+	f.createMix("a", "b", "c")
+	members := studioIDs[:5]
+	for range rapid.IntRange(20, 80).Draw(t, "action count") {
+		studio := rapid.SampledFrom(members).Draw(t, "studio")
+		mixes, err := f.machine.ListMixes(f.store, "", 0, 100)
+		require.NoError(t, err)
+		mix := rapid.SampledFrom(mixes).Draw(t, "mix").Spec.Number
+		upload := f.newUpload(studio, mix, float32(rapid.IntRange(1, 2).Draw(t, "value")))
+		actions := map[string]func(){
+			"create": func() {
+				cohort := rapid.Permutation(members).Draw(t, "cohort")[:rapid.IntRange(2, 5).Draw(t, "cohort size")]
+				f.applyCommand(newCreate(fmt.Sprint("random-", len(f.log)), cohort...))
+			},
+			"deliver":    func() { f.deliverExpectedDeltas(mix) },
+			"upload":     func() { f.applyCommand(upload) },
+			"claim":      func() { f.applyCommand(newClaim(upload, rapid.Uint64Range(1, 2).Draw(t, "token"))) },
+			"skip":       func() { f.applyCommand(f.newSkip(studio, mix)) },
+			"complete":   func() { f.applyCommand(f.newComplete(mix)) },
+			"replay":     func() { f.applyCommand(rapid.SampledFrom(f.log).Draw(t, "replayed")) },
+			"wait":       func() { f.advanceTime(time.Duration(rapid.IntRange(1, 12).Draw(t, "seconds")) * time.Second) },
+			"disconnect": func() { delete(f.backlogs, studio) },
+			"connect":    func() { f.connectStudio(studio, rapid.Uint32Range(0, 2).Draw(t, "backlog")) },
+			"control": func() {
+				f.applyCommand(rapid.SampledFrom([]*statepb.Command{
+					newApprove(studio, mix), newDrop(studio, mix, studio), newCancel(studio, mix),
+					newSetSharing(studio, &apiv1.Sharing{Studios: members[1:], RequiresApproval: true}), newRemove(members[4]),
+				}).Draw(t, "command"))
+			},
+		}
+		actions[rapid.SampledFrom(slices.Sorted(maps.Keys(actions))).Draw(t, "action")]()
+	}
+	return f
+}
+
+// deliverExpectedDeltas does what cooperating agents would do for the mix's open round.
+func (f *fixture) deliverExpectedDeltas(mix uint64) {
+	current := f.getMix(mix)
+	for index, member := range current.Status.Members {
+		studio := current.Spec.Request.Cohort[index].Studio
+		if member.NeedsApproval {
+			f.applyCommand(newApprove(studio, mix))
+		} else if member.Role == expected {
+			f.applyCommand(f.newUpload(studio, mix, 1))
+		}
+	}
+}
+
+// checkReceipts requires that each acknowledged delta, and no other, is in the receipt of its round, and that each
+// version has its quorum.
+func (f *fixture) checkReceipts() {
+	acknowledged := map[string][]byte{}
+	formatSlot := func(mix uint64, round uint32, studio string) string { return fmt.Sprint(mix, "/", round, "/", studio) }
+	for index, command := range f.log {
+		if upload := command.GetUpload(); upload != nil && f.results[index].Refusal == nil {
+			slot := formatSlot(upload.Header.Mix, upload.Header.Round, command.Studio)
+			require.True(f.t, acknowledged[slot] == nil || bytes.Equal(acknowledged[slot], upload.Digest), "two deltas in slot %s", slot)
+			acknowledged[slot] = upload.Digest
+		}
+	}
+	recorded := map[string][]byte{}
+	mixes, err := f.machine.ListMixes(f.store, "", 0, 100)
+	require.NoError(f.t, err)
+	for _, mix := range mixes {
+		var version uint32
+		for index, receipt := range f.getReceipts(mix.Spec.Number) {
+			require.EqualValues(f.t, index+1, receipt.Round)
+			for _, contribution := range receipt.Contributions {
+				recorded[formatSlot(mix.Spec.Number, receipt.Round, mix.Spec.Request.Cohort[contribution.MemberIndex].Studio)] = contribution.Digest
+			}
+			if receipt.Version > 0 {
+				version++
+				require.Equal(f.t, version, receipt.Version)
+				require.GreaterOrEqual(f.t, len(receipt.Contributions), int(receipt.Quorum))
+				require.True(f.t, receipt.Quorum >= 2 || receipt.IsCatchUp && f.layout.IsPerMember(receipt.Phase))
+			}
+		}
+		require.Equal(f.t, version, mix.Status.Version)
+	}
+	require.Equal(f.t, acknowledged, recorded)
+}
+
+func TestEveryMixEndsWithValidReceipts(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := runRandomWorkload(t)
+		for _, studio := range studioIDs {
+			f.backlogs[studio] = 0
+		}
+		for range 100 {
+			liveMixes := f.machine.ListLiveMixes("")
+			if len(liveMixes) == 0 {
+				break
+			}
+			f.advanceTime(state.TickInterval)
+			for _, mix := range liveMixes {
+				f.deliverExpectedDeltas(mix.Spec.Number)
+				f.applyCommand(f.newComplete(mix.Spec.Number))
+			}
+		}
+		require.Empty(t, f.machine.ListLiveMixes(""))
+		require.Zero(t, f.countKeys('d'))
+		f.checkReceipts()
+	})
+}
+
+func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := runRandomWorkload(t)
+		store := kv.Memory{}
+		for start := 0; start < len(f.log); {
+			end := min(start+rapid.IntRange(1, 200).Draw(t, "batch size"), len(f.log))
+			machine, err := state.Load(store)
+			require.NoError(t, err)
+			results, _, err := machine.Apply(store, f.log[start:end])
+			require.NoError(t, err)
+			for index, result := range results {
+				expectedResult := f.results[start+index]
+				require.True(t, proto.Equal(expectedResult.Refusal, result.Refusal) && proto.Equal(expectedResult.Mix, result.Mix), "command %d", start+index)
+			}
+			start = end
+		}
+		require.Equal(t, f.store, store)
+	})
+}
