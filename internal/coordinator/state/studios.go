@@ -55,10 +55,16 @@ func (t *transaction) inviteStudio(studioID string, invitation *statepb.Invite) 
 	return nil
 }
 
-func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) error {
-	invited := t.studios[studioID]
-	if invited.isEnrolled() && bytes.Equal(invited.RedeemedFingerprint, enrollment.InvitationFingerprint) &&
-		bytes.Equal(invited.Studio.KeyFingerprint, enrollment.KeyFingerprint) {
+// hasRedeemed reports whether s, which may be nil, is enrolled by this very enrollment.
+func (s *studio) hasRedeemed(enrollment *statepb.Enroll) bool {
+	return s.isEnrolled() && bytes.Equal(s.RedeemedFingerprint, enrollment.InvitationFingerprint) &&
+		bytes.Equal(s.Studio.KeyFingerprint, enrollment.KeyFingerprint)
+}
+
+// CheckInvitation returns the refusal that the invitation of enrollment would get, so that a node need not propose it.
+func (m *Machine) CheckInvitation(studioID string, enrollment *statepb.Enroll) error {
+	invited := m.studios[studioID]
+	if invited.hasRedeemed(enrollment) {
 		return nil
 	}
 	if invited == nil || invited.Invitation == nil || !bytes.Equal(invited.Invitation.InvitationFingerprint, enrollment.InvitationFingerprint) {
@@ -68,6 +74,14 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 	if enrollment.UnixMs >= invited.Invitation.ExpiresUnixMs {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
 			"the invitation for studio %q has expired; ask the administrator for a new one", studioID)
+	}
+	return nil
+}
+
+func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) error {
+	invited := t.studios[studioID]
+	if err := t.CheckInvitation(studioID, enrollment); err != nil || invited.hasRedeemed(enrollment) {
+		return err
 	}
 	if len(enrollment.KeyFingerprint) == 0 {
 		return newInvalidRequest("key_fingerprint is empty")
