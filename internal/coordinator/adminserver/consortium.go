@@ -1,0 +1,104 @@
+package adminserver
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+const mixPageSize = 500
+
+// Invite implements AdminService.
+func (s *Server) Invite(ctx context.Context, request *connect.Request[apiv1.InviteRequest]) (*connect.Response[apiv1.InviteResponse], error) {
+	invite := &statepb.Invite{
+		InvitationFingerprint: request.Msg.GetInvitationFingerprint(),
+		ExpiresUnixMs:         time.Now().UnixMilli() + int64(request.Msg.GetLifetimeMs()),
+	}
+	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), Operation: &statepb.Command_Invite{Invite: invite}})
+	return buildResponse(&apiv1.InviteResponse{ExpiresUnixMs: invite.GetExpiresUnixMs(), NodeAddresses: s.listClientAddresses()}, err)
+}
+
+// RevokeStudio implements AdminService.
+func (s *Server) RevokeStudio(ctx context.Context, request *connect.Request[apiv1.StudioReference]) (*connect.Response[apiv1.RevokeStudioResponse], error) {
+	operation := &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{}}
+	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), Operation: operation})
+	return buildResponse(&apiv1.RevokeStudioResponse{}, err)
+}
+
+// RemoveStudio implements AdminService.
+func (s *Server) RemoveStudio(ctx context.Context, request *connect.Request[apiv1.StudioReference]) (*connect.Response[apiv1.LeaveResponse], error) {
+	operation := &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{}}
+	result, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), Operation: operation})
+	return buildResponse(&apiv1.LeaveResponse{StyleHolders: result.StyleHolders}, err)
+}
+
+// UpdateSettings implements AdminService.
+func (s *Server) UpdateSettings(ctx context.Context, request *connect.Request[apiv1.Settings]) (*connect.Response[apiv1.Settings], error) {
+	if _, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Operation: &statepb.Command_UpdateSettings{UpdateSettings: request.Msg}}); err != nil {
+		return nil, encodeError(err)
+	}
+	var settings *apiv1.Settings
+	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
+		settings = machine.GetSettings()
+		return nil
+	})
+	return buildResponse(settings, err)
+}
+
+// RegisterModel implements AdminService.
+func (s *Server) RegisterModel(ctx context.Context, request *connect.Request[apiv1.Model]) (*connect.Response[apiv1.RegisterModelResponse], error) {
+	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: request.Msg}})
+	return buildResponse(&apiv1.RegisterModelResponse{}, err)
+}
+
+// GetOverview implements AdminService.
+func (s *Server) GetOverview(ctx context.Context, _ *connect.Request[apiv1.GetOverviewRequest]) (*connect.Response[apiv1.Overview], error) {
+	overview := &apiv1.Overview{}
+	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
+		overview.Studios, overview.LiveMixes = machine.ListStudios(), machine.ListLiveMixes("")
+		overview.Settings, overview.Manifests = machine.GetSettings(), machine.ListManifests()
+		return nil
+	})
+	if err == nil {
+		overview.EndedMixCounts, err = s.tally.countEndedMixes(s.config.StateMachine)
+	}
+	overview.Members = s.listMembers()
+	return buildResponse(overview, err)
+}
+
+// ListMixes implements AdminService.
+func (s *Server) ListMixes(ctx context.Context, request *connect.Request[apiv1.ListMixesRequest]) (*connect.Response[apiv1.ListMixesResponse], error) {
+	response := &apiv1.ListMixesResponse{}
+	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
+		response.Mixes, err = machine.ListMixes(store, "", request.Msg.GetAfterMix(), mixPageSize)
+		return err
+	}))
+}
+
+// ListReceipts implements AdminService.
+func (s *Server) ListReceipts(ctx context.Context, request *connect.Request[apiv1.MixReference]) (*connect.Response[apiv1.ListReceiptsResponse], error) {
+	response := &apiv1.ListReceiptsResponse{}
+	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
+		response.Receipts, err = machine.ListReceipts(store, request.Msg.GetMix())
+		return err
+	}))
+}
+
+// proposeAsAdmin replicates the command of an administrator's request, and logs it if it succeeds.
+func (s *Server) proposeAsAdmin(ctx context.Context, request connect.AnyRequest, command *statepb.Command) (state.Result, error) {
+	result, err := s.propose(ctx, command)
+	if err == nil {
+		s.logChange(request, "studio", command.GetStudio())
+	}
+	return result, err
+}
+
+func (s *Server) logChange(request connect.AnyRequest, attributes ...any) {
+	s.config.Logger.With("procedure", request.Spec().Procedure, "remote_address", request.Peer().Addr).Info("applied an administrator's change", attributes...)
+}

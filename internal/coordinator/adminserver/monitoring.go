@@ -1,0 +1,93 @@
+package adminserver
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+)
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
+
+func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if err := s.checkServing(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ok")
+}
+
+// statusCollector exports the node's status and its copy of the replicated state.
+type statusCollector struct{ server *Server }
+
+var (
+	readyMetric         = describeMetric("node_ready", "1 if the node has caught up and is in contact with a leader.")
+	leaderMetric        = describeMetric("node_leader", "1 if the node is the leader.")
+	termMetric          = describeMetric("raft_term", "The current term, which increases with each election.")
+	appliedIndexMetric  = describeMetric("raft_applied_index", "Index of the last applied log entry.")
+	expiryMetric        = describeMetric("certificate_expiry_timestamp_seconds", "When the node's certificate expires.")
+	liveMixesMetric     = describeMetric("live_mixes", "Mixes that have not ended.", "state")
+	studioOnlineMetric  = describeMetric("studio_online", "1 if the studio is online.", "studio")
+	studioStalledMetric = describeMetric("studio_stalled", "1 if the studio missed a deadline and has had no delta accepted since.", "studio")
+	studioBacklogMetric = describeMetric("studio_backlog_seconds", "Queued compute and uplink work of the studio.", "studio")
+	studioAwaitedMetric = describeMetric("studio_awaiting_mixes", "Mixes that cannot proceed without the studio.", "studio")
+	studioBytesMetric   = describeMetric("studio_accepted_delta_bytes_total", "Payload bytes of the studio's accepted deltas.", "studio")
+)
+
+func describeMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("sketchmix_"+name, help, labels, nil)
+}
+
+// Describe sends nothing, which makes this an unchecked collector.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+	}
+	config := c.server.config
+	status, isReady := config.Node.GetStatus(), c.server.checkServing() == nil
+	sendGauge(readyMetric, convertToFloat(isReady))
+	sendGauge(leaderMetric, convertToFloat(status.IsLeader))
+	sendGauge(termMetric, float64(status.Term))
+	sendGauge(appliedIndexMetric, float64(status.AppliedIndex))
+	sendGauge(expiryMetric, float64(config.Credentials.GetExpiry().Unix()))
+
+	var studios []*apiv1.Studio
+	var mixes []*apiv1.Mix
+	err := config.StateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
+		studios, mixes = machine.ListStudios(), machine.ListLiveMixes("")
+		return nil
+	})
+	if err != nil || !isReady { // the state may be outdated
+		return
+	}
+	mixCounts, awaitingCounts := map[apiv1.MixState]float64{}, map[string]float64{}
+	for _, mix := range mixes {
+		mixCounts[mix.GetStatus().GetState()]++
+		for i, member := range mix.GetStatus().GetMembers() {
+			awaitingCounts[mix.GetSpec().GetRequest().GetCohort()[i].GetStudio()] += convertToFloat(member.GetIsAwaited())
+		}
+	}
+	for mixState := apiv1.MixState_MIX_STATE_QUEUED; !mixState.IsFinal(); mixState++ {
+		sendGauge(liveMixesMetric, mixCounts[mixState], mixState.GetName())
+	}
+	for _, studio := range studios {
+		sendGauge(studioOnlineMetric, convertToFloat(studio.GetIsOnline()), studio.GetId())
+		sendGauge(studioStalledMetric, convertToFloat(studio.GetIsStalled()), studio.GetId())
+		sendGauge(studioBacklogMetric, float64(studio.GetBacklogMs())/1000, studio.GetId())
+		sendGauge(studioAwaitedMetric, awaitingCounts[studio.GetId()], studio.GetId())
+		metrics <- prometheus.MustNewConstMetric(studioBytesMetric, prometheus.CounterValue, float64(studio.GetAcceptedDeltaBytes()), studio.GetId())
+	}
+}
+
+func convertToFloat(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,115 @@
+package adminserver
+
+import (
+	"bufio"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+)
+
+const backupChunkBytes = 1 << 20
+
+// GetNodeStatus implements AdminService.
+func (s *Server) GetNodeStatus(context.Context, *connect.Request[apiv1.GetNodeStatusRequest]) (*connect.Response[apiv1.NodeStatus], error) {
+	status := s.config.Node.GetStatus()
+	response := &apiv1.NodeStatus{
+		Name:         status.Name,
+		Release:      s.config.Release,
+		CanServe:     s.checkServing() == nil,
+		AwaitedNodes: status.WaitingFor,
+		Term:         status.Term,
+		AppliedIndex: status.AppliedIndex,
+		Members:      s.listMembers(),
+		Certificate:  s.config.Credentials.GetCertificate(),
+		UnixMs:       time.Now().UnixMilli(),
+	}
+	for _, member := range status.Members {
+		if member.Name == status.Name {
+			response.Role = member.Role
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+// AddNode implements AdminService.
+func (s *Server) AddNode(ctx context.Context, request *connect.Request[apiv1.NodeAddress]) (*connect.Response[apiv1.MembershipResponse], error) {
+	peer := replica.Peer{Name: request.Msg.GetName(), PeerAddress: request.Msg.GetPeerAddress(), ClientAddress: request.Msg.GetClientAddress()}
+	return s.changeMembership(ctx, request, peer.Name, func() error { return s.config.Node.AddMember(ctx, peer) })
+}
+
+// RemoveNode implements AdminService.
+func (s *Server) RemoveNode(ctx context.Context, request *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.MembershipResponse], error) {
+	name := request.Msg.GetName()
+	return s.changeMembership(ctx, request, name, func() error { return s.config.Node.RemoveMember(ctx, name) })
+}
+
+func (s *Server) changeMembership(ctx context.Context, request connect.AnyRequest, name string, change func() error) (*connect.Response[apiv1.MembershipResponse], error) {
+	err := s.checkServing()
+	if err == nil {
+		err = change()
+	}
+	if err != nil {
+		return nil, encodeError(err)
+	}
+	s.logChange(request, "member", name)
+	return connect.NewResponse(&apiv1.MembershipResponse{Members: s.listMembers()}), nil
+}
+
+// InstallCertificate implements AdminService.
+func (s *Server) InstallCertificate(_ context.Context, request *connect.Request[apiv1.InstallCertificateRequest]) (*connect.Response[apiv1.InstallCertificateResponse], error) {
+	err := s.config.Credentials.InstallCertificate(request.Msg.GetChain())
+	if err == nil {
+		s.logChange(request, "expiry", s.config.Credentials.GetExpiry())
+	}
+	return buildResponse(&apiv1.InstallCertificateResponse{}, refuseInvalid(err))
+}
+
+// GetBackup implements AdminService.
+func (s *Server) GetBackup(ctx context.Context, _ *connect.Request[apiv1.GetBackupRequest], stream *connect.ServerStream[apiv1.GetBackupResponse]) error {
+	writer := bufio.NewWriterSize(backupWriter{stream}, backupChunkBytes)
+	err := s.checkServing()
+	if err == nil {
+		err = s.config.Node.WriteBackup(ctx, writer)
+	}
+	if err == nil {
+		err = writer.Flush()
+	}
+	if err != nil {
+		return encodeError(err)
+	}
+	return nil
+}
+
+type backupWriter struct {
+	stream *connect.ServerStream[apiv1.GetBackupResponse]
+}
+
+func (w backupWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, backupChunkBytes) {
+		if err := w.stream.Send(&apiv1.GetBackupResponse{Data: chunk}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func (s *Server) listMembers() []*apiv1.NodeAddress {
+	var members []*apiv1.NodeAddress
+	for _, member := range s.config.Node.GetStatus().Members {
+		members = append(members, &apiv1.NodeAddress{Name: member.Name, ClientAddress: member.ClientAddress, PeerAddress: member.PeerAddress})
+	}
+	return members
+}
+
+func (s *Server) listClientAddresses() []string {
+	var addresses []string
+	for _, member := range s.listMembers() {
+		addresses = append(addresses, member.GetClientAddress())
+	}
+	return addresses
+}

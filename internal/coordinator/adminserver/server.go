@@ -1,0 +1,159 @@
+// Package adminserver serves a node's administration and identity services, and its metrics and health endpoints.
+package adminserver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/server"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+)
+
+const (
+	// leaderTimeout bounds the wait of a read for a leader that is lost during the call.
+	leaderTimeout = 10 * time.Second
+
+	maxAdminRequestBytes    = 256 << 20 // holds the initial weights of the largest model
+	maxIdentityRequestBytes = 128 << 10 // holds a consent that lists 1,000 studios
+)
+
+// Config configures a Server.
+type Config struct {
+	Credentials  *pki.Credentials
+	Node         *replica.Node
+	StateMachine *server.StateMachine
+	// Proposer replicates commands.
+	Proposer *server.Server
+	// Initialized is closed once the node's built-in models are registered.
+	Initialized <-chan struct{}
+	Registry    *prometheus.Registry
+	Logger      *slog.Logger
+	// Release is the version of this build.
+	Release string
+}
+
+// Server implements AdminService and IdentityService.
+type Server struct {
+	config Config
+	tally  mixTally
+}
+
+// New returns a server and registers its metrics.
+func New(config Config) *Server {
+	s := &Server{config: config}
+	config.Registry.MustRegister(statusCollector{s})
+	return s
+}
+
+// Register adds the server's routes to mux, each restricted to its roles.
+func (s *Server) Register(mux *http.ServeMux) {
+	path, handler := apiv1connect.NewAdminServiceHandler(s)
+	mux.Handle(path, requireRole(http.MaxBytesHandler(handler, maxAdminRequestBytes), pki.RoleAdmin))
+	_, handler = apiv1connect.NewIdentityServiceHandler(s, connect.WithReadMaxBytes(maxIdentityRequestBytes))
+	handler = http.MaxBytesHandler(handler, maxIdentityRequestBytes)
+	mux.Handle(apiv1connect.IdentityServiceEnrollProcedure, requireRole(handler, pki.RoleInvitation))
+	mux.Handle(apiv1connect.IdentityServiceRenewCertificateProcedure, requireRole(handler, pki.RoleRenewal))
+	for pattern, handler := range map[string]http.Handler{
+		"GET /metrics": promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}),
+		"GET /healthz": http.HandlerFunc(serveHealth),
+		"GET /readyz":  http.HandlerFunc(s.serveReadiness),
+	} {
+		mux.Handle(pattern, requireRole(handler, pki.RoleAdmin, pki.RoleMonitor))
+	}
+}
+
+type identityKey struct{}
+
+// requireRole refuses a caller with another role before the body is read, and stores the caller for getCaller.
+func requireRole(next http.Handler, roles ...pki.Role) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		identity, err := pki.GetIdentity(request.TLS)
+		if err != nil || !slices.Contains(roles, identity.Role) {
+			refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "the certificate has role %q, and %s requires one of %q", identity.Role, request.URL.Path, roles)
+			_ = connect.NewErrorWriter().Write(writer, request, rpc.EncodeRefusal(refusal))
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), identityKey{}, identity)))
+	})
+}
+
+func getCaller(ctx context.Context) pki.Identity { return ctx.Value(identityKey{}).(pki.Identity) }
+
+// checkServing fails at once on a node that cannot answer, so that the client tries another.
+func (s *Server) checkServing() error {
+	status := s.config.Node.GetStatus()
+	switch {
+	case len(status.WaitingFor) > 0:
+		return fmt.Errorf("node %q is recovering and waits for %v", status.Name, status.WaitingFor)
+	case !s.config.Proposer.CanServe():
+		return fmt.Errorf("node %q has no leader or has not caught up", status.Name)
+	}
+	select {
+	case <-s.config.Initialized:
+		return nil
+	default:
+		return fmt.Errorf("node %q is registering the built-in models", status.Name)
+	}
+}
+
+// propose replicates command. A refusal is returned as the error.
+func (s *Server) propose(ctx context.Context, command *statepb.Command) (state.Result, error) {
+	if err := s.checkServing(); err != nil {
+		return state.Result{}, err
+	}
+	result, err := s.config.Proposer.Propose(ctx, command)
+	if err == nil && result.Refusal != nil {
+		err = result.Refusal
+	}
+	return result, err
+}
+
+// readState calls read with a state that includes every command committed before the call.
+func (s *Server) readState(ctx context.Context, read func(*state.Machine, kv.Reader) error) error {
+	if err := s.checkServing(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	if err := s.config.Node.WaitLinearizable(ctx); err != nil {
+		return err
+	}
+	return s.config.StateMachine.View(read)
+}
+
+func buildResponse[Message any](message *Message, err error) (*connect.Response[Message], error) {
+	if err != nil {
+		return nil, encodeError(err)
+	}
+	return connect.NewResponse(message), nil
+}
+
+// encodeError makes every error other than a refusal one that the client repeats on another node.
+func encodeError(err error) error {
+	if refusal := apiv1.FindRefusal(err); refusal != nil {
+		return rpc.EncodeRefusal(refusal)
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+func refuseInvalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, "%v", err)
+}

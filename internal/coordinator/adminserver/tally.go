@@ -1,0 +1,65 @@
+package adminserver
+
+import (
+	"maps"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/server"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+)
+
+// mixTally counts ended mixes by state. It reads each ended mix once, so that a dashboard does not scan the history
+// on every refresh.
+type mixTally struct {
+	mutex       sync.Mutex // guards the fields below
+	counts      map[string]uint32
+	lastNumber  uint64          // every mix up to this number is in counts or in liveNumbers
+	liveNumbers map[uint64]bool // the mixes that were live when they were last read
+}
+
+func (t *mixTally) countEndedMixes(stateMachine *server.StateMachine) (map[string]uint32, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.counts == nil {
+		t.counts, t.liveNumbers = map[string]uint32{}, map[uint64]bool{}
+	}
+	err := stateMachine.View(t.rereadLiveMixes)
+	// Each page has a view of its own, so that the scan does not delay commits.
+	for hasMore := true; hasMore && err == nil; {
+		err = stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
+			mixes, err := machine.ListMixes(store, "", t.lastNumber, mixPageSize)
+			for _, mix := range mixes {
+				t.recordMix(mix)
+				t.lastNumber = mix.GetSpec().GetNumber()
+			}
+			hasMore = len(mixes) > 0
+			return err
+		})
+	}
+	return maps.Clone(t.counts), err
+}
+
+func (t *mixTally) rereadLiveMixes(machine *state.Machine, store kv.Reader) error {
+	for number := range t.liveNumbers {
+		switch mix, err := machine.GetMix(store, "", number); {
+		case err == nil:
+			t.recordMix(mix)
+		case apiv1.FindRefusal(err) != nil: // its retention period has passed
+			delete(t.liveNumbers, number)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *mixTally) recordMix(mix *apiv1.Mix) {
+	if mixState := mix.GetStatus().GetState(); mixState.IsFinal() {
+		t.counts[mixState.GetName()]++
+		delete(t.liveNumbers, mix.GetSpec().GetNumber())
+	} else {
+		t.liveNumbers[mix.GetSpec().GetNumber()] = true
+	}
+}

@@ -1,0 +1,182 @@
+// Package coordinatortest runs a real cluster inside a test's process, on loopback with mTLS.
+package coordinatortest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// Timeout bounds each operation. It is generous, because it only ends a test that would otherwise hang.
+const Timeout = 2 * time.Minute
+
+// Cluster is a running cluster. Its nodes are named node-1, node-2 and so on. It stops when the test ends.
+type Cluster struct {
+	// Directory holds the home of each node and of the administrator.
+	Directory string
+	Nodes     []pki.Node
+	Admin     *admin.Client
+
+	t      testing.TB
+	models []*apiv1.Model
+
+	mutex     sync.Mutex        // guards the maps
+	ports     map[string]*port  // by address
+	stopFuncs map[string]func() // by the name of a running node
+}
+
+// Studio is an enrolled studio.
+type Studio struct {
+	Home        string
+	Credentials *pki.Credentials
+	// Config connects to the cluster as the studio.
+	Config client.Config
+}
+
+// StartCluster starts nodeCount nodes with the given built-in models, and returns once all of them serve.
+func StartCluster(t testing.TB, nodeCount int, models ...*apiv1.Model) *Cluster {
+	t.Helper()
+	c := &Cluster{Directory: t.TempDir(), t: t, models: models, ports: map[string]*port{}, stopFuncs: map[string]func(){}}
+	t.Cleanup(c.stopAll)
+	for i := range nodeCount {
+		c.Nodes = append(c.Nodes, c.ReserveNode(fmt.Sprintf("node-%d", i+1)))
+	}
+	_, err := admin.InitCluster(c.Directory, c.Nodes)
+	require.NoError(t, err)
+	c.Admin, err = admin.NewClient(c.GetHome(admin.AdminHomeName), nil)
+	require.NoError(t, err)
+	t.Cleanup(c.Admin.Close)
+	for _, node := range c.Nodes {
+		c.StartNode(node.Name)
+	}
+	for _, node := range c.Nodes {
+		c.WaitUntilServing(node.Name)
+	}
+	return c
+}
+
+// NewContext returns a context that ends after Timeout or with the test.
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// GetHome returns the home of the named node, or of the administrator for admin.AdminHomeName.
+func (c *Cluster) GetHome(name string) string { return filepath.Join(c.Directory, name) }
+
+// ReserveNode returns the addresses of a new node. Its ports stay reserved until the test ends.
+func (c *Cluster) ReserveNode(name string) pki.Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var addresses [2]string
+	for i := range addresses {
+		reserved := reservePort(c.t)
+		addresses[i] = reserved.listener.Addr().String()
+		c.ports[addresses[i]] = reserved
+	}
+	return pki.Node{Name: name, ClientAddress: addresses[0], PeerAddress: addresses[1]}
+}
+
+// StartNode starts the node whose home is GetHome(name), and does not wait for it.
+func (c *Cluster) StartNode(name string) {
+	ctx, cancel := context.WithCancel(context.Background())
+	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	stopped := make(chan error, 1)
+	go func() {
+		stopped <- coordinator.Run(ctx, coordinator.Config{Home: c.GetHome(name), Models: c.models, Listen: c.openListener, Logger: logger, Release: "test"})
+	}()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stopFuncs[name] = func() {
+		cancel()
+		assert.NoError(c.t, <-stopped, "node %q", name)
+	}
+}
+
+// StopNode stops a running node as SIGTERM would, and waits for it.
+func (c *Cluster) StopNode(name string) {
+	c.mutex.Lock()
+	stop := c.stopFuncs[name]
+	delete(c.stopFuncs, name)
+	c.mutex.Unlock()
+	stop()
+}
+
+// WaitUntilServing returns once the named node has caught up and is in contact with a leader.
+func (c *Cluster) WaitUntilServing(name string) {
+	c.t.Helper()
+	ctx := NewContext(c.t)
+	require.EventuallyWithT(c.t, func(collector *assert.CollectT) {
+		status, err := c.Admin.GetNodeStatus(ctx, name)
+		require.NoError(collector, err)
+		require.True(collector, status.GetCanServe(), "node %q has role %q and awaits %v", name, status.GetRole(), status.GetAwaitedNodes())
+	}, Timeout, 20*time.Millisecond)
+}
+
+// FindLeader waits until one of Nodes is the leader, and returns its name.
+func (c *Cluster) FindLeader() string {
+	c.t.Helper()
+	ctx := NewContext(c.t)
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for _, node := range c.Nodes {
+			if status, _ := c.Admin.GetNodeStatus(ctx, node.Name); status.GetCanServe() && status.GetRole() == "leader" {
+				return node.Name
+			}
+		}
+	}
+	require.FailNow(c.t, "the cluster has no leader")
+	return ""
+}
+
+// EnrollStudio invites and joins a studio that shares its style with all.
+func (c *Cluster) EnrollStudio(studio string) *Studio {
+	c.t.Helper()
+	ctx, home := NewContext(c.t), c.t.TempDir()
+	invitation, err := c.Admin.Invite(ctx, studio, time.Hour)
+	require.NoError(c.t, err)
+	credentials, err := admin.Join(ctx, admin.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	require.NoError(c.t, err)
+	return &Studio{Home: home, Credentials: credentials, Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()}}
+}
+
+// NewClient returns a client of the studio that is closed when the test ends.
+func (s *Studio) NewClient(t testing.TB) *client.Client {
+	t.Helper()
+	studioClient, err := client.New(s.Config)
+	require.NoError(t, err)
+	t.Cleanup(studioClient.Close)
+	return studioClient
+}
+
+func (c *Cluster) openListener(address string) (net.Listener, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.ports[address].openListener(), nil
+}
+
+func (c *Cluster) stopAll() {
+	c.mutex.Lock()
+	stopFuncs := c.stopFuncs
+	c.stopFuncs = nil
+	c.mutex.Unlock()
+	var group sync.WaitGroup
+	for _, stop := range stopFuncs {
+		group.Go(stop)
+	}
+	group.Wait()
+}

@@ -1,0 +1,223 @@
+// Package coordinator assembles a coordinator node from its home directory: the replica, the studios' API and the
+// administration API. Neither it nor its subpackages import image, data set or generator code.
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/adminserver"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/server"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+const registrationRetryInterval = 20 * time.Millisecond
+
+// Config configures a node.
+type Config struct {
+	// Home is a directory that `sketchmix cluster init`, `add`, `replace` or `restore` created.
+	Home string
+	// Models are registered unless the cluster has a model of the same name.
+	Models []*apiv1.Model
+	// Listen opens the client port and the peer port, given the address at which others reach each. Nil listens on
+	// that port of all interfaces, or only on the address itself if it is a loopback address.
+	Listen func(address string) (net.Listener, error)
+	// Dial opens a TCP connection to a peer. Nil connects directly.
+	Dial   func(ctx context.Context, address string) (net.Conn, error)
+	Logger *slog.Logger
+	// Release is the version of this build.
+	Release string
+	// SkipRecoveryQuorum is the operator's override: a restarted node trusts its own disk.
+	SkipRecoveryQuorum bool
+}
+
+type node struct {
+	config       Config
+	credentials  *pki.Credentials
+	stateMachine *server.StateMachine
+	replica      *replica.Node
+	server       *server.Server
+	// statusChanged holds a value while a change of the replica's status has not been handled.
+	statusChanged chan struct{}
+}
+
+// Run runs a node until ctx ends, when it transfers its leadership and returns nil, or until a fatal error.
+func Run(ctx context.Context, config Config) error {
+	credentials, err := pki.OpenRoleCredentials(config.Home, pki.RoleNode)
+	if err != nil {
+		return err
+	}
+	name, nodes := credentials.GetIdentity().Name, credentials.GetProfile().Nodes
+	index := slices.IndexFunc(nodes, func(member pki.Node) bool { return member.Name == name })
+	if index < 0 {
+		return fmt.Errorf("the profile in %s does not list node %q: create a new home with `sketchmix cluster replace`", pki.GetIdentityDirectory(config.Home), name)
+	}
+	config.Logger = config.Logger.With("node", name)
+	if config.Listen == nil {
+		config.Listen = listenOnPort
+	}
+	clientListener, err := config.Listen(nodes[index].ClientAddress)
+	if err != nil {
+		return fmt.Errorf("open the client port of node %q; check that the node is not running already: %w", name, err)
+	}
+	defer clientListener.Close()
+	peerListener, err := config.Listen(nodes[index].PeerAddress)
+	if err != nil {
+		return fmt.Errorf("open the peer port of node %q: %w", name, err)
+	}
+	defer peerListener.Close()
+
+	n := &node{config: config, credentials: credentials, stateMachine: server.NewStateMachine(), statusChanged: make(chan struct{}, 1)}
+	if err := n.openReplica(peerListener); err != nil {
+		return err
+	}
+	config.Logger.Info("started", "release", config.Release, "client_address", clientListener.Addr().String(),
+		"peer_address", peerListener.Addr().String(), "certificate_expiry", credentials.GetExpiry())
+	return n.serveClients(ctx, clientListener)
+}
+
+func listenOnPort(address string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		address = ":" + port
+	}
+	return net.Listen("tcp", address)
+}
+
+func (n *node) openReplica(listener net.Listener) (err error) {
+	var seeds []replica.Peer
+	for _, member := range n.credentials.GetProfile().Nodes {
+		seeds = append(seeds, replica.Peer(member))
+	}
+	n.replica, err = replica.Open(replica.Config{
+		Name:               n.credentials.GetIdentity().Name,
+		DataDirectory:      pki.GetStateDirectory(n.config.Home),
+		Seeds:              seeds,
+		Listener:           listener,
+		Dial:               n.config.Dial,
+		ServerTLS:          n.credentials.GetServerTLS(),
+		GetClientTLS:       n.credentials.GetNodeClientTLS,
+		GetPeerName:        pki.GetNodeName,
+		StateMachine:       n.stateMachine,
+		Logger:             n.config.Logger,
+		SkipRecoveryQuorum: n.config.SkipRecoveryQuorum,
+		OnStatusChange: func(replica.Status) {
+			select {
+			case n.statusChanged <- struct{}{}:
+			default:
+			}
+		},
+	})
+	return err
+}
+
+func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.server = server.New(server.Config{Node: n.replica, StateMachine: n.stateMachine, Logger: n.config.Logger, Registerer: registry})
+	initialized := make(chan struct{})
+	mux := http.NewServeMux()
+	n.server.Register(mux)
+	adminserver.New(adminserver.Config{
+		Credentials: n.credentials, Node: n.replica, StateMachine: n.stateMachine, Proposer: n.server,
+		Initialized: initialized, Registry: registry, Logger: n.config.Logger, Release: n.config.Release,
+	}).Register(mux)
+	httpServer := &http.Server{Handler: mux, TLSConfig: n.credentials.GetServerTLS(), ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelInfo)}
+	server.ConfigureHTTPServer(httpServer)
+
+	group, groupCtx := errgroup.WithContext(ctx)
+	startTask := func(name string, run func(context.Context) error) {
+		group.Go(func() error {
+			if err := run(groupCtx); err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, http.ErrServerClosed) {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			return nil
+		})
+	}
+	startTask("replica", n.replica.Run)
+	startTask("server", n.server.Run)
+	startTask("client port", func(context.Context) error { return httpServer.ServeTLS(listener, "", "") })
+	startTask("shutdown", func(ctx context.Context) error {
+		n.storeMembers(ctx)
+		_ = httpServer.Close() // Sessions never end by themselves; their clients move to another node.
+		return nil
+	})
+	startTask("register the built-in models", func(ctx context.Context) error {
+		err := n.registerModels(ctx)
+		if err == nil {
+			close(initialized)
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// storeMembers keeps the profile's nodes current until ctx ends, so that a node that loses its state finds its peers.
+func (n *node) storeMembers(ctx context.Context) {
+	for {
+		select {
+		case <-n.statusChanged:
+		case <-ctx.Done():
+			return
+		}
+		status := n.replica.GetStatus()
+		var nodes []pki.Node
+		for _, member := range status.Members {
+			nodes = append(nodes, pki.Node(member.Peer))
+		}
+		slices.SortFunc(nodes, func(left, right pki.Node) int { return strings.Compare(left.Name, right.Name) })
+		isMember := slices.ContainsFunc(nodes, func(member pki.Node) bool { return member.Name == status.Name })
+		if !status.CanServe || !isMember || slices.Equal(nodes, n.credentials.GetProfile().Nodes) {
+			continue
+		}
+		if err := n.credentials.UpdateProfile(func(profile *pki.Profile) { profile.Nodes = nodes }); err != nil {
+			n.config.Logger.Warn("cannot store the members in the profile", "error", err)
+		}
+	}
+}
+
+// registerModels returns once the cluster has a model of each configured name.
+func (n *node) registerModels(ctx context.Context) error {
+	for _, model := range n.config.Models {
+		for !n.hasModel(model.GetManifest().GetName()) {
+			if n.replica.GetStatus().CanServe {
+				result, err := n.server.Propose(ctx, &statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: model}})
+				if err == nil && result.Refusal != nil && !n.hasModel(model.GetManifest().GetName()) {
+					return result.Refusal
+				}
+			}
+			select {
+			case <-time.After(registrationRetryInterval):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+func (n *node) hasModel(name string) bool {
+	return n.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
+		_, err := machine.GetLayout(name)
+		return err
+	}) == nil
+}
