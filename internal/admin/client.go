@@ -53,6 +53,9 @@ func (c *Client) Invite(ctx context.Context, studio string, lifetime time.Durati
 	if err := pki.ValidateName("studio ID", studio); err != nil {
 		return nil, err
 	}
+	if studio == "all" || studio == "none" {
+		return nil, fmt.Errorf("studio ID %q is a keyword of --share-with: choose another ID", studio)
+	}
 	if lifetime < time.Millisecond {
 		return nil, fmt.Errorf("the invitation's lifetime is %s, expected a positive duration", lifetime)
 	}

@@ -63,12 +63,12 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 		}
 	}
 	if oldName != "" {
-		if err := c.storeMembers(callAdmin(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, &apiv1.RemoveNodeRequest{Name: oldName})); err != nil {
+		if err := changeMembership(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, &apiv1.RemoveNodeRequest{Name: oldName}); err != nil {
 			return err
 		}
 	}
 	request := &apiv1.NodeAddress{Name: node.Name, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress}
-	return c.storeMembers(callAdmin(ctx, c, apiv1connect.AdminServiceClient.AddNode, request))
+	return changeMembership(ctx, c, apiv1connect.AdminServiceClient.AddNode, request)
 }
 
 // RemoveNode removes the named node from the cluster.
@@ -80,7 +80,7 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	if findNode(members, name) < 0 {
 		return fmt.Errorf("node %q is not a member: the members are %v", name, listNames(members))
 	}
-	return c.storeMembers(callAdmin(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, &apiv1.RemoveNodeRequest{Name: name}))
+	return changeMembership(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, &apiv1.RemoveNodeRequest{Name: name})
 }
 
 // RenewCertificates renews the administrator's certificate and that of every node, without a restart and also after
@@ -140,15 +140,24 @@ func (c *Client) isUnusedHome(home string, node pki.Node) bool {
 // refreshMembers returns the current members and stores them in the administrator's home.
 func (c *Client) refreshMembers(ctx context.Context) ([]pki.Node, error) {
 	overview, err := c.GetOverview(ctx)
-	err = c.storeMembers(&apiv1.MembershipResponse{Members: overview.GetMembers()}, err)
-	return decodeNodes(overview.GetMembers()), err
+	if err != nil {
+		return nil, err
+	}
+	return decodeNodes(overview.GetMembers()), c.storeMembers(overview.GetMembers())
 }
 
-// storeMembers takes the results of a call, and stores the members if it succeeded.
-func (c *Client) storeMembers(response *apiv1.MembershipResponse, err error) error {
-	nodes := decodeNodes(response.GetMembers())
-	if err != nil || len(nodes) == 0 || slices.Equal(nodes, c.credentials.GetProfile().Nodes) {
+func changeMembership[Request any](ctx context.Context, c *Client, method unaryMethod[apiv1connect.AdminServiceClient, Request, apiv1.MembershipResponse], request *Request) error {
+	response, err := callAdmin(ctx, c, method, request)
+	if err != nil {
 		return err
+	}
+	return c.storeMembers(response.GetMembers())
+}
+
+func (c *Client) storeMembers(members []*apiv1.NodeAddress) error {
+	nodes := decodeNodes(members)
+	if len(nodes) == 0 || slices.Equal(nodes, c.credentials.GetProfile().Nodes) {
+		return nil
 	}
 	return c.credentials.UpdateProfile(func(profile *pki.Profile) { profile.Nodes = nodes })
 }

@@ -6,5 +6,15 @@ func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Create, inspect and change the coordinator cluster",
 		"  sketchmix cluster status --home consortium/admin",
 		// One line per command.
+		newClusterAddCommand(),
+		newClusterBackupCommand(),
+		newClusterDashboardCommand(),
+		newClusterInitCommand(),
+		newClusterMonitorCommand(),
+		newClusterRemoveCommand(),
+		newClusterRenewCommand(),
+		newClusterReplaceCommand(),
+		newClusterRestoreCommand(),
+		newClusterStatusCommand(),
 	)
 }

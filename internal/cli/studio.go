@@ -6,5 +6,6 @@ func newStudioCommand() *cobra.Command {
 	return newGroupCommand("studio", "Join a consortium and run a studio's agent",
 		"  sketchmix studio run",
 		// One line per command.
+		newStudioJoinCommand(),
 	)
 }

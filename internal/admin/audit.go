@@ -1,0 +1,176 @@
+package admin
+
+import (
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// AuditRecord says who requested a mix, and whose deltas are in each of its versions.
+type AuditRecord struct {
+	Mix       uint64        `json:"mix,string"`
+	ID        string        `json:"id"`
+	Requester string        `json:"requester"`
+	Designer  string        `json:"designer"`
+	Model     string        `json:"model"`
+	State     string        `json:"state"`
+	Reason    string        `json:"reason,omitempty"`
+	CreatedAt time.Time     `json:"created_at"`
+	EndedAt   time.Time     `json:"ended_at,omitzero"`
+	Cohort    []AuditMember `json:"cohort"`
+	Rounds    []AuditRound  `json:"rounds"`
+}
+
+// AuditMember is one member of a cohort, with its requested weight.
+type AuditMember struct {
+	Studio     string  `json:"studio"`
+	Weight     float64 `json:"weight"`
+	DropReason string  `json:"drop_reason,omitempty"`
+}
+
+// AuditRound is one closed round.
+type AuditRound struct {
+	Round uint32 `json:"round"`
+	// Outcome is "committed" or "refused". A refused round created no version.
+	Outcome string       `json:"outcome"`
+	Version uint32       `json:"version,omitempty"`
+	Hash    string       `json:"version_hash,omitempty"`
+	Deltas  []AuditDelta `json:"deltas"`
+}
+
+// AuditDelta identifies one delta.
+type AuditDelta struct {
+	Studio string `json:"studio"`
+	Digest string `json:"digest"`
+}
+
+// VisitAuditRecords visits every retained mix with a number above afterMix, oldest first. requestTimeout bounds each
+// request, so that the duration of the whole export has no limit.
+func (c *Client) VisitAuditRecords(ctx context.Context, afterMix uint64, requestTimeout time.Duration, visit func(AuditRecord) error) error {
+	for {
+		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+		mixes, err := c.ListMixes(requestCtx, afterMix)
+		cancel()
+		if err != nil || len(mixes) == 0 {
+			return err
+		}
+		for _, mix := range mixes {
+			afterMix = mix.GetSpec().GetNumber()
+			requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+			receipts, err := c.ListReceipts(requestCtx, afterMix)
+			cancel()
+			if err == nil {
+				err = visit(newAuditRecord(mix, receipts))
+			}
+			if err != nil {
+				return fmt.Errorf("mix %d: %w", afterMix, err)
+			}
+		}
+	}
+}
+
+func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
+	spec, request, status := mix.GetSpec(), mix.GetSpec().GetRequest(), mix.GetStatus()
+	record := AuditRecord{
+		Mix: spec.GetNumber(), ID: request.GetId(), Requester: spec.GetRequester(), Designer: request.GetDesigner(), Model: request.GetModel(),
+		State: status.GetState().GetName(), Reason: status.GetReason(), CreatedAt: time.UnixMilli(spec.GetCreatedUnixMs()).UTC(), Rounds: []AuditRound{},
+	}
+	if status.GetState().IsFinal() {
+		record.EndedAt = time.UnixMilli(status.GetEndedUnixMs()).UTC()
+	}
+	for i, share := range request.GetCohort() {
+		record.Cohort = append(record.Cohort, AuditMember{Studio: share.GetStudio(), Weight: float64(share.GetWeightPpm()) / 1e6, DropReason: status.GetMembers()[i].GetDropReason()})
+	}
+	for _, receipt := range receipts {
+		round := AuditRound{Round: receipt.GetRound(), Outcome: "refused", Deltas: []AuditDelta{}}
+		if receipt.GetVersion() > 0 {
+			round.Outcome, round.Version, round.Hash = "committed", receipt.GetVersion(), formatDigest(receipt.GetHash())
+		}
+		for _, contribution := range receipt.GetContributions() {
+			round.Deltas = append(round.Deltas, AuditDelta{Studio: record.Cohort[contribution.GetMemberIndex()].Studio, Digest: formatDigest(contribution.GetDigest())})
+		}
+		record.Rounds = append(record.Rounds, round)
+	}
+	return record
+}
+
+func formatDigest(digest []byte) string { return fmt.Sprintf("sha256:%x", digest) }
+
+// auditHeader begins with a byte order mark, without which spreadsheets do not read UTF-8.
+const auditHeader = "\ufeffmix,id,requester,designer,model,cohort,state,reason,created_at,ended_at,round,outcome,version,version_hash,delta_studio,delta_digest\n"
+
+// NewAuditWriter returns a function that writes one record to output. format is "jsonl" for one line per mix, or
+// "csv" for one row per delta; a mix or a round without deltas has one row.
+func NewAuditWriter(output io.Writer, format string) (func(AuditRecord) error, error) {
+	switch format {
+	case "jsonl":
+		encoder := json.NewEncoder(output)
+		return func(record AuditRecord) error { return encoder.Encode(record) }, nil
+	case "csv":
+		writer := csv.NewWriter(output)
+		_, err := io.WriteString(output, auditHeader)
+		return func(record AuditRecord) error { return writer.WriteAll(formatAuditRows(record)) }, err
+	default:
+		return nil, fmt.Errorf("format is %q, expected jsonl or csv", format)
+	}
+}
+
+func formatAuditRows(record AuditRecord) [][]string {
+	var cohort []string
+	for _, member := range record.Cohort {
+		description := member.Studio + "=" + strconv.FormatFloat(member.Weight, 'f', -1, 64)
+		if member.DropReason != "" {
+			description += " (dropped)"
+		}
+		cohort = append(cohort, description)
+	}
+	endedAt := ""
+	if !record.EndedAt.IsZero() {
+		endedAt = record.EndedAt.Format(time.RFC3339)
+	}
+	var rows [][]string
+	appendRow := func(round AuditRound, delta AuditDelta) {
+		rows = append(rows, []string{
+			strconv.FormatUint(record.Mix, 10), escapeCell(record.ID), escapeCell(record.Requester), escapeCell(record.Designer), escapeCell(record.Model),
+			escapeCell(strings.Join(cohort, " ")), record.State, escapeCell(record.Reason), record.CreatedAt.Format(time.RFC3339), endedAt,
+			formatNonzero(round.Round), round.Outcome, formatNonzero(round.Version), round.Hash, escapeCell(delta.Studio), delta.Digest,
+		})
+	}
+	for _, round := range record.Rounds {
+		for _, delta := range round.Deltas {
+			appendRow(round, delta)
+		}
+		if len(round.Deltas) == 0 {
+			appendRow(round, AuditDelta{})
+		}
+	}
+	if len(rows) == 0 {
+		appendRow(AuditRound{}, AuditDelta{})
+	}
+	return rows
+}
+
+func formatNonzero(number uint32) string {
+	if number == 0 {
+		return ""
+	}
+	return strconv.FormatUint(uint64(number), 10)
+}
+
+// escapeCell prefixes an apostrophe to text that does not begin with a letter, so that a spreadsheet does not read
+// it as a formula or a number. Removing one leading apostrophe restores the text.
+func escapeCell(text string) string {
+	if first, _ := utf8.DecodeRuneInString(text); text != "" && !unicode.IsLetter(first) {
+		return "'" + text
+	}
+	return text
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sketchmix/sketchmix/internal/admin"
+)
+
+func newAdminStudioCommand() *cobra.Command {
+	return newGroupCommand("studio", "List, revoke and remove studios", "  sketchmix admin studio list --home consortium/admin",
+		newAdminStudioListCommand(), newAdminStudioRevokeCommand(), newAdminStudioRemoveCommand())
+}
+
+func newAdminStudioListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list",
+		Short:   "List the studios with their state, backlog and consent",
+		Example: "  sketchmix admin studio list --home consortium/admin",
+		Args:    cobra.NoArgs,
+	}
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
+		overview, err := adminClient.GetOverview(ctx)
+		if err != nil {
+			return err
+		}
+		studios := admin.SummarizeOverview(overview).Studios
+		if *isJSON {
+			return writeJSON(command.OutOrStdout(), studios)
+		}
+		return writeStudioTable(command.OutOrStdout(), studios)
+	})
+}
+
+func newAdminStudioRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke STUDIO",
+		Short: "Invalidate a studio's key and close its connections",
+		Long: `Invalidate a studio's key and invitation, and close its connections. Use it for a lost or stolen machine.
+Its mixes wait until it joins again with a new invitation.`,
+		Example: "  sketchmix admin studio revoke studio-07 --home consortium/admin",
+		Args:    cobra.ExactArgs(1),
+	}
+	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+		if err := adminClient.RevokeStudio(ctx, arguments[0]); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Revoked %[1]s. `sketchmix admin invite %[1]s` lets it join again.\n", arguments[0])
+		return nil
+	})
+}
+
+func newAdminStudioRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove STUDIO",
+		Short: "Remove a studio, release its mixes and delete its style heads",
+		Long: `Revoke a studio, drop it from every live mix, and delete its style heads from the coordinator.
+Requesters that have received its style keep it. The command lists them.`,
+		Example: "  sketchmix admin studio remove studio-07 --home consortium/admin",
+		Args:    cobra.ExactArgs(1),
+	}
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+		response, err := adminClient.RemoveStudio(ctx, arguments[0])
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return writeJSON(command.OutOrStdout(), response)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Removed %s and deleted its style heads. Studios that already hold its style: %s.\n",
+			arguments[0], cmp.Or(strings.Join(response.GetStyleHolders(), ", "), "none"))
+		return nil
+	})
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sketchmix/sketchmix/internal/admin"
+)
+
+func newClusterAddCommand() *cobra.Command {
+	return runNodeAdmission(&cobra.Command{
+		Use:     "add --node NAME=HOST --output DIR",
+		Short:   "Admit a new node and create its home",
+		Long:    "Create the home DIR/NAME and admit the node. Once started, it copies the state and then becomes a voter.",
+		Example: "  sketchmix cluster add --node node-4=d.example.org --output consortium --home consortium/admin",
+		Args:    cobra.NoArgs,
+	})
+}
+
+// runNodeAdmission makes command admit the node of --node, in place of the node that its argument names, if any.
+func runNodeAdmission(command *cobra.Command) *cobra.Command {
+	homes := addHomeFlags(command)
+	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+		nodes, err := homes.parseNodes()
+		if err != nil {
+			return err
+		}
+		if len(nodes) != 1 {
+			return fmt.Errorf("--node names %d nodes, expected 1: change one node at a time", len(nodes))
+		}
+		if len(arguments) == 0 {
+			err = adminClient.AddNode(ctx, nodes[0], homes.outputDirectory)
+		} else {
+			err = adminClient.ReplaceNode(ctx, arguments[0], nodes[0], homes.outputDirectory)
+		}
+		if err == nil {
+			homes.printStartInstructions(command.OutOrStdout(), nodes)
+		}
+		return err
+	})
+}

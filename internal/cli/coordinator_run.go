@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator"
+	"github.com/sketchmix/sketchmix/internal/gan"
+)
+
+func newCoordinatorRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run one node of the cluster",
+		Long: `Run the node whose home "sketchmix cluster init", "add", "replace" or "restore" created.
+On SIGTERM or SIGINT it transfers its leadership and exits.`,
+		Example: "  sketchmix coordinator run --home consortium/node-1",
+		Args:    cobra.NoArgs,
+	}
+	addProxyFlag(command)
+	// Off by default, because it gives up promise 1 if this node's disk is older than it appears. See journal/identity.md.
+	skipRecoveryQuorum := command.Flags().Bool("skip-recovery-quorum", false,
+		"trust this node's disk instead of waiting for a peer that is lost for good; an older copy of the disk then loses acknowledged rounds")
+	command.RunE = func(*cobra.Command, []string) error {
+		dial, err := getDialer(command)
+		if err != nil {
+			return err
+		}
+		return coordinator.Run(command.Context(), coordinator.Config{
+			Home: getHome(command), Models: gan.GetModels(), Dial: dial, Logger: newLogger(command),
+			Release: getBuildVersion(), SkipRecoveryQuorum: *skipRecoveryQuorum,
+		})
+	}
+	return command
+}
