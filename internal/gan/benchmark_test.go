@@ -38,7 +38,7 @@ func listStepKinds() []stepKind {
 	styles := newStyles()
 	_, runBlendStep := newStyles().prepareBlend()
 
-	generatorForward, trunkForward := countMultiplyAdds(a.network.convolutions), countMultiplyAdds(a.trunk.convolutions)+a.trunk.pool.GetStatisticCount()
+	generatorForward, trunkForward := countMultiplyAdds(a.network.convolutions), countMultiplyAdds(a.trunk.convolutions)+len(a.pass.moments)
 	generatorToStyles := countMultiplyAdds(a.network.convolutions[1:]) + a.config.TextureCount*nn.TapCount*a.config.GeneratorWidth
 	trunkToWeights := trunkForward + countMultiplyAdds(a.trunk.convolutions[1:])
 	blendStep := generatorForward + 2*trunkForward + generatorToStyles

@@ -128,7 +128,7 @@ func (a *adversary) computeTrunkGradients() float32 {
 	a.mean.addBatch(a.pass.statistics, a.batch)
 	a.mean.takeMean(a.fakeMean)
 	loss := computeFisherLoss(a.realPass, a.pass, a.realMean, a.fakeMean, a.batch)
-	a.trunk.runBackwardToWeights(a.pass, a.batch.regions)
-	a.trunk.runBackwardToWeights(a.realPass, a.batch.regions)
+	a.trunk.runBackward(nil, a.pass, a.batch.regions)
+	a.trunk.runBackward(nil, a.realPass, a.batch.regions)
 	return loss
 }

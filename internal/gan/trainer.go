@@ -109,7 +109,7 @@ func (w *workspace) computeFakeStatistics() {
 func (w *workspace) computeGeneratorGradients(heads [][]float32, headIndices *[nn.BatchSize]int, pixelWeight float32) float32 {
 	w.computeFakeStatistics()
 	loss := computeEnergyLoss(w.config, w.pass, w.batch, heads, headIndices)
-	w.trunk.runBackwardToSketch(w.network.outputGradient, w.pass, w.batch.regions)
+	w.trunk.runBackward(w.network.outputGradient, w.pass, w.batch.regions)
 	fake, gradient := w.network.output[0], w.network.outputGradient[0]
 	w.scratch.SetRamp(fake, 0, 1)
 	loss += addSquaredErrorLoss(gradient, w.scratch, fake, w.scratch, w.config.RangeWeight)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/nn"
@@ -13,34 +14,32 @@ import (
 type trunk struct {
 	config       *Config
 	convolutions []*nn.Convolution
-	activation   nn.LeakyReLU
 	pool         *nn.RegionPool
 	projection   *nn.Projection
 
 	// Scratch memory of the backward pass.
-	featureGradients, layerGradient nn.Tensor
-	momentGradients                 []nn.Vector
+	gradients       [2]nn.Tensor
+	momentGradients []nn.Vector
 }
 
-// trunkPass holds the activations of one forward pass. Tensors hold the channels of all layers in order.
+// trunkPass holds the activations of one forward pass.
 type trunkPass struct {
-	sketch                   nn.Tensor
-	preactivations, features nn.Tensor
-	moments                  []nn.Vector
+	// inputs and preactivations are by layer. The input after the last layer is nil, since nothing reads it.
+	inputs, preactivations []nn.Tensor
+	// moments has the shape [layer][mean, deviation][channel][region].
+	moments []nn.Vector
 	// statistics has the shape of a head. A loss sets statisticGradients before a backward pass.
 	statistics, statisticGradients []nn.Vector
 }
 
 // newTrunk returns a trunk with zero weights and the projection of a mix.
 func newTrunk(config *Config, mixSeed uint64) *trunk {
-	channelCount := config.TrunkWidth * config.TrunkDepth
-	matrix := nn.CreateOrthonormalRows(rand.New(rand.NewPCG(mixSeed, 0)), config.ProjectionSize, 2*channelCount)
+	size, width, momentCount := config.ImageSize, config.TrunkWidth, 2*config.TrunkWidth*config.TrunkDepth
+	matrix := nn.CreateOrthonormalRows(rand.New(rand.NewPCG(mixSeed, 0)), config.ProjectionSize, momentCount)
 	t := &trunk{
-		config: config, activation: nn.LeakyReLU{Slope: config.TrunkSlope},
-		pool: nn.NewRegionPool(channelCount, regionCount, config.ImageSize), projection: nn.NewProjection(matrix, 2*channelCount),
-		featureGradients: nn.NewTensor(channelCount, config.ImageSize), layerGradient: nn.NewTensor(config.TrunkWidth, config.ImageSize),
+		config: config, pool: nn.NewRegionPool(width, regionCount, size, config.TrunkSlope), projection: nn.NewProjection(matrix, momentCount),
+		gradients: [2]nn.Tensor{nn.NewTensor(width, size), nn.NewTensor(width, size)}, momentGradients: make([]nn.Vector, momentCount*regionCount),
 	}
-	t.momentGradients = make([]nn.Vector, t.pool.GetStatisticCount())
 	for inputCount := 1; len(t.convolutions) < config.TrunkDepth; inputCount = config.TrunkWidth {
 		t.convolutions = append(t.convolutions, nn.NewConvolution(inputCount, config.TrunkWidth, true))
 	}
@@ -57,12 +56,16 @@ func loadTrunk(config *Config, mixSeed uint64, weights []float32) (*trunk, error
 }
 
 func (t *trunk) newPass() *trunkPass {
-	size, channelCount, headLength := t.config.ImageSize, len(t.featureGradients), t.config.getHeadLength()
-	return &trunkPass{
-		sketch: make(nn.Tensor, 1), preactivations: nn.NewTensor(channelCount, size), features: nn.NewTensor(channelCount, size),
-		moments:    make([]nn.Vector, t.pool.GetStatisticCount()),
+	headLength := t.config.getHeadLength()
+	pass := &trunkPass{
+		inputs: make([]nn.Tensor, len(t.convolutions)+1), moments: make([]nn.Vector, len(t.momentGradients)),
 		statistics: make([]nn.Vector, headLength), statisticGradients: make([]nn.Vector, headLength),
 	}
+	for layer, convolution := range t.convolutions {
+		pass.inputs[layer] = nn.NewTensor(convolution.InputCount, t.config.ImageSize)
+		pass.preactivations = append(pass.preactivations, nn.NewTensor(convolution.OutputCount, t.config.ImageSize))
+	}
+	return pass
 }
 
 // listTensors returns views of the weights in manifest order.
@@ -110,57 +113,31 @@ func (t *trunk) normalizeFilters() {
 	}
 }
 
-// getLayer returns the channels of one layer.
-func (t *trunk) getLayer(tensor nn.Tensor, layer int) nn.Tensor {
-	return tensor[layer*t.config.TrunkWidth:][:t.config.TrunkWidth]
-}
-
-func (t *trunk) getLayerInput(pass *trunkPass, layer int) nn.Tensor {
-	if layer == 0 {
-		return pass.sketch
-	}
-	return t.getLayer(pass.features, layer-1)
-}
-
 // runForward sets pass.statistics.
 func (t *trunk) runForward(pass *trunkPass, sketch nn.Plane, regions nn.Tensor) {
-	pass.sketch[0] = sketch
+	pass.inputs[0][0].Set(sketch)
 	for layer, convolution := range t.convolutions {
-		preactivations := t.getLayer(pass.preactivations, layer)
-		convolution.Forward(preactivations, t.getLayerInput(pass, layer))
-		t.activation.Forward(t.getLayer(pass.features, layer), preactivations)
+		convolution.Forward(pass.preactivations[layer], pass.inputs[layer])
+		t.pool.Forward(pass.moments[layer*t.pool.GetStatisticCount():], pass.inputs[layer+1], pass.preactivations[layer], regions)
 	}
-	t.pool.Forward(pass.moments, pass.features, regions)
 	t.projection.Forward(pass.statistics, pass.moments)
 }
 
-// runBackwardToSketch sets sketchGradient from pass.statisticGradients.
-func (t *trunk) runBackwardToSketch(sketchGradient nn.Tensor, pass *trunkPass, regions nn.Tensor) {
-	t.computePreactivationGradients(pass, regions)
-	t.convolutions[0].BackwardInput(sketchGradient, t.getLayer(t.featureGradients, 0))
-}
-
-// runBackwardToWeights adds to the gradients of the weights from pass.statisticGradients.
-func (t *trunk) runBackwardToWeights(pass *trunkPass, regions nn.Tensor) {
-	t.computePreactivationGradients(pass, regions)
-	for layer, convolution := range t.convolutions {
-		convolution.BackwardParameters(t.getLayerInput(pass, layer), t.getLayer(t.featureGradients, layer))
-	}
-}
-
-// computePreactivationGradients leaves the gradient of pass.preactivations in featureGradients.
-func (t *trunk) computePreactivationGradients(pass *trunkPass, regions nn.Tensor) {
+// runBackward propagates pass.statisticGradients. It sets sketchGradient or, if that is nil, adds to the gradients of the weights.
+func (t *trunk) runBackward(sketchGradient nn.Tensor, pass *trunkPass, regions nn.Tensor) {
 	t.projection.Backward(t.momentGradients, pass.statisticGradients)
-	t.featureGradients.Clear()
-	t.pool.Backward(t.featureGradients, t.momentGradients, pass.moments, pass.features, regions)
-	for layer := len(t.convolutions) - 1; layer >= 0; layer-- {
-		gradient := t.getLayer(t.featureGradients, layer)
-		t.activation.Backward(gradient, t.getLayer(pass.preactivations, layer))
+	var outputGradient nn.Tensor
+	for layer, convolution := range slices.Backward(t.convolutions) {
+		gradient, first := t.gradients[layer%2], layer*t.pool.GetStatisticCount()
+		t.pool.Backward(gradient, outputGradient, t.momentGradients[first:], pass.moments[first:], pass.preactivations[layer], regions)
+		if sketchGradient == nil {
+			convolution.BackwardParameters(pass.inputs[layer], gradient)
+		}
 		if layer > 0 {
-			t.convolutions[layer].BackwardInput(t.layerGradient, gradient)
-			for channel, plane := range t.getLayer(t.featureGradients, layer-1) {
-				plane.SetWeightedSum(plane, 1, t.layerGradient[channel], 1)
-			}
+			outputGradient = t.gradients[(layer-1)%2]
+			convolution.BackwardInput(outputGradient, gradient)
+		} else if sketchGradient != nil {
+			convolution.BackwardInput(sketchGradient, gradient)
 		}
 	}
 }

@@ -141,14 +141,6 @@ func TestConvolutionGradients(t *testing.T) {
 	}
 }
 
-func TestLeakyReLUGradient(t *testing.T) {
-	random, layer := createRandom(), LeakyReLU{Slope: -0.5}
-	input, output, gradient := createRandomTensor(random, 2, testSize), NewTensor(2, testSize), createRandomTensor(random, 2, testSize)
-	computeLoss := createLinearLoss(func() { layer.Forward(output, input) }, listTensorValues(output), listTensorValues(gradient))
-	layer.Backward(gradient, input)
-	requireGradient(t, "input", computeLoss, listTensorValues(input), listTensorValues(gradient))
-}
-
 func TestConditionalNormGradients(t *testing.T) {
 	for _, isFrozen := range []bool{false, true} {
 		random, norm := createRandom(), NewConditionalNorm(3, 0.2)
@@ -184,27 +176,33 @@ func TestConditionalNormTracksStatistics(t *testing.T) {
 }
 
 func TestRegionPoolStatisticsAndGradient(t *testing.T) {
-	for _, shape := range [][2]int{{8, 8}, {7, 5}, {3, 24}} {
-		channelCount, regionCount := shape[0], shape[1]
-		random, pool := createRandom(), NewRegionPool(channelCount, regionCount, testSize)
-		features, featureGradients, regions := createRandomTensor(random, channelCount, testSize), NewTensor(channelCount, testSize), NewTensor(regionCount, testSize)
-		fillUniform(random, listTensorValues(regions), 0, 2.0/testSize/testSize)
+	for index, shape := range [][2]int{{8, 8}, {8, 8}, {7, 5}, {3, 24}} {
+		channelCount, regionCount, hasOutput := shape[0], shape[1], index%2 == 0
+		random, pool := createRandom(), NewRegionPool(channelCount, regionCount, testSize, -0.5)
+		input, gradient, regions := createRandomTensor(random, channelCount, testSize), createRandomTensor(random, channelCount, testSize), NewTensor(regionCount, testSize)
+		fillUniform(random, listTensorValues(regions), 0, 1.8/testSize/testSize)
 		statistics, statisticGradients := make([]Vector, pool.GetStatisticCount()), make([]Vector, pool.GetStatisticCount())
-		fillUniform(random, listVectorValues(statisticGradients), -1, 1)
-		computeLoss := createLinearLoss(func() { pool.Forward(statistics, features, regions) }, listVectorValues(statistics), listVectorValues(statisticGradients))
+		fillUniform(random, listVectorValues(statisticGradients), -20, 20)
+		var output, outputGradient Tensor
+		if hasOutput {
+			output, outputGradient = NewTensor(channelCount, testSize), gradient
+		}
+		computeLoss := createLinearLoss(func() { pool.Forward(statistics, output, input, regions) },
+			append(listVectorValues(statistics), listTensorValues(output)...), append(listVectorValues(statisticGradients), listTensorValues(outputGradient)...))
 		computeLoss()
 
 		const channel, region, image = 2, 3, 9
 		var mean, meanSquare float64
-		for index := range testSize * testSize {
-			weight, value := regions[region].GetRow(index / testSize)[index%testSize][image], features[channel].GetRow(index / testSize)[index%testSize][image]
+		for pixel := range testSize * testSize {
+			weight, value := regions[region].GetRow(pixel / testSize)[pixel%testSize][image], input[channel].GetRow(pixel / testSize)[pixel%testSize][image]
+			value = max(value, -0.5*value)
 			mean, meanSquare = mean+float64(weight*value), meanSquare+float64(weight*value*value)
 		}
 		require.InDelta(t, mean, statistics[channel*regionCount+region][image], 1e-5)
 		require.InDelta(t, math.Sqrt(meanSquare-mean*mean+1e-4), statistics[(channelCount+channel)*regionCount+region][image], 1e-5)
 
-		pool.Backward(featureGradients, statisticGradients, statistics, features, regions)
-		requireGradient(t, "features", computeLoss, listTensorValues(features), listTensorValues(featureGradients))
+		pool.Backward(gradient, outputGradient, statisticGradients, statistics, input, regions)
+		requireGradient(t, "input", computeLoss, listTensorValues(input), listTensorValues(gradient))
 	}
 }
 

@@ -6,25 +6,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
-// LeakyReLU multiplies negative values by Slope, which is at most 1 and may be negative.
-type LeakyReLU struct {
-	Slope float32
-}
-
-// Forward sets output to the activation of input.
-func (l LeakyReLU) Forward(output, input Tensor) {
-	for channel, plane := range input {
-		kernel.Activate(output[channel].getPixels(), plane.getPixels(), Broadcast(1), Vector{}, l.Slope, plane.getShape())
-	}
-}
-
-// Backward replaces gradient, that of Forward's output, by that of its input.
-func (l LeakyReLU) Backward(gradient, input Tensor) {
-	for channel, plane := range input {
-		kernel.ActivateBackward(gradient[channel].getPixels(), plane.getPixels(), Broadcast(1), Vector{}, l.Slope, plane.getShape())
-	}
-}
-
 // ConditionalNorm is batch normalization with a scale and a shift per channel and image, followed by a leaky ReLU.
 type ConditionalNorm struct {
 	// Scales and Shifts have one vector per channel. The caller sets them before Forward.
