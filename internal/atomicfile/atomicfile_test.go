@@ -1,0 +1,27 @@
+package atomicfile
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFailedWriteLeavesTheOldFileAndNoTemporaryFile(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "file")
+	require.NoError(t, WriteFile(path, []byte("first")))
+	require.NoError(t, WriteFile(path, []byte("second")))
+	require.ErrorIs(t, WriteStream(path, func(writer io.Writer) error {
+		_, _ = io.WriteString(writer, "incomplete")
+		return io.ErrUnexpectedEOF
+	}), io.ErrUnexpectedEOF)
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "second", string(contents))
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
