@@ -18,6 +18,9 @@ func getPeakRSSBytes(*os.ProcessState) int64 {
 	return 0
 }
 
-func setPaused(*os.Process, bool) error {
+func setPaused(_ *os.Process, isPaused bool) error {
+	if !isPaused {
+		return nil
+	}
 	return fmt.Errorf("%w: the pause and rollback faults need Linux or macOS", errors.ErrUnsupported)
 }

@@ -66,7 +66,8 @@ const (
 	ActionStall     Action = "stall"
 )
 
-// Fault targets other than a studio ID. NodePrefix followed by an index from 0 names one node.
+// Fault targets other than a studio ID. NodePrefix followed by N names the node with index N modulo the node count,
+// so that numbers from 0 and numbers from 1 both address every node.
 const (
 	NodePrefix     = "coordinator:"
 	TargetLeader   = NodePrefix + "leader"
@@ -91,6 +92,9 @@ type Fault struct {
 	UplinkKbps float64 `json:"uplink_kbps,omitempty"`
 	// Direction limits ActionPartition to one direction. Empty is both.
 	Direction string `json:"direction,omitempty"`
+	// AfterRounds delays the fault until this many rounds have committed over all mixes, so that it occurs in the
+	// middle of the work on a host of any speed.
+	AfterRounds int `json:"after_rounds,omitempty"`
 }
 
 // ParseNodeIndex returns N if the target is coordinator:N.

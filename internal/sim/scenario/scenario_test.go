@@ -37,7 +37,7 @@ func TestErrorsNameTheFieldAndValue(t *testing.T) {
 		{`"Atelier B": 1`, `"Atelier B": 0`, `the weight of "Atelier B" is 0`},
 		{`"Atelier B": 1, `, ``, "weights has 1 studios"},
 		{`"at_s": 0.5`, `"at_s": -1`, "mixes[0]: at_s is -1"},
-		{`coordinator:2`, `coordinator:3`, "node index from 0 to 2"},
+		{`coordinator:2`, `coordinator:4`, "node index from 0 to 2"},
 		{`coordinator:2`, `c`, `faults[0]: target is "c"`},
 		{`"kill"`, `"throttle"`, "uplink_kbps is 0"},
 		{`"kill"`, `"stall"`, "a stall needs a studio ID"},

@@ -82,7 +82,7 @@ func validateMix(mix Mix, isStudio map[string]bool) error {
 func (s *Scenario) validateFault(fault Fault, isStudioTarget bool) error {
 	nodeIndex, isNodeIndex := fault.ParseNodeIndex()
 	switch {
-	case isNodeIndex && (nodeIndex < 0 || nodeIndex >= s.CoordinatorNodes):
+	case isNodeIndex && (nodeIndex < 0 || nodeIndex > s.CoordinatorNodes):
 		return fmt.Errorf("target is %q; expected a node index from 0 to %d", fault.Target, s.CoordinatorNodes-1)
 	case fault.Target == TargetFollower && s.CoordinatorNodes == 1:
 		return fmt.Errorf("target is %q, but coordinator_nodes is 1", fault.Target)

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/history"
+)
+
+// inflightWindow is how long after a fault's start a new upload still counts as in flight. A small upload takes one
+// round trip, so at a single instant there may be none.
+const inflightWindow = 500 * time.Millisecond
+
+type roundKey struct {
+	mix   uint64
+	round uint32
+}
+
+type uploadKey struct {
+	roundKey
+	studio, digest string
+}
+
+type uploadTimes struct {
+	// ackTime is zero if the upload was never acknowledged.
+	startTime, ackTime time.Time
+}
+
+// traffic is what the report needs from a history beyond the checker's result.
+type traffic struct {
+	uploads map[uploadKey]uploadTimes
+	// receipts holds the receipt of each version that a studio received.
+	receipts map[roundKey]*apiv1.Receipt
+	// deltaBytes and updateBytes hold the sizes of the payloads by phase.
+	deltaBytes, updateBytes map[uint32][]int
+}
+
+func readTraffic(path string) (*traffic, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	observed := &traffic{
+		uploads: map[uploadKey]uploadTimes{}, receipts: map[roundKey]*apiv1.Receipt{},
+		deltaBytes: map[uint32][]int{}, updateBytes: map[uint32][]int{},
+	}
+	for decoder := json.NewDecoder(file); decoder.More(); {
+		var record history.Record
+		if err := decoder.Decode(&record); err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+		observed.addRecord(&record)
+	}
+	return observed, nil
+}
+
+// addRecord requires the records of each studio in order of time.
+func (t *traffic) addRecord(record *history.Record) {
+	key := uploadKey{roundKey{record.Mix, record.Header.GetRound()}, record.Studio, string(record.Digest)}
+	switch {
+	case record.Kind == history.KindUploadStart:
+		key.digest = string(record.Payload.Digest)
+		if _, isKnown := t.uploads[key]; !isKnown {
+			t.uploads[key] = uploadTimes{startTime: time.Unix(0, record.TimeNs)}
+			t.deltaBytes[record.Header.GetPhase()] = append(t.deltaBytes[record.Header.GetPhase()], record.Payload.SizeBytes)
+		}
+	case record.Kind == history.KindUploadResult && record.Refusal == nil && t.uploads[key].ackTime.IsZero():
+		t.uploads[key] = uploadTimes{t.uploads[key].startTime, time.Unix(0, record.TimeNs)}
+	case record.Kind == history.KindVersion:
+		round := roundKey{record.Mix, record.Receipt.GetRound()}
+		if t.receipts[round] == nil && record.Payload != nil {
+			t.updateBytes[record.Receipt.GetPhase()] = append(t.updateBytes[record.Receipt.GetPhase()], record.Payload.SizeBytes)
+		}
+		t.receipts[round] = record.Receipt
+	}
+}
+
+// measureAckDelay returns the number of uploads that were in flight at a fault, and their longest time from the
+// fault, or from their start if that is later, to their acknowledgement. It omits an upload during which its own
+// studio had one of the faults.
+func (t *traffic) measureAckDelay(faultTime time.Time, faults []*faultRecord) (uploadCount int, maxDelay time.Duration) {
+nextUpload:
+	for key, upload := range t.uploads {
+		if upload.ackTime.Before(faultTime) || upload.startTime.After(faultTime.Add(inflightWindow)) {
+			continue
+		}
+		for _, fault := range faults {
+			hasEnded := !fault.endTime.IsZero() && fault.endTime.Before(upload.startTime)
+			if fault.studio != nil && fault.studio.Name == key.studio && fault.startTime.Before(upload.ackTime) && !hasEnded {
+				continue nextUpload
+			}
+		}
+		uploadCount++
+		maxDelay = max(maxDelay, min(upload.ackTime.Sub(faultTime), upload.ackTime.Sub(upload.startTime)))
+	}
+	return uploadCount, maxDelay
+}
