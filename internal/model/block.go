@@ -35,21 +35,21 @@ var blockCoderPool = sync.Pool{New: func() any { return new(blockCoder) }}
 // writeBlock appends 1 to blockSize levels, each of at most maxMagnitude. levels may be a prefix of c.front.
 func (c *blockCoder) writeBlock(writer *bitWriter, levels []int32) {
 	defer writer.writePadding()
-	values := compactNonzero(&c.back, &c.planes[0], levels, 0)
+	values := c.back[:kernels.compactNonzero(&c.back, &c.planes[0], levels, 0)]
 	nonzeroCount := len(values)
 	writePlane(writer, &c.planes[0], len(levels), nonzeroCount)
 	if nonzeroCount == 0 {
 		return
 	}
 	// The mean quotient is then below 2.
-	lowBitCount := bits.Len64(splitSigns(values, &c.signs) / uint64(2*nonzeroCount))
+	lowBitCount := bits.Len64(kernels.splitSigns(values, &c.signs) / uint64(2*nonzeroCount))
 	writer.writeBits(uint64(lowBitCount), lowBitCountBits)
 	for i := range lowBitCount {
-		shiftOutBits(values, &c.lowPlanes[i])
+		kernels.shiftOutBits(values, &c.lowPlanes[i])
 	}
 	for range maxQuotientPlanes {
 		bitCount := len(values)
-		values = compactNonzero(&c.back, &c.planes[1], values, 1)
+		values = c.back[:kernels.compactNonzero(&c.back, &c.planes[1], values, 1)]
 		writePlane(writer, &c.planes[1], bitCount, len(values))
 		if len(values) == 0 {
 			break
@@ -94,10 +94,10 @@ func (c *blockCoder) readNonzeroLevels(reader *bitReader, levelCount int) ([]int
 	}
 	for range lowBitCount {
 		reader.readBitmap(&c.lowPlanes[0], nonzeroCount)
-		shiftInBits(values, &c.lowPlanes[0])
+		kernels.shiftInBits(values, &c.lowPlanes[0])
 	}
 	reader.readBitmap(&c.signs, nonzeroCount)
-	mergeSigns(values, &c.signs)
+	kernels.mergeSigns(values, &c.signs)
 	return values, nil
 }
 
@@ -128,7 +128,7 @@ func (c *blockCoder) readQuotients(reader *bitReader, nonzeroCount int) (quotien
 	}
 	for ; depth > 0; depth-- {
 		expanded := buffers[(depth-1)%2][:setCounts[depth-1]]
-		expandNonzero(expanded, &c.planes[depth], quotients, 1)
+		kernels.expandNonzero(expanded, &c.planes[depth], quotients, 1)
 		quotients = expanded
 	}
 	return quotients, maxQuotient, nil
@@ -136,6 +136,6 @@ func (c *blockCoder) readQuotients(reader *bitReader, nonzeroCount int) (quotien
 
 // expandBlock returns all levels of the block for which readBlock has just returned nonzeroLevels.
 func (c *blockCoder) expandBlock(nonzeroLevels []int32, levelCount int) []int32 {
-	expandNonzero(c.front[:levelCount], &c.planes[0], nonzeroLevels, 0)
+	kernels.expandNonzero(c.front[:levelCount], &c.planes[0], nonzeroLevels, 0)
 	return c.front[:levelCount]
 }

@@ -91,8 +91,8 @@ func clipStepCode(values []int32, stepCode int, maxNorm uint64) int {
 	levels := make([]int32, min(blockSize, len(values)))
 	by := newDivisor(uint32(decodeStep(stepCode)))
 	for block := range slices.Chunk(values, blockSize) {
-		divideRounded(levels[:len(block)], block, by)
-		squareSum += sumSquares(levels[:len(block)])
+		kernels.divideRounded(levels[:len(block)], block, by)
+		squareSum += kernels.sumSquares(levels[:len(block)])
 	}
 	for stepCode > 1 && !isWithinNorm(squareSum, decodeStep(stepCode), maxNorm) {
 		stepCode--

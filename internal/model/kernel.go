@@ -2,14 +2,34 @@ package model
 
 import "math/bits"
 
-// The kernels work on at most blockSize values. A kernel that writes a bitmap zeroes the rest of its last word.
+// kernelSet holds the loops over the values of one block. The plain function of each name is its specification, and
+// every set computes the same bits. A kernel that writes a bitmap zeroes the rest of its last word.
+type kernelSet struct {
+	compactNonzero func(target *levelBuffer, plane *bitmap, source []int32, decrement int32) int
+	expandNonzero  func(target []int32, plane *bitmap, source []int32, increment int32)
+	splitSigns     func(values []int32, signs *bitmap) uint64
+	mergeSigns     func(values []int32, signs *bitmap)
+	shiftOutBits   func(values []int32, plane *bitmap)
+	shiftInBits    func(values []int32, plane *bitmap)
+	sumSquares     func(values []int32) uint64
+	addScaled      func(target, levels []int32, step int32)
+	divideRounded  func(target, source []int32, by divisor)
+}
+
+var plainKernels = kernelSet{
+	compactNonzeroPlain, expandNonzeroPlain, splitSignsPlain, mergeSignsPlain, shiftOutBitsPlain, shiftInBitsPlain,
+	sumSquaresPlain, addScaledPlain, divideRoundedPlain,
+}
+
+// kernels is the fastest set that this CPU supports.
+var kernels = plainKernels
 
 // maxSquareSum is the value at which sumSquares saturates. It is above the square of every norm bound.
 const maxSquareSum = 1 << 60
 
-// compactNonzero marks the nonzero values of source in plane, and returns them, less decrement, as a prefix of target.
-// source may be a prefix of target.
-func compactNonzero(target *levelBuffer, plane *bitmap, source []int32, decrement int32) []int32 {
+// compactNonzeroPlain marks the nonzero values of source in plane, copies them, less decrement, to the start of target,
+// and returns their count. source may be a prefix of target.
+func compactNonzeroPlain(target *levelBuffer, plane *bitmap, source []int32, decrement int32) int {
 	count := 0
 	for i := 0; i < len(source); i += 64 {
 		var word uint64
@@ -21,11 +41,11 @@ func compactNonzero(target *levelBuffer, plane *bitmap, source []int32, decremen
 		}
 		plane[i/64] = word
 	}
-	return target[:count]
+	return count
 }
 
-// expandNonzero inverts compactNonzero. source has one value per set bit of plane and does not overlap target.
-func expandNonzero(target []int32, plane *bitmap, source []int32, increment int32) {
+// expandNonzeroPlain inverts compactNonzeroPlain. source has one value per set bit of plane and does not overlap target.
+func expandNonzeroPlain(target []int32, plane *bitmap, source []int32, increment int32) {
 	clear(target)
 	count := 0
 	for i, word := range plane[:countWords(len(target))] {
@@ -36,8 +56,8 @@ func expandNonzero(target []int32, plane *bitmap, source []int32, increment int3
 	}
 }
 
-// splitSigns marks the negative values in signs, replaces each value with its magnitude less 1, and returns their sum.
-func splitSigns(values []int32, signs *bitmap) (sum uint64) {
+// splitSignsPlain marks the negative values in signs, replaces each value with its magnitude less 1, and returns their sum.
+func splitSignsPlain(values []int32, signs *bitmap) (sum uint64) {
 	clear(signs[:countWords(len(values))])
 	for i, value := range values {
 		sign := value >> 31
@@ -48,16 +68,16 @@ func splitSigns(values []int32, signs *bitmap) (sum uint64) {
 	return sum
 }
 
-// mergeSigns inverts splitSigns.
-func mergeSigns(values []int32, signs *bitmap) {
+// mergeSignsPlain inverts splitSignsPlain.
+func mergeSignsPlain(values []int32, signs *bitmap) {
 	for i, value := range values {
 		sign := -int32(signs[i/64] >> (i & 63) & 1)
 		values[i] = ((value + 1) ^ sign) - sign
 	}
 }
 
-// shiftOutBits moves the lowest bit of each value to plane.
-func shiftOutBits(values []int32, plane *bitmap) {
+// shiftOutBitsPlain moves the lowest bit of each value to plane.
+func shiftOutBitsPlain(values []int32, plane *bitmap) {
 	clear(plane[:countWords(len(values))])
 	for i, value := range values {
 		plane[i/64] |= uint64(value&1) << (i & 63)
@@ -65,23 +85,23 @@ func shiftOutBits(values []int32, plane *bitmap) {
 	}
 }
 
-// shiftInBits inverts shiftOutBits.
-func shiftInBits(values []int32, plane *bitmap) {
+// shiftInBitsPlain inverts shiftOutBitsPlain.
+func shiftInBitsPlain(values []int32, plane *bitmap) {
 	for i, value := range values {
 		values[i] = value<<1 | int32(plane[i/64]>>(i&63)&1)
 	}
 }
 
-// sumSquares returns the sum of the squares of values, or maxSquareSum if that is less.
-func sumSquares(values []int32) (sum uint64) {
+// sumSquaresPlain returns the sum of the squares of values, or maxSquareSum if that is less.
+func sumSquaresPlain(values []int32) (sum uint64) {
 	for _, value := range values {
 		sum = min(sum+uint64(int64(value)*int64(value)), maxSquareSum)
 	}
 	return sum
 }
 
-// addScaled adds levels * step to target and saturates at maxMagnitude.
-func addScaled(target, levels []int32, step int32) {
+// addScaledPlain adds levels * step to target and saturates at maxMagnitude.
+func addScaledPlain(target, levels []int32, step int32) {
 	for i, level := range levels[:len(target)] {
 		target[i] = max(-maxMagnitude, min(target[i]+level*step, maxMagnitude))
 	}
@@ -97,9 +117,9 @@ func newDivisor(value uint32) divisor {
 	return divisor{value: value, multiplier: uint32((1<<shift + uint64(value) - 1) / uint64(value)), shift: shift}
 }
 
-// divideRounded sets target to source / by, rounded to nearest with ties to even. Each magnitude plus half of the
+// divideRoundedPlain sets target to source / by, rounded to nearest with ties to even. Each magnitude plus half of the
 // divisor must be below 2^31.
-func divideRounded(target, source []int32, by divisor) {
+func divideRoundedPlain(target, source []int32, by divisor) {
 	for i, value := range source[:len(target)] {
 		sign := value >> 31
 		numerator := uint32((value^sign)-sign) + by.value/2

@@ -86,7 +86,7 @@ func appendTensor(data []byte, values []int32, count, stepCode int) []byte {
 	by := newDivisor(uint32(count) * uint32(decodeStep(stepCode)))
 	for start := 0; start < len(values); start += blockSize {
 		levels := coder.front[:min(blockSize, len(values)-start)]
-		divideRounded(levels, values[start:], by)
+		kernels.divideRounded(levels, values[start:], by)
 		coder.writeBlock(&writer, levels)
 	}
 	return writer.data
@@ -155,14 +155,14 @@ func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step in
 	}
 	if d.kind != checkpointPayload {
 		maxNorm := uint64(d.kind) * tensor.GetMaxDeltaNorm()
-		if d.squareSum += sumSquares(nonzeroLevels); !isWithinNorm(d.squareSum, step, maxNorm) {
+		if d.squareSum += kernels.sumSquares(nonzeroLevels); !isWithinNorm(d.squareSum, step, maxNorm) {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED,
 				"tensor %q exceeds max_delta_norm %d: its step is %d and its squared levels sum to at least %d; clip the delta",
 				tensor.GetName(), maxNorm, step, d.squareSum)
 		}
 	}
 	if vector != nil && len(nonzeroLevels) > 0 {
-		addScaled(tensor.sliceValues(vector)[start:start+levelCount], coder.expandBlock(nonzeroLevels, levelCount), step)
+		kernels.addScaled(tensor.sliceValues(vector)[start:start+levelCount], coder.expandBlock(nonzeroLevels, levelCount), step)
 	}
 	return nil
 }

@@ -1,0 +1,78 @@
+package model
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// kernelTrace is every output of a kernel set on one input.
+type kernelTrace struct {
+	vectors [][]int32
+	bitmaps [][]uint64
+	sums    []uint64
+}
+
+func traceKernels(set kernelSet, source []int32, by divisor) (trace kernelTrace) {
+	var buffer levelBuffer
+	var plane, signs, lowBits bitmap
+	for i := range plane {
+		plane[i], signs[i], lowBits[i] = 1<<64-1, 1<<64-1, 1<<64-1
+	}
+	addVector := func(vector []int32) { trace.vectors = append(trace.vectors, slices.Clone(vector)) }
+	values := buffer[:set.compactNonzero(&buffer, &plane, buffer[:copy(buffer[:], source)], 0)]
+	trace.sums = []uint64{set.sumSquares(values), set.splitSigns(values, &signs)}
+	set.shiftOutBits(values, &lowBits)
+	addVector(values)
+	trace.bitmaps = [][]uint64{plane[:countWords(len(source))], signs[:countWords(len(values))], lowBits[:countWords(len(values))]}
+	set.shiftInBits(values, &lowBits)
+	set.mergeSigns(values, &signs)
+
+	// The last element detects a write past the end.
+	guarded := slices.Repeat([]int32{77}, len(source)+1)
+	target := guarded[:len(source)]
+	set.expandNonzero(target, &plane, values, 1)
+	addVector(guarded)
+	set.divideRounded(target, source, by)
+	addVector(guarded)
+	set.addScaled(target, source, 1)
+	addVector(guarded)
+	return trace
+}
+
+func TestSelectedKernelsMatchThePlainOnes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		source := make([]int32, rapid.OneOf(rapid.IntRange(0, 200), rapid.IntRange(blockSize-20, blockSize)).Draw(t, "size"))
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		magnitudeBits := rapid.IntRange(0, maxMagnitudeBits).Draw(t, "magnitudeBits")
+		for i := range source {
+			source[i] = int32(random.Int64N(2<<magnitudeBits-1)-(1<<magnitudeBits-1)) * random.Int32N(2)
+		}
+		by := newDivisor(rapid.Uint32Range(1, 6*2*MaxDeltaNorm).Draw(t, "divisor"))
+		require.Equal(t, traceKernels(plainKernels, source, by), traceKernels(kernels, source, by))
+	})
+}
+
+func TestDivisionRoundsToNearestWithTiesToEven(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const maxSum = 6 * MaxDeltaNorm
+		by := int64(rapid.Uint32Range(1, 2*maxSum).Draw(t, "divisor"))
+		nearTie := rapid.Int64Range(-maxSum/by, maxSum/by).Draw(t, "multiple")*by + by/2
+		var source []int32
+		for _, value := range []int64{nearTie - 1, nearTie, nearTie + 1, maxSum, -maxSum, 0} {
+			source = append(source, int32(min(value, maxSum)))
+		}
+		for _, set := range []kernelSet{plainKernels, kernels} {
+			levels := make([]int32, len(source))
+			set.divideRounded(levels, source, newDivisor(uint32(by)))
+			for i, level := range levels {
+				doubledError := 2 * (int64(source[i]) - int64(level)*by)
+				distance := max(doubledError, -doubledError)
+				require.True(t, distance < by || distance == by && level%2 == 0, "%d / %d = %d", source[i], by, level)
+			}
+		}
+	})
+}
