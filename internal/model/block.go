@@ -28,6 +28,7 @@ type blockCoder struct {
 	planes    [1 + maxQuotientPlanes]bitmap
 	lowPlanes [maxMagnitudeBits]bitmap
 	signs     bitmap
+	gaps      gapCode
 }
 
 var blockCoderPool = sync.Pool{New: func() any { return new(blockCoder) }}
@@ -37,7 +38,7 @@ func (c *blockCoder) writeBlock(writer *bitWriter, levels []int32) {
 	defer writer.writePadding()
 	values := c.back[:kernels.compactNonzero(&c.back, &c.planes[0], levels, 0)]
 	nonzeroCount := len(values)
-	writePlane(writer, &c.planes[0], len(levels), nonzeroCount)
+	c.gaps.writePlane(writer, &c.planes[0], len(levels), nonzeroCount)
 	if nonzeroCount == 0 {
 		return
 	}
@@ -50,7 +51,7 @@ func (c *blockCoder) writeBlock(writer *bitWriter, levels []int32) {
 	for range maxQuotientPlanes {
 		bitCount := len(values)
 		values = c.back[:kernels.compactNonzero(&c.back, &c.planes[1], values, 1)]
-		writePlane(writer, &c.planes[1], bitCount, len(values))
+		c.gaps.writePlane(writer, &c.planes[1], bitCount, len(values))
 		if len(values) == 0 {
 			break
 		}
@@ -80,7 +81,7 @@ func (c *blockCoder) readBlock(reader *bitReader, levelCount int) ([]int32, erro
 }
 
 func (c *blockCoder) readNonzeroLevels(reader *bitReader, levelCount int) ([]int32, error) {
-	nonzeroCount, err := readPlane(reader, &c.planes[0], levelCount)
+	nonzeroCount, err := c.gaps.readPlane(reader, &c.planes[0], levelCount)
 	if err != nil || nonzeroCount == 0 {
 		return nil, err
 	}
@@ -106,7 +107,7 @@ func (c *blockCoder) readQuotients(reader *bitReader, nonzeroCount int) (quotien
 	setCounts := [1 + maxQuotientPlanes]int{nonzeroCount}
 	depth := 0 // index of the last plane that has a set bit
 	for ; depth < maxQuotientPlanes; depth++ {
-		if setCounts[depth+1], err = readPlane(reader, &c.planes[depth+1], setCounts[depth]); err != nil {
+		if setCounts[depth+1], err = c.gaps.readPlane(reader, &c.planes[depth+1], setCounts[depth]); err != nil {
 			return nil, 0, err
 		}
 		if setCounts[depth+1] == 0 {

@@ -14,11 +14,13 @@ type kernelSet struct {
 	sumSquares     func(values []int32) uint64
 	addScaled      func(target, levels []int32, step int32)
 	divideRounded  func(target, source []int32, by divisor)
+	encodeGaps     func(code *gapCode, plane []uint64)
+	decodeGaps     func(code *gapCode, plane *bitmap, bitCount int) bool
 }
 
 var plainKernels = kernelSet{
 	compactNonzeroPlain, expandNonzeroPlain, splitSignsPlain, mergeSignsPlain, shiftOutBitsPlain, shiftInBitsPlain,
-	sumSquaresPlain, addScaledPlain, divideRoundedPlain,
+	sumSquaresPlain, addScaledPlain, divideRoundedPlain, encodeGapsPlain, decodeGapsPlain,
 }
 
 // kernels is the fastest set that this CPU supports.

@@ -56,6 +56,38 @@ func TestSelectedKernelsMatchThePlainOnes(t *testing.T) {
 	})
 }
 
+func TestGapKernelsMatchThePlainOnes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		bitCount := rapid.OneOf(rapid.IntRange(3, 300), rapid.IntRange(blockSize-70, blockSize)).Draw(t, "bitCount")
+		rareCount := rapid.IntRange(1, bitCount*3/8).Draw(t, "rareCount")
+		// A short span gives dense words and one long gap.
+		span := rapid.SampledFrom([]int{rareCount, min(2*rareCount, bitCount), bitCount, bitCount}).Draw(t, "span")
+		start := rapid.SampledFrom([]int{0, bitCount - span}).Draw(t, "start")
+		var plane bitmap
+		for _, index := range rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)).Perm(span)[:rareCount] {
+			plane[(start+index)/64] |= 1 << ((start + index) % 64)
+		}
+		expected := &gapCode{riceBits: findRiceBits(bitCount, rareCount)}
+		actual := &gapCode{riceBits: expected.riceBits}
+		actual.lowBits.invertBits(blockSize)
+		actual.unary.invertBits(blockSize)
+		encodeGapsPlain(expected, plane[:countWords(bitCount)])
+		kernels.encodeGaps(actual, plane[:countWords(bitCount)])
+		require.Equal(t, expected.unary[:countWords(expected.unaryCount)], actual.unary[:countWords(actual.unaryCount)])
+		require.Equal(t, expected.unaryCount, actual.unaryCount)
+		lowWordCount := countWords(rareCount * expected.riceBits)
+		require.Equal(t, expected.lowBits[:lowWordCount], actual.lowBits[:lowWordCount])
+
+		for _, limit := range []int{bitCount, start + span - 1} {
+			var plainDecoded, decoded bitmap
+			isValid := decodeGapsPlain(expected, &plainDecoded, limit)
+			require.Equal(t, limit == blockSize || plane[limit/64]>>(limit%64) == 0, isValid)
+			require.Equal(t, isValid, kernels.decodeGaps(actual, &decoded, limit))
+			require.True(t, !isValid || plainDecoded == plane && decoded == plane)
+		}
+	})
+}
+
 func TestDivisionRoundsToNearestWithTiesToEven(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const maxSum = 6 * MaxDeltaNorm
