@@ -32,19 +32,17 @@ func (r *bitReader) readBits(bitCount int) uint64 {
 
 // readBitmap fills the first countWords(bitCount) words of target. Bits past bitCount become zero.
 func (r *bitReader) readBitmap(target *bitmap, bitCount int) {
-	shift := uint(r.position & 7)
 	source := r.data[min(r.position>>3, len(r.data)):]
-	i := 0
-	for ; i < bitCount/64 && len(source) > 8; i++ {
-		target[i] = binary.LittleEndian.Uint64(source)>>shift | uint64(source[8])<<1<<(63-shift)
-		source = source[8:]
+	wordCount := countWords(bitCount)
+	copiedCount := min(wordCount, max(0, len(source)-1)/8)
+	kernels.copyShifted(target[:copiedCount], source, uint(r.position&7))
+	for i := copiedCount; i < wordCount; i++ {
+		target[i] = r.peekWord(r.position+i*64) | r.peekWord(r.position+i*64+8)<<8
 	}
-	r.position += i * 64
-	for ; i*64 < bitCount; i++ {
-		width := min(64, bitCount-i*64)
-		target[i] = r.readBits(width / 2)
-		target[i] |= r.readBits(width-width/2) << (width / 2)
+	if bitCount%64 != 0 {
+		target[bitCount/64] &= 1<<(bitCount%64) - 1
 	}
+	r.position += bitCount
 }
 
 // skipPadding advances to a byte boundary and reports whether the skipped bits are zero.

@@ -15,7 +15,7 @@ const (
 	// maxMagnitudeBits leaves one bit of headroom, so that adding an update to a weight cannot overflow an int32.
 	maxMagnitudeBits = 30
 	maxMagnitude     = 1 << maxMagnitudeBits
-	// vectorLaneCount is the number of elements past a slice's length that a kernel may overwrite in a levelBuffer.
+	// vectorLaneCount is the number of elements past a slice's length that a kernel may access in a levelBuffer.
 	vectorLaneCount = 16
 )
 
@@ -26,6 +26,7 @@ type blockCoder struct {
 	front, back levelBuffer
 	// planes[0] marks the nonzero levels, and planes[i] the quotients of at least i.
 	planes    [1 + maxQuotientPlanes]bitmap
+	setCounts [1 + maxQuotientPlanes]int
 	lowPlanes [maxMagnitudeBits]bitmap
 	signs     bitmap
 	gaps      gapCode
@@ -67,53 +68,70 @@ func (c *blockCoder) writeBlock(writer *bitWriter, levels []int32) {
 	writer.writeBitmap(c.signs[:], nonzeroCount)
 }
 
-// readBlock decodes a block of levelCount levels and returns the nonzero ones. expandBlock then restores their indices.
-func (c *blockCoder) readBlock(reader *bitReader, levelCount int) ([]int32, error) {
-	values, err := c.readNonzeroLevels(reader, levelCount)
+// readBlock validates a block of levelCount levels and returns the sum of their squares, saturated at maxSquareSum. If
+// needsLevels is set and that sum is not 0, it leaves the levels in c.front.
+func (c *blockCoder) readBlock(reader *bitReader, levelCount int, needsLevels bool) (squareSum uint64, err error) {
+	squareSum, err = c.readLevels(reader, levelCount, needsLevels)
 	isPaddingZero := reader.skipPadding()
 	switch {
 	case reader.isOverrun():
-		return nil, fmt.Errorf("the payload is truncated after %d bytes", len(reader.data))
+		return 0, fmt.Errorf("the payload is truncated after %d bytes", len(reader.data))
 	case err == nil && !isPaddingZero:
-		return nil, errors.New("the padding of a block is not zero")
+		return 0, errors.New("the padding of a block is not zero")
 	}
-	return values, err
+	return squareSum, err
 }
 
-func (c *blockCoder) readNonzeroLevels(reader *bitReader, levelCount int) ([]int32, error) {
-	nonzeroCount, err := c.gaps.readPlane(reader, &c.planes[0], levelCount)
-	if err != nil || nonzeroCount == 0 {
-		return nil, err
+func (c *blockCoder) readLevels(reader *bitReader, levelCount int, needsLevels bool) (squareSum uint64, err error) {
+	setCounts, lowBitCount, err := c.readPlanes(reader, levelCount)
+	if err != nil || len(setCounts) == 0 {
+		return 0, err
 	}
-	lowBitCount := int(reader.readBits(lowBitCountBits))
-	values, maxQuotient, err := c.readQuotients(reader, nonzeroCount)
-	if err != nil {
-		return nil, err
+	// If the planes hold the whole magnitudes, their counts give the squares, as m * m = 1 + 3 + ... + (2m - 1).
+	hasOnlyPlanes := lowBitCount == 0 && len(setCounts) <= maxQuotientPlanes
+	for i, setCount := range setCounts {
+		squareSum += uint64((2*i + 1) * setCount)
 	}
+	if hasOnlyPlanes && !needsLevels {
+		reader.position += setCounts[0] // the signs
+		return squareSum, nil
+	}
+	values, maxQuotient := c.readQuotients(reader, setCounts)
 	if maxQuotient >= maxMagnitude>>lowBitCount {
-		return nil, fmt.Errorf("quotient %d with %d low bits overflows the largest level, %d", maxQuotient, lowBitCount, maxMagnitude)
+		return 0, fmt.Errorf("quotient %d with %d low bits overflows the largest level, %d", maxQuotient, lowBitCount, maxMagnitude)
 	}
 	for range lowBitCount {
-		reader.readBitmap(&c.lowPlanes[0], nonzeroCount)
+		reader.readBitmap(&c.lowPlanes[0], len(values))
 		kernels.shiftInBits(values, &c.lowPlanes[0])
 	}
-	reader.readBitmap(&c.signs, nonzeroCount)
+	reader.readBitmap(&c.signs, len(values))
 	kernels.mergeSigns(values, &c.signs)
-	return values, nil
+	if !hasOnlyPlanes {
+		squareSum = kernels.sumSquares(values)
+	}
+	if needsLevels {
+		kernels.expandNonzero(c.front[:levelCount], &c.planes[0], values, 0)
+	}
+	return squareSum, nil
+}
+
+// readPlanes fills c.planes and returns the set bit count of each plane that has a set bit.
+func (c *blockCoder) readPlanes(reader *bitReader, levelCount int) (setCounts []int, lowBitCount int, err error) {
+	setCounts = c.setCounts[:0]
+	for bitCount := levelCount; len(setCounts) < len(c.planes); setCounts = append(setCounts, bitCount) {
+		if bitCount, err = c.gaps.readPlane(reader, &c.planes[len(setCounts)], bitCount); err != nil || bitCount == 0 {
+			break
+		}
+		if len(setCounts) == 0 {
+			lowBitCount = int(reader.readBits(lowBitCountBits))
+		}
+	}
+	return setCounts, lowBitCount, err
 }
 
 // readQuotients returns the quotients of a block, as a prefix of c.back, and the largest of them.
-func (c *blockCoder) readQuotients(reader *bitReader, nonzeroCount int) (quotients []int32, maxQuotient int64, err error) {
-	setCounts := [1 + maxQuotientPlanes]int{nonzeroCount}
-	depth := 0 // index of the last plane that has a set bit
-	for ; depth < maxQuotientPlanes; depth++ {
-		if setCounts[depth+1], err = c.gaps.readPlane(reader, &c.planes[depth+1], setCounts[depth]); err != nil {
-			return nil, 0, err
-		}
-		if setCounts[depth+1] == 0 {
-			break
-		}
-	}
+func (c *blockCoder) readQuotients(reader *bitReader, setCounts []int) (quotients []int32, maxQuotient int64) {
+	depth := len(setCounts) - 1
 	buffers := [2]*levelBuffer{&c.back, &c.front}
 	quotients = buffers[depth%2][:setCounts[depth]]
 	clear(quotients)
@@ -132,11 +150,5 @@ func (c *blockCoder) readQuotients(reader *bitReader, nonzeroCount int) (quotien
 		kernels.expandNonzero(expanded, &c.planes[depth], quotients, 1)
 		quotients = expanded
 	}
-	return quotients, maxQuotient, nil
-}
-
-// expandBlock returns all levels of the block for which readBlock has just returned nonzeroLevels.
-func (c *blockCoder) expandBlock(nonzeroLevels []int32, levelCount int) []int32 {
-	kernels.expandNonzero(c.front[:levelCount], &c.planes[0], nonzeroLevels, 0)
-	return c.front[:levelCount]
+	return quotients, maxQuotient
 }

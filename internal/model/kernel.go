@@ -1,6 +1,9 @@
 package model
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // kernelSet holds the loops over the values of one block. The plain function of each name is its specification, and
 // every set computes the same bits. A kernel that writes a bitmap zeroes the rest of its last word.
@@ -14,13 +17,14 @@ type kernelSet struct {
 	sumSquares     func(values []int32) uint64
 	addScaled      func(target, levels []int32, step int32)
 	divideRounded  func(target, source []int32, by divisor)
+	copyShifted    func(target []uint64, source []byte, shift uint)
 	encodeGaps     func(code *gapCode, plane []uint64)
 	decodeGaps     func(code *gapCode, plane *bitmap, bitCount int) bool
 }
 
 var plainKernels = kernelSet{
 	compactNonzeroPlain, expandNonzeroPlain, splitSignsPlain, mergeSignsPlain, shiftOutBitsPlain, shiftInBitsPlain,
-	sumSquaresPlain, addScaledPlain, divideRoundedPlain, encodeGapsPlain, decodeGapsPlain,
+	sumSquaresPlain, addScaledPlain, divideRoundedPlain, copyShiftedPlain, encodeGapsPlain, decodeGapsPlain,
 }
 
 // kernels is the fastest set that this CPU supports.
@@ -47,6 +51,7 @@ func compactNonzeroPlain(target *levelBuffer, plane *bitmap, source []int32, dec
 }
 
 // expandNonzeroPlain inverts compactNonzeroPlain. source has one value per set bit of plane and does not overlap target.
+// It is a prefix of a levelBuffer.
 func expandNonzeroPlain(target []int32, plane *bitmap, source []int32, increment int32) {
 	clear(target)
 	count := 0
@@ -130,5 +135,14 @@ func divideRoundedPlain(target, source []int32, by divisor) {
 			quotient &^= 1
 		}
 		target[i] = (int32(quotient) ^ sign) - sign
+	}
+}
+
+// copyShiftedPlain fills target with the bits of source from bit shift, which is below 8. source has one more byte
+// than target.
+func copyShiftedPlain(target []uint64, source []byte, shift uint) {
+	for i := range target {
+		word := source[8*i:][:9]
+		target[i] = binary.LittleEndian.Uint64(word)>>(shift&7) | uint64(word[8])<<1<<(63-shift&7)
 	}
 }

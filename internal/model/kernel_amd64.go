@@ -6,7 +6,7 @@ func init() {
 	if cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2 {
 		kernels = kernelSet{
 			compactNonzeroAVX512, expandNonzeroAVX512, splitSignsAVX512, mergeSignsAVX512, shiftOutBitsAVX512, shiftInBitsAVX512,
-			sumSquaresAVX512, addScaledAVX512, divideRoundedAVX512, encodeGapsAVX512, decodeGapsBMI2,
+			sumSquaresAVX512, addScaledAVX512, divideRoundedAVX512, copyShiftedAVX512, encodeGapsAVX512, decodeGapsBMI2,
 		}
 	}
 }
@@ -45,3 +45,4 @@ func shiftInBitsAVX512(values []int32, plane *bitmap)
 func sumSquaresAVX512(values []int32) uint64
 func addScaledAVX512(target, levels []int32, step int32)
 func divideRoundedAVX512(target, source []int32, by divisor)
+func copyShiftedAVX512(target []uint64, source []byte, shift uint)

@@ -81,8 +81,8 @@ TEXT ·compactNonzeroAVX512(SB), NOSPLIT, $0-56
 #define EXPAND \
 	MOVWLZX     (BX), DX           \
 	KMOVW       (BX), K1           \
-	VPEXPANDD.Z (SI), K1, Z0       \
-	VPADDD      Z1, Z0, K1, Z0     \
+	VPADDD      (SI), Z1, Z0       \
+	VPEXPANDD.Z Z0, K1, Z0         \
 	VMOVDQU32   Z0, K7, (DI)(AX*4) \
 	POPCNTL     DX, DX             \
 	LEAQ        (SI)(DX*4), SI
@@ -254,5 +254,28 @@ TEXT ·divideRoundedAVX512(SB), NOSPLIT, $0-60
 	VPANDND      Z12, Z8, Z12
 	VPXORD       Z13, Z13, Z13
 	FOR_EACH_VECTOR(DIVIDE)
+	VZEROUPPER
+	RET
+
+// A value here is half of a word. X1 is the shift, and X2 is 8 less the shift.
+#define COPY_SHIFTED \
+	VMOVDQU32.Z (SI)(AX*4), K7, Z0  \
+	VMOVDQU32.Z 1(SI)(AX*4), K7, Z3 \
+	VPSRLD      X1, Z0, Z0          \
+	VPSLLD      X2, Z3, Z3          \
+	VPORD       Z3, Z0, Z0          \
+	VMOVDQU32   Z0, K7, (DI)(AX*4)
+
+TEXT ·copyShiftedAVX512(SB), NOSPLIT, $0-56
+	MOVQ  target_base+0(FP), DI
+	MOVQ  target_len+8(FP), CX
+	MOVQ  source_base+24(FP), SI
+	MOVQ  shift+48(FP), DX
+	ADDQ  CX, CX
+	VMOVQ DX, X1
+	NEGQ  DX
+	ADDQ  $8, DX
+	VMOVQ DX, X2
+	FOR_EACH_VECTOR(COPY_SHIFTED)
 	VZEROUPPER
 	RET

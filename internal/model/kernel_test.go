@@ -28,6 +28,12 @@ func traceKernels(set kernelSet, source []int32, by divisor) (trace kernelTrace)
 	set.shiftOutBits(values, &lowBits)
 	addVector(values)
 	trace.bitmaps = [][]uint64{plane[:countWords(len(source))], signs[:countWords(len(values))], lowBits[:countWords(len(values))]}
+	data, copied := make([]byte, len(source)/8+1), make([]uint64, len(source)/64+1)
+	for i := range len(source) / 8 {
+		data[i] = byte(source[i])
+	}
+	set.copyShifted(copied[:len(source)/64], data, uint(by.value%8))
+	trace.bitmaps = append(trace.bitmaps, copied)
 	set.shiftInBits(values, &lowBits)
 	set.mergeSigns(values, &signs)
 

@@ -146,7 +146,7 @@ func (s *tensorSet) readHeader(payload []byte, kind payloadKind) (payloadDecoder
 // addBlock decodes the block at index start of a tensor, and adds its values to vector unless that is nil.
 func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step int32, start int, vector []int32) *apiv1.Refusal {
 	levelCount := min(blockSize, tensor.size-start)
-	nonzeroLevels, err := coder.readBlock(&d.reader, levelCount)
+	squareSum, err := coder.readBlock(&d.reader, levelCount, vector != nil)
 	if err != nil {
 		return refuseMalformed("tensor %q, block at index %d: %v", tensor.GetName(), start, err)
 	}
@@ -155,14 +155,14 @@ func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step in
 	}
 	if d.kind != checkpointPayload {
 		maxNorm := uint64(d.kind) * tensor.GetMaxDeltaNorm()
-		if d.squareSum += kernels.sumSquares(nonzeroLevels); !isWithinNorm(d.squareSum, step, maxNorm) {
+		if d.squareSum += squareSum; !isWithinNorm(d.squareSum, step, maxNorm) {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED,
 				"tensor %q exceeds max_delta_norm %d: its step is %d and its squared levels sum to at least %d; clip the delta",
 				tensor.GetName(), maxNorm, step, d.squareSum)
 		}
 	}
-	if vector != nil && len(nonzeroLevels) > 0 {
-		kernels.addScaled(tensor.sliceValues(vector)[start:start+levelCount], coder.expandBlock(nonzeroLevels, levelCount), step)
+	if vector != nil && squareSum > 0 {
+		kernels.addScaled(tensor.sliceValues(vector)[start:start+levelCount], coder.front[:levelCount], step)
 	}
 	return nil
 }
