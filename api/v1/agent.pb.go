@@ -309,7 +309,7 @@ func (x *AgentStatus) GetGrantedSkipCount() uint64 {
 // TaskStatistics sums the tasks of one kind.
 type TaskStatistics struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "pretrain", "round" or "generator".
+	// "pretrain", "averaged_round", "per_member_round" or "generator".
 	Kind           string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	CompletedCount uint64 `protobuf:"varint,2,opt,name=completed_count,json=completedCount,proto3" json:"completed_count,omitempty"`
 	// Tasks that were aborted or that failed.

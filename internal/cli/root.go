@@ -66,6 +66,8 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newScenarioCommand(),
 		newSimulateCommand(),
+		newDrawCommand(),
+		newMixCommand(),
 		newStudioCommand(),
 		newVerifyCommand(),
 		newVersionCommand(),

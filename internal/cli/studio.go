@@ -6,6 +6,17 @@ func newStudioCommand() *cobra.Command {
 	return newGroupCommand("studio", "Join a consortium and run a studio's agent",
 		"  sketchmix studio run",
 		// One line per command.
+		newStudioAccountCommand(),
+		newStudioApproveCommand(),
+		newStudioBackupCommand(),
 		newStudioJoinCommand(),
+		newStudioLeaveCommand(),
+		newStudioLedgerCommand(),
+		newStudioMixesCommand(),
+		newStudioRestoreCommand(),
+		newStudioRunCommand(),
+		newStudioShareCommand(),
+		newStudioStatusCommand(),
+		newStudioVetoCommand(),
 	)
 }

@@ -2,6 +2,7 @@
 package agentclient
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -59,3 +60,6 @@ func (b bearerTransport) RoundTrip(request *http.Request) (*http.Response, error
 	request.Header.Set("Authorization", b.authorization)
 	return directTransport.RoundTrip(request)
 }
+
+// GenerateMixID returns a random mix ID of 50 bits. A caller that chooses the ID can repeat CreateMix safely.
+func GenerateMixID() string { return "mix-" + strings.ToLower(rand.Text()[:10]) }

@@ -20,18 +20,21 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-const formatVersion = 1
+// FormatVersion is the version of the keys and records that this release writes.
+const FormatVersion = 1
 
 const (
 	prefixFormat    = 'f'
@@ -51,7 +54,11 @@ const (
 // Store is safe for concurrent use. A getter returns nil for a record that does not exist.
 type Store struct {
 	database *pebble.DB
+	owner    string
 }
+
+// GetDirectory returns the store's directory in a studio's home.
+func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirectory(home), "store") }
 
 // Open opens or creates the store in directory, and locks it against other processes. owner identifies the studio and
 // its cluster. Mix numbers are unique only within a cluster, so a store of another owner is refused.
@@ -60,27 +67,27 @@ func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Sto
 	if err != nil {
 		return nil, fmt.Errorf("open the state directory %s (is another agent running with the same --home?): %w", directory, err)
 	}
-	store := &Store{database: database}
-	if err := store.checkHeader(owner); err != nil {
+	store := &Store{database: database, owner: owner}
+	if err := store.checkHeader(); err != nil {
 		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
 	}
 	return store, nil
 }
 
-func (s *Store) checkHeader(owner string) error {
+func (s *Store) checkHeader() error {
 	version, err := s.getNumber([]byte{prefixFormat})
 	if err != nil {
 		return err
 	}
 	if version == 0 {
-		return errors.Join(s.put([]byte{prefixOwner}, []byte(owner)), s.putNumber([]byte{prefixFormat}, formatVersion), s.Sync())
+		return errors.Join(s.put([]byte{prefixOwner}, []byte(s.owner)), s.putNumber([]byte{prefixFormat}, FormatVersion), s.Sync())
 	}
-	if version > formatVersion {
-		return fmt.Errorf("format version %d is newer than %d; install a newer sketchmix", version, formatVersion)
+	if version > FormatVersion {
+		return fmt.Errorf("format version %d is newer than %d; install a newer sketchmix", version, FormatVersion)
 	}
 	storedOwner, err := s.get([]byte{prefixOwner})
-	if err == nil && string(storedOwner) != owner {
-		return fmt.Errorf("it belongs to %s, but the identity is %s; use another --home", storedOwner, owner)
+	if err == nil && string(storedOwner) != s.owner {
+		return fmt.Errorf("it belongs to %s, but the identity is %s; use another --home", storedOwner, s.owner)
 	}
 	return err
 }
@@ -90,6 +97,22 @@ func (s *Store) Sync() error { return s.database.LogData(nil, pebble.Sync) }
 
 // Close syncs and closes the store.
 func (s *Store) Close() error { return errors.Join(s.Sync(), s.database.Close()) }
+
+// ExportRecords visits a consistent snapshot of all records but the header. Its arguments are valid only during the call.
+func (s *Store) ExportRecords(visit func(key, value []byte) error) error {
+	return visitRange(s.database, keyRange{}, func(key, value []byte) error {
+		if key[0] == prefixFormat || key[0] == prefixOwner {
+			return nil
+		}
+		return visit(key, value)
+	})
+}
+
+// ImportRecord stores a record of ExportRecords.
+func (s *Store) ImportRecord(key, value []byte) error { return s.put(key, value) }
+
+// GetOwner returns the owner that Open was given.
+func (s *Store) GetOwner() string { return s.owner }
 
 // GetBase returns the pretrained base generator of model.
 func (s *Store) GetBase(model string) ([]byte, error) { return s.get(makeTextKey(prefixBase, model)) }
@@ -202,7 +225,7 @@ func visitMessages[T any, P messagePointer[T]](store *Store, keys keyRange, visi
 	return visitRange(store.database, keys, func(key, value []byte) error {
 		message := P(new(T))
 		if err := proto.Unmarshal(value, message); err != nil {
-			return fmt.Errorf("record %x is corrupt: %w", bytes.Clone(key), err)
+			return fmt.Errorf("record %x is corrupt: %w", key, err)
 		}
 		return visit(message)
 	})

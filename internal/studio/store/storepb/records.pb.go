@@ -33,6 +33,8 @@ type MixRecord struct {
 	IsDeleted bool              `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// Why the missing generator of a finished mix cannot be trained again.
 	RecoveryError string `protobuf:"bytes,5,opt,name=recovery_error,json=recoveryError,proto3" json:"recovery_error,omitempty"`
+	// The owner has withdrawn the studio from this mix, whether or not the coordinator knows yet.
+	IsVetoed      bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *MixRecord) GetRecoveryError() string {
 		return x.RecoveryError
 	}
 	return ""
+}
+
+func (x *MixRecord) GetIsVetoed() bool {
+	if x != nil {
+		return x.IsVetoed
+	}
+	return false
 }
 
 // Delta is the latest delta that the studio computed for a live mix.
@@ -217,25 +226,111 @@ func (x *Generator) GetGenerator() []byte {
 	return nil
 }
 
+// BackupRecord is one record of a backup. The first holds format_version and owner, and each later one a file or a key.
+type BackupRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Name of a file in the identity directory.
+	FileName string `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
+	// Key of a record of the store.
+	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRecord) Reset() {
+	*x = BackupRecord{}
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRecord) ProtoMessage() {}
+
+func (x *BackupRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
+func (*BackupRecord) Descriptor() ([]byte, []int) {
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupRecord) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *BackupRecord) GetFileName() string {
+	if x != nil {
+		return x.FileName
+	}
+	return ""
+}
+
+func (x *BackupRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x12api/v1/agent.proto\x1a\x10api/v1/mix.proto\"\xc5\x01\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x12api/v1/agent.proto\x1a\x10api/v1/mix.proto\"\xe2\x01\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
 	"\tgenerator\x18\x03 \x01(\v2\x1b.sketchmix.v1.GeneratorInfoR\tgenerator\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12%\n" +
-	"\x0erecovery_error\x18\x05 \x01(\tR\rrecoveryError\"K\n" +
+	"\x0erecovery_error\x18\x05 \x01(\tR\rrecoveryError\x12\x1b\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"K\n" +
 	"\x05Delta\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\"Z\n" +
 	"\tGenerator\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.sketchmix.v1.GeneratorInfoR\x04info\x12\x1c\n" +
-	"\tgenerator\x18\x02 \x01(\fR\tgeneratorB>Z<github.com/sketchmix/sketchmix/internal/studio/store/storepbb\x06proto3"
+	"\tgenerator\x18\x02 \x01(\fR\tgenerator\"\x90\x01\n" +
+	"\fBackupRecord\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
+	"\tfile_name\x18\x03 \x01(\tR\bfileName\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x05 \x01(\fR\x05valueB>Z<github.com/sketchmix/sketchmix/internal/studio/store/storepbb\x06proto3"
 
 var (
 	file_internal_studio_store_storepb_records_proto_rawDescOnce sync.Once
@@ -249,18 +344,19 @@ func file_internal_studio_store_storepb_records_proto_rawDescGZIP() []byte {
 	return file_internal_studio_store_storepb_records_proto_rawDescData
 }
 
-var file_internal_studio_store_storepb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_studio_store_storepb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_studio_store_storepb_records_proto_goTypes = []any{
 	(*MixRecord)(nil),        // 0: sketchmix.studio.store.MixRecord
 	(*Delta)(nil),            // 1: sketchmix.studio.store.Delta
 	(*Generator)(nil),        // 2: sketchmix.studio.store.Generator
-	(*v1.Mix)(nil),           // 3: sketchmix.v1.Mix
-	(*v1.GeneratorInfo)(nil), // 4: sketchmix.v1.GeneratorInfo
+	(*BackupRecord)(nil),     // 3: sketchmix.studio.store.BackupRecord
+	(*v1.Mix)(nil),           // 4: sketchmix.v1.Mix
+	(*v1.GeneratorInfo)(nil), // 5: sketchmix.v1.GeneratorInfo
 }
 var file_internal_studio_store_storepb_records_proto_depIdxs = []int32{
-	3, // 0: sketchmix.studio.store.MixRecord.mix:type_name -> sketchmix.v1.Mix
-	4, // 1: sketchmix.studio.store.MixRecord.generator:type_name -> sketchmix.v1.GeneratorInfo
-	4, // 2: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
+	4, // 0: sketchmix.studio.store.MixRecord.mix:type_name -> sketchmix.v1.Mix
+	5, // 1: sketchmix.studio.store.MixRecord.generator:type_name -> sketchmix.v1.GeneratorInfo
+	5, // 2: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -279,7 +375,7 @@ func file_internal_studio_store_storepb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_studio_store_storepb_records_proto_rawDesc), len(file_internal_studio_store_storepb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func newMixStatusCommand() *cobra.Command {
+	var waits bool
+	command := attachAgentQuery(&cobra.Command{
+		Use:     "status MIX",
+		Short:   "Show a mix's progress, whom it waits for, and how well it draws each style",
+		Example: "  sketchmix mix status spring-1\n  sketchmix mix status \"Spring coats\" --wait",
+		Args:    cobra.ExactArgs(1),
+	}, func(call agentCall) error {
+		response, err := call.agent.GetMix(call.ctx, call.getSelector())
+		if err == nil && waits {
+			return waitAndPrintMix(call, response.Msg)
+		}
+		return printResponse(call, response, err, printMixStatus)
+	})
+	command.Flags().BoolVar(&waits, "wait", false, "show progress until the mix ends")
+	return command
+}
+
+func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
+	spec, status := mix.GetMix().GetSpec(), mix.GetMix().GetStatus()
+	fields := [][]any{
+		{"Name", cmp.Or(mix.GetName(), "-")},
+		{"Requested", fmt.Sprintf("%s by %s of %s, model %s", formatLocalTime(spec.GetCreatedUnixMs()), spec.GetRequest().GetDesigner(), spec.GetRequester(), spec.GetRequest().GetModel())},
+		{"State", formatLocalMixState(mix)},
+		{"Details", mix.GetExplanation()},
+		{"Rounds", fmt.Sprintf("%d committed of %d planned, %d refused", status.GetVersion(), mix.GetPlannedRoundCount(), status.GetRefusedRoundCount())},
+	}
+	if !status.GetState().IsFinal() {
+		fields = append(fields, []any{"ETA", formatETA(mix)})
+	}
+	if status.GetState() == apiv1.MixState_MIX_STATE_WAITING {
+		fields = append(fields, []any{"Options", "wait, or use `sketchmix mix finish --without STUDIO` or `sketchmix mix cancel`"})
+	}
+	if generator := mix.GetGenerator(); generator != nil {
+		convergence := "converged"
+		if !generator.GetIsConverged() {
+			convergence = "reached its step limit before it converged"
+		}
+		fields = append(fields, []any{"Generator", fmt.Sprintf("stored %s, %s", formatLocalTime(generator.GetDurableUnixMs()), convergence)})
+	}
+	if err := writeTable(output, fmt.Sprintf("Mix\t%s (number %d)", spec.GetRequest().GetId(), spec.GetNumber()), fields); err != nil {
+		return err
+	}
+	return writeTable(output, "\nSTUDIO\tREQUESTED\tACTUAL\tROUNDS\tHELD-OUT ERROR", listMemberRows(mix))
+}
+
+func listMemberRows(mix *apiv1.LocalMix) [][]any {
+	var rows [][]any
+	for i, share := range mix.GetMix().GetSpec().GetRequest().GetCohort() {
+		member := mix.GetMix().GetStatus().GetMembers()[i]
+		actualWeight, heldOutError := "-", "-"
+		if !member.IsActive() {
+			actualWeight = "dropped"
+		}
+		for _, style := range mix.GetGenerator().GetStyles() {
+			if style.GetStudio() == share.GetStudio() {
+				actualWeight, heldOutError = fmt.Sprintf("%.1f%%", 100*style.GetWeight()), fmt.Sprintf("%.3g", style.GetHeldOutError())
+			}
+		}
+		rows = append(rows, []any{share.GetStudio(), fmt.Sprintf("%.1f%%", float64(share.GetWeightPpm())/1e4), actualWeight, member.GetContributionCount(), heldOutError})
+	}
+	return rows
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+)
+
+// minPassphraseLength is short of what an offline attack needs; it only refuses an evident mistake.
+const minPassphraseLength = 8
+
+func newStudioBackupCommand() *cobra.Command {
+	command := attachAgentCall(&cobra.Command{
+		Use:     "backup FILE",
+		Short:   "Write the studio's key, accounts, mixes, generators and ledger to a new encrypted file",
+		Long:    "Write an age-encrypted backup while the agent runs. It holds no photos or sketches: back those up separately.",
+		Example: "  sketchmix studio backup /media/usb/studio-07.age\n  sketchmix studio backup studio-07.age --passphrase-file passphrase.txt",
+		Args:    cobra.ExactArgs(1),
+	}, func(call agentCall) error {
+		path := call.arguments[0]
+		if err := checkFileAbsent(path); err != nil {
+			return err
+		}
+		passphrase, err := readPassphrase(call.command, "Passphrase: ", "Repeat it: ")
+		if err != nil {
+			return err
+		}
+		if length := len([]rune(passphrase)); length < minPassphraseLength {
+			return fmt.Errorf("the passphrase has %d characters, expected at least %d", length, minPassphraseLength)
+		}
+		recipient, err := age.NewScryptRecipient(passphrase)
+		if err != nil {
+			return err
+		}
+		return atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient) })
+	})
+	addPassphraseFlag(command)
+	return command
+}
+
+func encryptBackup(call agentCall, file io.Writer, recipient age.Recipient) error {
+	stream, err := call.agent.CreateBackup(call.ctx, connect.NewRequest(&apiv1.CreateBackupRequest{}))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	encrypted, err := age.Encrypt(file, recipient)
+	for err == nil && stream.Receive() {
+		_, err = encrypted.Write(stream.Msg().GetData())
+	}
+	if err := cmp.Or(err, stream.Err()); err != nil {
+		return err
+	}
+	return encrypted.Close()
+}
+
+func addPassphraseFlag(command *cobra.Command) {
+	command.Flags().String("passphrase-file", "", "`file` whose first line is the passphrase (default: ask on the terminal)")
+}
+
+// readPassphrase reads --passphrase-file, or asks each prompt on the terminal and requires equal answers.
+func readPassphrase(command *cobra.Command, prompts ...string) (string, error) {
+	if path := command.Flag("passphrase-file").Value.String(); path != "" {
+		contents, err := os.ReadFile(path)
+		line, _, _ := strings.Cut(strings.TrimPrefix(string(contents), "\ufeff"), "\n")
+		return strings.TrimSuffix(line, "\r"), err
+	}
+	var answers []string
+	for _, prompt := range prompts {
+		fmt.Fprint(command.ErrOrStderr(), prompt)
+		answer, err := term.ReadPassword(int(os.Stdin.Fd()))
+		fmt.Fprintln(command.ErrOrStderr())
+		if err != nil {
+			return "", fmt.Errorf("read the passphrase from the terminal (or pass --passphrase-file): %w", err)
+		}
+		answers = append(answers, string(answer))
+	}
+	if len(slices.Compact(answers)) > 1 {
+		return "", errors.New("the two passphrases differ; run the command again")
+	}
+	return answers[0], nil
+}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func newStudioLeaveCommand() *cobra.Command {
+	return attachAgentQuery(&cobra.Command{
+		Use:   "leave STUDIO",
+		Short: "Leave the consortium for good; STUDIO is this studio's ID, as confirmation",
+		Long: "Leave the consortium. The studio is dropped from its unfinished mixes, and the coordinator deletes its style heads.\n" +
+			"Finished generators stay on this machine and still draw. The command lists the studios that already hold its style.",
+		Example: "  sketchmix studio leave studio-07",
+		Args:    cobra.ExactArgs(1),
+	}, func(call agentCall) error {
+		status, err := call.agent.GetStatus(call.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		if err != nil {
+			return err
+		}
+		if status.Msg.GetStudio() != call.arguments[0] {
+			return fmt.Errorf("this agent belongs to %s, not %q; nothing was changed", status.Msg.GetStudio(), call.arguments[0])
+		}
+		response, err := call.agent.Leave(call.ctx, connect.NewRequest(&apiv1.LeaveRequest{}))
+		return printResponse(call, response, err, func(output io.Writer, response *apiv1.LeaveResponse) error {
+			_, err := fmt.Fprintf(output, "%s has left the consortium. Studios that already hold its style: %s.\n",
+				call.arguments[0], cmp.Or(strings.Join(response.GetStyleHolders(), ", "), "none"))
+			return err
+		})
+	})
+}

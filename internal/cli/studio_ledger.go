@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// ledgerLine is one line of `studio ledger --json`.
+type ledgerLine struct {
+	Time      time.Time `json:"time"`
+	Kind      string    `json:"kind"`
+	Mix       uint64    `json:"mix,omitempty"`
+	Round     uint32    `json:"round,omitempty"`
+	Tensors   []string  `json:"tensors,omitempty"`
+	SizeBytes uint64    `json:"size_bytes"`
+	Digest    string    `json:"sha256,omitempty"`
+}
+
+func newStudioLedgerCommand() *cobra.Command {
+	var since dayDuration
+	command := attachAgentQuery(&cobra.Command{
+		Use:     "ledger",
+		Short:   "List every byte that has left the studio: each delta, and the protocol's overhead per hour",
+		Long:    "List every byte that has left the studio, oldest first. --json prints one object per line.",
+		Example: "  sketchmix studio ledger --since 7d\n  sketchmix studio ledger --json > ledger.jsonl",
+		Args:    cobra.NoArgs,
+	}, func(call agentCall) error {
+		request := &apiv1.ReadLedgerRequest{}
+		if since != 0 {
+			request.SinceUnixMs = time.Now().Add(-time.Duration(since)).UnixMilli()
+		}
+		stream, err := call.agent.ReadLedger(call.ctx, connect.NewRequest(request))
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		output := bufio.NewWriter(call.output) // It keeps the first error for Flush.
+		return cmp.Or(printLedger(output, stream, call.printsJSON()), output.Flush())
+	})
+	command.Flags().Var(&since, "since", "list only this recent period, such as 90m or 7d (default: everything)")
+	return command
+}
+
+// printLedger uses fixed column widths, so that its memory does not grow with the ledger.
+func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.ReadLedgerResponse], printsJSON bool) error {
+	const format = "%-19v  %8v  %5v  %9v  %v\n"
+	text, encoder := output, json.NewEncoder(io.Discard)
+	if printsJSON {
+		text, encoder = io.Discard, json.NewEncoder(output)
+	}
+	fmt.Fprintf(text, format, "TIME", "MIX", "ROUND", "BYTES", "TENSORS")
+	bytesByKind := map[string]uint64{}
+	for stream.Receive() {
+		for _, entry := range stream.Msg().GetEntries() {
+			line := ledgerLine{time.UnixMilli(entry.GetUnixMs()), "delta", entry.GetMix(), entry.GetRound(), entry.GetTensors(), entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest())}
+			if line.Mix == 0 {
+				line.Kind = "overhead"
+				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes, "(overhead: TLS, framing, heartbeats, requests)")
+			} else {
+				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), line.Mix, line.Round, line.SizeBytes, strings.Join(line.Tensors, ","))
+			}
+			bytesByKind[line.Kind] += line.SizeBytes
+			if err := encoder.Encode(line); err != nil {
+				return err
+			}
+		}
+	}
+	if stream.Err() == nil {
+		fmt.Fprintf(text, "Total: %d bytes (%d in deltas, %d in overhead)\n", bytesByKind["delta"]+bytesByKind["overhead"], bytesByKind["delta"], bytesByKind["overhead"])
+	}
+	return stream.Err()
+}

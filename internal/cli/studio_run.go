@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio"
+)
+
+type studioRunOptions struct {
+	config                 studio.Config
+	modelNames             []string
+	historyPath, drawnData string
+	maxCoreCount           int
+}
+
+func newStudioRunCommand() *cobra.Command {
+	var options studioRunOptions
+	command := &cobra.Command{
+		Use:     "run",
+		Short:   "Run the studio's agent: train its mixes and serve the designers' commands",
+		Example: "  sketchmix studio run\n  sketchmix studio run --max-cores 4 --max-uplink-kbps 500 --proxy http://proxy.example.com:3128",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return runStudio(command, options) },
+	}
+	flags, config := command.Flags(), &options.config
+	flags.StringVar(&config.DataDirectory, "data", "", "`directory` with photos/ and sketches/ (default: the one given to studio join)")
+	flags.StringSliceVar(&options.modelNames, "models", nil, "built-in `models` to train; the first is the default of new mixes (default: the default model)")
+	flags.IntVar(&config.SlotCount, "slots", 0, "training tasks that run at once, each on one thread (default: half of the cores)")
+	flags.IntVar(&options.maxCoreCount, "max-cores", 0, "cap on the cores of all work, including image decoding and drawing (default: no cap)")
+	flags.IntVar(&config.MaxUplinkKbps, "max-uplink-kbps", 0, "cap on the uplink, in 1,000 bit/s (default: no cap)")
+	addProxyFlag(command)
+	flags.StringVar(&config.ListenAddress, "listen", "", "loopback `address` of the local API (default: 127.0.0.1 and a free port)")
+	flags.StringVar(&options.historyPath, "history", "", "`file` to which the traffic with the coordinator is appended, for sketchmix verify")
+	flags.Float64Var(&config.ComputeSlowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
+	flags.StringVar(&options.drawnData, "drawn-data", "", "simulation: render the data set from `SEED:STUDIO_INDEX:PAIR_COUNT`")
+	flags.BoolVar(&config.IsSynthetic, "synthetic", false, "simulation: serve the synthetic-N models and load no images")
+	command.MarkFlagsMutuallyExclusive("data", "drawn-data")
+	return command
+}
+
+func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
+	config := options.config
+	config.Home, config.Logger, config.ProxyURL = getHome(command), newLogger(command), command.Flag("proxy").Value.String()
+	if options.maxCoreCount < 0 {
+		return fmt.Errorf("--max-cores is %d, expected at least 1, or 0 for no cap", options.maxCoreCount)
+	}
+	if options.maxCoreCount > 0 {
+		runtime.GOMAXPROCS(min(options.maxCoreCount, runtime.NumCPU()))
+	}
+	if config.Models, err = studio.FindBuiltInModels(options.modelNames...); err != nil {
+		return err
+	}
+	if options.drawnData != "" {
+		if config.DrawnData, err = parseDrawnData(options.drawnData); err != nil {
+			return err
+		}
+	}
+	if options.historyPath != "" {
+		recorder, openErr := openStudioRecorder(config.Home, options.historyPath)
+		if openErr != nil {
+			return openErr
+		}
+		defer func() { err = errors.Join(err, recorder.Close()) }()
+		config.Observer = recorder
+	}
+	agent, err := studio.New(config)
+	if err != nil {
+		return err
+	}
+	return agent.Run(command.Context())
+}
+
+func openStudioRecorder(home, path string) (*history.Recorder, error) {
+	credentials, err := pki.OpenRoleCredentials(home, pki.RoleStudio)
+	if err != nil {
+		return nil, err
+	}
+	return history.OpenRecorder(path, credentials.GetIdentity().Name)
+}
+
+func parseDrawnData(text string) (*studio.DrawnData, error) {
+	const maxPairCount = 10_000_000
+	var drawn studio.DrawnData
+	_, err := fmt.Sscanf(text+"\n", "%d:%d:%d\n", &drawn.Seed, &drawn.StudioIndex, &drawn.PairCount)
+	if err != nil || drawn.StudioIndex < 0 || drawn.PairCount < 0 || drawn.PairCount > maxPairCount {
+		return nil, fmt.Errorf("--drawn-data is %q, expected SEED:STUDIO_INDEX:PAIR_COUNT such as 7:0:2000, with at most %d pairs", text, maxPairCount)
+	}
+	return &drawn, nil
+}

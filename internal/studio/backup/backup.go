@@ -1,0 +1,133 @@
+// Package backup writes and restores the archive of a studio: its identity and its store, and none of its images.
+//
+// An archive is a sequence of size-delimited storepb.BackupRecord messages. The commands encrypt it with age, which also
+// detects a truncated or altered file.
+package backup
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+const maxRecordBytes = 1 << 30
+
+// WriteArchive writes the identity in home, without excludedFiles, and a snapshot of records.
+func WriteArchive(output io.Writer, home string, records *store.Store, excludedFiles ...string) error {
+	writeRecord := func(record *storepb.BackupRecord) error {
+		_, err := protodelim.MarshalTo(output, record)
+		return err
+	}
+	if err := writeRecord(&storepb.BackupRecord{FormatVersion: store.FormatVersion, Owner: records.GetOwner()}); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(pki.GetIdentityDirectory(home))
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.IsDir() || strings.HasPrefix(entry.Name(), ".") || slices.Contains(excludedFiles, entry.Name()) {
+			continue
+		}
+		contents, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(home), entry.Name()))
+		if err != nil {
+			return err
+		}
+		if err := writeRecord(&storepb.BackupRecord{FileName: entry.Name(), Value: contents}); err != nil {
+			return err
+		}
+	}
+	return records.ExportRecords(func(key, value []byte) error { return writeRecord(&storepb.BackupRecord{Key: key, Value: value}) })
+}
+
+// RestoreArchive restores an archive into home, which must have no store. It never replaces a file: if the studio has
+// enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
+func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err error) {
+	if _, err := os.Stat(store.GetDirectory(home)); err == nil {
+		return false, fmt.Errorf("%s exists and may hold generators; restore into another --home, or move that directory away", store.GetDirectory(home))
+	}
+	if err := os.MkdirAll(pki.GetStateDirectory(home), 0o700); err != nil {
+		return false, err
+	}
+	staging, err := os.MkdirTemp(home, ".restore-")
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
+	if err := extractArchive(bufio.NewReader(input), staging); err != nil {
+		return false, fmt.Errorf("read the backup: %w", err)
+	}
+	if isIdentityRestored, err = installIdentity(staging, home); err != nil {
+		return false, err
+	}
+	return isIdentityRestored, atomicfile.Rename(store.GetDirectory(staging), store.GetDirectory(home))
+}
+
+func installIdentity(staging, home string) (bool, error) {
+	archived, err := pki.OpenCredentials(staging)
+	if err != nil {
+		return false, err
+	}
+	existing, err := pki.OpenCredentials(home)
+	if errors.Is(err, pki.ErrNoIdentity) {
+		return true, atomicfile.Rename(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home))
+	}
+	if err == nil && (existing.GetIdentity().Name != archived.GetIdentity().Name || existing.GetAuthorityID() != archived.GetAuthorityID()) {
+		err = fmt.Errorf("the backup is of %s in consortium %s, but %s belongs to %s in consortium %s; use another --home",
+			archived.GetIdentity().Name, archived.GetAuthorityID(), home, existing.GetIdentity().Name, existing.GetAuthorityID())
+	}
+	return false, err
+}
+
+func extractArchive(input *bufio.Reader, home string) (err error) {
+	options := protodelim.UnmarshalOptions{MaxSize: maxRecordBytes}
+	record := &storepb.BackupRecord{}
+	if err := options.UnmarshalFrom(input, record); err != nil {
+		return err
+	}
+	if version := record.GetFormatVersion(); version == 0 || version > store.FormatVersion {
+		return fmt.Errorf("its format version is %d, expected 1 to %d; a newer backup needs a newer sketchmix", version, store.FormatVersion)
+	}
+	if err := os.Mkdir(pki.GetIdentityDirectory(home), 0o700); err != nil {
+		return err
+	}
+	records, err := store.Open(vfs.Default, store.GetDirectory(home), record.GetOwner(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, records.Close()) }()
+	for err == nil {
+		if _, err := input.Peek(1); err == io.EOF { //nolint:errorlint // A wrapped io.EOF reports a truncated file.
+			return nil
+		}
+		if err = options.UnmarshalFrom(input, record); err == nil {
+			err = extractRecord(record, home, records)
+		}
+	}
+	return err
+}
+
+func extractRecord(record *storepb.BackupRecord, home string, records *store.Store) error {
+	switch name := record.GetFileName(); {
+	case len(record.GetKey()) > 0:
+		return records.ImportRecord(record.GetKey(), record.GetValue())
+	case !filepath.IsLocal(name) || name != filepath.Base(name):
+		return fmt.Errorf("file name %q is not allowed", name)
+	default:
+		return atomicfile.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), name), record.GetValue())
+	}
+}

@@ -1,0 +1,131 @@
+package studio
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// catalog holds the enabled models and their trainers. The agent never takes a manifest from the coordinator, so the
+// coordinator cannot choose which tensors leave the studio.
+type catalog struct {
+	isSynthetic bool
+	observer    client.Observer
+
+	mutex   sync.Mutex
+	layouts map[string]*model.Layout
+	data    trainingData
+}
+
+// trainingData is the result of one load of the data set. It is immutable.
+type trainingData struct {
+	// trainers is empty until a usable data set has been loaded.
+	trainers  map[string]training.Trainer
+	pairCount int
+	// fingerprint identifies the files of the latest load.
+	fingerprint string
+	// problem says why the latest load gave no usable data set.
+	problem string
+	// isPretrained is set once every model's base generator is stored.
+	isPretrained bool
+}
+
+func newCatalog(config Config) (*catalog, error) {
+	models := &catalog{isSynthetic: config.IsSynthetic, observer: config.Observer, layouts: map[string]*model.Layout{}}
+	for _, enabled := range config.Models {
+		if _, err := models.addModel(enabled.Definition); err != nil {
+			return nil, err
+		}
+	}
+	return models, nil
+}
+
+func (c *catalog) addModel(definition *apiv1.Model) (*model.Layout, error) {
+	layout, err := model.NewLayout(definition)
+	if err != nil {
+		return nil, err
+	}
+	if c.observer != nil {
+		c.observer.ObserveModel(definition)
+	}
+	c.layouts[definition.GetManifest().GetName()] = layout
+	return layout, nil
+}
+
+// findLayout returns the layout of an enabled model.
+func (c *catalog) findLayout(name string) (*model.Layout, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if layout := c.layouts[name]; layout != nil {
+		return layout, nil
+	}
+	suffix, hasPrefix := strings.CutPrefix(name, "synthetic-")
+	deltaBytes, err := strconv.Atoi(suffix)
+	if !c.isSynthetic || !hasPrefix || err != nil || strconv.Itoa(deltaBytes) != suffix {
+		return nil, fmt.Errorf("model %q is not enabled; the studio's owner enables it with `studio run --models`", name)
+	}
+	definition, err := model.NewSyntheticModel(deltaBytes)
+	if err != nil {
+		return nil, err
+	}
+	return c.addModel(definition)
+}
+
+// findMixLayout returns the layout of a mix's model, after checking that the coordinator's model is the same.
+func (c *catalog) findMixLayout(spec *apiv1.MixSpec) (*model.Layout, error) {
+	name := spec.GetRequest().GetModel()
+	layout, err := c.findLayout(name)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(model.HashGenesis(spec.GetNumber(), spec.GetRequest(), layout.GetDigest()), spec.GetGenesisHash()) {
+		return nil, fmt.Errorf("the agent's model %q differs from the coordinator's; install the consortium's release of sketchmix", name)
+	}
+	return layout, nil
+}
+
+func (c *catalog) getData() trainingData {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.data
+}
+
+func (c *catalog) setData(data trainingData) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.data = data
+}
+
+func (c *catalog) findTrainer(name string) (training.Trainer, error) {
+	if trainer := c.getData().trainers[name]; trainer != nil {
+		return trainer, nil
+	}
+	return nil, fmt.Errorf("model %q has no trainer, because no usable data set is loaded", name)
+}
+
+// estimateDeltaBytes assumes 2 bits for each weight of the phase.
+func estimateDeltaBytes(layout *model.Layout, phase uint32, budgetBytes int) int {
+	weightCount := 0
+	for _, tensor := range layout.GetManifest().GetTensors() {
+		if slices.Contains(getPhaseTensors(layout, phase), tensor.GetName()) {
+			size := 1
+			for _, extent := range tensor.GetShape() {
+				size *= int(extent)
+			}
+			weightCount += size
+		}
+	}
+	return min(weightCount/4, budgetBytes)
+}
+
+func getPhaseTensors(layout *model.Layout, phase uint32) []string {
+	return layout.GetManifest().GetPhases()[phase].GetTensors()
+}

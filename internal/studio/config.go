@@ -1,0 +1,96 @@
+package studio
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"runtime"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+const (
+	maxSlotCount = 1024
+	// minUplinkKbps leaves room for heartbeats and handshakes.
+	minUplinkKbps = 16
+)
+
+// Config configures an Agent. Only Home is required.
+type Config struct {
+	// Home holds the identity that `studio join` created, and the state directory.
+	Home string
+	// DataDirectory overrides the directory that was given to `studio join`.
+	DataDirectory string
+	// Models are the enabled models. The first is the default. Empty selects the built-in default model.
+	Models []Model
+	// SlotCount is the number of tasks that train at once. 0 selects half of the machine's logical cores.
+	SlotCount int
+	// MaxUplinkKbps caps the uplink, in units of 1,000 bit/s. 0 means no cap.
+	MaxUplinkKbps int
+	// ProxyURL is an HTTP CONNECT proxy for the connection to the coordinator.
+	ProxyURL string
+	// ListenAddress is the loopback address of the local API. Empty selects a free port.
+	ListenAddress string
+	// Observer, if set, records the traffic with the coordinator.
+	Observer client.Observer
+	// Logger is nil to discard logs.
+	Logger *slog.Logger
+
+	// The remaining fields are for simulation. Any of them also enables AgentService.SetStalled.
+
+	// ComputeSlowdown makes a task hold its slot for this multiple of its CPU time.
+	ComputeSlowdown float64
+	// DrawnData replaces the data directory with rendered pairs.
+	DrawnData *DrawnData
+	// IsSynthetic serves the "synthetic-N" models instead of Models, and loads no images.
+	IsSynthetic bool
+}
+
+// DrawnData selects the pairs of one simulated studio.
+type DrawnData struct {
+	Seed        uint64
+	StudioIndex int
+	PairCount   int
+}
+
+// Model is a model that the agent can train.
+type Model struct {
+	// Definition must equal the model that the coordinator has registered under the same name.
+	Definition *apiv1.Model
+	// ImageSize is the width and height of the pairs that NewTrainer takes.
+	ImageSize  int
+	NewTrainer func(*dataset.Pairs) (training.Trainer, error)
+}
+
+func (c *Config) isSimulated() bool {
+	return c.ComputeSlowdown != 0 || c.DrawnData != nil || c.IsSynthetic
+}
+
+func (c *Config) applyDefaults(joinedDataDirectory string) error {
+	c.DataDirectory = cmp.Or(c.DataDirectory, joinedDataDirectory)
+	c.SlotCount = cmp.Or(c.SlotCount, max(1, runtime.GOMAXPROCS(0)/2))
+	c.ListenAddress = cmp.Or(c.ListenAddress, "127.0.0.1:0")
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	switch {
+	case c.SlotCount < 1 || c.SlotCount > maxSlotCount:
+		return fmt.Errorf("--slots is %d, expected 1 to %d", c.SlotCount, maxSlotCount)
+	case c.MaxUplinkKbps != 0 && c.MaxUplinkKbps < minUplinkKbps:
+		return fmt.Errorf("--max-uplink-kbps is %d, expected at least %d, or 0 for no cap", c.MaxUplinkKbps, minUplinkKbps)
+	case c.ComputeSlowdown != 0 && !(c.ComputeSlowdown >= 1 && !math.IsInf(c.ComputeSlowdown, 0)):
+		return fmt.Errorf("--compute-slowdown is %g, expected a finite number of at least 1", c.ComputeSlowdown)
+	case c.IsSynthetic:
+		c.Models = nil
+	case c.DataDirectory == "" && c.DrawnData == nil:
+		return errors.New("the studio has no data directory; pass --data DIR, where DIR holds photos/ and sketches/")
+	case len(c.Models) == 0:
+		var err error
+		c.Models, err = FindBuiltInModels()
+		return err
+	}
+	return nil
+}

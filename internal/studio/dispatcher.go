@@ -1,0 +1,188 @@
+package studio
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+)
+
+// The values of TaskStatistics.kind.
+const (
+	taskPretrain       = "pretrain"
+	taskAveragedRound  = "averaged_round"
+	taskPerMemberRound = "per_member_round"
+	taskGenerator      = "generator"
+)
+
+// maxAttemptCount bounds the executions of a task that fails or diverges.
+const maxAttemptCount = 3
+
+// suspension is a bit set of reasons not to start training tasks.
+type suspension uint8
+
+const (
+	suspendedForData suspension = 1 << iota
+	suspendedForSimulation
+)
+
+// dispatcher connects the scheduler to goroutines, executors and the clock.
+type dispatcher struct {
+	// freeSlots holds the executor of each slot that is not in use.
+	freeSlots     chan executor.Executor
+	reportBacklog func(time.Duration)
+
+	mutex     sync.Mutex
+	scheduler *scheduler.Scheduler
+	// grants holds a channel for each queued job. It is closed when the job is dispatched.
+	grants           map[*scheduler.Job]chan struct{}
+	suspensions      suspension
+	statistics       map[string]*apiv1.TaskStatistics
+	grantedSkipCount uint64
+}
+
+func newDispatcher(local executor.Executor, slotCount int, reportBacklog func(time.Duration)) *dispatcher {
+	freeSlots := make(chan executor.Executor, slotCount)
+	for range slotCount {
+		freeSlots <- local
+	}
+	return &dispatcher{
+		freeSlots: freeSlots, reportBacklog: reportBacklog, scheduler: scheduler.New(slotCount),
+		grants: map[*scheduler.Job]chan struct{}{}, statistics: map[string]*apiv1.TaskStatistics{},
+	}
+}
+
+// trainWithRetry calls train in a slot until it succeeds, at most maxAttemptCount times. The caller removes job.
+func (a *Agent) trainWithRetry(ctx context.Context, job *scheduler.Job, kind string, train func(slot executor.Executor, attempt int) (time.Duration, error)) error {
+	for attempt := 1; ; attempt++ {
+		err := a.dispatcher.runInSlot(ctx, job, kind, func(slot executor.Executor) (time.Duration, error) { return train(slot, attempt) })
+		if err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		a.logger.Warn("training failed", "mix", job.Mix, "task", kind, "attempt", attempt, "error", err)
+		if attempt == maxAttemptCount {
+			return fmt.Errorf("training failed %d times: %w", attempt, err)
+		}
+	}
+}
+
+// runInSlot waits for a slot and calls run, which returns its CPU time.
+func (d *dispatcher) runInSlot(ctx context.Context, job *scheduler.Job, kind string, run func(executor.Executor) (time.Duration, error)) error {
+	if err := d.waitForGrant(ctx, job, func(now time.Time) { d.scheduler.QueueCompute(job, now) }); err != nil {
+		return err
+	}
+	slot := <-d.freeSlots
+	cpuTime, err := run(slot)
+	d.freeSlots <- slot
+	d.updateScheduler(func(now time.Time) {
+		d.scheduler.FinishCompute(job, err == nil, now)
+		d.recordTask(kind, cpuTime, err == nil)
+	})
+	return err
+}
+
+// runOnUplink waits until job may upload, and calls upload.
+func (d *dispatcher) runOnUplink(ctx context.Context, job *scheduler.Job, sizeBytes int, upload func() error) error {
+	if err := d.waitForGrant(ctx, job, func(now time.Time) { d.scheduler.QueueUpload(job, sizeBytes, now) }); err != nil {
+		return err
+	}
+	err := upload()
+	d.updateScheduler(func(now time.Time) { d.scheduler.FinishUpload(job, err == nil, now) })
+	return err
+}
+
+func (d *dispatcher) waitForGrant(ctx context.Context, job *scheduler.Job, queue func(now time.Time)) error {
+	grant := make(chan struct{})
+	d.updateScheduler(func(now time.Time) {
+		d.grants[job] = grant
+		queue(now)
+	})
+	select {
+	case <-grant:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		d.removeJob(job)
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (d *dispatcher) removeJob(job *scheduler.Job) {
+	d.updateScheduler(func(time.Time) {
+		delete(d.grants, job)
+		d.scheduler.Remove(job)
+	})
+}
+
+func (d *dispatcher) setSuspended(reason suspension, isSuspended bool) {
+	d.updateScheduler(func(time.Time) {
+		d.suspensions &^= reason
+		if isSuspended {
+			d.suspensions |= reason
+		}
+		d.scheduler.SetSuspended(d.suspensions != 0)
+	})
+}
+
+func (d *dispatcher) updateScheduler(update func(now time.Time)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	update(now)
+	for _, job := range slices.Concat(d.scheduler.Dispatch(now)) {
+		close(d.grants[job])
+		delete(d.grants, job)
+	}
+	d.reportBacklog(d.scheduler.EstimateBacklog(now))
+}
+
+func (d *dispatcher) shouldSkip(job *scheduler.Job) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.scheduler.ShouldSkip(job, time.Now())
+}
+
+func (d *dispatcher) estimateCompute(job *scheduler.Job) time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.scheduler.EstimateCompute(job)
+}
+
+func (d *dispatcher) recordGrantedSkip() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.grantedSkipCount++
+}
+
+func (d *dispatcher) recordTask(kind string, cpuTime time.Duration, isCompleted bool) {
+	if d.statistics[kind] == nil {
+		d.statistics[kind] = &apiv1.TaskStatistics{Kind: kind}
+	}
+	statistics := d.statistics[kind]
+	statistics.CpuSeconds += cpuTime.Seconds()
+	if isCompleted {
+		statistics.CompletedCount++
+	} else {
+		statistics.AbortedCount++
+	}
+}
+
+// fillStatus sets the fields of status that describe the scheduled work.
+func (d *dispatcher) fillStatus(status *apiv1.AgentStatus) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	status.BacklogMs = uint32(d.scheduler.EstimateBacklog(time.Now()).Milliseconds())
+	status.GrantedSkipCount = d.grantedSkipCount
+	for _, kind := range slices.Sorted(maps.Keys(d.statistics)) {
+		status.Tasks = append(status.Tasks, proto.CloneOf(d.statistics[kind]))
+	}
+}

@@ -1,0 +1,185 @@
+// Package drawing turns photo files into sketch files with a stored generator, and exports the generator.
+package drawing
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+const (
+	// MaxPhotoCount and MaxPhotoBytes bound one DrawRequest.
+	MaxPhotoCount = 1024
+	MaxPhotoBytes = 128 << 20
+	// maxChunkSize is the most photos in one forward pass.
+	maxChunkSize = 32
+	// pngHeaderBytes is the size of the signature and the IHDR chunk, which must come first.
+	pngHeaderBytes = 33
+	mixIDKey       = "sketchmix_mix_id"
+)
+
+// DrawSketches draws each photo of request. A photo that cannot be decoded gives a Sketch with an error.
+func DrawSketches(ctx context.Context, spec *apiv1.MixSpec, stored *storepb.Generator, request *apiv1.DrawRequest) ([]*apiv1.Sketch, error) {
+	photos := request.GetPhotos()
+	if len(photos) > MaxPhotoCount {
+		return nil, apiv1.NewInvalidRequest("the request has %d photos, expected at most %d", len(photos), MaxPhotoCount)
+	}
+	weights, err := resolveWeights(stored.GetInfo(), request.GetWeights())
+	if err != nil {
+		return nil, err
+	}
+	generator, err := loadGenerator(spec, stored)
+	if err != nil {
+		return nil, err
+	}
+	sketchRenderer := renderer{generator: generator, weights: weights, seed: request.GetSeed(), textChunks: encodeTextChunks(buildMetadata(spec, stored.GetInfo(), weights))}
+	sketches := make([]*apiv1.Sketch, len(photos))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	chunkSize := min(maxChunkSize, 1+len(photos)/runtime.GOMAXPROCS(0))
+	for first := 0; first < len(photos) && ctx.Err() == nil; first += chunkSize {
+		last := min(first+chunkSize, len(photos))
+		group.Go(func() error { return sketchRenderer.drawChunk(photos[first:last], sketches[first:last]) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return sketches, ctx.Err()
+}
+
+func loadGenerator(spec *apiv1.MixSpec, stored *storepb.Generator) (*gan.Generator, error) {
+	if _, isBuiltIn := gan.GetImageSize(spec.GetRequest().GetModel()); !isBuiltIn {
+		return nil, apiv1.NewInvalidRequest("mix %q uses model %q, whose generators this agent cannot read", spec.GetRequest().GetId(), spec.GetRequest().GetModel())
+	}
+	return gan.LoadGenerator(stored.GetGenerator())
+}
+
+// resolveWeights returns weights that sum to 1, or nil for the mix's own blend.
+func resolveWeights(info *apiv1.GeneratorInfo, requested []*apiv1.StudioWeight) (map[string]float64, error) {
+	if len(requested) == 0 {
+		return nil, nil
+	}
+	members := collectWeights(info)
+	weights, total := map[string]float64{}, 0.0
+	for _, entry := range requested {
+		studio, weight := entry.GetStudio(), entry.GetWeight()
+		if _, isMember := members[studio]; !isMember {
+			return nil, apiv1.NewInvalidRequest("the generator has no style of %q; it has %s", studio, strings.Join(slices.Sorted(maps.Keys(members)), ", "))
+		}
+		if _, isRepeated := weights[studio]; isRepeated {
+			return nil, apiv1.NewInvalidRequest("the weights name %s twice", studio)
+		}
+		if !(weight >= 0 && weight <= apiv1.MaxRelativeWeight) {
+			return nil, apiv1.NewInvalidRequest("the weight of %s is %g, expected 0 to %g", studio, weight, apiv1.MaxRelativeWeight)
+		}
+		weights[studio] = weight
+		total += weight
+	}
+	if total == 0 {
+		return nil, apiv1.NewInvalidRequest("all weights are 0, expected at least one positive weight")
+	}
+	for studio := range weights {
+		weights[studio] /= total
+	}
+	return weights, nil
+}
+
+func collectWeights(info *apiv1.GeneratorInfo) map[string]float64 {
+	weights := map[string]float64{}
+	for _, style := range info.GetStyles() {
+		weights[style.GetStudio()] = style.GetWeight()
+	}
+	return weights
+}
+
+// buildMetadata returns the provenance of a sketch or an export. Nil weights are those of the mix.
+func buildMetadata(spec *apiv1.MixSpec, info *apiv1.GeneratorInfo, weights map[string]float64) map[string]string {
+	if weights == nil {
+		weights = collectWeights(info)
+	}
+	var shares []string
+	for _, style := range info.GetStyles() {
+		shares = append(shares, fmt.Sprintf("%s=%.6g", style.GetStudio(), weights[style.GetStudio()]))
+	}
+	metadata := map[string]string{
+		mixIDKey:               spec.GetRequest().GetId(),
+		"sketchmix_mix_number": strconv.FormatUint(spec.GetNumber(), 10),
+		"sketchmix_model":      spec.GetRequest().GetModel(),
+		"sketchmix_version":    strconv.Itoa(int(info.GetVersion())),
+		"sketchmix_weights":    strings.Join(shares, ","),
+	}
+	if info.GetDurableUnixMs() == 0 {
+		metadata["sketchmix_preview"] = "true"
+	}
+	return metadata
+}
+
+type renderer struct {
+	generator  *gan.Generator
+	weights    map[string]float64
+	seed       uint64
+	textChunks []byte
+}
+
+func (r renderer) drawChunk(files [][]byte, sketches []*apiv1.Sketch) error {
+	size := r.generator.GetImageSize()
+	var photos []uint8
+	var decodedIndices []int
+	for i, file := range files {
+		photo, err := dataset.ReadPhoto(bytes.NewReader(file), size)
+		if err != nil {
+			sketches[i] = &apiv1.Sketch{Error: strings.ToValidUTF8(err.Error(), "?")}
+			continue
+		}
+		photos, decodedIndices = append(photos, photo...), append(decodedIndices, i)
+	}
+	if len(photos) == 0 {
+		return nil
+	}
+	ink, err := r.generator.Draw(photos, r.weights, r.seed)
+	if err != nil {
+		return err
+	}
+	var encoded bytes.Buffer
+	for position, index := range decodedIndices {
+		encoded.Reset()
+		if err := dataset.WriteSketch(&encoded, ink[position*size*size:][:size*size], size); err != nil {
+			return err
+		}
+		sketches[index] = &apiv1.Sketch{Png: slices.Concat(encoded.Bytes()[:pngHeaderBytes], r.textChunks, encoded.Bytes()[pngHeaderBytes:])}
+	}
+	return nil
+}
+
+// encodeTextChunks returns one PNG tEXt chunk per entry. The coordinator restricts IDs and names to ASCII.
+func encodeTextChunks(metadata map[string]string) []byte {
+	var chunks []byte
+	for _, key := range slices.Sorted(maps.Keys(metadata)) {
+		body := []byte("tEXt" + key + "\x00" + metadata[key])
+		chunks = append(binary.BigEndian.AppendUint32(chunks, uint32(len(body)-len("tEXt"))), body...)
+		chunks = binary.BigEndian.AppendUint32(chunks, crc32.ChecksumIEEE(body))
+	}
+	return chunks
+}
+
+// SketchPrefixBytes is how much of a file IsSketch needs.
+const SketchPrefixBytes = pngHeaderBytes + 8 + len(mixIDKey)
+
+// IsSketch reports whether a file that begins with prefix was written by DrawSketches.
+func IsSketch(prefix []byte) bool {
+	return len(prefix) >= SketchPrefixBytes && string(prefix[pngHeaderBytes+4:SketchPrefixBytes]) == "tEXt"+mixIDKey
+}

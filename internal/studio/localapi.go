@@ -1,0 +1,156 @@
+package studio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+)
+
+// maxRequestBytes allows for the base64 encoding of the photos in a JSON request.
+const maxRequestBytes = drawing.MaxPhotoBytes*4/3 + 1<<20
+
+// designerProcedures are the calls that need no owner. Any other call does, including one that is added later.
+var designerProcedures = map[string]bool{
+	apiv1connect.AgentServiceGetStatusProcedure:       true,
+	apiv1connect.AgentServiceCreateMixProcedure:       true,
+	apiv1connect.AgentServiceGetMixProcedure:          true,
+	apiv1connect.AgentServiceListMixesProcedure:       true,
+	apiv1connect.AgentServiceWatchMixesProcedure:      true,
+	apiv1connect.AgentServiceCancelMixProcedure:       true,
+	apiv1connect.AgentServiceFinishMixProcedure:       true,
+	apiv1connect.AgentServiceRenameMixProcedure:       true,
+	apiv1connect.AgentServiceDeleteMixProcedure:       true,
+	apiv1connect.AgentServiceExportGeneratorProcedure: true,
+	apiv1connect.AgentServiceDrawProcedure:            true,
+	apiv1connect.AgentServiceListPartnersProcedure:    true,
+}
+
+type accountKey struct{}
+
+// getAccount returns the caller of a request.
+func getAccount(ctx context.Context) *apiv1.Account {
+	caller, _ := ctx.Value(accountKey{}).(*apiv1.Account)
+	return caller
+}
+
+func isOwner(caller *apiv1.Account) bool {
+	return caller.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER
+}
+
+func isLoopbackHost(hostAndPort string) bool {
+	host := (&url.URL{Host: hostAndPort}).Hostname()
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || (err == nil && address.IsLoopback())
+}
+
+// GetURL returns the URL of the local API.
+func (a *Agent) GetURL() string { return "http://" + a.listener.Addr().String() }
+
+func (a *Agent) listen() (err error) {
+	if !isLoopbackHost(a.config.ListenAddress) {
+		return fmt.Errorf("--listen is %q, expected a loopback address such as 127.0.0.1:7460, because the local API is not encrypted", a.config.ListenAddress)
+	}
+	if a.listener, err = net.Listen("tcp", a.config.ListenAddress); err != nil {
+		return fmt.Errorf("local API (choose another address with --listen): %w", err)
+	}
+	if err := atomicfile.WriteFile(agentclient.GetAddressPath(a.config.Home), []byte(a.GetURL()+"\n")); err != nil {
+		return errors.Join(err, a.listener.Close())
+	}
+	return nil
+}
+
+// serveLocalAPI returns once the agent has stopped and every request has ended.
+func (a *Agent) serveLocalAPI() {
+	path, service := apiv1connect.NewAgentServiceHandler(&agentService{a},
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(refusalEncoder{}))
+	mux := http.NewServeMux()
+	mux.Handle(path, a.requireAccount(service))
+	// Each request holds a read lock, so that the store is not closed under it.
+	var requests sync.RWMutex
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !requests.TryRLock() {
+				panic(http.ErrAbortHandler)
+			}
+			defer requests.RUnlock()
+			if origin := request.Header.Get("Origin"); !isLoopbackHost(request.Host) || (origin != "" && origin != "http://"+request.Host) {
+				http.Error(writer, "the local API accepts only a loopback Host header and its own Origin", http.StatusForbidden)
+				return
+			}
+			mux.ServeHTTP(writer, request)
+		}),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		BaseContext: func(net.Listener) context.Context { return a.ctx },
+	}
+	a.logger.Info("local API is listening", "url", a.GetURL())
+	a.startGoroutine(func(context.Context) error { return server.Serve(a.listener) })
+	<-a.ctx.Done()
+	_ = os.Remove(agentclient.GetAddressPath(a.config.Home)) // A stale file gives a command a connection error.
+	_ = server.Close()
+	requests.Lock()
+}
+
+// requireAccount authenticates and authorizes a request before its body is read.
+func (a *Agent) requireAccount(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller := a.accounts.FindAccount(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+		switch {
+		case caller == nil:
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated,
+				errors.New("the token belongs to no account; the studio's owner creates one with `sketchmix studio account add`")))
+		case !isOwner(caller) && !designerProcedures[request.URL.Path]:
+			_ = errorWriter.Write(writer, request, rpc.EncodeRefusal(newOwnerRefusal(caller, "do this")))
+		default:
+			next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), accountKey{}, caller)))
+		}
+	})
+}
+
+func newOwnerRefusal(caller *apiv1.Account, action string) *apiv1.Refusal {
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "account %q is a designer, and only an owner may %s", caller.GetName(), action)
+}
+
+// refusalEncoder gives a handler's refusal its status code and its error detail.
+type refusalEncoder struct{}
+
+func encodeError(err error) error {
+	if refusal := apiv1.FindRefusal(err); refusal != nil {
+		return rpc.EncodeRefusal(refusal)
+	}
+	return err
+}
+
+func (refusalEncoder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, encodeError(err)
+	}
+}
+
+func (refusalEncoder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return encodeError(next(ctx, stream))
+	}
+}
+
+func (refusalEncoder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}

@@ -1,0 +1,254 @@
+package studio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// maxReasonBytes is the coordinator's limit on DropMembersRequest.reason.
+const maxReasonBytes = 256
+
+type workKind int
+
+const (
+	workNone workKind = iota
+	workDelta
+	workGenerator
+	workWithdrawal
+)
+
+// workKey identifies a piece of work. Work continues across events for as long as its key stays the same.
+type workKey struct {
+	kind workKind
+	// phase and base identify a delta, as in storepb.Delta. For a generator, base is the final version.
+	phase, base uint32
+	// activeCount identifies the styles of a generator, because members are only ever dropped.
+	activeCount int
+}
+
+// liveMix is a mix that has not ended. The agent's mutex guards its mutable fields.
+type liveMix struct {
+	agent       *Agent
+	spec        *apiv1.MixSpec
+	memberIndex int
+	// layout is nil if the model is not enabled. failure is then set.
+	layout *model.Layout
+	// ctx ends with the mix.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	record *storepb.MixRecord
+	// isCurrent is set once this process has received a status that is no older than the stored one.
+	isCurrent bool
+	chain     *chain
+	// changed is closed and replaced whenever the status or the chain changes.
+	changed chan struct{}
+	// failure says why this studio cannot take part any longer.
+	failure    string
+	workKey    workKey
+	cancelWork context.CancelFunc
+	// upload is the latest upload, until reconcileUpload has cancelled or released it.
+	upload *openUpload
+	// skipRound is the latest round for which a skip was requested.
+	skipRound  uint32
+	localState []byte
+	// preview is the latest intermediate generator, and generatorFraction is how far its training had come.
+	preview           *storepb.Generator
+	generatorFraction float64
+	// The mix was running at paceVersion at paceStart, and has been since. paceStart is zero otherwise.
+	paceStart   time.Time
+	paceVersion uint32
+}
+
+func (a *Agent) addLiveMix(record *storepb.MixRecord) *liveMix {
+	spec := record.GetMix().GetSpec()
+	mix := &liveMix{agent: a, spec: spec, memberIndex: spec.FindMember(a.studio), record: record, changed: make(chan struct{}), cancelWork: func() {}}
+	mix.ctx, mix.cancel = context.WithCancel(a.ctx)
+	var err error
+	if mix.layout, err = a.catalog.findMixLayout(spec); err != nil {
+		mix.failure = err.Error()
+	}
+	mix.chain = a.newChain(spec, mix.layout)
+	a.liveMixes[spec.GetNumber()] = mix
+	return mix
+}
+
+func (m *liveMix) getStatus() *apiv1.MixStatus { return m.record.GetMix().GetStatus() }
+
+func (m *liveMix) getMember() *apiv1.MemberStatus { return m.getStatus().GetMembers()[m.memberIndex] }
+
+func (m *liveMix) applyEvent(event client.Event) error {
+	latest := &apiv1.Mix{Spec: m.spec, Status: event.Status}
+	if err := m.agent.validateMix(latest); err != nil {
+		return err
+	}
+	var err error
+	if event.Checkpoint != nil {
+		err = m.applyLink(&apiv1.GetVersionsResponse{Checkpoint: event.Checkpoint})
+	}
+	for _, version := range event.Versions {
+		err = errors.Join(err, m.applyLink(&apiv1.GetVersionsResponse{Version: version}))
+	}
+	if held := m.getStatus(); event.Status.GetVersion() >= held.GetVersion() && event.Status.GetRound() >= held.GetRound() {
+		m.isCurrent = true
+		record := proto.CloneOf(m.record)
+		record.Mix = latest
+		err = errors.Join(err, m.agent.saveRecord(record))
+		m.updatePace()
+	}
+	m.reconcile()
+	return err
+}
+
+// applyLink returns only errors of the store. A link that does not verify makes the studio leave the mix.
+func (m *liveMix) applyLink(link *apiv1.GetVersionsResponse) error {
+	if getReceipt(link).GetVersion() <= m.chain.version {
+		return nil
+	}
+	if err := m.chain.applyLink(link); err != nil {
+		m.failure = cmp.Or(m.failure, err.Error())
+		return nil
+	}
+	return m.agent.store.PutVersion(m.spec.GetNumber(), m.chain.version, m.chain.getStoredForm(link))
+}
+
+func (m *liveMix) updatePace() {
+	if m.getStatus().GetState() != apiv1.MixState_MIX_STATE_RUNNING {
+		m.paceStart = time.Time{}
+	} else if m.paceStart.IsZero() {
+		m.paceStart, m.paceVersion = time.Now(), m.getStatus().GetVersion()
+	}
+}
+
+// reconcile aborts the work that the mix no longer needs and starts the work that it does. The caller holds the mutex.
+// So a goroutine that holds the mutex and whose ctx is not done knows that its work is still needed.
+func (m *liveMix) reconcile() {
+	key, reason := m.selectWork()
+	m.reconcileUpload(key)
+	close(m.changed)
+	m.changed = make(chan struct{})
+	if key == m.workKey {
+		return
+	}
+	m.cancelWork()
+	ctx, cancel := context.WithCancel(m.ctx)
+	m.workKey, m.cancelWork = key, cancel
+	switch key.kind {
+	case workDelta:
+		m.startWork(ctx, func() error { return m.deliverDelta(ctx, key) })
+	case workGenerator:
+		m.startWork(ctx, func() error { return m.deliverGenerator(ctx) })
+	case workWithdrawal:
+		m.agent.goroutines.Go(func() { m.withdrawFromMix(ctx, reason) })
+	case workNone:
+	}
+}
+
+// selectWork returns the work that the status asks of this studio and, for a withdrawal, the reason.
+func (m *liveMix) selectWork() (workKey, string) {
+	status, member, isRequester := m.getStatus(), m.getMember(), m.memberIndex == 0
+	if !m.isCurrent || !member.IsActive() {
+		return workKey{}, ""
+	}
+	if reason := m.findWithdrawalReason(); reason != "" {
+		return workKey{kind: workWithdrawal}, reason
+	}
+	role := member.GetRole()
+	switch {
+	case status.GetHasFinishedRounds() && isRequester:
+		return workKey{kind: workGenerator, base: status.GetVersion(), activeCount: countActiveMembers(status)}, ""
+	case role != apiv1.MemberRole_MEMBER_ROLE_EXPECTED && role != apiv1.MemberRole_MEMBER_ROLE_OPTIONAL:
+		return workKey{}, ""
+	case !isRequester && (member.GetNeedsApproval() || m.agent.consent.isApprovalPending()):
+		return workKey{}, ""
+	case m.layout.IsPerMember(status.GetPhase()):
+		return workKey{kind: workDelta, phase: status.GetPhase(), base: member.GetRowCount()}, ""
+	default:
+		return workKey{kind: workDelta, phase: m.layout.FindPhase(status.GetVersion()), base: status.GetVersion()}, ""
+	}
+}
+
+// findWithdrawalReason applies the consent only to other studios' mixes: no other member is served the requester's row.
+func (m *liveMix) findWithdrawalReason() string {
+	if m.record.GetIsVetoed() {
+		return vetoReason
+	}
+	if studio := m.agent.consent.sharing.FindForbiddenStudio(m.agent.studio, m.spec.GetRequest().GetCohort()); studio != "" && m.memberIndex != 0 {
+		return "it does not share its style with " + studio
+	}
+	if m.getStatus().GetHasFinishedRounds() && m.memberIndex != 0 {
+		return "" // The mix needs no more training from this studio.
+	}
+	if data := m.agent.catalog.getData(); !data.isPretrained && m.failure == "" {
+		return cmp.Or(data.problem, "its base generator is not pretrained yet")
+	}
+	return m.failure
+}
+
+func countActiveMembers(status *apiv1.MixStatus) int {
+	count := 0
+	for _, member := range status.GetMembers() {
+		if member.IsActive() {
+			count++
+		}
+	}
+	return count
+}
+
+// startWork runs work in a goroutine. If it fails while it is still needed, the studio leaves the mix.
+func (m *liveMix) startWork(ctx context.Context, work func() error) {
+	m.agent.goroutines.Go(func() {
+		if err := work(); err != nil {
+			_ = m.agent.runLocked(ctx, func() error {
+				m.failure = err.Error()
+				m.reconcile()
+				return nil
+			})
+		}
+	})
+}
+
+func (m *liveMix) withdrawFromMix(ctx context.Context, reason string) {
+	m.agent.logger.Warn("leaving a mix", "mix", m.spec.GetNumber(), "reason", reason)
+	request := &apiv1.DropMembersRequest{
+		Mix: m.spec.GetNumber(), Studios: []string{m.agent.studio},
+		Reason: strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""),
+	}
+	_, err := callWithRetry(ctx, func() (*apiv1.Mix, error) { return m.agent.client.DropMembers(ctx, request) })
+	if err != nil && ctx.Err() == nil {
+		m.agent.logger.Warn("cannot leave the mix", "mix", m.spec.GetNumber(), "error", err)
+	}
+}
+
+// waitUntil returns once condition, which is called with the mutex held, is true.
+func (m *liveMix) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		m.agent.mutex.Lock()
+		isTrue, changed := condition(), m.changed
+		m.agent.mutex.Unlock()
+		if isTrue {
+			return ctx.Err()
+		}
+		if err := waitForTrigger(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForWeights returns once the versions up to the one in the current status have arrived.
+func (m *liveMix) waitForWeights(ctx context.Context) error {
+	m.agent.mutex.Lock()
+	version := m.getStatus().GetVersion()
+	m.agent.mutex.Unlock()
+	return m.waitUntil(ctx, func() bool { return m.chain.version >= version })
+}

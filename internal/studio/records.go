@@ -1,0 +1,110 @@
+package studio
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+func (a *Agent) isRequester(spec *apiv1.MixSpec) bool { return spec.GetRequester() == a.studio }
+
+// loadLiveMixes restores the stored live mixes. None of them works until the session reports its current status.
+func (a *Agent) loadLiveMixes() error {
+	records, err := a.store.ListLiveMixes()
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		mix := a.addLiveMix(record)
+		if err := a.store.VisitVersions(mix.spec.GetNumber(), mix.chain.applyLink); err != nil {
+			a.logger.Warn("stored versions are unusable and will be downloaded again", "mix", mix.spec.GetNumber(), "error", err)
+		}
+	}
+	return nil
+}
+
+// recordResponse records the mix that a coordinator call returned.
+func (a *Agent) recordResponse(mix *apiv1.Mix) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	_, err := a.trackMix(mix)
+	return err
+}
+
+// trackMix records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status:
+// only the session's events are ordered. A final record never changes its status again. The caller holds the mutex.
+func (a *Agent) trackMix(latest *apiv1.Mix) (*liveMix, error) {
+	number, isFinal := latest.GetSpec().GetNumber(), latest.GetStatus().GetState().IsFinal()
+	mix := a.liveMixes[number]
+	if mix != nil && !isFinal {
+		return mix, nil
+	}
+	if err := a.validateMix(latest); err != nil {
+		return nil, err
+	}
+	record := &storepb.MixRecord{}
+	if mix != nil {
+		record = proto.CloneOf(mix.record)
+		mix.cancel()
+		delete(a.liveMixes, number)
+	} else if stored, err := a.store.GetMix(number); stored != nil || err != nil {
+		return nil, err
+	}
+	record.Mix = latest
+	if !isFinal {
+		return a.addLiveMix(record), a.saveRecord(record)
+	}
+	if a.needsRecovery(record) {
+		sendTrigger(a.recoveryTrigger)
+	}
+	return nil, a.saveRecord(record)
+}
+
+// endLocally fails a mix that the coordinator will report no further state of. The caller holds the mutex.
+func (a *Agent) endLocally(mix *liveMix, reason string) error {
+	status := proto.CloneOf(mix.getStatus())
+	status.State, status.Reason, status.EndedUnixMs = apiv1.MixState_MIX_STATE_FAILED, reason, time.Now().UnixMilli()
+	_, err := a.trackMix(&apiv1.Mix{Spec: mix.spec, Status: status})
+	return err
+}
+
+// validateMix checks the properties that the agent indexes by.
+func (a *Agent) validateMix(mix *apiv1.Mix) error {
+	spec := mix.GetSpec()
+	if spec.FindMember(a.studio) < 0 || len(spec.GetGenesisHash()) < 8 || len(mix.GetStatus().GetMembers()) != len(spec.GetRequest().GetCohort()) {
+		return fmt.Errorf("the coordinator sent a malformed state of mix %d; report this to the administrator", spec.GetNumber())
+	}
+	return nil
+}
+
+// saveRecord stores record, which must not change afterwards, and notifies the watchers. The caller holds the mutex.
+func (a *Agent) saveRecord(record *storepb.MixRecord) error {
+	spec := record.GetMix().GetSpec()
+	if mix := a.liveMixes[spec.GetNumber()]; mix != nil {
+		mix.record = record
+	}
+	defer a.notifyWatchers(spec)
+	if record.GetIsDeleted() {
+		return a.store.DeleteMix(record)
+	}
+	return a.store.PutMix(record, a.isRequester(spec))
+}
+
+// updateRecord applies update to a copy of an existing record, and saves it unless update fails.
+func (a *Agent) updateRecord(number uint64, update func(*storepb.MixRecord) error) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	record, err := a.store.GetMix(number)
+	if record == nil || err != nil {
+		return errors.Join(fmt.Errorf("the record of mix %d is missing or unreadable", number), err)
+	}
+	if err := update(record); err != nil {
+		return err
+	}
+	return a.saveRecord(record)
+}

@@ -1,0 +1,246 @@
+package studio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// coordinatorTimeout bounds a coordinator call that a user waits for.
+const coordinatorTimeout = 30 * time.Second
+
+// agentService is the agent as an apiv1connect.AgentServiceHandler.
+type agentService struct{ *Agent }
+
+type localMixResponse = connect.Response[apiv1.LocalMix]
+
+func buildResponse[T any](message *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(message), nil
+}
+
+func callCoordinator[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	result, err := call(ctx)
+	if err != nil && apiv1.FindRefusal(err) == nil {
+		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf(
+			"the coordinator did not answer, so the request may or may not have taken effect; check `sketchmix studio status` and repeat it: %w", err))
+	}
+	return result, err
+}
+
+// changeMix makes a coordinator call that returns a mix, and returns the view of that state.
+func (a *Agent) changeMix(ctx context.Context, call func(context.Context) (*apiv1.Mix, error)) (*apiv1.LocalMix, error) {
+	mix, err := callCoordinator(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.recordResponse(mix); err != nil {
+		return nil, err
+	}
+	record, err := a.store.GetMix(mix.GetSpec().GetNumber())
+	if err != nil {
+		return nil, err
+	}
+	if record.GetIsDeleted() {
+		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED, "mix %q was deleted; choose another ID", mix.GetSpec().GetRequest().GetId())
+	}
+	record.Mix = mix
+	return a.buildView(record), nil
+}
+
+// findOwnMix returns the number of a mix that the caller may change: a designer's own, or any of the studio's for an owner.
+func (a *Agent) findOwnMix(ctx context.Context, selector string) (uint64, error) {
+	caller := getAccount(ctx)
+	record, err := a.findRecord(selector, caller)
+	spec := record.GetMix().GetSpec()
+	switch {
+	case err != nil:
+		return 0, err
+	case !a.isRequester(spec):
+		return 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
+			"mix %d was requested by %s; to withdraw this studio's style from it, use `sketchmix studio veto`", spec.GetNumber(), spec.GetRequester())
+	case !isOwner(caller) && spec.GetRequest().GetDesigner() != caller.GetName():
+		return 0, newOwnerRefusal(caller, fmt.Sprintf("change a mix of account %q", spec.GetRequest().GetDesigner()))
+	}
+	return spec.GetNumber(), nil
+}
+
+func (s *agentService) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetAgentStatusRequest]) (*connect.Response[apiv1.AgentStatus], error) {
+	data := s.catalog.getData()
+	status := &apiv1.AgentStatus{Studio: s.studio, PairCount: uint32(data.pairCount), SlotCount: uint32(s.config.SlotCount), Account: getAccount(ctx)}
+	for _, enabled := range s.config.Models {
+		status.Models = append(status.Models, enabled.Definition.GetManifest().GetName())
+	}
+	status.SentBytes, status.ReceivedBytes = s.client.GetByteCounts()
+	s.dispatcher.fillStatus(status)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	status.IsReady, status.IsConnected = data.isPretrained && s.hasSynchronized, s.isConnected
+	status.Problem, status.Sharing, status.LiveMixCount = cmp.Or(data.problem, s.sessionProblem), s.consent.sharing, uint32(len(s.liveMixes))
+	return connect.NewResponse(status), nil
+}
+
+func (s *agentService) CreateMix(ctx context.Context, request *connect.Request[apiv1.CreateLocalMixRequest]) (*localMixResponse, error) {
+	mixRequest, err := s.buildMixRequest(request.Msg, getAccount(ctx).GetName())
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.CreateMix(ctx, mixRequest) })
+	if name := request.Msg.GetName(); err == nil && view.GetName() == "" && name != "" {
+		view.Name, err = name, s.storeName(view.GetMix().GetSpec().GetNumber(), name)
+	}
+	return buildResponse(view, err)
+}
+
+func (a *Agent) storeName(number uint64, name string) error {
+	err := a.updateRecord(number, func(record *storepb.MixRecord) error {
+		record.Name = name
+		return nil
+	})
+	return errors.Join(err, a.store.Sync())
+}
+
+func (s *agentService) GetMix(ctx context.Context, request *connect.Request[apiv1.MixSelector]) (*localMixResponse, error) {
+	record, err := s.findRecord(request.Msg.GetMix(), getAccount(ctx))
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(s.buildView(record)), nil
+}
+
+func (s *agentService) ListMixes(ctx context.Context, request *connect.Request[apiv1.ListLocalMixesRequest]) (*connect.Response[apiv1.ListLocalMixesResponse], error) {
+	includesForeign, filter := request.Msg.GetIncludesForeign(), strings.ToLower(request.Msg.GetFilter())
+	if caller := getAccount(ctx); includesForeign && !isOwner(caller) {
+		return nil, newOwnerRefusal(caller, "list other studios' mixes")
+	}
+	response := &apiv1.ListLocalMixesResponse{}
+	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
+		if record.GetIsDeleted() || (!includesForeign && !s.isRequester(record.GetMix().GetSpec())) || !matchesFilter(record, filter) {
+			return nil
+		}
+		if response.Mixes = append(response.Mixes, s.buildView(record)); len(response.Mixes) == int(request.Msg.GetLimit()) {
+			return store.ErrStop
+		}
+		return nil
+	})
+	return buildResponse(response, err)
+}
+
+func matchesFilter(record *storepb.MixRecord, lowercaseFilter string) bool {
+	request := record.GetMix().GetSpec().GetRequest()
+	matchesText := func(text string) bool { return strings.Contains(strings.ToLower(text), lowercaseFilter) }
+	return matchesText(request.GetId()) || matchesText(record.GetName()) ||
+		slices.ContainsFunc(request.GetCohort(), func(share *apiv1.Share) bool { return matchesText(share.GetStudio()) })
+}
+
+func (s *agentService) CancelMix(ctx context.Context, request *connect.Request[apiv1.MixSelector]) (*localMixResponse, error) {
+	number, err := s.findOwnMix(ctx, request.Msg.GetMix())
+	if err != nil {
+		return nil, err
+	}
+	return buildResponse(s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.CancelMix(ctx, number) }))
+}
+
+func (s *agentService) FinishMix(ctx context.Context, request *connect.Request[apiv1.FinishMixRequest]) (*localMixResponse, error) {
+	number, err := s.findOwnMix(ctx, request.Msg.GetMix())
+	if err != nil {
+		return nil, err
+	}
+	studios := request.Msg.GetWithoutStudios()
+	if len(studios) == 0 || slices.Contains(studios, s.studio) {
+		return nil, apiv1.NewInvalidRequest("--without is %q, expected one or more members other than the requester %s", studios, s.studio)
+	}
+	drop := &apiv1.DropMembersRequest{Mix: number, Studios: studios, Reason: "the requester chose to finish without it"}
+	return buildResponse(s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) }))
+}
+
+func (s *agentService) RenameMix(ctx context.Context, request *connect.Request[apiv1.RenameMixRequest]) (*localMixResponse, error) {
+	if err := validateMixName(request.Msg.GetName()); err != nil {
+		return nil, err
+	}
+	number, err := s.findOwnMix(ctx, request.Msg.GetMix())
+	if err == nil {
+		err = s.storeName(number, request.Msg.GetName())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return buildResponse(s.readView(number))
+}
+
+func (s *agentService) DeleteMix(ctx context.Context, request *connect.Request[apiv1.MixSelector]) (*connect.Response[apiv1.EmptyResponse], error) {
+	number, err := s.findOwnMix(ctx, request.Msg.GetMix())
+	if err != nil {
+		return nil, err
+	}
+	err = s.updateRecord(number, func(record *storepb.MixRecord) error {
+		if !record.GetMix().GetStatus().GetState().IsFinal() {
+			return apiv1.NewInvalidRequest("mix %q has not ended; cancel it first with `sketchmix mix cancel`", request.Msg.GetMix())
+		}
+		record.IsDeleted, record.Generator, record.Name = true, nil, ""
+		return nil
+	})
+	return buildResponse(&apiv1.EmptyResponse{}, errors.Join(err, s.store.Sync()))
+}
+
+// findGenerator returns the mix's finished generator or, if allowsPreview, its latest intermediate one.
+func (a *Agent) findGenerator(ctx context.Context, selector string, allowsPreview bool) (*apiv1.MixSpec, *storepb.Generator, error) {
+	record, err := a.findRecord(selector, getAccount(ctx))
+	if err != nil {
+		return nil, nil, err
+	}
+	spec := record.GetMix().GetSpec()
+	var generator *storepb.Generator
+	if info := getCurrentGenerator(record); info != nil {
+		if generator, err = a.store.GetGenerator(spec.GetNumber()); generator != nil {
+			generator.Info.DurableUnixMs = info.GetDurableUnixMs()
+		}
+	} else if allowsPreview {
+		a.mutex.Lock()
+		if mix := a.liveMixes[spec.GetNumber()]; mix != nil {
+			generator = mix.preview
+		}
+		a.mutex.Unlock()
+	}
+	if generator == nil && err == nil {
+		err = apiv1.NewInvalidRequest("this studio has no generator of mix %q. %s", spec.GetRequest().GetId(), a.explainMix(record))
+	}
+	return spec, generator, err
+}
+
+func (s *agentService) Draw(ctx context.Context, request *connect.Request[apiv1.DrawRequest]) (*connect.Response[apiv1.DrawResponse], error) {
+	spec, generator, err := s.findGenerator(ctx, request.Msg.GetMix(), request.Msg.GetAllowsPreview())
+	if err != nil {
+		return nil, err
+	}
+	sketches, err := drawing.DrawSketches(ctx, spec, generator, request.Msg)
+	return buildResponse(&apiv1.DrawResponse{Sketches: sketches, IsPreview: generator.GetInfo().GetDurableUnixMs() == 0}, err)
+}
+
+func (s *agentService) ExportGenerator(ctx context.Context, request *connect.Request[apiv1.MixSelector]) (*connect.Response[apiv1.ExportGeneratorResponse], error) {
+	spec, generator, err := s.findGenerator(ctx, request.Msg.GetMix(), false)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := drawing.ExportGenerator(spec, generator)
+	return buildResponse(&apiv1.ExportGeneratorResponse{Safetensors: encoded}, err)
+}
+
+func (s *agentService) ListPartners(ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest]) (*connect.Response[apiv1.ListPartnersResponse], error) {
+	return buildResponse(callCoordinator(ctx, s.client.ListPartners))
+}
