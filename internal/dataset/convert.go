@@ -104,4 +104,5 @@ func (r *reducedImage) measureBorder(backdrop float64) float64 {
 	return luminances[len(luminances)/2]
 }
 
-func roundToByte(value float64) uint8 { return uint8(min(max(value, 0), 255) + 0.5) }
+// roundToByte rounds halves up even with floating-point error, so that all encodings of one picture give equal pixels.
+func roundToByte(value float64) uint8 { return uint8(min(max(value, 0), 255) + 0.5 + 1e-6) }

@@ -1,8 +1,10 @@
 package dataset
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"image"
@@ -13,7 +15,6 @@ import (
 	"strings"
 
 	"golang.org/x/image/bmp"
-	"golang.org/x/image/tiff"
 	"golang.org/x/image/webp"
 	"golang.org/x/sync/semaphore"
 )
@@ -35,18 +36,34 @@ var decodeBudget = semaphore.NewWeighted(MaxImagePixels)
 type format struct {
 	name         string
 	signatures   []string
-	decodeConfig func(io.Reader) (image.Config, error)
-	decode       func(io.Reader) (image.Image, error)
+	decodeConfig func(file *io.SectionReader) (image.Config, error)
+	decode       func(file *io.SectionReader) (rowSource, error)
 	// findExif returns the file's TIFF-structured metadata, or nil.
 	findExif func(file *io.SectionReader) *io.SectionReader
 }
 
 var formats = []format{
-	{"PNG", []string{"\x89PNG"}, png.DecodeConfig, png.Decode, findPNGExif},
-	{"JPEG", []string{"\xff\xd8"}, jpeg.DecodeConfig, jpeg.Decode, findJPEGExif},
-	{"TIFF", []string{"II*\x00", "MM\x00*"}, tiff.DecodeConfig, tiff.Decode, func(file *io.SectionReader) *io.SectionReader { return file }},
-	{"WebP", []string{"RIFF"}, webp.DecodeConfig, decodeWebP, findWebPExif},
-	{"BMP", []string{"BM"}, bmp.DecodeConfig, bmp.Decode, func(*io.SectionReader) *io.SectionReader { return nil }},
+	newLibraryFormat("PNG", "\x89PNG", png.DecodeConfig, png.Decode, findPNGExif),
+	newLibraryFormat("JPEG", "\xff\xd8", jpeg.DecodeConfig, jpeg.Decode, findJPEGExif),
+	newLibraryFormat("WebP", "RIFF", webp.DecodeConfig, decodeWebP, findWebPExif),
+	newLibraryFormat("BMP", "BM", bmp.DecodeConfig, bmp.Decode, func(*io.SectionReader) *io.SectionReader { return nil }),
+	{"TIFF", []string{"II*\x00", "MM\x00*"}, decodeTIFFConfig, decodeTIFF, func(file *io.SectionReader) *io.SectionReader { return file }},
+}
+
+func newLibraryFormat(name, signature string, decodeConfig func(io.Reader) (image.Config, error),
+	decode func(io.Reader) (image.Image, error), findExif func(*io.SectionReader) *io.SectionReader,
+) format {
+	openStream := func(file *io.SectionReader) io.Reader {
+		return bufio.NewReader(io.NewSectionReader(file, 0, file.Size()))
+	}
+	return format{
+		name: name, signatures: []string{signature}, findExif: findExif,
+		decodeConfig: func(file *io.SectionReader) (image.Config, error) { return decodeConfig(openStream(file)) },
+		decode: func(file *io.SectionReader) (rowSource, error) {
+			decoded, err := decode(openStream(file))
+			return standardImage{decoded}, err
+		},
+	}
 }
 
 const formatNames = "PNG, JPEG, TIFF, WebP or BMP"
@@ -92,7 +109,7 @@ func decodeImage(ctx context.Context, file *io.SectionReader, size int) (reduced
 			reduced, err = nil, describeFailure(cause)
 		}
 	}()
-	config, err := fileFormat.decodeConfig(io.NewSectionReader(file, 0, file.Size()))
+	config, err := fileFormat.decodeConfig(file)
 	if err != nil {
 		return nil, describeFailure(err)
 	}
@@ -108,7 +125,7 @@ func decodeImage(ctx context.Context, file *io.SectionReader, size int) (reduced
 		return nil, err
 	}
 	defer decodeBudget.Release(pixelCount)
-	decoded, err := fileFormat.decode(io.NewSectionReader(file, 0, file.Size()))
+	decoded, err := fileFormat.decode(file)
 	if err != nil {
 		return nil, describeFailure(err)
 	}
@@ -135,9 +152,21 @@ func detectFormat(file *io.SectionReader) (*format, error) {
 }
 
 // decodeWebP expands the luma of lossy WebP from its range of 16 to 235. The image package assumes JPEG's range of
-// 0 to 255, which would turn white paper gray.
+// 0 to 255, which would turn white paper gray. It also reads the file to its declared end, because the orientation
+// follows the pixels and a truncated file would lose it.
 func decodeWebP(reader io.Reader) (image.Image, error) {
-	decoded, err := webp.Decode(reader)
+	header := make([]byte, 8) // "RIFF" and the length of the rest
+	if _, err := io.ReadFull(reader, header); err != nil {
+		return nil, err
+	}
+	rest := &io.LimitedReader{R: reader, N: int64(binary.LittleEndian.Uint32(header[4:]))}
+	decoded, err := webp.Decode(io.MultiReader(bytes.NewReader(header), rest))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.CopyN(io.Discard, rest, rest.N); err != nil {
+		return nil, io.ErrUnexpectedEOF
+	}
 	var luma []uint8
 	switch lossy := decoded.(type) {
 	case *image.YCbCr:
@@ -148,5 +177,5 @@ func decodeWebP(reader io.Reader) (image.Image, error) {
 	for index, value := range luma {
 		luma[index] = uint8(min(255, (max(0, int(value)-16)*255+219/2)/219))
 	}
-	return decoded, err
+	return decoded, nil
 }

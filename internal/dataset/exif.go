@@ -15,6 +15,9 @@ const (
 
 // readBytes returns length bytes at offset, or nil if the file ends before them.
 func readBytes(file *io.SectionReader, offset int64, length int) []byte {
+	if offset+int64(length) > file.Size() {
+		return nil
+	}
 	buffer := make([]byte, length)
 	if count, _ := file.ReadAt(buffer, offset); count < length {
 		return nil
@@ -97,35 +100,15 @@ func findWebPExif(file *io.SectionReader) *io.SectionReader {
 
 // readOrientation returns the Orientation tag (1 to 8) of the first directory of a TIFF structure, which may be nil.
 func readOrientation(exif *io.SectionReader) int {
-	const orientationTag, longType, entryBytes = 0x0112, 4, 12
 	if exif == nil {
 		return uprightOrientation
 	}
-	header := readBytes(exif, 0, 8)
-	if header == nil {
+	directory, err := readTIFFDirectory(exif)
+	if err != nil {
 		return uprightOrientation
 	}
-	var order binary.ByteOrder = binary.BigEndian
-	if string(header[:2]) == "II" {
-		order = binary.LittleEndian
-	}
-	directoryOffset := int64(order.Uint32(header[4:]))
-	entryCount := readBytes(exif, directoryOffset, 2)
-	if entryCount == nil {
-		return uprightOrientation
-	}
-	for index := range int64(order.Uint16(entryCount)) {
-		entry := readBytes(exif, directoryOffset+2+index*entryBytes, entryBytes)
-		if entry == nil {
-			break
-		}
-		value := uint32(order.Uint16(entry[8:]))
-		if order.Uint16(entry[2:]) == longType {
-			value = order.Uint32(entry[8:])
-		}
-		if order.Uint16(entry) == orientationTag && value >= 1 && value <= 8 {
-			return int(value)
-		}
+	if orientation := directory.getValue(tagOrientation, uprightOrientation); orientation >= 1 && orientation <= 8 {
+		return orientation
 	}
 	return uprightOrientation
 }

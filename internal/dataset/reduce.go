@@ -1,9 +1,6 @@
 package dataset
 
-import (
-	"image"
-	"math"
-)
+import "math"
 
 // cell is one model pixel before transparency and padding are filled. Each field is a mean over the cell's area.
 type cell struct {
@@ -20,9 +17,8 @@ type reducedImage struct {
 }
 
 // reduceImage averages source by exact area. Two images of one aspect ratio stay aligned at any resolutions.
-func reduceImage(source image.Image, size int) *reducedImage {
-	bounds := source.Bounds()
-	width, height := bounds.Dx(), bounds.Dy()
+func reduceImage(source rowSource, size int) *reducedImage {
+	width, height := source.getDimensions()
 	reduced := &reducedImage{size: size, cells: make([]cell, size*size), aspectRatio: float64(width) / float64(height)}
 	cellPixels := float64(max(width, height)) / float64(size)
 	columnEdges, rowEdges := computeCellEdges(width, size, cellPixels), computeCellEdges(height, size, cellPixels)
@@ -30,7 +26,7 @@ func reduceImage(source image.Image, size int) *reducedImage {
 	for row := range size {
 		top, bottom := rowEdges[row], rowEdges[row+1]
 		for y := int(top); float64(y) < bottom; y++ {
-			readRow(source, bounds.Min.Y+y, luminance, opacity)
+			source.readRow(y, luminance, opacity)
 			weight := (min(bottom, float64(y+1)) - max(top, float64(y))) / (cellPixels * cellPixels)
 			for column := range size {
 				left, right := columnEdges[column], columnEdges[column+1]
@@ -64,36 +60,6 @@ func integrateRow(row []uint16, left, right float64) float64 {
 		sum += uint64(value)
 	}
 	return float64(sum) - (left-float64(first))*float64(row[first]) + (right-float64(last))*float64(row[last])
-}
-
-// readRow fills luminance (ITU-R BT.601 luma, premultiplied) and opacity with row y of source.
-func readRow(source image.Image, y int, luminance, opacity []uint16) {
-	left := source.Bounds().Min.X
-	switch typed := source.(type) {
-	case *image.Gray:
-		widenRow(typed.Pix[typed.PixOffset(left, y):], luminance, opacity)
-	case *image.YCbCr:
-		widenRow(typed.Y[typed.YOffset(left, y):], luminance, opacity)
-	case *image.NYCbCrA:
-		luma, alpha := typed.Y[typed.YOffset(left, y):], typed.A[typed.AOffset(left, y):]
-		for x := range luminance {
-			luminance[x], opacity[x] = uint16(uint32(luma[x])*uint32(alpha[x])*0x101/0xff), uint16(alpha[x])*0x101
-		}
-	default:
-		// Every image type of the registered decoders implements RGBA64Image.
-		generic := source.(image.RGBA64Image)
-		for x := range luminance {
-			value := generic.RGBA64At(left+x, y)
-			luminance[x] = uint16((19595*uint32(value.R) + 38470*uint32(value.G) + 7471*uint32(value.B) + 1<<15) >> 16)
-			opacity[x] = value.A
-		}
-	}
-}
-
-func widenRow(luma []uint8, luminance, opacity []uint16) {
-	for x := range luminance {
-		luminance[x], opacity[x] = uint16(luma[x])*0x101, math.MaxUint16
-	}
 }
 
 // applyOrientation returns the image as a viewer displays it for an EXIF orientation from 1 to 8. Rotating after the

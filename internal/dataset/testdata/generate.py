@@ -1,0 +1,126 @@
+"""Writes formats/: one 32x24 sketch as saved by encoders other than Go's. Requires Pillow, NumPy and tiffcp.
+
+Each gray_* file shows the same picture as gray.png, and each bilevel_* file the same as bilevel.png. A name that
+contains "lossy" marks an encoding that changes pixel values.
+"""
+
+import struct
+import subprocess
+import zlib
+from pathlib import Path
+
+import numpy as np
+from PIL import Image, ImageDraw
+
+OUTPUT_DIRECTORY = Path(__file__).parent / "formats"
+
+
+def draw_sketch(fill: int) -> Image.Image:
+    image = Image.new("L", (32, 24), 255)
+    ImageDraw.Draw(image).polygon([(5, 3), (20, 5), (27, 19), (9, 15)], fill=fill, outline=0, width=2)
+    return image
+
+
+def save_image(image: Image.Image, name: str, **options: object) -> None:
+    image.save(OUTPUT_DIRECTORY / name, **options)
+
+
+def save_png(name: str, samples: np.ndarray, color_type: int, bit_depth: int, is_interlaced: bool = False, key: bytes = b"") -> None:
+    """Writes the color types and depths that Pillow cannot. samples has shape (height, width, channels), 0 to 255."""
+
+    def encode_chunk(kind: bytes, payload: bytes) -> bytes:
+        return struct.pack(">I", len(payload)) + kind + payload + struct.pack(">I", zlib.crc32(kind + payload))
+
+    def encode_row(row: np.ndarray) -> bytes:
+        values = row.ravel().astype(np.int64) * (2**bit_depth - 1) // 255
+        return b"\0" + np.packbits((values[:, None] >> np.arange(bit_depth)[::-1]) & 1).tobytes()
+
+    passes = [(0, 0, 1, 1)]
+    if is_interlaced:
+        passes = [(0, 0, 8, 8), (0, 4, 8, 8), (4, 0, 8, 4), (0, 2, 4, 4), (2, 0, 4, 2), (0, 1, 2, 2), (1, 0, 2, 1)]
+    rows = b"".join(encode_row(row) for top, left, step_y, step_x in passes for row in samples[top::step_y, left::step_x])
+    header = struct.pack(">IIBBBBB", samples.shape[1], samples.shape[0], bit_depth, color_type, 0, 0, is_interlaced)
+    chunks = [(b"IHDR", header), *([(b"tRNS", key)] if key else []), (b"IDAT", zlib.compress(rows)), (b"IEND", b"")]
+    (OUTPUT_DIRECTORY / name).write_bytes(b"\x89PNG\r\n\x1a\n" + b"".join(encode_chunk(*chunk) for chunk in chunks))
+
+
+def write_png_files(gray: Image.Image, transparent: Image.Image) -> None:
+    samples, alpha_samples = np.asarray(gray)[..., None], np.asarray(transparent)
+    for bit_depth in (2, 4, 16):
+        save_png(f"gray_{bit_depth}bit.png", samples, 0, bit_depth)
+    for bit_depth in (8, 16):
+        save_png(f"gray_rgb_{bit_depth}bit.png", samples.repeat(3, 2), 2, bit_depth)
+        save_png(f"gray_alpha_{bit_depth}bit.png", alpha_samples[..., 2:], 4, bit_depth)
+        save_png(f"gray_rgba_{bit_depth}bit.png", alpha_samples, 6, bit_depth)
+    save_png("gray_interlaced.png", samples, 0, 8, is_interlaced=True)
+    save_png("gray_color_key.png", np.where(samples == 255, 7, samples), 0, 8, key=b"\0\7")
+    save_image(gray.quantize(3), "gray_palette.png")
+    save_image(transparent.quantize(3), "gray_palette_alpha.png")
+
+
+def write_oriented_files(gray: Image.Image) -> None:
+    transpose = Image.Transpose
+    stored_forms = {
+        2: transpose.FLIP_LEFT_RIGHT, 3: transpose.ROTATE_180, 4: transpose.FLIP_TOP_BOTTOM, 5: transpose.TRANSPOSE,
+        6: transpose.ROTATE_90, 7: transpose.TRANSVERSE, 8: transpose.ROTATE_270,
+    }  # fmt: skip
+    for orientation, stored_form in stored_forms.items():
+        exif = Image.Exif()
+        exif[0x0112] = orientation
+        exif.endian = "<>"[orientation % 2]
+        stored = gray.transpose(stored_form)
+        save_image(stored, f"gray_lossy_orientation_{orientation}.jpg", exif=exif, quality=95)
+        if orientation == 6:
+            save_image(stored, "gray_orientation_6.png", exif=exif)
+            save_image(stored, "gray_orientation_6.webp", exif=exif, lossless=True)
+            save_image(stored, "gray_orientation_6.tif", exif=exif)
+
+
+def write_tiff_layouts(bilevel: Image.Image) -> None:
+    save_image(bilevel, "bilevel_white_is_zero.tif", tiffinfo={262: 0})
+    for source, name, options in (
+        ("gray_rgb", "gray_planar", "-p separate -r 7 -c lzw:2"),
+        ("gray_rgba", "gray_tiled", "-t -w 16 -l 16 -c zip:2"),
+        ("gray_16bit", "gray_big_endian", "-B -r 5 -c lzw:2"),
+        ("gray_rgb", "gray_lossy_jpeg_strips", "-r 16 -c jpeg:95"),
+        ("gray_rgb", "gray_lossy_jpeg_tiles", "-t -w 16 -l 16 -c jpeg:95"),
+        ("bilevel_white_is_zero", "bilevel_fax", "-r 10 -f lsb2msb -c g4"),
+    ):
+        subprocess.run(["tiffcp", *options.split(), f"{source}.tif", f"{name}.tif"], cwd=OUTPUT_DIRECTORY, check=True)
+
+
+def write_files() -> None:
+    OUTPUT_DIRECTORY.mkdir(exist_ok=True)
+    gray, bilevel = draw_sketch(170), draw_sketch(255).convert("1")
+    transparent = Image.new("RGBA", gray.size)
+    transparent.putalpha(gray.point(lambda value: 255 - value))
+    save_image(gray, "gray.png")
+    save_image(bilevel, "bilevel.png")
+    write_png_files(gray, transparent)
+    write_oriented_files(gray)
+    for mode in ("RGB", "CMYK"):
+        save_image(gray.convert(mode), f"gray_lossy_{mode.lower()}.jpg", quality=95)
+    save_image(gray.convert("RGB"), "gray_lossy_progressive.jpg", quality=95, progressive=True)
+    for compression in ("raw", "tiff_lzw", "tiff_adobe_deflate", "packbits"):
+        save_image(gray, f"gray_{compression}.tif", compression=compression)
+    for mode in ("RGB", "P", "CMYK"):
+        save_image(gray.convert(mode), f"gray_{mode.lower()}.tif", compression="tiff_lzw")
+    for mode in ("RGBA", "LA"):
+        save_image(transparent.convert(mode), f"gray_{mode.lower()}.tif", compression="tiff_lzw")
+    for mode in ("L", "RGB", "YCbCr"):
+        save_image(gray.convert(mode), f"gray_lossy_jpeg_{mode.lower()}.tif", compression="jpeg", quality=95)
+    save_image(Image.fromarray(np.asarray(gray).astype(np.uint16) * 257), "gray_16bit.tif", compression="tiff_lzw")
+    for compression in ("raw", "group3", "group4"):
+        save_image(bilevel, f"bilevel_{compression}.tif", compression=compression)
+    save_image(gray, "gray_lossless.webp", lossless=True)
+    save_image(transparent, "gray_alpha.webp", lossless=True)
+    save_image(gray, "gray_lossy.webp", quality=95)
+    save_image(transparent, "gray_lossy_alpha.webp", quality=95)
+    for mode in ("L", "RGB", "RGBA"):
+        save_image(gray.convert(mode), f"gray_{mode.lower()}.bmp")
+    save_image(bilevel, "bilevel_1bit.bmp")
+    write_tiff_layouts(bilevel)
+
+
+if __name__ == "__main__":
+    write_files()

@@ -1,0 +1,212 @@
+package dataset
+
+import (
+	"bufio"
+	"bytes"
+	"compress/zlib"
+	"errors"
+	"fmt"
+	"image"
+	"image/jpeg"
+	"io"
+	"slices"
+
+	"golang.org/x/image/ccitt"
+	"golang.org/x/image/tiff/lzw"
+)
+
+// This file reads the first page of a TIFF. golang.org/x/image/tiff refuses CMYK, gray with alpha and JPEG
+// compression, which image editors and office scanners write, and it inverts some fax-compressed files.
+
+const (
+	compressionNone       = 1
+	compressionGroup3     = 3
+	compressionGroup4     = 4
+	compressionLZW        = 5
+	compressionJPEG       = 7
+	compressionDeflate    = 8
+	compressionPackBits   = 32773
+	compressionOldDeflate = 32946
+)
+
+// tiffDecoder decodes a grid of blocks. A block is a strip or a tile.
+type tiffDecoder struct {
+	*tiffDirectory
+	pixelFormat             *tiffPixelFormat
+	compression             int
+	blockWidth, blockHeight int
+	blockCount              int // per plane
+	offsets, byteCounts     []int64
+	output                  *luminanceImage
+}
+
+func decodeTIFFConfig(file *io.SectionReader) (image.Config, error) {
+	directory, err := readTIFFDirectory(file)
+	if err != nil {
+		return image.Config{}, err
+	}
+	return image.Config{Width: directory.getValue(tagWidth, 0), Height: directory.getValue(tagHeight, 0)}, nil
+}
+
+// decodeTIFF requires that the dimensions from decodeTIFFConfig are within the limits.
+func decodeTIFF(file *io.SectionReader) (rowSource, error) {
+	directory, err := readTIFFDirectory(file)
+	if err != nil {
+		return nil, err
+	}
+	d := &tiffDecoder{tiffDirectory: directory, compression: directory.getValue(tagCompression, compressionNone)}
+	if d.pixelFormat, err = readTIFFPixelFormat(directory); err != nil {
+		return nil, err
+	}
+	width, height := d.getValue(tagWidth, 0), d.getValue(tagHeight, 0)
+	if err := d.readBlockLayout(width, height); err != nil {
+		return nil, err
+	}
+	d.output = newLuminanceImage(width, height)
+	decodeBlock := d.decodeSampleBlock
+	if d.compression == compressionJPEG {
+		decodeBlock = d.decodeJPEGBlock
+	}
+	blockIndex := 0
+	for top := 0; top < height; top += d.blockHeight {
+		for left := 0; left < width; left += d.blockWidth {
+			if err := decodeBlock(blockIndex, image.Rect(left, top, min(left+d.blockWidth, width), min(top+d.blockHeight, height))); err != nil {
+				return nil, fmt.Errorf("strip or tile %d: %w", blockIndex, err)
+			}
+			blockIndex++
+		}
+	}
+	return d.output, nil
+}
+
+func (d *tiffDecoder) readBlockLayout(width, height int) error {
+	const minTileSide, maxTileOverhang = 16, 1024
+	offsetsTag, byteCountsTag := uint16(tagStripOffsets), uint16(tagStripByteCounts)
+	d.blockWidth, d.blockHeight = width, min(height, max(1, d.getValue(tagRowsPerStrip, height)))
+	if d.entries[tagTileWidth] != nil {
+		offsetsTag, byteCountsTag = tagTileOffsets, tagTileByteCounts
+		d.blockWidth, d.blockHeight = d.getValue(tagTileWidth, 0), d.getValue(tagTileHeight, 0)
+		if min(d.blockWidth, d.blockHeight) < minTileSide || max(d.blockWidth-width, d.blockHeight-height) > maxTileOverhang {
+			return fmt.Errorf("tiles of %dx%d pixels", d.blockWidth, d.blockHeight)
+		}
+	}
+	d.blockCount = ((width-1)/d.blockWidth + 1) * ((height-1)/d.blockHeight + 1)
+	expectedCount := d.blockCount * d.pixelFormat.planeCount
+	d.offsets, d.byteCounts = d.getValues(offsetsTag, expectedCount), d.getValues(byteCountsTag, expectedCount)
+	if len(d.offsets) < expectedCount || len(d.byteCounts) < expectedCount {
+		return fmt.Errorf("%d offsets and %d lengths of strips or tiles, expected %d", len(d.offsets), len(d.byteCounts), expectedCount)
+	}
+	return nil
+}
+
+func (d *tiffDecoder) decompressBlock(blockIndex int) (io.Reader, error) {
+	compressed := bufio.NewReader(io.NewSectionReader(d.file, d.offsets[blockIndex], d.byteCounts[blockIndex]))
+	bitOrder := ccitt.MSB
+	if d.getValue(tagFillOrder, 1) == 2 {
+		bitOrder = ccitt.LSB
+	}
+	// A fax's "white" runs are 0 bits, whichever color the photometric interpretation gives to 0.
+	faxOptions := &ccitt.Options{Invert: true}
+	switch {
+	case d.compression == compressionGroup3:
+		return ccitt.NewReader(compressed, bitOrder, ccitt.Group3, d.blockWidth, d.blockHeight, faxOptions), nil
+	case d.compression == compressionGroup4:
+		return ccitt.NewReader(compressed, bitOrder, ccitt.Group4, d.blockWidth, d.blockHeight, faxOptions), nil
+	case bitOrder == ccitt.LSB:
+		return nil, errors.New("reversed bit order")
+	case d.compression == compressionNone:
+		return compressed, nil
+	case d.compression == compressionLZW:
+		return lzw.NewReader(compressed, lzw.MSB, 8), nil
+	case d.compression == compressionDeflate || d.compression == compressionOldDeflate:
+		return zlib.NewReader(compressed)
+	case d.compression == compressionPackBits:
+		return &packBitsReader{source: compressed}, nil
+	}
+	return nil, fmt.Errorf("compression %d", d.compression)
+}
+
+// decodeSampleBlock streams the block row by row, from one reader per plane.
+func (d *tiffDecoder) decodeSampleBlock(blockIndex int, visible image.Rectangle) error {
+	layout := d.pixelFormat
+	planes := make([]io.Reader, layout.planeCount)
+	for plane := range planes {
+		var err error
+		if planes[plane], err = d.decompressBlock(plane*d.blockCount + blockIndex); err != nil {
+			return err
+		}
+	}
+	encoded := make([]byte, (d.blockWidth*layout.sampleCount/layout.planeCount*layout.bitsPerSample+7)/8)
+	samples := make([]uint16, visible.Dx()*layout.sampleCount)
+	for y := visible.Min.Y; y < visible.Max.Y; y++ {
+		for plane, reader := range planes {
+			if _, err := io.ReadFull(reader, encoded); err != nil {
+				return err
+			}
+			layout.unpackPlane(encoded, plane, samples)
+		}
+		luminance, opacity := d.output.getRow(y)
+		layout.convertRow(samples, luminance[visible.Min.X:visible.Max.X], opacity[visible.Min.X:visible.Max.X])
+	}
+	return nil
+}
+
+// decodeJPEGBlock decodes a block that is a JPEG stream, with its tables optionally stored once in the directory.
+func (d *tiffDecoder) decodeJPEGBlock(blockIndex int, visible image.Rectangle) error {
+	const markerBytes, maxTableBytes = 2, 4096
+	prefix := []byte("\xff\xd8")
+	if tables := d.getValues(tagJPEGTables, maxTableBytes); len(tables) > 2*markerBytes {
+		for _, value := range tables[markerBytes : len(tables)-markerBytes] {
+			prefix = append(prefix, byte(value))
+		}
+	}
+	openStream := func() io.Reader {
+		return io.MultiReader(bytes.NewReader(prefix), io.NewSectionReader(d.file, d.offsets[blockIndex]+markerBytes, d.byteCounts[blockIndex]))
+	}
+	config, err := jpeg.DecodeConfig(openStream())
+	if err != nil {
+		return err
+	}
+	if config.Width != d.blockWidth || config.Height < visible.Dy() || config.Height > d.blockHeight {
+		return fmt.Errorf("JPEG of %dx%d pixels, expected %dx%d", config.Width, config.Height, d.blockWidth, d.blockHeight)
+	}
+	block, err := jpeg.Decode(openStream())
+	if err != nil {
+		return err
+	}
+	for y := range visible.Dy() {
+		luminance, opacity := d.output.getRow(visible.Min.Y + y)
+		standardImage{block}.readRow(y, luminance[visible.Min.X:visible.Max.X], opacity[visible.Min.X:visible.Max.X])
+	}
+	return nil
+}
+
+// packBitsReader decodes runs. A header n of 0 to 127 precedes n+1 literal bytes, and -127 to -1 precedes one byte
+// that is repeated 1-n times.
+type packBitsReader struct {
+	source  *bufio.Reader
+	pending []byte
+}
+
+func (r *packBitsReader) Read(destination []byte) (int, error) {
+	for len(r.pending) == 0 {
+		header, err := r.source.ReadByte()
+		if err != nil {
+			return 0, err
+		}
+		if header < 128 {
+			r.pending = make([]byte, header+1)
+			_, err = io.ReadFull(r.source, r.pending)
+		} else if header > 128 {
+			var value byte
+			value, err = r.source.ReadByte()
+			r.pending = slices.Repeat([]byte{value}, 257-int(header))
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	count := copy(destination, r.pending)
+	r.pending = r.pending[count:]
+	return count, nil
+}
