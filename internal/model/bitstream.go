@@ -2,16 +2,13 @@ package model
 
 import "encoding/binary"
 
-// maxFieldBits is the widest field that one unaligned 64-bit load or store covers.
-const maxFieldBits = 56
-
 // bitReader reads bit fields from the least significant bit. Bits past the end read as zero; see isOverrun.
 type bitReader struct {
 	data     []byte
 	position int // in bits
 }
 
-// peekWord returns at least maxFieldBits bits, starting at position.
+// peekWord returns at least 57 bits, starting at position.
 func (r *bitReader) peekWord(position int) uint64 {
 	offset := position >> 3
 	if offset+8 <= len(r.data) {
