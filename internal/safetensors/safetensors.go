@@ -145,9 +145,12 @@ func hasValueCount(shape []int, valueCount int) bool {
 	return valueCount == 1
 }
 
-// EncodeTensors returns a file of F32 tensors, with their data in the given order.
-func EncodeTensors(tensors []model.NamedTensor) ([]byte, error) {
-	entries := map[string]headerEntry{}
+// EncodeTensors returns a file of F32 tensors, with their data in the given order. metadata may be nil.
+func EncodeTensors(tensors []model.NamedTensor, metadata map[string]string) ([]byte, error) {
+	entries := map[string]any{}
+	if len(metadata) > 0 {
+		entries[metadataKey] = metadata
+	}
 	var data []byte
 	for _, tensor := range tensors {
 		if _, isRepeated := entries[tensor.Name]; isRepeated || tensor.Name == metadataKey {

@@ -37,15 +37,16 @@ func TestEncodingKeepsOrderAndValues(t *testing.T) {
 		{Name: "empty", Shape: []int{3, 0}, Values: []float32{}},
 		{Name: "a.scalar", Shape: []int{}, Values: []float32{7}},
 	}
-	file, err := EncodeTensors(tensors)
+	file, err := EncodeTensors(tensors, map[string]string{"mix": "autumn"})
 	require.NoError(t, err)
+	require.Contains(t, string(file), `"__metadata__":{"mix":"autumn"}`)
 	decoded, err := DecodeTensors(file)
 	require.NoError(t, err)
 	require.Equal(t, tensors, decoded)
 
-	_, err = EncodeTensors(append(tensors, tensors[0]))
+	_, err = EncodeTensors(append(tensors, tensors[0]), nil)
 	require.ErrorContains(t, err, `"z.weight" is repeated`)
-	_, err = EncodeTensors([]model.NamedTensor{{Name: "a", Shape: []int{2}}})
+	_, err = EncodeTensors([]model.NamedTensor{{Name: "a", Shape: []int{2}}}, nil)
 	require.ErrorContains(t, err, "shape [2] and 0 values")
 }
 
@@ -76,7 +77,7 @@ func FuzzDecodeTensors(f *testing.F) {
 		if err != nil {
 			return
 		}
-		encoded, err := EncodeTensors(tensors)
+		encoded, err := EncodeTensors(tensors, nil)
 		require.NoError(t, err)
 		decoded, err := DecodeTensors(encoded)
 		require.NoError(t, err)
