@@ -54,6 +54,7 @@ func runValidMix(s *script) {
 	s.recorders[1].ObserveMix(s.spec, slowStatus, slowStart) // A concurrent read returns late.
 	s.sendDelta(1, header, payload, apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED)
 	s.sendDelta(1, header, payload, 0)
+	s.sendDelta(1, &apiv1.DeltaHeader{Mix: header.GetMix(), Round: header.GetRound(), Phase: 1}, payload, 0)
 	s.sendDelta(3, header, s.generateDelta(), apiv1.RefusalCode_REFUSAL_CODE_ROUND_CLOSED)
 	s.commitPlan()
 	s.restartStudio(2) // It has lost its state, and downloads the chain again.
@@ -80,7 +81,6 @@ func TestValidHistoryPasses(t *testing.T) {
 
 func TestDropsAndCancellationPass(t *testing.T) {
 	require.Empty(t, checkHistory(t, recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
-		s.acceptDeltas(3)
 		s.status.Members[3].DropReason = "withdrew"
 		s.commitRound(0, 1) // a majority of the 3 active members
 		s.commitPlan()

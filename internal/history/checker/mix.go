@@ -174,14 +174,18 @@ func (m *mixChecker) isEverDropped(memberIndex int) bool {
 
 // findMinQuorum returns the smallest quorum that the cohort allows for the round that creates version.
 func (m *mixChecker) findMinQuorum(version uint32) int {
-	if m.model != nil && version > countPlannedRounds(m.model.Manifest) {
-		return 1
-	}
 	activeCount := 0
 	for i := range m.getCohort() {
 		if !m.mayBeDropped(i, version) {
 			activeCount++
 		}
+	}
+	return m.computeQuorum(version, activeCount)
+}
+
+func (m *mixChecker) computeQuorum(version uint32, activeCount int) int {
+	if m.model != nil && version > countPlannedRounds(m.model.Manifest) {
+		return 1 // a catch-up round
 	}
 	return max(apiv1.MinCohortSize, activeCount/2+1)
 }

@@ -47,7 +47,7 @@ func (m *mixChecker) addUploadEvent(current *event) {
 func (m *mixChecker) checkUploads() {
 	acksByRound := map[uint32][]*event{}
 	for _, delta := range m.uploads {
-		if delta.ack == nil && !delta.isCommitted {
+		if delta.ack == nil && !delta.isCommitted || m.isReplayUnderOtherHeader(delta) {
 			continue
 		}
 		if delta.start == nil {
@@ -77,6 +77,15 @@ func (m *mixChecker) checkUploads() {
 	}
 }
 
+// isReplayUnderOtherHeader reports whether the same bytes were accepted earlier for the same round. A delta is keyed by
+// its round alone, so a replay is acknowledged whatever base version and phase it names.
+func (m *mixChecker) isReplayUnderOtherHeader(delta *upload) bool {
+	return !delta.isCommitted && slices.ContainsFunc(m.uploads, func(other *upload) bool {
+		return other.round == delta.round && other.studio == delta.studio && other.digest == delta.digest &&
+			(other.isCommitted || other.ack != nil && other.ack.TimeNs < delta.ack.TimeNs)
+	})
+}
+
 func (m *mixChecker) countAcceptedUpload(delta *upload) {
 	m.result.AcceptedUploadCount++
 	m.result.AcceptedBytesByStudio[delta.studio] += int64(delta.start.Payload.SizeBytes)
@@ -88,7 +97,7 @@ func (m *mixChecker) countAcceptedUpload(delta *upload) {
 // checkAckIsKept checks promise 1 for one delta. roundAcks are the acknowledgements of its round so far, with its own.
 func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 	memberIndex, version := m.spec.FindMember(delta.studio), delta.baseVersion+1
-	if delta.isCommitted || m.mayBeDropped(memberIndex, version) {
+	if delta.isCommitted {
 		return
 	}
 	if next := m.findReceipt(version); next != nil && next.Receipt.GetRound() <= delta.round {
@@ -106,12 +115,13 @@ func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 		status := current.Status
 		isOpen := status.GetRound() == delta.round && status.GetVersion() == delta.baseVersion && !status.GetState().IsFinal() && !status.GetHasFinishedRounds()
 		if isOpen && current.Studio == delta.studio && m.isBefore(delta.ack, current.Source, current.RequestTimeNs) &&
-			memberIndex < len(status.GetMembers()) && status.GetMembers()[memberIndex].GetRole() != apiv1.MemberRole_MEMBER_ROLE_DELIVERED {
+			memberIndex < len(status.GetMembers()) && status.GetMembers()[memberIndex].IsActive() &&
+			status.GetMembers()[memberIndex].GetRole() != apiv1.MemberRole_MEMBER_ROLE_DELIVERED {
 			m.reportViolation(RuleLostDelta, []*event{delta.ack, current}, "round %d is open and lacks the delta of studio %s that it acknowledged before this read", delta.round, delta.studio)
 			return
 		}
 	}
-	if refusal := m.findRoundRefusal(delta); refusal != nil && len(m.firstDroppedVersions) == 0 && len(roundAcks) == m.findMinQuorum(version) {
+	if refusal := m.findRoundRefusal(delta); refusal != nil && len(roundAcks) == m.computeQuorum(version, len(m.getCohort())) {
 		m.reportViolation(RuleLostDelta, append(slices.Clone(roundAcks), refusal), "round %d was refused, although its %d acknowledged deltas are a quorum", delta.round, len(roundAcks))
 	}
 }
@@ -141,9 +151,9 @@ func (m *mixChecker) checkRefusals(delta *upload) {
 		case apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED, apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET:
 			// These hold for the same bytes at any time.
 		default:
-			// An uncommitted delta is dropped with its round, and a refusal may precede an attempt that succeeds.
+			// Any other refusal may precede an attempt that succeeds.
 			isRetried := slices.ContainsFunc(delta.events[i:], func(later *event) bool { return later.Kind == history.KindUploadStart })
-			if !delta.isCommitted || isRetried && (delta.ack == nil || !m.isBefore(delta.ack, refused.Source, refused.TimeNs)) {
+			if isRetried && (delta.ack == nil || !m.isBefore(delta.ack, refused.Source, refused.TimeNs)) {
 				continue
 			}
 		}
