@@ -373,6 +373,51 @@ func (x *Overview) GetMembers() []*NodeAddress {
 	return nil
 }
 
+// ManifestList is the output of `sketchmix admin model list --json`.
+type ManifestList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Manifests     []*Manifest            `protobuf:"bytes,1,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ManifestList) Reset() {
+	*x = ManifestList{}
+	mi := &file_api_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManifestList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManifestList) ProtoMessage() {}
+
+func (x *ManifestList) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManifestList.ProtoReflect.Descriptor instead.
+func (*ManifestList) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ManifestList) GetManifests() []*Manifest {
+	if x != nil {
+		return x.Manifests
+	}
+	return nil
+}
+
 type ListReceiptsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipts      []*Receipt             `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
@@ -382,7 +427,7 @@ type ListReceiptsResponse struct {
 
 func (x *ListReceiptsResponse) Reset() {
 	*x = ListReceiptsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +439,7 @@ func (x *ListReceiptsResponse) String() string {
 func (*ListReceiptsResponse) ProtoMessage() {}
 
 func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +452,7 @@ func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListReceiptsResponse) GetReceipts() []*Receipt {
@@ -425,7 +470,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +482,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +495,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 // NodeAddress names a node and its addresses, as HOST:PORT.
@@ -465,7 +510,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +522,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +535,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -538,7 +583,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +595,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +608,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -645,7 +690,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +702,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +715,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -689,7 +734,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +746,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +759,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -734,7 +779,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +791,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +804,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -777,7 +822,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +834,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +847,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type GetBackupRequest struct {
@@ -813,7 +858,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +870,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +883,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type GetBackupResponse struct {
@@ -850,7 +895,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +907,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +920,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -913,7 +958,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x19.sketchmix.v1.NodeAddressR\amembers\x1aA\n" +
 	"\x13EndedMixCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"I\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"D\n" +
+	"\fManifestList\x124\n" +
+	"\tmanifests\x18\x01 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\"I\n" +
 	"\x14ListReceiptsResponse\x121\n" +
 	"\breceipts\x18\x01 \x03(\v2\x15.sketchmix.v1.ReceiptR\breceipts\"\x16\n" +
 	"\x14GetNodeStatusRequest\"k\n" +
@@ -972,7 +1019,7 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 	return file_api_v1_admin_proto_rawDescData
 }
 
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_v1_admin_proto_goTypes = []any{
 	(*InviteRequest)(nil),              // 0: sketchmix.v1.InviteRequest
 	(*InviteResponse)(nil),             // 1: sketchmix.v1.InviteResponse
@@ -981,69 +1028,71 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*RegisterModelResponse)(nil),      // 4: sketchmix.v1.RegisterModelResponse
 	(*GetOverviewRequest)(nil),         // 5: sketchmix.v1.GetOverviewRequest
 	(*Overview)(nil),                   // 6: sketchmix.v1.Overview
-	(*ListReceiptsResponse)(nil),       // 7: sketchmix.v1.ListReceiptsResponse
-	(*GetNodeStatusRequest)(nil),       // 8: sketchmix.v1.GetNodeStatusRequest
-	(*NodeAddress)(nil),                // 9: sketchmix.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 10: sketchmix.v1.NodeStatus
-	(*RemoveNodeRequest)(nil),          // 11: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 12: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 13: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 14: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 15: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 16: sketchmix.v1.GetBackupResponse
-	nil,                                // 17: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Studio)(nil),                     // 18: sketchmix.v1.Studio
-	(*Mix)(nil),                        // 19: sketchmix.v1.Mix
-	(*Settings)(nil),                   // 20: sketchmix.v1.Settings
-	(*Manifest)(nil),                   // 21: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 22: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 23: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 24: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 25: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 26: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 27: sketchmix.v1.ListMixesResponse
+	(*ManifestList)(nil),               // 7: sketchmix.v1.ManifestList
+	(*ListReceiptsResponse)(nil),       // 8: sketchmix.v1.ListReceiptsResponse
+	(*GetNodeStatusRequest)(nil),       // 9: sketchmix.v1.GetNodeStatusRequest
+	(*NodeAddress)(nil),                // 10: sketchmix.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 11: sketchmix.v1.NodeStatus
+	(*RemoveNodeRequest)(nil),          // 12: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 13: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 14: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 15: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 16: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 17: sketchmix.v1.GetBackupResponse
+	nil,                                // 18: sketchmix.v1.Overview.EndedMixCountsEntry
+	(*Studio)(nil),                     // 19: sketchmix.v1.Studio
+	(*Mix)(nil),                        // 20: sketchmix.v1.Mix
+	(*Settings)(nil),                   // 21: sketchmix.v1.Settings
+	(*Manifest)(nil),                   // 22: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 23: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 24: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 25: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 26: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 27: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 28: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	18, // 0: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	19, // 1: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	17, // 2: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	20, // 3: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	21, // 4: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	9,  // 5: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	22, // 6: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	9,  // 7: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	9,  // 8: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	0,  // 9: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	2,  // 10: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	2,  // 11: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	20, // 12: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.Settings
-	23, // 13: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	5,  // 14: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	24, // 15: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	25, // 16: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	8,  // 17: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	9,  // 18: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
-	11, // 19: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	13, // 20: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	15, // 21: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 22: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	3,  // 23: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	26, // 24: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	20, // 25: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	4,  // 26: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	6,  // 27: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	27, // 28: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	7,  // 29: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	10, // 30: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	12, // 31: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	12, // 32: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	14, // 33: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	16, // 34: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	22, // [22:35] is the sub-list for method output_type
-	9,  // [9:22] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	19, // 0: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	20, // 1: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	18, // 2: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	21, // 3: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	22, // 4: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	10, // 5: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	22, // 6: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	23, // 7: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	10, // 8: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	10, // 9: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	0,  // 10: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	2,  // 11: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	2,  // 12: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	21, // 13: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.Settings
+	24, // 14: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	5,  // 15: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	25, // 16: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	26, // 17: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	9,  // 18: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	10, // 19: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
+	12, // 20: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	14, // 21: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	16, // 22: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 23: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	3,  // 24: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	27, // 25: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	21, // 26: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	4,  // 27: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	6,  // 28: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	28, // 29: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	8,  // 30: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	11, // 31: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	13, // 32: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	13, // 33: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	15, // 34: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	17, // 35: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	23, // [23:36] is the sub-list for method output_type
+	10, // [10:23] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -1061,7 +1110,7 @@ func file_api_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

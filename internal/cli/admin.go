@@ -8,6 +8,7 @@ func newAdminCommand() *cobra.Command {
 		// One line per command.
 		newAdminAuditCommand(),
 		newAdminInviteCommand(),
+		newAdminModelCommand(),
 		newAdminSettingsCommand(),
 		newAdminStudioCommand(),
 	)

@@ -32,7 +32,7 @@ type datasetCheckOptions struct {
 
 func newDatasetCommand() *cobra.Command {
 	command := &cobra.Command{Use: "dataset", Short: "Inspect a studio's photo/sketch pairs", Example: "  sketchmix dataset check ~/pairs"}
-	command.AddCommand(newDatasetCheckCommand())
+	command.AddCommand(newDatasetCheckCommand(), newDatasetGenerateCommand())
 	return command
 }
 

@@ -13,15 +13,15 @@ const day = 24 * time.Hour
 type dayDuration time.Duration
 
 func (d *dayDuration) Set(text string) error {
-	unit := time.Duration(1)
+	factor := int64(1)
 	if dayCount, isInDays := strings.CutSuffix(text, "d"); isInDays && strings.Trim(dayCount, "0123456789.") == "" {
-		text, unit = dayCount+"h", day/time.Hour
+		text, factor = dayCount+"h", 24
 	}
 	duration, err := time.ParseDuration(text)
-	if err != nil || duration < time.Millisecond || duration > 36500*day/unit {
+	if err != nil || duration < time.Millisecond || int64(duration) > int64(36500*day)/factor {
 		return errors.New("expected a duration from 1ms to 36500d with a unit, such as 30s, 12h or 7d")
 	}
-	*d = dayDuration(duration * unit)
+	*d = dayDuration(int64(duration) * factor)
 	return nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +42,9 @@ func newStudioJoinCommand() *cobra.Command {
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		request := admin.JoinRequest{Token: strings.Join(arguments, ""), Home: getHome(command), DataDirectory: *dataDirectory}
 		_, err := pki.ParseToken(request.Token)
-		if err != nil {
+		if err != nil && len(arguments) > 1 {
+			return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes", err, len(arguments))
+		} else if err != nil {
 			return err
 		}
 		if request.Dial, err = getDialer(command); err != nil {
@@ -87,7 +88,7 @@ func requestSharing(command *cobra.Command, answer string) (*apiv1.Sharing, erro
 
 // parseSharing parses "all", "none" or a list of studio IDs.
 func parseSharing(text string) (*apiv1.Sharing, error) {
-	studios := strings.FieldsFunc(strings.ToLower(text), func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
+	studios := splitList(strings.ToLower(text))
 	slices.Sort(studios)
 	studios = slices.Compact(studios)
 	if len(studios) == 0 {

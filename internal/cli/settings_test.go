@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+)
+
+// parseSettings returns the command that arguments name, with the flag values that it would run with.
+func parseSettings(t *testing.T, config string, arguments ...string) (*cobra.Command, error) {
+	home := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(home, "config.yaml"), []byte(config), 0o600))
+	t.Setenv("SKETCHMIX_HOME", home)
+	command, flags, err := newRootCommand().Find(arguments)
+	require.NoError(t, err)
+	require.NoError(t, command.ParseFlags(flags))
+	return command, applySettings(command)
+}
+
+func TestFlagsOverrideTheEnvironmentWhichOverridesTheFile(t *testing.T) {
+	const config = "\ufefflog-level: error\r\nlog-format: json\r\ncluster add:\r\n  log-level: warn\r\n  node: [a=x, b=y]\r\n" +
+		"  output: file\r\n  proxy: file\r\n  timeout: 1s\r\nadmin audit:\r\n  format: csv\r\n"
+	t.Setenv("SKETCHMIX_OUTPUT", "environment")
+	t.Setenv("SKETCHMIX_PROXY", "environment")
+	command, err := parseSettings(t, config, "cluster", "add", "--output", "flag")
+	require.NoError(t, err)
+	for name, expected := range map[string]string{"output": "flag", "proxy": "environment", "timeout": "1s", "node": "[a=x,b=y]", "log-level": "WARN", "log-format": "json"} {
+		require.Equal(t, expected, command.Flag(name).Value.String(), name)
+	}
+	require.NoError(t, command.ValidateRequiredFlags())
+}
+
+func TestInvalidSettingsNameTheirSource(t *testing.T) {
+	for config, expected := range map[string]string{
+		"log-levle: debug":                 `line 1: key "log-levle"`,
+		"cluster:\n  status: {}":           `key "cluster" is neither`,
+		"cluster status:\n  wiat: 1s":      "line 2: `sketchmix cluster status` has no flag --wiat",
+		"cluster status:\n  wait: forever": `line 2: invalid argument "forever"`,
+		"log-format: xml":                  `--log-format is "xml"`,
+	} {
+		_, err := parseSettings(t, config, "cluster", "status")
+		require.ErrorContains(t, err, expected)
+	}
+	_, err := parseSettings(t, "", "version", "--config", filepath.Join(t.TempDir(), "missing.yaml"))
+	require.ErrorIs(t, err, os.ErrNotExist)
+	t.Setenv("SKETCHMIX_WAIT", "forever")
+	_, err = parseSettings(t, "", "cluster", "status")
+	require.ErrorContains(t, err, "SKETCHMIX_WAIT")
+}
+
+func TestEveryCommandHasAnExampleAndReadsTheSettings(t *testing.T) {
+	for commands := newRootCommand().Commands(); len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		command := commands[0]
+		require.NotEmpty(t, command.Short, command.CommandPath())
+		require.True(t, strings.Contains(command.Example, command.CommandPath()), "%s has no example", command.CommandPath())
+		require.Nil(t, command.PersistentPreRunE, "%s hides applySettings", command.CommandPath())
+	}
+}
+
+func TestDayDuration(t *testing.T) {
+	for text, expected := range map[string]string{"7d": "7d", "48h": "2d", "1.5d": "36h0m0s", "90s": "1m30s", "0s": "", "5": "", "-1d": "", "1h1d": "", "99999d": ""} {
+		var duration dayDuration
+		if err := duration.Set(text); expected == "" {
+			require.Error(t, err, text)
+		} else {
+			require.Equal(t, expected, duration.String())
+		}
+	}
+}
