@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// Peer names a node and its two addresses.
+type Peer struct{ Name, PeerAddress, ClientAddress string }
+
+// Member is a node of the cluster.
+type Member struct {
+	Peer
+	// ID is the Raft ID of the node's current data directory, or 0 if the node was admitted and has not joined.
+	ID      uint64
+	IsVoter bool
+}
+
+// Membership is a committed list of members. It is immutable.
+type Membership struct {
+	// Position is that of the entry that established this list. Its index is the version of the list.
+	Position Position
+	Members  []Member
+}
+
+// MemberChange sets or removes one member, so it adds or removes at most one voter.
+type MemberChange struct {
+	// BaseIndex is the version of the membership to change. On any other version the change has no effect,
+	// which makes duplicated and delayed requests harmless.
+	BaseIndex uint64
+	Member    Member
+	IsRemoval bool
+}
+
+// FindByName returns the named member.
+func (m Membership) FindByName(name string) (Member, bool) {
+	return m.findMember(func(member Member) bool { return member.Name == name })
+}
+
+// FindByID returns the member with a nonzero Raft ID.
+func (m Membership) FindByID(id uint64) (Member, bool) {
+	return m.findMember(func(member Member) bool { return id != 0 && member.ID == id })
+}
+
+func (m Membership) findMember(isMatch func(Member) bool) (Member, bool) {
+	if i := slices.IndexFunc(m.Members, isMatch); i >= 0 {
+		return m.Members[i], true
+	}
+	return Member{}, false
+}
+
+// ApplyEntry returns the membership after a committed configuration entry.
+func (m Membership) ApplyEntry(entry *raftpb.Entry) (Membership, error) {
+	var carrier raftpb.ConfChange
+	var change MemberChange
+	err := proto.Unmarshal(entry.GetData(), &carrier)
+	if err == nil {
+		err = json.Unmarshal(carrier.GetContext(), &change)
+	}
+	if err != nil {
+		return m, fmt.Errorf("decode the member change at index %d: %w", entry.GetIndex(), err)
+	}
+	if change.BaseIndex != m.Position.Index {
+		return m, nil
+	}
+	members := slices.Clone(m.Members)
+	switch i := slices.IndexFunc(members, func(member Member) bool { return member.Name == change.Member.Name }); {
+	case i >= 0 && change.IsRemoval:
+		members = slices.Delete(members, i, i+1)
+	case i >= 0:
+		members[i] = change.Member
+	case !change.IsRemoval:
+		members = append(members, change.Member)
+	}
+	return Membership{Position: GetPosition(entry), Members: members}, nil
+}
+
+func (m Membership) buildConfState() *raftpb.ConfState {
+	state := raftpb.EnsureConfState(nil)
+	for _, member := range m.Members {
+		if member.IsVoter {
+			state.Voters = append(state.Voters, member.ID)
+		} else if member.ID != 0 {
+			state.Learners = append(state.Learners, member.ID)
+		}
+	}
+	return state
+}
+
+// encodeJSON encodes a value whose type cannot fail to encode.
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

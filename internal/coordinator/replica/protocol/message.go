@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Position identifies a log entry.
+type Position struct{ Term, Index uint64 }
+
+// IsBefore reports whether a log that ends at p is less current than one that ends at other.
+func (p Position) IsBefore(other Position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// GetPosition returns the position of entry.
+func GetPosition(entry *raftpb.Entry) Position {
+	return Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+}
+
+// Message is the unit of peer communication. Any message may be lost, duplicated, delayed or reordered.
+// Exactly one field after ClusterID is set.
+type Message struct {
+	// From and To are node names. The transport takes From from the peer's certificate.
+	From, To string `json:"-"`
+	// ClusterID is empty if the sender has no data.
+	ClusterID  string
+	Raft       *raftpb.Message `json:"-"`
+	Ping       *Ping           `json:",omitempty"`
+	Membership *Membership     `json:",omitempty"`
+	Query      *RecoveryQuery  `json:",omitempty"`
+	Report     *RecoveryReport `json:",omitempty"`
+	Change     *MemberChange   `json:",omitempty"`
+	// TransferTo asks the leader to transfer leadership to the named node.
+	TransferTo string `json:",omitempty"`
+}
+
+// Ping announces a node's health. A receiver that knows a newer membership replies with it.
+type Ping struct {
+	MembershipIndex uint64
+	CanServe        bool
+}
+
+// RecoveryQuery asks a peer for its term and last log position.
+type RecoveryQuery struct {
+	// Incarnation identifies the run of the sender, so that a report to an earlier run is ignored.
+	Incarnation uint64
+	// FenceTerm is a term that the peer must reach before it reports.
+	FenceTerm uint64
+}
+
+// RecoveryReport answers a RecoveryQuery. Term and Last are durable when it is sent.
+type RecoveryReport struct {
+	Incarnation uint64
+	// ID is the sender's Raft ID, or 0 if it has no data.
+	ID   uint64
+	Term uint64
+	Last Position
+	// IsVerified reports that the sender has shown since its own start that its log lacks nothing that it acknowledged.
+	IsVerified bool
+	Membership Membership
+}
+
+// Batch is the payload of a normal log entry: the commands that one node proposed together.
+//
+//	proposer uint64 | sequence uint64 | (length uvarint | command)*
+//
+// The version of this layout is the data directory's format version.
+type Batch struct {
+	// Proposer is the incarnation of the proposing node.
+	Proposer uint64
+	// Sequence increases strictly along the log for each Proposer.
+	Sequence uint64
+	Commands [][]byte
+}
+
+const batchHeaderBytes = 16
+
+// EncodeBatch returns the entry payload of batch.
+func EncodeBatch(batch Batch) []byte {
+	sizeBytes := batchHeaderBytes
+	for _, command := range batch.Commands {
+		sizeBytes += binary.MaxVarintLen32 + len(command)
+	}
+	data := make([]byte, 0, sizeBytes)
+	data = binary.LittleEndian.AppendUint64(data, batch.Proposer)
+	data = binary.LittleEndian.AppendUint64(data, batch.Sequence)
+	for _, command := range batch.Commands {
+		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
+	}
+	return data
+}
+
+// DecodeBatch parses an entry payload. The commands alias data.
+func DecodeBatch(data []byte) (Batch, error) {
+	if len(data) < batchHeaderBytes {
+		return Batch{}, fmt.Errorf("batch has %d bytes, expected at least %d", len(data), batchHeaderBytes)
+	}
+	batch := Batch{Proposer: binary.LittleEndian.Uint64(data), Sequence: binary.LittleEndian.Uint64(data[8:])}
+	for data = data[batchHeaderBytes:]; len(data) > 0; {
+		length, prefixBytes := binary.Uvarint(data)
+		if prefixBytes <= 0 || length > uint64(len(data)-prefixBytes) {
+			return Batch{}, errors.New("batch has a command length that exceeds its size")
+		}
+		end := prefixBytes + int(length)
+		batch.Commands = append(batch.Commands, data[prefixBytes:end:end])
+		data = data[end:]
+	}
+	return batch, nil
+}

@@ -1,0 +1,78 @@
+package protocol
+
+import (
+	"strings"
+
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Roles of a member.
+const (
+	RoleLeader   = "leader"
+	RoleFollower = "follower"
+	RoleLearner  = "learner"
+)
+
+// MemberStatus describes one member as this node sees it.
+type MemberStatus struct {
+	Peer
+	// ID is 0 for a node that was admitted and has not joined.
+	ID   uint64
+	Role string
+	// IsHealthy reports that the member recently announced that it can serve.
+	IsHealthy bool
+	// MatchIndex is the member's last durable log index. Only the leader reports it.
+	MatchIndex uint64
+}
+
+// Status is a node's view of the cluster.
+type Status struct {
+	Name, ClusterID, LeaderName                            string
+	IsLeader                                               bool
+	Term, FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
+	Members                                                []MemberStatus
+	// CanServe reports that the node has recovered, is in contact with a leader, and has working storage.
+	CanServe bool
+	// IsRecovering reports that the node has not caught up and become a voter since it started.
+	IsRecovering bool
+	// WaitingFor names the peers that a recovering node waits for.
+	WaitingFor []string
+}
+
+// FingerprintSeparator separates the operator's cluster ID from the digest of the bootstrap inputs in Identity.ClusterID.
+const FingerprintSeparator = "#"
+
+func (c *Core) canServe() bool { return c.canSendRequests() && !c.isStalled() }
+
+// GetStatus returns the status as of the latest TakeEffects.
+func (c *Core) GetStatus() Status {
+	clusterID, _, _ := strings.Cut(c.identity.ClusterID, FingerprintSeparator)
+	status := Status{
+		Name: c.config.Name, ClusterID: clusterID, LeaderName: c.getLeaderName(), IsLeader: c.isLeader(),
+		Term: c.hardState.Term, LastIndex: c.last.Index, CommitIndex: c.hardState.Commit, AppliedIndex: c.applied.Index,
+		CanServe: c.canServe(), IsRecovering: c.recovery.phase != phaseRecovered,
+	}
+	if status.IsRecovering {
+		status.WaitingFor = c.listAwaitedPeers()
+	}
+	matchIndexes := map[uint64]uint64{}
+	if c.log != nil {
+		status.FirstIndex, _ = c.log.FirstIndex()
+	}
+	if c.isLeader() {
+		matchIndexes[c.identity.ID], _ = c.log.LastIndex()
+		c.visitFollowers(func(member Member, progress tracker.Progress) { matchIndexes[member.ID] = progress.Match })
+	}
+	for _, member := range c.latestMembership.Members {
+		role := RoleLearner
+		if member.IsVoter && member.ID == c.leaderID {
+			role = RoleLeader
+		} else if member.IsVoter {
+			role = RoleFollower
+		}
+		status.Members = append(status.Members, MemberStatus{
+			Peer: member.Peer, ID: member.ID, Role: role, IsHealthy: c.isHealthy(member.Name), MatchIndex: matchIndexes[member.ID],
+		})
+	}
+	return status
+}
