@@ -1,4 +1,7 @@
 // Package replica replicates an opaque state machine over 1, 3 or 5 nodes with Raft.
+//
+// A Node drives the I/O-free core of package protocol with goroutines, a ticker, the disk of package storage and the
+// network of package transport. docs/replication.md describes its behavior.
 package replica
 
 import (
@@ -9,22 +12,50 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
 )
 
-// StateMachine is the replicated application. Load and Apply are never called concurrently.
-type StateMachine interface {
-	// Load rebuilds memory from the store, at start and after a snapshot was installed. The store stays valid
-	// for concurrent reads of committed data until the next Load returns; later reads return an error.
-	Load(store kv.Reader) error
-	// Apply applies a batch of committed commands in order, writes to batch, calls commit exactly once and
-	// returns one result per command. commit makes the batch visible in the store, atomically with the applied
-	// index. The commands are read-only. An error is fatal to the node.
-	Apply(batch kv.Batch, commands [][]byte, commit func() error) ([]any, error)
+type (
+	// StateMachine is the replicated application.
+	StateMachine = storage.StateMachine
+	// Peer names a node and its two addresses.
+	Peer = protocol.Peer
+	// Status is a node's view of the cluster.
+	Status = protocol.Status
+	// MemberStatus describes one member as a node sees it.
+	MemberStatus = protocol.MemberStatus
+)
+
+const (
+	// MaxCommandBytes is the size of the largest command.
+	MaxCommandBytes = 64 << 20
+	// maxInflightBytes bounds the requests that one node has accepted and not completed.
+	maxInflightBytes = 96 << 20
+	// requestOverheadBytes is charged to every request, so that the bound also limits their number.
+	requestOverheadBytes = 256
+	segmentBytes         = 16 << 20
+)
+
+var defaultRetention = protocol.Retention{
+	FlushInterval: protocol.LogSize{Bytes: 64 << 20, Entries: 50_000},
+	Minimum:       protocol.LogSize{Bytes: 16 << 20, Entries: 10_000},
+	Maximum:       protocol.LogSize{Bytes: 2 << 30, Entries: 1_000_000},
 }
 
-// Peer names a node and its two addresses.
-type Peer struct{ Name, PeerAddress, ClientAddress string }
+// Errors of requests and of Run.
+var (
+	ErrOverloaded = errors.New("too many proposal bytes are in flight; retry later")
+	ErrStopped    = errors.New("the node has stopped; the outcome of the request is unknown")
+	// ErrOutcomeUnknown reports that a request did not complete within 30 seconds. A proposal may still be applied.
+	ErrOutcomeUnknown = protocol.ErrOutcomeUnknown
+	// ErrRemoved ends Run on a node that an operator removed.
+	ErrRemoved = protocol.ErrRemoved
+	// ErrAlreadyInitialized reports that Bootstrap or Restore found existing data.
+	ErrAlreadyInitialized = storage.ErrExists
+)
 
 // Config configures a Node.
 type Config struct {
@@ -34,97 +65,57 @@ type Config struct {
 	// Listener is the plain TCP peer port. Run closes it.
 	Listener net.Listener
 	// Dial opens a plain TCP connection to a peer address. Nil selects net.Dialer.
-	Dial         func(ctx context.Context, address string) (net.Conn, error)
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// ServerTLS must require and verify client certificates.
 	ServerTLS    *tls.Config
 	GetClientTLS func(peerName string) *tls.Config
 	// GetPeerName returns the node name of a verified certificate, or an error if it is not a node's.
 	GetPeerName  func(tls.ConnectionState) (string, error)
 	StateMachine StateMachine
-	Logger       *slog.Logger
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
 	// OnStatusChange, if set, is called when the leader, CanServe, or a member's role or health changes. It must not block.
 	OnStatusChange func(Status)
-	// SkipRecoveryQuorum is the operator's override (--skip-recovery-quorum): a restarted node trusts its own disk.
+	// SkipRecoveryQuorum is the operator's override (--skip-recovery-quorum): a restarted node trusts its own disk if
+	// its peers do not report within 2 seconds. It restores service when a peer is lost for good. It is off because,
+	// if the disk is an old copy, it can lose acknowledged data. See journal/node-recovery.md.
 	SkipRecoveryQuorum bool
+
+	// fs and retention replace the defaults in tests.
+	fs        vfs.FS
+	retention protocol.Retention
 }
-
-// MemberStatus describes one member as this node sees it.
-type MemberStatus struct {
-	Peer
-	ID uint64
-	// Role is "leader", "follower" or "learner".
-	Role      string
-	IsHealthy bool
-	// MatchIndex is the member's last durable log index. Only the leader reports it.
-	MatchIndex uint64
-}
-
-// Status is a node's view of the cluster.
-type Status struct {
-	Name, ClusterID, LeaderName                            string
-	IsLeader                                               bool
-	Term, FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
-	Members                                                []MemberStatus
-	// CanServe reports that the node has caught up since it started and is in contact with a leader.
-	CanServe bool
-	// IsRecovering reports that the node has not caught up since it started.
-	IsRecovering bool
-	// WaitingFor names the peers whose answer a recovering node waits for.
-	WaitingFor []string
-}
-
-// Errors of proposals and reads.
-var (
-	ErrOverloaded = errors.New("too many proposal bytes are in flight; retry later")
-	ErrStopped    = errors.New("the node has stopped; the outcome of the request is unknown")
-	// ErrOutcomeUnknown reports that a proposal may or may not have been applied. The caller may repeat it.
-	ErrOutcomeUnknown = errors.New("the outcome of the proposal is unknown; repeat it")
-)
-
-// Node is one member of a cluster.
-type Node struct{}
 
 // Bootstrap creates the data directory of one initial member. Every member gets the same clusterID and peers.
 func Bootstrap(dataDirectory, name, clusterID string, peers []Peer) error {
-	return errors.ErrUnsupported
+	return createInitialReplica(dataDirectory, name, storage.Genesis{ClusterID: clusterID, Peers: peers})
 }
 
-// Restore is Bootstrap with the state of a backup. firstCommand is applied before any other command.
+// Restore is Bootstrap with the state of a backup. firstCommand is applied before any other command. Every member
+// gets the same backup and firstCommand; members that did not reject each other.
 func Restore(backup io.Reader, dataDirectory, name, clusterID string, peers []Peer, firstCommand []byte) error {
-	return errors.ErrUnsupported
+	return createInitialReplica(dataDirectory, name, storage.Genesis{ClusterID: clusterID, Peers: peers, Backup: backup, FirstCommand: firstCommand})
 }
 
-// Open opens the data directory and calls StateMachine.Load.
-func Open(Config) (*Node, error) { return nil, errors.ErrUnsupported }
-
-// Run runs the node until ctx ends (it then transfers leadership and returns nil) or a fatal error occurs.
-func (n *Node) Run(ctx context.Context) error { return errors.ErrUnsupported }
-
-// Propose replicates command and returns its local Apply result.
-func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
-	return nil, errors.ErrUnsupported
+func createInitialReplica(dataDirectory, name string, genesis storage.Genesis) error {
+	failure := make(chan error, 1)
+	options := storage.Options{
+		FS: vfs.Default, Directory: dataDirectory, SegmentBytes: segmentBytes, Logger: slog.Default(),
+		OnBackgroundError: func(err error) { offerError(failure, err) },
+	}
+	lock, err := storage.LockDirectory(options)
+	if err != nil {
+		return err
+	}
+	// Pebble retries a failed flush forever, so its error must end the wait.
+	go func() { offerError(failure, storage.CreateInitialReplica(options, name, genesis)) }()
+	return errors.Join(<-failure, lock.Close())
 }
 
-// ProposeAsync is Propose with a callback, which is called exactly once if the returned error is nil and must not block.
-func (n *Node) ProposeAsync(command []byte, onDone func(result any, err error)) error {
-	return errors.ErrUnsupported
+// offerError stores err in a channel of capacity 1, unless it holds an earlier one.
+func offerError(errs chan<- error, err error) {
+	select {
+	case errs <- err:
+	default:
+	}
 }
-
-// WaitLinearizable returns once this node has applied everything that was committed before the call.
-func (n *Node) WaitLinearizable(ctx context.Context) error { return errors.ErrUnsupported }
-
-// GetStatus returns the latest status. It is cheap enough to call per request.
-func (n *Node) GetStatus() Status { return Status{} }
-
-// AddMember admits a node, which then joins with an empty data directory.
-func (n *Node) AddMember(ctx context.Context, peer Peer) error { return errors.ErrUnsupported }
-
-// RemoveMember removes the named node.
-func (n *Node) RemoveMember(ctx context.Context, name string) error { return errors.ErrUnsupported }
-
-// TransferLeadership makes the named node the leader. An empty name selects the most current follower.
-func (n *Node) TransferLeadership(ctx context.Context, name string) error {
-	return errors.ErrUnsupported
-}
-
-// WriteBackup streams a linearizable, checksummed copy of the state.
-func (n *Node) WriteBackup(ctx context.Context, writer io.Writer) error { return errors.ErrUnsupported }

@@ -1,0 +1,265 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
+)
+
+const (
+	maxQueuedInputs = 256
+	// closeTimeout bounds the wait for storage when a driver ends.
+	closeTimeout = 10 * time.Second
+)
+
+var errStorageStuck = errors.New("storage did not finish its work when the node stopped; the disk is stalled or full")
+
+// driver runs one Core on one data directory. Its event loop owns the Core and performs no blocking write.
+type driver struct {
+	node *Node
+	core *protocol.Core
+	// disk is nil until a node without data is admitted.
+	disk    atomic.Pointer[storage.Disk]
+	inputs  chan func(*protocol.Core)
+	failure chan error
+	// stopped is closed when the event loop has ended.
+	stopped chan struct{}
+	// The Core keeps at most one task of each kind outstanding, so a send to these channels never blocks.
+	appendTasks chan protocol.AppendTask
+	applyTasks  chan protocol.ApplyTask
+	workers     sync.WaitGroup
+	// snapshotMutex is held while a snapshot is received, and for good once the disk is being closed.
+	snapshotMutex sync.Mutex
+}
+
+func newDriver(node *Node) *driver {
+	config := node.config
+	return &driver{
+		node: node,
+		core: protocol.NewCore(protocol.Config{
+			Name: config.Name, Seeds: config.Seeds, Logger: config.Logger, Retention: config.retention,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SkipRecoveryQuorum: config.SkipRecoveryQuorum,
+		}),
+		inputs:      make(chan func(*protocol.Core), maxQueuedInputs),
+		failure:     make(chan error, 1),
+		stopped:     make(chan struct{}),
+		appendTasks: make(chan protocol.AppendTask, 1),
+		applyTasks:  make(chan protocol.ApplyTask, 1),
+	}
+}
+
+func (d *driver) getStorageOptions() storage.Options {
+	config := d.node.config
+	return storage.Options{
+		FS: config.fs, Directory: config.DataDirectory, SegmentBytes: segmentBytes, Logger: config.Logger,
+		OnBackgroundError: func(err error) { offerError(d.failure, fmt.Errorf("the state store failed: %w", err)) },
+	}
+}
+
+func (d *driver) openDisk() error {
+	disk, err := storage.Open(d.getStorageOptions(), d.node.config.Name, d.node.config.StateMachine)
+	if err != nil {
+		return err
+	}
+	if err := d.core.Start(disk.GetState()); err != nil {
+		return errors.Join(err, disk.Close())
+	}
+	d.disk.Store(disk)
+	return nil
+}
+
+// postInput passes an input to the event loop, or drops it if the loop has ended.
+func (d *driver) postInput(input func(*protocol.Core)) {
+	select {
+	case d.inputs <- input:
+	case <-d.stopped:
+	}
+}
+
+// finishTask reports the outcome of a storage task.
+func (d *driver) finishTask(err error, onSuccess func(*protocol.Core)) {
+	if err != nil {
+		offerError(d.failure, err)
+	} else {
+		d.postInput(onSuccess)
+	}
+}
+
+// runUntilDone runs the event loop, fails the open requests and closes the disk.
+func (d *driver) runUntilDone(ctx context.Context) error {
+	d.workers.Go(func() {
+		for task := range d.appendTasks {
+			d.finishTask(d.disk.Load().AppendTask(task), (*protocol.Core).HandleAppended)
+		}
+	})
+	d.workers.Go(func() {
+		for task := range d.applyTasks {
+			result, err := d.disk.Load().ApplyTask(task)
+			d.finishTask(err, func(core *protocol.Core) { core.HandleApplied(result) })
+		}
+	})
+	snapshotCtx, cancelSnapshots := context.WithCancel(ctx)
+	err := d.runEventLoop(ctx, snapshotCtx)
+	cancelSnapshots()
+	close(d.stopped)
+	close(d.appendTasks)
+	close(d.applyTasks)
+	d.node.publishStatus(Status{Name: d.node.config.Name, Members: d.node.GetStatus().Members, IsRecovering: true})
+	requestErr := ErrStopped
+	if isDataUnusable(err) {
+		requestErr = ErrOutcomeUnknown
+	}
+	for _, completion := range d.core.AbortRequests(requestErr) {
+		d.node.completeRequest(completion)
+	}
+	closed := make(chan error, 1)
+	go func() { closed <- d.closeDisk(err == nil) }()
+	select {
+	case closeErr := <-closed:
+		return errors.Join(err, closeErr)
+	case <-time.After(closeTimeout):
+		return errors.Join(err, errStorageStuck)
+	}
+}
+
+// closeDisk flushes if asked to, which spares the next start from replaying the log.
+func (d *driver) closeDisk(shouldFlush bool) (err error) {
+	d.workers.Wait()
+	d.snapshotMutex.Lock()
+	disk := d.disk.Load()
+	if disk == nil {
+		return nil
+	}
+	if shouldFlush {
+		err = disk.FlushStore()
+	}
+	return errors.Join(err, disk.Close())
+}
+
+func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
+	defer func() {
+		// Raft panics with the error of a failed log read.
+		if recovered := recover(); recovered != nil {
+			var isError bool
+			if err, isError = recovered.(error); !isError || errors.As(err, new(runtime.Error)) {
+				panic(recovered)
+			}
+		}
+	}()
+	ticker := time.NewTicker(protocol.TickInterval)
+	defer ticker.Stop()
+	d.node.transport.SetPeers(ctx, d.core.ListPeers())
+	var submissions []submission
+	for {
+		isTick := false
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-d.failure:
+			return err
+		case <-ticker.C:
+			isTick = true
+		case input := <-d.inputs:
+			input(d.core)
+		case <-d.node.submitted:
+		}
+		for range len(d.inputs) {
+			(<-d.inputs)(d.core)
+		}
+		if isTick {
+			d.core.Tick()
+		}
+		submissions = d.node.takeSubmissions(submissions)
+		for _, pending := range submissions {
+			pending.start(d.core, pending.request)
+		}
+		clear(submissions)
+		if err := d.performEffects(ctx, snapshotCtx, isTick); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *driver) performEffects(ctx, snapshotCtx context.Context, isTick bool) error {
+	effects, peers := d.core.TakeEffects(), d.node.transport
+	if effects.Append != nil {
+		d.appendTasks <- *effects.Append
+	}
+	if effects.Apply != nil {
+		d.applyTasks <- *effects.Apply
+	}
+	for _, message := range effects.Messages {
+		peers.SendMessage(message)
+	}
+	if effects.IsStatusChanged {
+		peers.SetPeers(ctx, d.core.ListPeers())
+	}
+	if effects.IsStatusChanged || isTick {
+		d.node.publishStatus(d.core.GetStatus())
+	}
+	for _, completion := range effects.Completions {
+		d.node.completeRequest(completion)
+	}
+	d.startBackgroundWork(snapshotCtx, effects)
+	if effects.Admission != nil {
+		if err := storage.CreateJoiningReplica(d.getStorageOptions(), *effects.Admission); err != nil {
+			return fmt.Errorf("create the replica in %s: %w", d.node.config.DataDirectory, err)
+		}
+		return d.openDisk()
+	}
+	return effects.Err
+}
+
+func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effects) {
+	disk := d.disk.Load()
+	if effects.ShouldFlush {
+		d.workers.Go(func() { d.finishTask(disk.FlushStore(), (*protocol.Core).HandleFlushed) })
+	}
+	for _, generation := range effects.UnusedGenerations {
+		d.workers.Go(func() { d.finishTask(disk.RemoveStore(generation), func(*protocol.Core) {}) })
+	}
+	for _, message := range effects.SnapshotMessages {
+		peer := d.node.transport.GetPeer(message.To)
+		d.workers.Go(func() {
+			err := d.node.transport.SendSnapshot(ctx, peer, message, disk.WriteSnapshot)
+			if err != nil && ctx.Err() == nil {
+				d.node.config.Logger.Warn("a snapshot transfer failed and will be repeated", "to", peer.Name, "error", err)
+				sleepUnlessDone(ctx, snapshotRetryDelay)
+			}
+			d.postInput(func(core *protocol.Core) { core.HandleSnapshotSent(message, err == nil) })
+		})
+	}
+}
+
+const snapshotRetryDelay = 500 * time.Millisecond
+
+func sleepUnlessDone(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}
+
+func (d *driver) receiveSnapshot(message protocol.Message, stream io.Reader) error {
+	disk := d.disk.Load()
+	if disk == nil || message.ClusterID != disk.GetClusterID() || !d.snapshotMutex.TryLock() {
+		return fmt.Errorf("cannot take a snapshot of cluster %q now", message.ClusterID)
+	}
+	defer d.snapshotMutex.Unlock()
+	snapshot, err := disk.ReceiveSnapshot(stream)
+	if err != nil {
+		d.node.config.Logger.Warn("could not receive a snapshot", "from", message.From, "error", err)
+		return err
+	}
+	d.postInput(func(core *protocol.Core) { core.HandleSnapshot(message, snapshot) })
+	return nil
+}

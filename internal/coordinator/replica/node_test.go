@@ -1,0 +1,233 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
+)
+
+func TestSingleNodeKeepsAcknowledgedCommandsAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 1)
+	node := cluster.nodes[0]
+	cluster.writeKeys(node, 0, 30)
+	cluster.killNode(node)
+	cluster.startNode(node)
+	cluster.requireKeyCount(30, node)
+	require.NoError(t, cluster.stopNode(node))
+	_, err := node.Propose(cluster.ctx, buildCommand(0, 1))
+	require.ErrorIs(t, err, ErrStopped)
+
+	require.ErrorIs(t, Bootstrap(node.directory, node.peer.Name, "other", cluster.peers), ErrAlreadyInitialized)
+	cluster.startNode(node)
+	cluster.requireKeyCount(30, node)
+}
+
+func TestSingleNodeRefusesEmptyOrCorruptDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 1)
+	node := cluster.nodes[0]
+	_, err := Open(cluster.buildConfig(node))
+	require.ErrorIs(t, err, storage.ErrEmpty)
+
+	require.NoError(t, Bootstrap(node.directory, node.peer.Name, "test", cluster.peers))
+	require.NoError(t, os.RemoveAll(filepath.Join(node.directory, "replica", "state-1")))
+	_, err = Open(cluster.buildConfig(node))
+	require.ErrorIs(t, err, storage.ErrCorrupt)
+	require.DirExists(t, filepath.Join(node.directory, "replica"))
+}
+
+func TestLargeCommandReplicatesAndOversizedOneIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	_, followers := cluster.findRoles()
+	_, err := followers[0].Propose(cluster.ctx, buildCommand(0, 32<<20))
+	require.NoError(t, err)
+	cluster.requireKeyCount(1, cluster.nodes...)
+	_, err = followers[0].Propose(cluster.ctx, buildCommand(1, MaxCommandBytes))
+	require.ErrorContains(t, err, "the limit is")
+}
+
+func TestProposalsInFlightSurviveLeaderKill(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	var pending sync.WaitGroup
+	for key := range uint64(2000) {
+		pending.Add(1)
+		require.NoError(t, followers[key%2].ProposeAsync(buildCommand(key, 100), func(result any, err error) {
+			defer pending.Done()
+			if err != nil || result != key {
+				t.Errorf("proposal %d returned %v, %v", key, result, err)
+			}
+		}))
+		if key == 1000 {
+			offerError(leader.driver.Load().failure, syscall.EIO)
+		}
+	}
+	pending.Wait()
+	require.ErrorIs(t, cluster.waitForExit(leader), syscall.EIO)
+	cluster.startNode(leader)
+	cluster.requireKeyCount(2000, cluster.nodes...)
+}
+
+func TestProposeAsyncBoundsInflightBytes(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	node := cluster.nodes[0]
+	require.NoError(t, Bootstrap(node.directory, node.peer.Name, "test", cluster.peers))
+	cluster.startNode(node)
+	command, failures := buildCommand(0, 1<<20), make(chan error, maxInflightBytes>>20)
+	var err error
+	for range cap(failures) {
+		err = node.ProposeAsync(command, func(_ any, err error) { failures <- err })
+	}
+	require.ErrorIs(t, err, ErrOverloaded)
+	require.NoError(t, cluster.stopNode(node))
+	require.Len(t, failures, cap(failures)-1)
+	require.ErrorIs(t, <-failures, ErrStopped)
+}
+
+func TestLaggingFollowerCatchesUpFromSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	cluster.killNode(followers[0])
+	cluster.writeKeys(leader, 0, 80)
+	for _, node := range []*testNode{leader, followers[1]} {
+		cluster.waitUntil("the log is truncated", func() bool { return node.GetStatus().FirstIndex > 20 })
+	}
+	cluster.startNode(followers[0])
+	cluster.requireKeyCount(80, followers[0])
+	cluster.waitUntil("the replaced store is deleted", func() bool {
+		_, err := os.Stat(filepath.Join(followers[0].directory, "replica", "state-1"))
+		return errors.Is(err, os.ErrNotExist)
+	})
+}
+
+func TestNodeWithDamagedDiskRejoinsByItself(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	node, oldCopy := cluster.nodes[0], filepath.Join(t.TempDir(), "copy")
+	cluster.killNode(node)
+	require.NoError(t, os.CopyFS(oldCopy, os.DirFS(node.directory)))
+	cluster.startNode(node)
+	rollBack := func() error {
+		return errors.Join(os.RemoveAll(node.directory), os.CopyFS(node.directory, os.DirFS(oldCopy)))
+	}
+	corruptLog := func() error {
+		paths, _ := filepath.Glob(filepath.Join(node.directory, "replica", "log", "*.log"))
+		return os.WriteFile(paths[len(paths)-1], []byte("damaged"), 0o600)
+	}
+	wipe := func() error { return os.RemoveAll(node.directory) }
+	keyCount := uint64(0)
+	// The second rollback restores a Raft ID that the wipe has retired.
+	for _, damageDisk := range []func() error{rollBack, wipe, rollBack, corruptLog} {
+		cluster.writeKeys(node, keyCount, keyCount+5)
+		keyCount += 5
+		cluster.killNode(node)
+		require.NoError(t, damageDisk())
+		cluster.startNode(node)
+		cluster.waitUntilServing(node)
+		cluster.requireKeyCount(keyCount, node)
+	}
+	require.DirExists(t, filepath.Join(node.directory, "replica-discarded-2"))
+}
+
+func TestRestartedNodeWaitsForMissingPeerUntilOverridden(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	cluster.writeKeys(leader, 0, 3)
+	cluster.killNode(followers[0])
+	cluster.killNode(followers[1])
+	cluster.startNode(followers[1])
+	cluster.waitUntil("the node names the missing peer", func() bool {
+		waitingFor := followers[1].GetStatus().WaitingFor
+		return len(waitingFor) == 1 && waitingFor[0] == followers[0].peer.Name
+	})
+	require.False(t, followers[1].GetStatus().CanServe)
+
+	cluster.killNode(followers[1])
+	config := cluster.buildConfig(followers[1])
+	config.SkipRecoveryQuorum = true
+	cluster.startWithConfig(followers[1], config)
+	cluster.requireKeyCount(3, followers[1])
+}
+
+func TestMembersAreAddedAndRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	cluster.writeKeys(leader, 0, 3)
+	added := cluster.addNode()
+	require.NoError(t, followers[0].AddMember(cluster.ctx, added.peer))
+	cluster.startNode(added)
+	cluster.requireKeyCount(3, added)
+
+	leader, followers = cluster.findRoles()
+	require.ErrorContains(t, added.RemoveMember(cluster.ctx, "node-9"), "not a member")
+	require.NoError(t, followers[0].RemoveMember(cluster.ctx, leader.peer.Name))
+	require.ErrorIs(t, cluster.waitForExit(leader), ErrRemoved)
+
+	leader, followers = cluster.findRoles()
+	require.Len(t, leader.GetStatus().Members, 3)
+	require.NoError(t, followers[0].TransferLeadership(cluster.ctx, followers[1].peer.Name))
+	require.Equal(t, followers[1].peer.Name, followers[0].GetStatus().LeaderName)
+	cluster.killNode(leader)
+	cluster.findRoles()
+	require.ErrorContains(t, followers[1].RemoveMember(cluster.ctx, followers[0].peer.Name), "no majority")
+}
+
+func TestStalledOrFullDiskCostsOnlyThatNode(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	leader, followers := cluster.findRoles()
+	resume := make(chan struct{})
+	leader.diskFault.Store(new(func() error { <-resume; return nil }))
+	cluster.writeKeys(followers[0], 0, 3)
+	cluster.waitUntil("the stalled leader steps down", func() bool { return !leader.GetStatus().IsLeader })
+	cluster.writeKeys(followers[0], 3, 6)
+	close(resume)
+	cluster.requireKeyCount(6, leader)
+
+	leader, followers = cluster.findRoles()
+	leader.diskFault.Store(new(func() error { return syscall.ENOSPC }))
+	cluster.writeKeys(followers[0], 6, 9)
+	require.ErrorIs(t, cluster.waitForExit(leader), syscall.ENOSPC)
+	leader.diskFault.Store(nil)
+	cluster.startNode(leader)
+	cluster.requireKeyCount(9, cluster.nodes...)
+	require.NoDirExists(t, filepath.Join(leader.directory, "replica-discarded-1"))
+}
+
+func TestBackupRestoresIntoNewClusterWithFirstCommand(t *testing.T) {
+	t.Parallel()
+	source := startTestCluster(t, 1)
+	source.writeKeys(source.nodes[0], 0, 10)
+	var backup bytes.Buffer
+	require.NoError(t, source.nodes[0].WriteBackup(source.ctx, &backup))
+
+	cluster := newTestCluster(t, 3)
+	restoreNode := func(node *testNode, data []byte) error {
+		return Restore(bytes.NewReader(data), node.directory, node.peer.Name, "restored", cluster.peers, buildCommand(10, 1))
+	}
+	damaged := bytes.Clone(backup.Bytes())
+	damaged[len(damaged)/2] ^= 1
+	require.ErrorContains(t, restoreNode(cluster.nodes[0], damaged), "truncated or damaged")
+	require.ErrorContains(t, restoreNode(cluster.nodes[0], backup.Bytes()[:backup.Len()-1]), "truncated or damaged")
+	for _, node := range cluster.nodes {
+		require.NoError(t, restoreNode(node, backup.Bytes()))
+		cluster.startNode(node)
+	}
+	cluster.requireKeyCount(11, cluster.nodes...)
+	require.Equal(t, "restored", cluster.nodes[0].GetStatus().ClusterID)
+}

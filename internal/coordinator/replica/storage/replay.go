@@ -1,0 +1,172 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// logReplay rebuilds the index from segments, oldest first.
+type logReplay struct {
+	state logState
+	// entries[i] has index firstIndex+i. It may start before state.Base.
+	entries    []entryLocation
+	firstIndex uint64
+	// intactBytes is the length of the complete groups in the segment that was replayed last.
+	intactBytes int64
+}
+
+// openLog verifies and indexes the log. It then starts a new segment, so that an interrupted write is never extended.
+func openLog(fs vfs.FS, directory string, segmentBytes int64) (*segmentLog, error) {
+	oldest, newest, err := findSegments(fs, directory)
+	if err != nil {
+		return nil, err
+	}
+	var replay logReplay
+	for sequence := oldest; sequence <= newest; sequence++ {
+		path := getSegmentPath(fs, directory, sequence)
+		data, err := readFile(fs, path)
+		if err == nil {
+			err = replay.replaySegment(data, sequence, sequence == oldest)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("log segment %s: %w", path, err)
+		}
+	}
+	entries, err := replay.getLiveEntries()
+	if err != nil {
+		return nil, err
+	}
+	// After a process crash the last group can be readable from the page cache without being durable.
+	file, err := fs.OpenReadWrite(getSegmentPath(fs, directory, newest), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(file.Sync(), file.Close(), syncDirectory(fs, directory)); err != nil {
+		return nil, err
+	}
+	writer, err := createSegment(fs, directory, segmentHeader{Sequence: newest + 1, PreviousBytes: replay.intactBytes}, replay.state)
+	if err != nil {
+		return nil, err
+	}
+	return &segmentLog{
+		fs: fs, directory: directory, segmentBytes: segmentBytes, writer: writer, oldestSegment: oldest, state: replay.state, entries: entries,
+	}, nil
+}
+
+// findSegments returns the contiguous run of segments that ends with the newest. Older ones may be left over from
+// deletions that a power loss undid in part; they are deleted again once the gap before the run is confirmed harmless.
+func findSegments(fs vfs.FS, directory string) (oldest, newest uint64, err error) {
+	sequences, err := listNumberedFiles(fs, directory, segmentNameFormat)
+	if err != nil {
+		return 0, 0, err
+	}
+	if len(sequences) == 0 {
+		return 0, 0, fmt.Errorf("%s holds no log segment", directory)
+	}
+	newest = slices.Max(sequences)
+	for oldest = newest; slices.Contains(sequences, oldest-1); {
+		oldest--
+	}
+	return oldest, newest, nil
+}
+
+// removeLeftoverSegments deletes the segments that findSegments skipped.
+func (l *segmentLog) removeLeftoverSegments() error {
+	sequences, err := listNumberedFiles(l.fs, l.directory, segmentNameFormat)
+	for _, sequence := range sequences {
+		if sequence < l.oldestSegment {
+			err = errors.Join(err, l.fs.Remove(getSegmentPath(l.fs, l.directory, sequence)))
+		}
+	}
+	return err
+}
+
+// listNumberedFiles returns the numbers of the names in directory that format produces.
+func listNumberedFiles(fs vfs.FS, directory, format string) ([]uint64, error) {
+	names, err := fs.List(directory)
+	var numbers []uint64
+	for _, name := range names {
+		var number uint64
+		if _, scanErr := fmt.Sscanf(name, format, &number); scanErr == nil && name == fmt.Sprintf(format, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+func (r *logReplay) replaySegment(data []byte, sequence uint64, isOldest bool) error {
+	first, isValid := parseRecord(data)
+	var header segmentHeader
+	if _, err := binary.Decode(first.payload, binary.LittleEndian, &header); err != nil || !isValid || header.Sequence != sequence {
+		return errors.New("the segment header is damaged")
+	}
+	if !isOldest && header.PreviousBytes != r.intactBytes {
+		return fmt.Errorf("the previous segment has %d intact bytes, expected %d", r.intactBytes, header.PreviousBytes)
+	}
+	r.intactBytes = 0
+	var group []record
+	for offset := int64(0); ; {
+		next, isValid := parseRecord(data[offset:])
+		if !isValid || next.salt != first.salt || next.groupOffset != uint64(r.intactBytes) {
+			break
+		}
+		offset += next.getSizeBytes()
+		if group = append(group, next); next.kind == kindMarker {
+			if err := r.replayGroup(group, sequence); err != nil {
+				return err
+			}
+			group, r.intactBytes = group[:0], offset
+		}
+	}
+	if r.intactBytes == 0 || hasLaterGroup(data, first.salt, r.intactBytes) {
+		return fmt.Errorf("the write at offset %d was durable and fails its checksum", r.intactBytes)
+	}
+	return nil
+}
+
+func (r *logReplay) replayGroup(group []record, sequence uint64) error {
+	offset := r.intactBytes
+	for _, next := range group {
+		switch next.kind {
+		case kindSegment:
+		case kindReset:
+			r.entries = nil
+		case kindEntry:
+			if len(r.entries) == 0 || next.index < r.firstIndex {
+				r.entries, r.firstIndex = nil, next.index
+			}
+			if next.index > r.firstIndex+uint64(len(r.entries)) {
+				return fmt.Errorf("entry %d does not follow entry %d", next.index, r.firstIndex+uint64(len(r.entries))-1)
+			}
+			location := entryLocation{term: next.term, segment: sequence, offset: offset, sizeBytes: next.getSizeBytes()}
+			r.entries = appendLocation(r.entries[:next.index-r.firstIndex], location)
+		case kindMarker:
+			if _, err := binary.Decode(next.payload, binary.LittleEndian, &r.state); err != nil {
+				return fmt.Errorf("marker at offset %d: %w", offset, err)
+			}
+		default:
+			return fmt.Errorf("record at offset %d has unknown kind %d", offset, next.kind)
+		}
+		offset += next.getSizeBytes()
+	}
+	return nil
+}
+
+// getLiveEntries returns the entries after the base, and checks that none is missing.
+func (r *logReplay) getLiveEntries() ([]entryLocation, error) {
+	base, entries := r.state.Base.Index, r.entries
+	if len(entries) > 0 {
+		if r.firstIndex > base+1 {
+			return nil, fmt.Errorf("the log starts at index %d, expected %d", r.firstIndex, base+1)
+		}
+		entries = entries[min(base+1-r.firstIndex, uint64(len(entries))):]
+	}
+	if lastIndex := base + uint64(len(entries)); lastIndex < r.state.HardState.Commit {
+		return nil, fmt.Errorf("the log ends at index %d, before its commit index %d", lastIndex, r.state.HardState.Commit)
+	}
+	return entries, nil
+}

@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"bufio"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+)
+
+const (
+	segmentNameFormat    = "%016d.log"
+	temporarySegmentName = "segment.tmp"
+	// writeBufferBytes coalesces small records. Larger payloads bypass the buffer.
+	writeBufferBytes = 128 << 10
+)
+
+type segmentHeader struct {
+	Sequence uint64
+	// PreviousBytes is the length of the intact part of the previous segment, which is never written again.
+	PreviousBytes int64
+}
+
+// logState is everything besides entries that a log write makes durable.
+type logState struct {
+	HardState protocol.HardState
+	// Base is the entry before the first one in the log.
+	Base protocol.Position
+	// Generation names the current store.
+	Generation uint64
+}
+
+// segmentWriter appends groups to the newest segment.
+type segmentWriter struct {
+	file           vfs.File
+	buffer         *bufio.Writer
+	header         []byte
+	sequence, salt uint64
+	// groupOffset is the durable length of the segment, and offset its length including the open group.
+	groupOffset, offset int64
+}
+
+func getSegmentPath(fs vfs.FS, directory string, sequence uint64) string {
+	return fs.PathJoin(directory, fmt.Sprintf(segmentNameFormat, sequence))
+}
+
+// createSegment creates a segment whose first group holds state. The segment appears complete or not at all.
+func createSegment(fs vfs.FS, directory string, header segmentHeader, state logState) (*segmentWriter, error) {
+	temporaryPath, path := fs.PathJoin(directory, temporarySegmentName), getSegmentPath(fs, directory, header.Sequence)
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	var salt [8]byte
+	_, _ = rand.Read(salt[:]) // crypto/rand never returns an error.
+	writer := &segmentWriter{
+		file: file, buffer: bufio.NewWriterSize(file, writeBufferBytes),
+		sequence: header.Sequence, salt: binary.LittleEndian.Uint64(salt[:]),
+	}
+	writer.writeRecord(record{kind: kindSegment, payload: encodeFixed(header)})
+	if err := errors.Join(writer.commitGroup(state), file.Close()); err != nil {
+		return nil, err
+	}
+	if err := renameDurably(fs, temporaryPath, path); err != nil {
+		return nil, err
+	}
+	if writer.file, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	writer.buffer.Reset(io.NewOffsetWriter(writer.file, writer.offset))
+	return writer, nil
+}
+
+// writeRecord adds a record to the open group. The buffer keeps any error for commitGroup.
+func (w *segmentWriter) writeRecord(next record) {
+	next.salt, next.groupOffset = w.salt, uint64(w.groupOffset)
+	w.header = next.appendHeader(w.header[:0])
+	_, _ = w.buffer.Write(w.header)
+	if len(next.payload) >= writeBufferBytes {
+		_ = w.buffer.Flush()
+	}
+	_, _ = w.buffer.Write(next.payload)
+	w.offset += next.getSizeBytes()
+}
+
+func (w *segmentWriter) commitGroup(state logState) error {
+	w.writeRecord(record{kind: kindMarker, payload: encodeFixed(state)})
+	if err := w.buffer.Flush(); err != nil {
+		return err
+	}
+	if err := w.file.SyncData(); err != nil {
+		return err
+	}
+	w.groupOffset = w.offset
+	return nil
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// renameDurably renames within one directory.
+func renameDurably(fs vfs.FS, oldPath, newPath string) error {
+	if err := fs.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return syncDirectory(fs, fs.PathDir(newPath))
+}
+
+func readFile(fs vfs.FS, path string) ([]byte, error) {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	return readFileRange(fs, path, 0, info.Size())
+}
+
+func readFileRange(fs vfs.FS, path string, offset, sizeBytes int64) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, sizeBytes)
+	_, err = io.ReadFull(io.NewSectionReader(file, offset, sizeBytes), data)
+	return data, errors.Join(err, file.Close())
+}

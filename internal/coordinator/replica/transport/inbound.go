@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+)
+
+func (t *Transport) acceptConnections(ctx context.Context) {
+	slots := make(chan struct{}, maxInboundCount)
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		plain, err := t.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) || ctx.Err() != nil && err != nil {
+			return
+		} else if err != nil {
+			warnings.Do(func() { t.config.Logger.Warn("cannot accept a peer connection", "error", err) })
+			time.Sleep(minRedialDelay)
+			continue
+		}
+		slots <- struct{}{}
+		t.goroutines.Go(func() {
+			defer func() { <-slots }()
+			connection := newPeerConnection(ctx, tls.Server(plain, t.config.ServerTLS))
+			defer connection.closeConnection()
+			reader := bufio.NewReaderSize(connection, bufferBytes)
+			name, err := t.admitConnection(ctx, connection, reader)
+			if err != nil {
+				warnings.Do(func() { t.config.Logger.Warn("rejected a peer connection", "from", plain.RemoteAddr(), "error", err) })
+				return
+			}
+			err = t.receiveMessages(name, connection, reader)
+			t.config.Logger.Debug("an inbound peer connection ended", "peer", name, "error", err)
+		})
+	}
+}
+
+func (t *Transport) admitConnection(ctx context.Context, connection *peerConnection, reader io.ByteReader) (string, error) {
+	handshakeCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	name, err := t.authenticatePeer(handshakeCtx, connection)
+	if err != nil {
+		return "", err
+	}
+	version, err := reader.ReadByte()
+	if err == nil && version != wireVersion {
+		err = fmt.Errorf("peer %q speaks wire version %d, and this release speaks %d", name, version, wireVersion)
+	}
+	return name, err
+}
+
+func (t *Transport) receiveMessages(name string, connection *peerConnection, reader *bufio.Reader) error {
+	done := make(chan struct{})
+	var keepalives sync.WaitGroup
+	keepalives.Go(func() { sendKeepalives(connection, done) })
+	defer func() {
+		close(done)
+		connection.closeConnection()
+		keepalives.Wait()
+	}()
+	for {
+		message, err := readFrame(reader)
+		if err != nil {
+			return err
+		}
+		message.From, message.To = name, t.config.Name
+		if message.Raft.GetType() != raftpb.MsgSnap {
+			t.config.OnMessage(message)
+			continue
+		}
+		connection.timeout = snapshotIdleTimeout
+		if err := t.config.OnSnapshot(message, reader); err != nil {
+			return err
+		}
+		if _, err := connection.Write([]byte{snapshotAcknowledgement}); err != nil {
+			return err
+		}
+	}
+}
+
+func sendKeepalives(connection *peerConnection, done <-chan struct{}) {
+	ticker := time.NewTicker(keepaliveInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+			if _, err := connection.Write([]byte{frameKeepalive}); err != nil {
+				return
+			}
+		}
+	}
+}

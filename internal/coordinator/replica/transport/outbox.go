@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+)
+
+const (
+	maxQueuedMessages = 8192
+	maxQueuedBytes    = 96 << 20
+	minRedialDelay    = 10 * time.Millisecond
+	maxRedialDelay    = 160 * time.Millisecond
+)
+
+// outbox is the bounded queue of one outbound connection.
+type outbox struct {
+	// mutex guards messages and queuedBytes.
+	mutex       sync.Mutex
+	messages    []protocol.Message
+	queuedBytes int
+	wakeup      chan struct{}
+}
+
+func newOutbox() *outbox { return &outbox{wakeup: make(chan struct{}, 1)} }
+
+func (o *outbox) pushMessage(message protocol.Message) {
+	o.mutex.Lock()
+	if len(o.messages) < maxQueuedMessages && o.queuedBytes < maxQueuedBytes {
+		o.messages = append(o.messages, message)
+		o.queuedBytes += countPayloadBytes(message)
+	}
+	o.mutex.Unlock()
+	select {
+	case o.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// takeMessages empties the queue. It reuses the slice that it returned last, which the caller passes back.
+func (o *outbox) takeMessages(previous []protocol.Message) []protocol.Message {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	messages := o.messages
+	o.messages, o.queuedBytes = previous[:0], 0
+	return messages
+}
+
+// runOutbox keeps a connection to peer and drains queue into it. It redials at once when a connection ends, because a
+// refused redial is the evidence of a crash that makes failover fast.
+func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *outbox, shouldReport bool) {
+	delay, isFailing := time.Duration(0), false
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
+		connection, err := t.connectToPeer(ctx, peer)
+		if err == nil {
+			startTime := time.Now()
+			err = drainOutbox(queue, connection)
+			if isFailing = false; time.Since(startTime) > maxRedialDelay {
+				delay = 0
+			}
+			t.config.Logger.Debug("an outbound peer connection ended", "peer", peer.Name, "error", err)
+			continue
+		}
+		queue.takeMessages(nil)
+		if !shouldReport || ctx.Err() != nil {
+			continue
+		}
+		if netErr, isNetError := errors.AsType[net.Error](err); !isNetError || !netErr.Timeout() {
+			t.config.OnPeerDown(peer.Name)
+		}
+		if !isFailing {
+			isFailing = true
+			t.config.Logger.Warn("cannot connect to a peer", "peer", peer.Name, "address", peer.PeerAddress, "error", err)
+		}
+	}
+}
+
+// drainOutbox writes until the connection fails, and closes it.
+func drainOutbox(queue *outbox, connection *peerConnection) error {
+	readFailure := make(chan error, 1)
+	go func() {
+		err := waitForAcknowledgement(connection)
+		connection.closeConnection()
+		readFailure <- err
+	}()
+	ticker := time.NewTicker(keepaliveInterval)
+	defer ticker.Stop()
+	writer := bufio.NewWriterSize(connection, bufferBytes)
+	var messages []protocol.Message
+	for {
+		var err error
+		select {
+		case err := <-readFailure:
+			return err
+		case <-ticker.C:
+			err = writer.WriteByte(frameKeepalive)
+		case <-queue.wakeup:
+			messages = queue.takeMessages(messages)
+			for i := 0; i < len(messages) && err == nil; i++ {
+				err = writeFrame(writer, messages[i])
+			}
+			clear(messages)
+		}
+		if err = errors.Join(err, writer.Flush()); err != nil {
+			connection.closeConnection()
+			return errors.Join(err, <-readFailure)
+		}
+	}
+}

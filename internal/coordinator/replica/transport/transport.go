@@ -1,0 +1,230 @@
+// Package transport carries protocol messages and snapshots between nodes over mutually authenticated TLS.
+//
+// A node dials two connections to each peer, one for entries and one for everything else, so that a heartbeat or a
+// vote never queues behind bulk data. Each snapshot has a connection of its own. Messages flow only from the dialer;
+// the acceptor sends back keepalives, by which the dialer detects a silent partition. Delivery is not guaranteed.
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+)
+
+const (
+	// wireVersion is the first byte that a dialer sends after the TLS handshake.
+	wireVersion = 1
+
+	connectTimeout    = 2 * time.Second
+	keepaliveInterval = 500 * time.Millisecond
+	// idleTimeout ends a message connection on which nothing arrives.
+	idleTimeout = 3 * time.Second
+	// snapshotIdleTimeout also covers the receiver's final flush.
+	snapshotIdleTimeout = 30 * time.Second
+	bufferBytes         = 64 << 10
+	maxInboundCount     = 256
+
+	snapshotAcknowledgement byte = 0xff
+)
+
+// Config configures a Transport. The callbacks may block, which applies backpressure to the sender.
+type Config struct {
+	Name string
+	// Listener is the plain TCP peer port. Run closes it.
+	Listener     net.Listener
+	Dial         func(ctx context.Context, address string) (net.Conn, error)
+	ServerTLS    *tls.Config
+	GetClientTLS func(peerName string) *tls.Config
+	GetPeerName  func(tls.ConnectionState) (string, error)
+	Logger       *slog.Logger
+
+	OnMessage func(protocol.Message)
+	// OnSnapshot consumes the stream that follows a snapshot message.
+	OnSnapshot func(message protocol.Message, stream io.Reader) error
+	// OnPeerDown is called for each connection attempt that fails other than by a timeout.
+	OnPeerDown func(name string)
+}
+
+// Transport is the peer network of one node. SetPeers, SendMessage and GetPeer belong to one goroutine.
+type Transport struct {
+	config     Config
+	links      map[string]*link
+	goroutines sync.WaitGroup
+}
+
+// link holds the outbound connections to one peer.
+type link struct {
+	peer          protocol.Peer
+	control, bulk *outbox
+	cancel        context.CancelFunc
+}
+
+// NewTransport returns a Transport without peers.
+func NewTransport(config Config) *Transport {
+	return &Transport{config: config, links: map[string]*link{}}
+}
+
+// Start accepts connections until ctx ends, and then closes the listener.
+func (t *Transport) Start(ctx context.Context) {
+	context.AfterFunc(ctx, func() { _ = t.config.Listener.Close() })
+	t.goroutines.Go(func() { t.acceptConnections(ctx) })
+}
+
+// WaitUntilStopped returns when all goroutines have ended, after the contexts of Start and SetPeers have.
+func (t *Transport) WaitUntilStopped() { t.goroutines.Wait() }
+
+// SetPeers connects to peers until ctx ends, and disconnects from all others.
+func (t *Transport) SetPeers(ctx context.Context, peers []protocol.Peer) {
+	for name, existing := range t.links {
+		if !slices.Contains(peers, existing.peer) {
+			// The delay lets the last messages out, among them the one that tells a node of its removal.
+			time.AfterFunc(keepaliveInterval, existing.cancel)
+			delete(t.links, name)
+		}
+	}
+	for _, peer := range peers {
+		if t.links[peer.Name] == nil {
+			linkCtx, cancel := context.WithCancel(ctx)
+			created := &link{peer: peer, control: newOutbox(), bulk: newOutbox(), cancel: cancel}
+			t.links[peer.Name] = created
+			t.goroutines.Go(func() { t.runOutbox(linkCtx, peer, created.control, true) })
+			t.goroutines.Go(func() { t.runOutbox(linkCtx, peer, created.bulk, false) })
+		}
+	}
+}
+
+// GetPeer returns the named peer, with an empty address if it is unknown.
+func (t *Transport) GetPeer(name string) protocol.Peer {
+	if existing := t.links[name]; existing != nil {
+		return existing.peer
+	}
+	return protocol.Peer{Name: name}
+}
+
+// SendMessage queues message without blocking. It drops a message to an unknown peer or a full queue.
+func (t *Transport) SendMessage(message protocol.Message) {
+	target := t.links[message.To]
+	if target == nil {
+		return
+	}
+	if messageType := message.Raft.GetType(); messageType == raftpb.MsgApp || messageType == raftpb.MsgProp {
+		target.bulk.pushMessage(message)
+	} else {
+		target.control.pushMessage(message)
+	}
+}
+
+// SendSnapshot sends message and the stream that writeStream produces, and returns once the peer has stored it.
+func (t *Transport) SendSnapshot(ctx context.Context, peer protocol.Peer, message protocol.Message, writeStream func(io.Writer) error) error {
+	connection, err := t.connectToPeer(ctx, peer)
+	if err != nil {
+		return err
+	}
+	defer connection.closeConnection()
+	connection.timeout = snapshotIdleTimeout
+	writer := bufio.NewWriterSize(connection, bufferBytes)
+	if err := writeFrame(writer, message); err != nil {
+		return err
+	}
+	// The peer's keepalives are read meanwhile, so that they never fill the socket buffer.
+	acknowledged := make(chan error, 1)
+	go func() {
+		acknowledged <- waitForAcknowledgement(connection)
+		connection.closeConnection()
+	}()
+	if err = writeStream(writer); err == nil {
+		err = writer.Flush()
+	}
+	if err != nil {
+		connection.closeConnection()
+	}
+	return errors.Join(err, <-acknowledged)
+}
+
+// waitForAcknowledgement consumes keepalives until the connection fails or a snapshot is acknowledged.
+func waitForAcknowledgement(connection *peerConnection) error {
+	var reply [1]byte
+	for reply[0] != snapshotAcknowledgement {
+		if _, err := io.ReadFull(connection, reply[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// peerConnection is a TLS connection on which each read and write must make progress within timeout.
+type peerConnection struct {
+	tls     *tls.Conn
+	timeout time.Duration
+	// stopWatching ends the watch that closes the connection with its context.
+	stopWatching func() bool
+}
+
+func newPeerConnection(ctx context.Context, connection *tls.Conn) *peerConnection {
+	return &peerConnection{
+		tls: connection, timeout: idleTimeout,
+		stopWatching: context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() }),
+	}
+}
+
+func (c *peerConnection) Read(data []byte) (int, error) {
+	if err := c.tls.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
+		return 0, err
+	}
+	return c.tls.Read(data)
+}
+
+// Write has no deadline. The goroutine that reads closes the connection when the peer falls silent.
+func (c *peerConnection) Write(data []byte) (int, error) { return c.tls.Write(data) }
+
+// closeConnection skips the TLS close notification, which could block.
+func (c *peerConnection) closeConnection() {
+	c.stopWatching()
+	_ = c.tls.NetConn().Close()
+}
+
+// authenticatePeer completes the handshake and returns the name in the peer's certificate.
+func (t *Transport) authenticatePeer(ctx context.Context, connection *peerConnection) (string, error) {
+	if err := connection.tls.HandshakeContext(ctx); err != nil {
+		return "", err
+	}
+	state := connection.tls.ConnectionState()
+	if len(state.PeerCertificates) == 0 {
+		return "", errors.New("the peer presented no certificate")
+	}
+	return t.config.GetPeerName(state)
+}
+
+func (t *Transport) connectToPeer(ctx context.Context, peer protocol.Peer) (*peerConnection, error) {
+	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	plain, err := t.config.Dial(connectCtx, peer.PeerAddress)
+	if err != nil {
+		return nil, err
+	}
+	connection := newPeerConnection(ctx, tls.Client(plain, t.config.GetClientTLS(peer.Name)))
+	name, err := t.authenticatePeer(connectCtx, connection)
+	if err == nil && name != peer.Name {
+		err = fmt.Errorf("the node at %s is %q, expected %q", peer.PeerAddress, name, peer.Name)
+	}
+	if err == nil {
+		_, err = connection.Write([]byte{wireVersion})
+	}
+	if err != nil {
+		connection.closeConnection()
+		return nil, err
+	}
+	return connection, nil
+}
