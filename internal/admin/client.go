@@ -10,13 +10,18 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
+
+// maxModelBytes leaves room for the command that holds the model.
+const maxModelBytes = replica.MaxCommandBytes - 1024
 
 // Client calls the cluster as its administrator. It is safe for concurrent use. A call retries across failovers
 // until it has an answer or ctx ends, and returns a refusal as an error: see apiv1.FindRefusal.
@@ -88,6 +93,9 @@ func (c *Client) UpdateSettings(ctx context.Context, update *apiv1.Settings) (*a
 
 // RegisterModel makes a model available to new mixes.
 func (c *Client) RegisterModel(ctx context.Context, model *apiv1.Model) error {
+	if sizeBytes := proto.Size(model); sizeBytes > maxModelBytes {
+		return fmt.Errorf("model %q has %d bytes when encoded, and the limit is %d", model.GetManifest().GetName(), sizeBytes, maxModelBytes)
+	}
 	_, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.RegisterModel, model)
 	return err
 }

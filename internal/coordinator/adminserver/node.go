@@ -3,6 +3,8 @@ package adminserver
 import (
 	"bufio"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -45,13 +47,24 @@ func (s *Server) AddNode(ctx context.Context, request *connect.Request[apiv1.Nod
 // RemoveNode implements AdminService.
 func (s *Server) RemoveNode(ctx context.Context, request *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.MembershipResponse], error) {
 	name := request.Msg.GetName()
-	return s.changeMembership(ctx, request, name, func() error { return s.config.Node.RemoveMember(ctx, name) })
+	if status := s.config.Node.GetStatus(); name == status.Name && len(status.Members) > 1 {
+		return nil, encodeError(fmt.Errorf("node %q would exit before it could confirm its own removal", name))
+	}
+	return s.changeMembership(ctx, request, name, func() error {
+		if !slices.ContainsFunc(s.listMembers(), func(member *apiv1.NodeAddress) bool { return member.GetName() == name }) {
+			return nil // a repeated request
+		}
+		return s.config.Node.RemoveMember(ctx, name)
+	})
 }
 
 func (s *Server) changeMembership(ctx context.Context, request connect.AnyRequest, name string, change func() error) (*connect.Response[apiv1.MembershipResponse], error) {
-	err := s.checkServing()
+	err := s.waitLinearizable(ctx)
 	if err == nil {
 		err = change()
+		if isTransient := errors.Is(err, replica.ErrOutcomeUnknown) || errors.Is(err, replica.ErrStopped) || ctx.Err() != nil; !isTransient {
+			err = refuseInvalid(err)
+		}
 	}
 	if err != nil {
 		return nil, encodeError(err)

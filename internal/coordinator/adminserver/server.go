@@ -25,10 +25,10 @@ import (
 )
 
 const (
-	// leaderTimeout bounds the wait of a read for a leader that is lost during the call.
-	leaderTimeout = 10 * time.Second
+	// leaderTimeout bounds a read or a proposal whose leader is lost during the call, so that the client tries another node.
+	leaderTimeout = 20 * time.Second
 
-	maxAdminRequestBytes    = 256 << 20 // holds the initial weights of the largest model
+	maxAdminRequestBytes    = replica.MaxCommandBytes
 	maxIdentityRequestBytes = 128 << 10 // holds a consent that lists 1,000 studios
 )
 
@@ -116,6 +116,8 @@ func (s *Server) propose(ctx context.Context, command *statepb.Command) (state.R
 	if err := s.checkServing(); err != nil {
 		return state.Result{}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
 	result, err := s.config.Proposer.Propose(ctx, command)
 	if err == nil && result.Refusal != nil {
 		err = result.Refusal
@@ -123,14 +125,18 @@ func (s *Server) propose(ctx context.Context, command *statepb.Command) (state.R
 	return result, err
 }
 
-// readState calls read with a state that includes every command committed before the call.
-func (s *Server) readState(ctx context.Context, read func(*state.Machine, kv.Reader) error) error {
+func (s *Server) waitLinearizable(ctx context.Context) error {
 	if err := s.checkServing(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	if err := s.config.Node.WaitLinearizable(ctx); err != nil {
+	return s.config.Node.WaitLinearizable(ctx)
+}
+
+// readState calls read with a state that includes every command committed before the call.
+func (s *Server) readState(ctx context.Context, read func(*state.Machine, kv.Reader) error) error {
+	if err := s.waitLinearizable(ctx); err != nil {
 		return err
 	}
 	return s.config.StateMachine.View(read)
