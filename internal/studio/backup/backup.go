@@ -111,7 +111,7 @@ func extractArchive(input *bufio.Reader, home string) (err error) {
 	}
 	defer func() { err = errors.Join(err, records.Close()) }()
 	for err == nil {
-		if _, err := input.Peek(1); err == io.EOF { //nolint:errorlint // A wrapped io.EOF reports a truncated file.
+		if _, err := input.Peek(1); err == io.EOF { // A wrapped io.EOF reports a truncated file.
 			return nil
 		}
 		if err = options.UnmarshalFrom(input, record); err == nil {

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	// MaxPhotoCount and MaxPhotoBytes bound one DrawRequest.
+	// MaxPhotoCount bounds the photos of one DrawRequest.
 	MaxPhotoCount = 1024
+	// MaxPhotoBytes bounds their total size.
 	MaxPhotoBytes = 128 << 20
 	// maxChunkSize is the most photos in one forward pass.
 	maxChunkSize = 32

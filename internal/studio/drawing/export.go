@@ -2,10 +2,15 @@ package drawing
 
 import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// ExportGenerator returns the generator as a safetensors file.
-func ExportGenerator(*apiv1.MixSpec, *storepb.Generator) ([]byte, error) {
-	return nil, apiv1.NewInvalidRequest("export is not implemented yet")
+// ExportGenerator returns the generator as a safetensors file, with the same metadata as its sketches.
+func ExportGenerator(spec *apiv1.MixSpec, stored *storepb.Generator) ([]byte, error) {
+	generator, err := loadGenerator(spec, stored)
+	if err != nil {
+		return nil, err
+	}
+	return safetensors.EncodeTensors(generator.GetTensors(), buildMetadata(spec, stored.GetInfo(), nil))
 }

@@ -153,7 +153,7 @@ func (s *Scheduler) EstimateCompute(job *Job) time.Duration { return s.estimates
 
 func (s *Scheduler) selectUpload(now time.Time) *Job {
 	isFull := s.countJobs(func(job *Job) bool { return job.stage == stageUploading && job.isLarge() }) >= maxLargeUploadCount
-	return s.selectFirst(now, func(job *Job) bool { return job.stage == stageUploadQueued && !(isFull && job.isLarge()) })
+	return s.selectFirst(now, func(job *Job) bool { return job.stage == stageUploadQueued && (!isFull || !job.isLarge()) })
 }
 
 func (s *Scheduler) selectCompute(now time.Time) *Job {

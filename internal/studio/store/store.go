@@ -189,7 +189,7 @@ func putMessage(writer pebble.Writer, key []byte, message proto.Message) error {
 	return writer.Set(key, value, pebble.NoSync)
 }
 
-// ErrStop, returned by a visitor, ends an iteration without an error.
+// ErrStop is what a visitor returns to end an iteration without an error.
 var ErrStop = errors.New("stop the iteration")
 
 // keyRange is the keys from lower up to, and not including, upper.

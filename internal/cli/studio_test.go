@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"image/png"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/safetensors"
+)
+
+// studioHome runs commands with one --home.
+type studioHome struct {
+	t    *testing.T
+	path string
+}
+
+func (s studioHome) executeCommand(ctx context.Context, arguments ...string) (string, error) {
+	var output bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(slices.Concat(arguments, []string{"--home", s.path}))
+	root.SetOut(&output)
+	root.SetErr(io.Discard)
+	err := root.ExecuteContext(ctx)
+	return output.String(), err
+}
+
+func (s studioHome) requireSuccess(arguments ...string) string {
+	s.t.Helper()
+	output, err := s.executeCommand(s.t.Context(), arguments...)
+	require.NoError(s.t, err)
+	return output
+}
+
+func (s studioHome) requireFailure(expected string, arguments ...string) {
+	s.t.Helper()
+	_, err := s.executeCommand(s.t.Context(), arguments...)
+	require.ErrorContains(s.t, err, expected)
+}
+
+// startAgent returns once the agent's local API answers.
+func (s studioHome) startAgent(arguments ...string) (stopAgent func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() {
+		_, err := s.executeCommand(ctx, append([]string{"studio", "run"}, arguments...)...)
+		result <- err
+	}()
+	stopAgent = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(s.t, <-result)
+	})
+	s.t.Cleanup(stopAgent)
+	require.Eventually(s.t, func() bool {
+		_, err := s.executeCommand(ctx, "studio", "status")
+		return err == nil
+	}, coordinatortest.Timeout, 10*time.Millisecond)
+	return stopAgent
+}
+
+func readTestFile(t *testing.T, elements ...string) []byte {
+	contents, err := os.ReadFile(filepath.Join(elements...))
+	require.NoError(t, err)
+	return contents
+}
+
+func TestDesignerAndOwnerCommands(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1, gan.GetModels()...)
+	requester, member := studioHome{t, cluster.EnrollStudio("studio-a").Home}, studioHome{t, cluster.EnrollStudio("studio-b").Home}
+	directory := t.TempDir()
+	data, sketches := filepath.Join(directory, "data"), filepath.Join(directory, "drawn")
+	photos := filepath.Join(data, dataset.PhotosDirectory)
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(maxBatchPhotoCount+1, 16)))
+	requester.requireFailure("no agent is running", "mix", "list")
+	requester.requireFailure("expected a loopback address", "studio", "run", "--data", data, "--listen", ":0")
+	stopRequester := requester.startAgent("--data", data)
+	member.startAgent("--drawn-data", "1:1:200")
+
+	requester.requireFailure("leave nothing for your own studio", "mix", "create", "--with", "studio-b=100%")
+	status := requester.requireSuccess("mix", "create", "--with", "Studio-B = 25%", "--id", "coats", "--name", "Spring coats", "--wait")
+	require.Regexp(t, `State +complete`, status)
+	require.Regexp(t, `studio-a +75.0% +75.0%`, status)
+	require.Regexp(t, `coats +Spring coats +complete +100%`, requester.requireSuccess("mix", "list"))
+	require.Regexp(t, `studio-a +owner`, member.requireSuccess("studio", "mixes"))
+	require.Regexp(t, `Total: \d+ bytes \([1-9]\d* in deltas`, member.requireSuccess("studio", "ledger"))
+	line, _, _ := strings.Cut(member.requireSuccess("studio", "ledger", "--json", "--since", "1d"), "\n")
+	require.True(t, json.Valid([]byte(line)), line)
+	require.Contains(t, member.requireSuccess("studio", "share", "none"), "Now sharing with")
+
+	token := strings.TrimSpace(requester.requireSuccess("studio", "account", "add", "maria"))
+	requester.requireFailure("only an owner", "studio", "share", "all", "--token", token)
+	require.Contains(t, requester.requireSuccess("draw", "spring coats", photos, "--output", sketches, "--token", token), ": 257")
+	blend := readTestFile(t, sketches, "000256.png")
+	require.Contains(t, string(blend), "sketchmix_weights\x00studio-a=0.75,studio-b=0.25")
+	photo := filepath.Join(photos, "000256.png")
+	requester.requireSuccess("draw", "coats", photo, "--output", sketches, "--weights", "studio-b")
+	blendImage, err := png.Decode(bytes.NewReader(blend))
+	require.NoError(t, err)
+	pureImage, err := png.Decode(bytes.NewReader(readTestFile(t, sketches, "000256.png")))
+	require.NoError(t, err)
+	require.NotEqual(t, blendImage, pureImage)
+	requester.requireFailure("has no style of", "draw", "coats", photo, "--weights", "studio-c=1")
+
+	original := readTestFile(t, photo)
+	requester.requireFailure("1 of 1 photos were not drawn", "draw", "coats", photo, "--output", photos)
+	require.Equal(t, original, readTestFile(t, photo))
+	corrupt := filepath.Join(directory, "corrupt.jpg")
+	require.NoError(t, os.WriteFile(corrupt, []byte("text"), 0o600))
+	requester.requireFailure("1 of 2 photos were not drawn", "draw", "coats", corrupt, photo, "--output", sketches)
+	require.Equal(t, blend, readTestFile(t, sketches, "000256.png"))
+
+	exported := filepath.Join(directory, "coats.safetensors")
+	requester.requireSuccess("mix", "export", "coats", exported)
+	requester.requireFailure("is not replaced", "mix", "export", "coats", exported)
+	tensors, err := safetensors.DecodeTensors(readTestFile(t, exported))
+	require.NoError(t, err)
+	require.NotEmpty(t, tensors)
+
+	archive, passphrase := filepath.Join(directory, "studio.age"), filepath.Join(directory, "passphrase.txt")
+	require.NoError(t, os.WriteFile(passphrase, []byte("\ufeffa long passphrase\r\n"), 0o600))
+	requester.requireSuccess("studio", "backup", archive, "--passphrase-file", passphrase)
+	stopRequester()
+	require.NotContains(t, string(readTestFile(t, archive)), "PRIVATE KEY")
+	require.NoError(t, os.WriteFile(passphrase, []byte("a long passphrase"), 0o600))
+	replacement := studioHome{t, filepath.Join(directory, "replacement")}
+	replacement.requireSuccess("studio", "restore", archive, "--passphrase-file", passphrase)
+	cluster.StopNode("node-1")
+	replacement.startAgent("--data", data)
+	replacement.requireSuccess("draw", "spring coats", photo, "--output", filepath.Join(directory, "restored"), "--token", token)
+	require.Equal(t, blend, readTestFile(t, directory, "restored", "000256.png"))
+}
+
+func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, path := range []string{"in/coat.jpg", "in/Coat.png", "in/fall/dress.JPG", "in/out/old.png", "other/dress.jpg", "other/coat.jpg"} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte("image"), 0o600))
+	}
+	items, err := listDrawItems([]string{"in/", "other/dress.jpg", "./in/coat.jpg"}, "in/out")
+	require.NoError(t, err)
+	var paths []string
+	for _, item := range items {
+		paths = append(paths, filepath.ToSlash(item.sketchPath))
+	}
+	require.ElementsMatch(t, []string{"in/out/coat.jpg.png", "in/out/Coat.png.png", "in/out/fall/dress.png", "in/out/dress.png"}, paths)
+	_, err = listDrawItems([]string{"in/coat.jpg", "other/coat.jpg"}, "out")
+	require.ErrorContains(t, err, "would both be drawn to")
+}
+
+func TestAmbiguousWeightsAreRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		"a=1,b":   "with and without a weight",
+		"a=0,5":   "write decimals with a point",
+		"a=NaN":   "is not a number",
+		"a=-1":    "is not a number",
+		"a=1 b=2": "is not a number",
+	} {
+		_, _, err := parseWeights("--with", []string{text})
+		require.ErrorContains(t, err, expected, text)
+	}
+}

@@ -1,0 +1,246 @@
+package studio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
+	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/history/checker"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+func TestMixCompletesWithEveryMembersRow(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	requester := studios[0]
+	startAgents(studios...)
+	callAgent(requester, requester.api.CreateMix, &apiv1.CreateLocalMixRequest{Id: "coats", Weights: []*apiv1.StudioWeight{{Studio: "c", Weight: 1}, {Studio: "b", Weight: 3}}})
+	stream, err := requester.api.WatchMixes(requester.ctx, connect.NewRequest(&apiv1.WatchMixesRequest{Mix: "coats"}))
+	require.NoError(t, err)
+	var last *apiv1.LocalMix
+	for stream.Receive() {
+		require.GreaterOrEqual(t, stream.Msg().GetMix().GetStatus().GetVersion(), last.GetMix().GetStatus().GetVersion())
+		last = stream.Msg()
+	}
+	require.NoError(t, stream.Err())
+	require.Equal(t, stateComplete, last.GetMix().GetStatus().GetState())
+	require.True(t, last.GetGenerator().GetIsConverged())
+	require.Positive(t, last.GetGenerator().GetDurableUnixMs())
+	task := requester.requireGenerator("coats", "a", "b", "c")
+	for i, expected := range []float64{2.0 / 6, 3.0 / 6, 1.0 / 6} {
+		require.InDelta(t, expected, task.GetMembers()[i].GetWeight(), 1e-5)
+	}
+
+	roundTasks, _ := requester.trainer.getTasks()
+	require.Empty(t, roundTasks[0].GetLocalState())
+	require.Equal(t, []byte{byte(roundTasks[0].GetVersion())}, roundTasks[1].GetLocalState())
+	sentBefore := requester.getStatus().GetSentBytes()
+	deltas, totalBytes := requester.readLedger()
+	require.Len(t, deltas, int(last.GetMix().GetStatus().GetMembers()[0].GetContributionCount()))
+	require.Equal(t, []string{"head"}, deltas[len(deltas)-1].GetTensors())
+	require.GreaterOrEqual(t, totalBytes, sentBefore)
+	require.LessOrEqual(t, totalBytes, requester.getStatus().GetSentBytes())
+	for _, studio := range studios {
+		waitUntil(t, "no mix is held in memory", func() bool { return studio.getStatus().GetLiveMixCount() == 0 })
+	}
+}
+
+func TestWarmStartIsPassedOnlyForMembersOfTheMix(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	startAgents(studios...)
+	studios[0].createMix("first", "b")
+	studios[0].requireGenerator("first", "a", "b")
+	studios[0].createMix("second", "c")
+	members := studios[0].requireGenerator("second", "a", "c").GetMembers()
+	require.Equal(t, "a", string(members[0].GetWarmStart()))
+	require.Empty(t, members[1].GetWarmStart())
+}
+
+func TestCancelledMixFreesItsSlot(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	blocker := newBarrier()
+	var hasBlocked atomic.Bool
+	member.trainer.roundHook = func(ctx context.Context, _ *apiv1.RoundTask, _ *apiv1.RoundResult) error {
+		if hasBlocked.Swap(true) {
+			return nil
+		}
+		return blocker.waitUntilOpen(ctx)
+	}
+	startAgents(studios...)
+	requester.createMix("blocked", "b")
+	blocker.waitUntilReached(t)
+	requester.createMix("next", "b")
+	callAgent(requester, requester.api.CancelMix, &apiv1.MixSelector{Mix: "blocked"})
+	requester.requireFinalState("next", stateComplete)
+	requester.stopAgent()
+	requester.startAgent()
+	requester.requireFinalState("blocked", stateCancelled)
+}
+
+func TestDivergedTrainingIsRetriedWithAnotherSeedAndThenLeavesTheMix(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	var roundAttemptCount, generatorAttemptCount atomic.Int32
+	studios[0].trainer.generatorHook = func(_ context.Context, _ *apiv1.GeneratorTask, result *apiv1.GeneratorResult) error {
+		if generatorAttemptCount.Add(1) == 1 {
+			result.Styles[0].HeldOutError = math.NaN()
+		}
+		return nil
+	}
+	studios[1].trainer.roundHook = func(context.Context, *apiv1.RoundTask, *apiv1.RoundResult) error {
+		if roundAttemptCount.Add(1) < maxAttemptCount {
+			return errors.New("transient failure")
+		}
+		return nil
+	}
+	studios[2].trainer.roundHook = func(_ context.Context, _ *apiv1.RoundTask, result *apiv1.RoundResult) error {
+		result.Weights[3] = float32(math.Inf(1))
+		return nil
+	}
+	startAgents(studios...)
+	studios[0].createMix("coats", "b", "c")
+	mix := studios[0].requireFinalState("coats", statePartial)
+	require.Contains(t, mix.GetExplanation(), "Complete without c (training failed 3 times")
+	require.InDelta(t, 0.5, studios[0].requireGenerator("coats", "a", "b").GetMembers()[1].GetWeight(), 1e-5)
+	require.EqualValues(t, 2, generatorAttemptCount.Load())
+	tasks, _ := studios[2].trainer.getTasks()
+	require.NotEqual(t, tasks[0].GetSeed(), tasks[1].GetSeed())
+	deltas, _ := studios[2].readLedger()
+	require.Empty(t, deltas)
+}
+
+func TestAgentThatCannotTrainLeavesTheMixAndUploadsNothing(t *testing.T) {
+	_, studios := enrollStudios(t, 5)
+	studios[2].config.DrawnData.PairCount = dataset.MinPairCount - 1
+	studios[3].config.Models[0].Definition = newTestModel(t, "other-model", time.Hour)
+	studios[4].config.Models[0].Definition = newTestModel(t, testModelName, time.Minute)
+	startAgents(studios...)
+	studios[0].createMix("coats", "b", "c", "d", "e")
+	members := studios[0].requireFinalState("coats", statePartial).GetMix().GetStatus().GetMembers()
+	for i, reason := range []string{"199 distinct sketches", "is not enabled", "differs from the coordinator's"} {
+		require.Contains(t, members[2+i].GetDropReason(), reason)
+		deltas, _ := studios[2+i].readLedger()
+		require.Empty(t, deltas)
+	}
+	_, err := studios[2].api.CreateMix(studios[2].ctx, connect.NewRequest(newCreateRequest("own", "a")))
+	require.ErrorContains(t, err, "this studio cannot train")
+}
+
+func TestMemberDroppedDuringGeneratorTrainingCausesRetraining(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	requester := studios[0]
+	blocker := requester.blockGenerators()
+	startAgents(studios...)
+	requester.createMix("coats", "b", "c")
+	blocker.waitUntilReached(t)
+	require.True(t, callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetHasPreview())
+	callAgent(requester, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: "coats", WithoutStudios: []string{"b"}})
+	blocker.waitUntilReached(t)
+	close(blocker.opened)
+	requester.requireFinalState("coats", statePartial)
+	requester.requireGenerator("coats", "a", "c")
+}
+
+func TestPayloadIsReusedAfterRefusedRound(t *testing.T) {
+	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, 500*time.Millisecond))
+	requester := studios[0]
+	blocker := studios[1].blockRounds(0)
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	waitUntil(t, "a delta is stored", func() bool {
+		delta, err := requester.agent.store.GetDelta(callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetSpec().GetNumber())
+		return err == nil && delta != nil
+	})
+	requester.waitForMix("coats", "has a refused round", func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetStatus().GetRefusedRoundCount() > 0 })
+	requester.stopAgent()
+	requester.startAgent()
+	close(blocker.opened)
+	requester.requireFinalState("coats", stateComplete)
+	tasks, _ := requester.trainer.getTasks()
+	require.Positive(t, tasks[1].GetVersion(), "version 0 was trained twice")
+}
+
+func TestOverloadedStudioSkipsRoundsAndStillContributesItsRow(t *testing.T) {
+	const mixCount = 20
+	_, studios := enrollStudios(t, 3)
+	requester, stalled := studios[0], studios[2]
+	requester.config.SlotCount, studios[1].config.SlotCount = 8, 8
+	startAgents(studios...)
+	callAgent(stalled, stalled.api.SetStalled, &apiv1.SetStalledRequest{IsStalled: true})
+	for i := range mixCount {
+		requester.createMix(fmt.Sprint("mix-", i), "b", "c")
+	}
+	waitUntil(t, "a skip is granted", func() bool { return stalled.getStatus().GetGrantedSkipCount() > 0 })
+	tasks, _ := stalled.trainer.getTasks()
+	require.Empty(t, tasks)
+	callAgent(stalled, stalled.api.SetStalled, &apiv1.SetStalledRequest{})
+	for i := range mixCount {
+		requester.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
+		requester.requireGenerator(fmt.Sprint("mix-", i), "a", "b", "c")
+	}
+}
+
+func TestLargeSyntheticDeltasGiveVerifiedHistory(t *testing.T) {
+	definition, err := model.NewSyntheticModel(apiv1.MaxInlineBytes + 1000)
+	require.NoError(t, err)
+	_, studios := enrollStudios(t, 2, definition)
+	directory := t.TempDir()
+	var paths []string
+	var recorders []*history.Recorder
+	for i, studio := range studios {
+		name := string(rune('a' + i))
+		paths = append(paths, filepath.Join(directory, name+".jsonl"))
+		recorder, err := history.OpenRecorder(paths[i], name)
+		require.NoError(t, err)
+		recorders = append(recorders, recorder)
+		studio.config.IsSynthetic, studio.config.Observer = true, recorder
+	}
+	startAgents(studios...)
+	request := newCreateRequest("large", "b")
+	request.Model = definition.GetManifest().GetName()
+	callAgent(studios[0], studios[0].api.CreateMix, request)
+	require.NotNil(t, studios[0].requireFinalState("large", stateComplete).GetGenerator())
+	for i, studio := range studios {
+		studio.stopAgent()
+		require.NoError(t, recorders[i].Close())
+	}
+	merged := filepath.Join(directory, "history.jsonl")
+	require.NoError(t, history.Merge(merged, paths...))
+	result, err := checker.CheckFile(t.Context(), merged)
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+	require.Greater(t, result.MaxUploadBytes, apiv1.MaxInlineBytes)
+}
+
+func TestChangedDataDirectoryLosesNoMix(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	member, directory := studios[1], filepath.Join(t.TempDir(), "data")
+	member.config.DrawnData, member.config.DataDirectory = nil, directory
+	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount, testImageSize)))
+	blocker := member.blockRounds(1)
+	startAgents(studios...)
+	studios[0].createMix("coats", "b")
+	blocker.waitUntilReached(t)
+
+	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
+	waitUntil(t, "the missing directory is reported", func() bool { return member.getStatus().GetProblem() != "" })
+	close(blocker.opened)
+	require.NoError(t, dataset.WritePairs(directory+"-unmounted", synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+5, testImageSize)))
+	require.NoError(t, os.Rename(directory+"-unmounted", directory))
+	studios[0].requireFinalState("coats", stateComplete)
+	waitUntil(t, "the new pairs are loaded", func() bool { return member.getStatus().GetPairCount() == dataset.MinPairCount+5 })
+	member.stopAgent()
+	require.Equal(t, 1, member.trainer.pretrainCount)
+}

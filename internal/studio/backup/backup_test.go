@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"bytes"
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+func openStore(t *testing.T, home string) *store.Store {
+	records, err := store.Open(vfs.Default, store.GetDirectory(home), "studio-a", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, records.Close()) })
+	return records
+}
+
+func TestRestoreReplacesNothing(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home := cluster.EnrollStudio("studio-a").Home
+	records := openStore(t, home)
+	require.NoError(t, records.PutGenerator(7, &storepb.Generator{Generator: []byte("generator")}))
+	var archive bytes.Buffer
+	require.NoError(t, WriteArchive(&archive, home, records))
+
+	_, err := RestoreArchive(bytes.NewReader(archive.Bytes()), home)
+	require.ErrorContains(t, err, "may hold generators")
+	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()), cluster.EnrollStudio("studio-b").Home)
+	require.ErrorContains(t, err, "belongs to studio-b")
+	empty := filepath.Join(t.TempDir(), "home")
+	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()[:archive.Len()-1]), empty)
+	require.ErrorContains(t, err, "read the backup")
+	require.NoDirExists(t, store.GetDirectory(empty))
+	require.NoDirExists(t, pki.GetIdentityDirectory(empty))
+
+	enrolled := cluster.EnrollStudio("studio-a")
+	isIdentityRestored, err := RestoreArchive(&archive, enrolled.Home)
+	require.NoError(t, err)
+	require.False(t, isIdentityRestored)
+	credentials, err := pki.OpenCredentials(enrolled.Home)
+	require.NoError(t, err)
+	require.Equal(t, enrolled.Credentials.GetIdentity(), credentials.GetIdentity())
+	generator, err := openStore(t, enrolled.Home).GetGenerator(7)
+	require.NoError(t, err)
+	require.Equal(t, "generator", string(generator.GetGenerator()))
+}

@@ -1,0 +1,156 @@
+package studio
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+func copyDirectory(t *testing.T, source string) string {
+	destination := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(destination, os.DirFS(source)))
+	return destination
+}
+
+func TestRestartResumesMixesAndKeepsGenerators(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios...)
+	requester.createMix("finished", "b")
+	finished := requester.requireFinalState("finished", stateComplete)
+	requester.stopAgent()
+	blocker := requester.blockRounds(2)
+	startAgents(requester)
+	requester.createMix("interrupted", "b")
+	blocker.waitUntilReached(t)
+	requester.stopAgent()
+	close(blocker.opened)
+	requester.startAgent()
+
+	requester.requireFinalState("interrupted", stateComplete)
+	requester.requireGenerator("interrupted", "a", "b")
+	require.Equal(t, finished.GetGenerator().GetDurableUnixMs(), requester.requireFinalState("finished", stateComplete).GetGenerator().GetDurableUnixMs())
+	requester.stopAgent()
+	require.Len(t, requester.trainer.generatorTasks, 2)
+	require.Equal(t, 1, requester.trainer.pretrainCount)
+}
+
+func TestStoredGeneratorCompletesMixAfterRestart(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	blocker := requester.blockGenerators()
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	blocker.waitUntilReached(t)
+	cluster.StopNode("node-1")
+	close(blocker.opened)
+	requester.requireGenerator("coats", "a", "b")
+	requester.stopAgent()
+	cluster.StartNode("node-1")
+	requester.startAgent()
+	requester.requireFinalState("coats", stateComplete)
+	_, tasks := requester.trainer.getTasks()
+	require.Len(t, tasks, 1)
+}
+
+func TestLostStateResumesLiveMixAndRetrainsMissingGenerator(t *testing.T) {
+	for _, fault := range []string{"wipe", "rollback"} {
+		t.Run(fault, func(t *testing.T) {
+			_, studios := enrollStudios(t, 2)
+			requester, stateDirectory := studios[0], pki.GetStateDirectory(studios[0].config.Home)
+			blocker := requester.blockRounds(1)
+			startAgents(studios...)
+			requester.createMix("finished", "b")
+			blocker.waitUntilReached(t)
+			requester.stopAgent()
+			oldState := copyDirectory(t, stateDirectory)
+			close(blocker.opened)
+			requester.startAgent()
+			requester.requireFinalState("finished", stateComplete)
+			requester.stopAgent()
+			blocker = requester.blockRounds(averagedRoundCount + 1)
+			requester.startAgent()
+			live := requester.createMix("live", "b")
+			blocker.waitUntilReached(t)
+			requester.stopAgent()
+			close(blocker.opened)
+
+			require.NoError(t, os.RemoveAll(stateDirectory))
+			if fault == "rollback" {
+				require.NoError(t, os.Rename(oldState, stateDirectory))
+			}
+			requester.startAgent()
+			require.Equal(t, live.GetMix().GetSpec().GetNumber(), requester.createMix("live", "b").GetMix().GetSpec().GetNumber())
+			for _, id := range []string{"live", "finished"} {
+				requester.requireFinalState(id, stateComplete)
+				requester.requireGenerator(id, "a", "b")
+			}
+		})
+	}
+}
+
+func TestClonedAgentsCountOnceAndBothGetGenerators(t *testing.T) {
+	const mixCount = 4
+	_, studios := enrollStudios(t, 2)
+	original := studios[0]
+	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 1, original.config.Models[0].Definition)
+	clone.trainer.roundHook = func(_ context.Context, _ *apiv1.RoundTask, result *apiv1.RoundResult) error {
+		result.Weights[7] += 0.5 // The two agents' deltas conflict.
+		return nil
+	}
+	startAgents(original, clone, studios[1])
+	for i := range mixCount {
+		original.createMix(fmt.Sprint("mix-", i), "b")
+	}
+	for i := range mixCount {
+		for _, studio := range []*testStudio{original, clone} {
+			mix := studio.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
+			require.EqualValues(t, testRoundCount, mix.GetMix().GetStatus().GetMembers()[0].GetContributionCount())
+			studio.requireGenerator(fmt.Sprint("mix-", i), "a", "b")
+		}
+	}
+}
+
+func TestGeneratorIsNotRetrainedWithoutDepartedMembersRow(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	requester.requireFinalState("coats", stateComplete)
+	require.Equal(t, []string{"a"}, callAgent(member, member.api.Leave, &apiv1.LeaveRequest{}).GetStyleHolders())
+	requester.stopAgent()
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
+	requester.startAgent()
+	mix := requester.waitForMix("coats", "is unrecoverable", func(mix *apiv1.LocalMix) bool {
+		return mix.GetGenerator() != nil || strings.Contains(mix.GetExplanation(), "cannot be trained again")
+	})
+	require.Nil(t, mix.GetGenerator())
+}
+
+func TestHighWaterMarkSurvivesRestartAndUnknownMixFails(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	blocker := requester.blockRounds(2)
+	startAgents(studios...)
+	created := requester.createMix("coats", "b").GetMix()
+	blocker.waitUntilReached(t)
+	cluster.StopNode("node-1")
+	requester.stopAgent()
+	requester.startAgent()
+
+	handler := sessionHandler{requester.agent}
+	require.EqualValues(t, 2, handler.ListKnownMixes()[0].Version)
+	handler.HandleEvent(client.Event{Spec: created.GetSpec(), Status: created.GetStatus()})
+	require.EqualValues(t, 2, callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetVersion())
+	handler.HandleSynchronized([]uint64{created.GetSpec().GetNumber()})
+	require.Contains(t, requester.requireFinalState("coats", stateFailed).GetExplanation(), "no record of this mix")
+}

@@ -1,0 +1,219 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+const largeBytes = 390_000
+
+var startTime = time.Unix(1_000_000, 0)
+
+func queueJobs(scheduler *Scheduler, jobs ...*Job) {
+	for _, job := range jobs {
+		scheduler.QueueCompute(job, startTime)
+	}
+}
+
+// runNextJob dispatches exactly one job and completes it after duration.
+func runNextJob(t *testing.T, scheduler *Scheduler, now time.Time, duration time.Duration) *Job {
+	jobs, _ := scheduler.Dispatch(now)
+	require.Len(t, jobs, 1)
+	scheduler.FinishCompute(jobs[0], true, now.Add(duration))
+	scheduler.Remove(jobs[0])
+	return jobs[0]
+}
+
+func TestJobsRunByKindAndThenOldestMixFirst(t *testing.T) {
+	expected := []*Job{{Kind: KindPretrain}, {Kind: KindRound, Mix: 5}, {Kind: KindRound, Mix: 9}, {Kind: KindGenerator, Mix: 2}, {Kind: KindGenerator, Mix: 3}, {Kind: KindRecovery, Mix: 1}}
+	rapid.Check(t, func(property *rapid.T) {
+		scheduler := New(1)
+		queueJobs(scheduler, rapid.Permutation(expected).Draw(property, "arrivals")...)
+		for _, job := range expected {
+			require.Same(property, job, runNextJob(t, scheduler, startTime, 0))
+		}
+	})
+}
+
+func TestGeneratorsAndRoundsDoNotStarveEachOther(t *testing.T) {
+	scheduler := New(1)
+	queueJobs(scheduler, &Job{Kind: KindGenerator, Mix: 1}, &Job{Kind: KindGenerator, Mix: 2}, &Job{Kind: KindRound, Mix: 3})
+	var generatorStarts []time.Duration
+	for elapsed := time.Duration(0); elapsed < 3*maxGeneratorWait; elapsed += time.Second {
+		job := runNextJob(t, scheduler, startTime.Add(elapsed), time.Second)
+		if job.Kind == KindGenerator {
+			generatorStarts = append(generatorStarts, elapsed)
+		} else {
+			scheduler.QueueCompute(job, startTime.Add(elapsed))
+		}
+	}
+	require.Equal(t, []time.Duration{maxGeneratorWait, 2*maxGeneratorWait + time.Second}, generatorStarts)
+}
+
+func TestBacklogFollowsMeasuredTimesAndDecidesSkips(t *testing.T) {
+	scheduler := New(2)
+	queueJobs(scheduler, &Job{Kind: KindRound})
+	runNextJob(t, scheduler, startTime, time.Second)
+	skippable := &Job{Kind: KindRound, IsSkippable: true}
+	require.False(t, scheduler.ShouldSkip(skippable, startTime))
+	for range 10 {
+		queueJobs(scheduler, &Job{Kind: KindRound})
+	}
+	require.Equal(t, 5*time.Second, scheduler.EstimateBacklog(startTime))
+	require.True(t, scheduler.ShouldSkip(skippable, startTime))
+	require.False(t, scheduler.ShouldSkip(&Job{Kind: KindRound}, startTime))
+}
+
+func TestUplinkEstimateExcludesTimeSpentBehindAnotherUpload(t *testing.T) {
+	scheduler := New(1)
+	now := startTime
+	for range 20 {
+		first, second := &Job{Kind: KindRound}, &Job{Kind: KindRound}
+		scheduler.QueueUpload(first, largeBytes, now)
+		scheduler.QueueUpload(second, largeBytes, now)
+		_, uploads := scheduler.Dispatch(now)
+		require.Len(t, uploads, 2)
+		for _, job := range uploads {
+			now = now.Add(10 * time.Second)
+			scheduler.FinishUpload(job, true, now)
+		}
+	}
+	queueJobs(scheduler, &Job{Kind: KindRound, EstimatedDeltaBytes: largeBytes})
+	require.InDelta(t, 10, scheduler.EstimateBacklog(now).Seconds(), 0.01)
+}
+
+func TestFullUplinkDelaysLargeDeltasOnly(t *testing.T) {
+	scheduler := New(8)
+	for mix := range uint64(8) {
+		queueJobs(scheduler, &Job{Kind: KindRound, Mix: mix, EstimatedDeltaBytes: largeBytes})
+	}
+	small := &Job{Kind: KindRound, Mix: 99, EstimatedDeltaBytes: 600}
+	queueJobs(scheduler, small)
+	computing, _ := scheduler.Dispatch(startTime)
+	require.Len(t, computing, maxLargeUploadCount+2)
+	for _, job := range computing {
+		scheduler.FinishCompute(job, true, startTime)
+		scheduler.QueueUpload(job, job.EstimatedDeltaBytes, startTime)
+	}
+	next, uploads := scheduler.Dispatch(startTime)
+	require.Empty(t, next)
+	require.Equal(t, []*Job{computing[0], computing[1], small}, uploads)
+}
+
+// driver tracks, apart from the scheduler, which jobs wait for and hold each resource.
+type driver struct {
+	scheduler                                         *Scheduler
+	now                                               time.Time
+	computeQueued, computing, uploadQueued, uploading []*Job
+}
+
+func removeJob(jobs *[]*Job, job *Job) bool {
+	index := slices.Index(*jobs, job)
+	if index >= 0 {
+		*jobs = slices.Delete(*jobs, index, index+1)
+	}
+	return index >= 0
+}
+
+func countLargeJobs(jobs []*Job) (count int) {
+	for _, job := range jobs {
+		if job.EstimatedDeltaBytes == largeBytes {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *driver) dispatchAndCheck(t *rapid.T) {
+	computeJobs, uploadJobs := d.scheduler.Dispatch(d.now)
+	require.False(t, d.scheduler.isSuspended && len(computeJobs) > 0)
+	for _, job := range computeJobs {
+		require.True(t, removeJob(&d.computeQueued, job), "dispatched a job that was not queued")
+	}
+	for _, job := range uploadJobs {
+		require.True(t, removeJob(&d.uploadQueued, job), "dispatched an upload that was not queued")
+	}
+	d.computing, d.uploading = append(d.computing, computeJobs...), append(d.uploading, uploadJobs...)
+	slotCount := d.scheduler.slotCount
+	require.LessOrEqual(t, len(d.computing), slotCount)
+	require.LessOrEqual(t, countLargeJobs(d.uploading), maxLargeUploadCount)
+	require.LessOrEqual(t, countLargeJobs(slices.Concat(d.computing, d.uploadQueued, d.uploading)), maxLargeUploadCount+slotCount)
+	require.Len(t, d.uploadQueued, countLargeJobs(d.uploadQueued), "a small upload waits")
+	if len(d.uploadQueued) > 0 {
+		require.Equal(t, maxLargeUploadCount, countLargeJobs(d.uploading), "the uplink is idle")
+	}
+	if len(d.computing) < slotCount && !d.scheduler.isSuspended {
+		require.Len(t, d.computeQueued, countLargeJobs(d.computeQueued), "a slot is idle")
+	}
+	require.GreaterOrEqual(t, d.scheduler.EstimateBacklog(d.now), time.Duration(0))
+}
+
+func (d *driver) finishCompute(job *Job) {
+	removeJob(&d.computing, job)
+	d.scheduler.FinishCompute(job, true, d.now)
+	if job.Kind != KindRound {
+		d.scheduler.Remove(job)
+		return
+	}
+	d.scheduler.QueueUpload(job, job.EstimatedDeltaBytes, d.now)
+	d.uploadQueued = append(d.uploadQueued, job)
+}
+
+func (d *driver) finishUpload(job *Job) {
+	removeJob(&d.uploading, job)
+	d.scheduler.FinishUpload(job, true, d.now)
+}
+
+func drawJob(t *rapid.T, jobs []*Job) *Job {
+	if len(jobs) == 0 {
+		t.Skip("no job")
+	}
+	return rapid.SampledFrom(jobs).Draw(t, "job")
+}
+
+func TestAnySequenceKeepsLimitsWastesNoResourceAndDrains(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		state := &driver{scheduler: New(rapid.IntRange(1, 4).Draw(t, "slotCount")), now: startTime}
+		t.Repeat(map[string]func(*rapid.T){
+			"": state.dispatchAndCheck,
+			"queue": func(t *rapid.T) {
+				for range rapid.IntRange(1, 5).Draw(t, "jobCount") {
+					job := &Job{Kind: rapid.SampledFrom([]Kind{KindRound, KindRound, KindGenerator, KindRecovery}).Draw(t, "kind"), Mix: rapid.Uint64Range(1, 9).Draw(t, "mix")}
+					if job.Kind == KindRound {
+						job.EstimatedDeltaBytes = rapid.SampledFrom([]int{600, largeBytes}).Draw(t, "deltaBytes")
+					}
+					state.scheduler.QueueCompute(job, state.now)
+					state.computeQueued = append(state.computeQueued, job)
+				}
+			},
+			"finishCompute": func(t *rapid.T) { state.finishCompute(drawJob(t, state.computing)) },
+			"finishUpload":  func(t *rapid.T) { state.finishUpload(drawJob(t, state.uploading)) },
+			"remove": func(t *rapid.T) {
+				job := drawJob(t, slices.Concat(state.computeQueued, state.computing, state.uploadQueued, state.uploading))
+				state.scheduler.Remove(job)
+				for _, jobs := range []*[]*Job{&state.computeQueued, &state.computing, &state.uploadQueued, &state.uploading} {
+					removeJob(jobs, job)
+				}
+			},
+			"suspend": func(t *rapid.T) { state.scheduler.SetSuspended(rapid.Bool().Draw(t, "isSuspended")) },
+			"advanceClock": func(t *rapid.T) {
+				state.now = state.now.Add(time.Duration(rapid.IntRange(0, 30_000).Draw(t, "elapsedMs")) * time.Millisecond)
+			},
+		})
+		state.scheduler.SetSuspended(false)
+		for state.dispatchAndCheck(t); len(state.computing)+len(state.uploading) > 0; state.dispatchAndCheck(t) {
+			if len(state.computing) > 0 {
+				state.finishCompute(state.computing[0])
+			} else {
+				state.finishUpload(state.uploading[0])
+			}
+		}
+		require.Empty(t, state.computeQueued)
+		require.Empty(t, state.scheduler.jobs)
+		require.Zero(t, state.scheduler.EstimateBacklog(state.now))
+	})
+}
