@@ -68,38 +68,47 @@ func (c *blockCoder) writeBlock(writer *bitWriter, levels []int32) {
 	writer.writeBitmap(c.signs[:], nonzeroCount)
 }
 
-// readBlock validates a block of levelCount levels and returns the sum of their squares, saturated at maxSquareSum. If
-// needsLevels is set and that sum is not 0, it leaves the levels in c.front.
-func (c *blockCoder) readBlock(reader *bitReader, levelCount int, needsLevels bool) (squareSum uint64, err error) {
-	squareSum, err = c.readLevels(reader, levelCount, needsLevels)
+// blockSummary is what validation needs to know of a block's levels.
+type blockSummary struct {
+	// squareSum saturates at maxSquareSum.
+	squareSum uint64
+	// magnitudeBound is at least every magnitude, and for a block of writeBlock at most twice the largest.
+	magnitudeBound int64
+}
+
+// readBlock validates a block of levelCount levels. If needsLevels is set and any is nonzero, it leaves them in c.front.
+func (c *blockCoder) readBlock(reader *bitReader, levelCount int, needsLevels bool) (summary blockSummary, err error) {
+	summary, err = c.readLevels(reader, levelCount, needsLevels)
 	isPaddingZero := reader.skipPadding()
 	switch {
 	case reader.isOverrun():
-		return 0, fmt.Errorf("the payload is truncated after %d bytes", len(reader.data))
+		return summary, fmt.Errorf("the payload is truncated after %d bytes", len(reader.data))
 	case err == nil && !isPaddingZero:
-		return 0, errors.New("the padding of a block is not zero")
+		return summary, errors.New("the padding of a block is not zero")
 	}
-	return squareSum, err
+	return summary, err
 }
 
-func (c *blockCoder) readLevels(reader *bitReader, levelCount int, needsLevels bool) (squareSum uint64, err error) {
+func (c *blockCoder) readLevels(reader *bitReader, levelCount int, needsLevels bool) (summary blockSummary, err error) {
 	setCounts, lowBitCount, err := c.readPlanes(reader, levelCount)
 	if err != nil || len(setCounts) == 0 {
-		return 0, err
+		return summary, err
 	}
 	// If the planes hold the whole magnitudes, their counts give the squares, as m * m = 1 + 3 + ... + (2m - 1).
 	hasOnlyPlanes := lowBitCount == 0 && len(setCounts) <= maxQuotientPlanes
 	for i, setCount := range setCounts {
-		squareSum += uint64((2*i + 1) * setCount)
+		summary.squareSum += uint64((2*i + 1) * setCount)
 	}
 	if hasOnlyPlanes && !needsLevels {
 		reader.position += setCounts[0] // the signs
-		return squareSum, nil
+		summary.magnitudeBound = int64(len(setCounts))
+		return summary, nil
 	}
 	values, maxQuotient := c.readQuotients(reader, setCounts)
 	if maxQuotient >= maxMagnitude>>lowBitCount {
-		return 0, fmt.Errorf("quotient %d with %d low bits overflows the largest level, %d", maxQuotient, lowBitCount, maxMagnitude)
+		return summary, fmt.Errorf("quotient %d with %d low bits overflows the largest level, %d", maxQuotient, lowBitCount, maxMagnitude)
 	}
+	summary.magnitudeBound = (maxQuotient + 1) << lowBitCount
 	for range lowBitCount {
 		reader.readBitmap(&c.lowPlanes[0], len(values))
 		kernels.shiftInBits(values, &c.lowPlanes[0])
@@ -107,12 +116,12 @@ func (c *blockCoder) readLevels(reader *bitReader, levelCount int, needsLevels b
 	reader.readBitmap(&c.signs, len(values))
 	kernels.mergeSigns(values, &c.signs)
 	if !hasOnlyPlanes {
-		squareSum = kernels.sumSquares(values)
+		summary.squareSum = kernels.sumSquares(values)
 	}
 	if needsLevels {
 		kernels.expandNonzero(c.front[:levelCount], &c.planes[0], values, 0)
 	}
-	return squareSum, nil
+	return summary, nil
 }
 
 // readPlanes fills c.planes and returns the set bit count of each plane that has a set bit.

@@ -13,8 +13,8 @@ const (
 	sampleStride  = 64 * sampleRunSize
 )
 
-// getMinBudgetBytes returns the smallest accepted budget. It exceeds the size of a payload of zero levels, whose
-// blocks take 2 bytes each, so the search for a step always succeeds.
+// getMinBudgetBytes returns the smallest accepted budget. It exceeds the size of a header, so the search for steps
+// always succeeds.
 func (s *tensorSet) getMinBudgetBytes() int {
 	return s.getHeaderBytes() + 2*len(s.tensors) + s.weightCount/maxWeightsPerByte + 1
 }
@@ -27,28 +27,29 @@ func (s *tensorSet) checkBudget(budgetBytes int) error {
 	return nil
 }
 
-// raiseStepCodes returns stepCodes with offset added to the code of every nonzero tensor.
+// raiseStepCodes returns stepCodes with offset added to the code of every nonzero tensor. A tensor whose code
+// would exceed maxStepCode becomes zero.
 func raiseStepCodes(stepCodes []int, offset int) []int {
 	raised := make([]int, len(stepCodes))
 	for i, code := range stepCodes {
-		if code != 0 {
-			raised[i] = min(code+offset, maxStepCode)
+		if code != 0 && code+offset <= maxStepCode {
+			raised[i] = code + offset
 		}
 	}
 	return raised
 }
 
-// encodeUnderBudget encodes vector / count in fewer than budgetBytes, which must have passed checkBudget. If the
+// encodeUnderBudget encodes vector in fewer than budgetBytes, which must have passed checkBudget. If the
 // preferred steps do not fit, it raises all of them by one factor. It returns the payload and its step codes.
-func (s *tensorSet) encodeUnderBudget(vector []int32, count int, preferredCodes []int, budgetBytes int) ([]byte, []int) {
+func (s *tensorSet) encodeUnderBudget(vector []int32, mode rounding, preferredCodes []int, budgetBytes int) ([]byte, []int) {
 	offset := 0
 	// Up to 8 bits per weight, the preferred steps are unlikely to fit, and a failed attempt costs a whole pass.
 	if s.weightCount >= budgetBytes {
-		offset = s.estimateStepOffset(vector, count, preferredCodes, budgetBytes)
+		offset = s.estimateStepOffset(vector, mode, preferredCodes, budgetBytes)
 	}
 	for attempt := 0; ; attempt++ {
 		stepCodes := raiseStepCodes(preferredCodes, offset)
-		if payload := s.encodePayload(vector, count, stepCodes); len(payload) < budgetBytes || offset >= maxStepCode {
+		if payload := s.encodePayload(vector, mode, stepCodes); len(payload) < budgetBytes {
 			return payload, stepCodes
 		}
 		offset += 1 + attempt/2
@@ -56,7 +57,7 @@ func (s *tensorSet) encodeUnderBudget(vector []int32, count int, preferredCodes 
 }
 
 // estimateStepOffset returns the smallest offset of the step codes at which a sample of vector predicts a fit.
-func (s *tensorSet) estimateStepOffset(vector []int32, count int, preferredCodes []int, budgetBytes int) int {
+func (s *tensorSet) estimateStepOffset(vector []int32, mode rounding, preferredCodes []int, budgetBytes int) int {
 	samples := make([][]int32, len(s.tensors))
 	for i, tensor := range s.tensors {
 		samples[i] = sampleValues(tensor.sliceValues(vector))
@@ -65,7 +66,7 @@ func (s *tensorSet) estimateStepOffset(vector []int32, count int, preferredCodes
 	isUnderBudget := func(offset int) bool {
 		sizeBytes := int64(s.getHeaderBytes())
 		for i, code := range raiseStepCodes(preferredCodes, offset) {
-			buffer = appendTensor(buffer[:0], samples[i], count, code)
+			buffer = appendTensor(buffer[:0], samples[i], mode, code)
 			sizeBytes += int64(len(buffer)) * int64(s.tensors[i].size) / int64(len(samples[i]))
 		}
 		return sizeBytes < int64(budgetBytes)

@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 	"sync"
@@ -26,10 +27,10 @@ func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes 
 		norm := subtractClipped(tensor.sliceValues(vector), base[tensor.start:], trained[tensor.start:], tensor.Tensor)
 		if norm > 0 {
 			step := norm / math.Sqrt(float64(tensor.size)) * float64(tensor.GetQuantizerStepPermille()) / 1000
-			preferredCodes[i] = findStepCode(uint64(step * roundToNearestStep))
+			preferredCodes[i] = findStepCode(uint64(step * halfStepRatio))
 		}
 	}
-	payload, stepCodes := set.encodeUnderBudget(vector, 1, preferredCodes, budgetBytes)
+	payload, stepCodes := set.encodeUnderBudget(vector, roundToNearest, preferredCodes, budgetBytes)
 	for i, tensor := range set.tensors {
 		stepCodes[i] = clipStepCode(tensor.sliceValues(vector), stepCodes[i], tensor.GetMaxDeltaNorm())
 	}
@@ -37,8 +38,8 @@ func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes 
 	return payload, nil
 }
 
-// roundToNearestStep is half of the mean ratio between consecutive steps. findStepCode rounds down.
-const roundToNearestStep = 1.022
+// halfStepRatio is half of the mean ratio between consecutive steps. findStepCode rounds down.
+const halfStepRatio = 1.022
 
 func (l *Layout) checkTrainedWeights(phase uint32, base, trained []float32) error {
 	kind := l.getKindSet(l.IsPerMember(phase))
@@ -89,7 +90,7 @@ func clipStepCode(values []int32, stepCode int, maxNorm uint64) int {
 	}
 	var squareSum uint64
 	levels := make([]int32, min(blockSize, len(values)))
-	by := newDivisor(uint32(decodeStep(stepCode)))
+	by := roundToNearest.newDivisor(decodeStep(stepCode))
 	for block := range slices.Chunk(values, blockSize) {
 		kernels.divideRounded(levels[:len(block)], block, by)
 		squareSum += kernels.sumSquares(levels[:len(block)])
@@ -113,7 +114,7 @@ func (l *Layout) ValidateDelta(phase uint32, payload []byte) *apiv1.Refusal {
 
 var sumVectorPool = sync.Pool{New: func() any { return new([]int32) }}
 
-// AverageDeltas returns the update of a round: the mean of payloads, rounded to nearest with ties to even, in fewer
+// AverageDeltas returns the update of a round: the mean of payloads, rounded without bias, in fewer
 // than budgetBytes. The preferred step of a tensor is the largest step of its n deltas divided by 2n. The result does
 // not depend on the order of payloads. It cannot fail if they have passed ValidateDelta and the budget CheckBudget.
 func (l *Layout) AverageDeltas(phase uint32, payloads [][]byte, budgetBytes int) ([]byte, error) {
@@ -136,6 +137,18 @@ func (l *Layout) AverageDeltas(phase uint32, payloads [][]byte, budgetBytes int)
 			stepCodes[i] = findStepCode(uint64(decodeStep(code)) / uint64(2*len(payloads)))
 		}
 	}
-	update, _ := set.encodeUnderBudget(*sums, len(payloads), stepCodes, budgetBytes)
+	update, _ := set.encodeUnderBudget(*sums, newMeanRounding(payloads), stepCodes, budgetBytes)
 	return update, nil
+}
+
+// newMeanRounding returns a dither that is a function of payloads and differs from round to round, so that the expected
+// update is the mean. Rounding to nearest is biased, because a mean of quantized deltas has few distinct values: under
+// a tight budget it rounds nearly all of a sparse mean to 0. See journal/delta-format.md.
+func newMeanRounding(payloads [][]byte) rounding {
+	const goldenRatioFraction = 0x9e3779b9
+	mode := rounding{count: uint32(len(payloads)), ditherIncrement: goldenRatioFraction}
+	for _, payload := range payloads {
+		mode.firstDither += crc32.ChecksumIEEE(payload)
+	}
+	return mode
 }

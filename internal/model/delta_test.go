@@ -141,7 +141,7 @@ func TestMalformedDeltaGetsASpecificRefusal(t *testing.T) {
 		"shape tag 101, expected 100":           encodeValues(t, newFlatLayout(t, 101, 1000), 0, make([]float32, 101), 100),
 		"is truncated after":                    valid[:len(valid)-1],
 		"399000 trailing bytes":                 append(slices.Clone(valid), make([]byte, 399_000)...),
-		"step code 401":                         buildPayload(layout, 401),
+		"step code 385":                         buildPayload(layout, 385),
 		"padding of the header":                 {1, 100, 0, 2},
 		"padding of a block":                    buildPayload(layout, 1, 0, 7, 1, 1),
 		"plane of 100 bits declares 127":        buildPayload(layout, 1, 127, 7),
@@ -171,38 +171,47 @@ func TestNormBoundIsExactAndCannotOverflow(t *testing.T) {
 	require.Zero(t, validate(1, MaxDeltaNorm))
 	require.Zero(t, validate(4, -MaxDeltaNorm/4))
 	require.Equal(t, exceeded, validate(1, MaxDeltaNorm, 1))
-	require.Equal(t, exceeded, validate(maxStepCode, 1))
+	require.Equal(t, exceeded, validate(maxStepCode, 1, 1))
 	require.Equal(t, exceeded, validate(maxStepCode, maxMagnitude))
 	require.Equal(t, exceeded, validate(1, slices.Repeat([]int32{maxMagnitude}, blockSize)...), "the squares sum to 0 modulo 2^64")
 	require.Equal(t, exceeded, validate(1, slices.Repeat([]int32{MaxDeltaNorm / 128}, 2*blockSize+1)...), "each block alone is within the bound")
 }
 
 func TestAverageIsUnbiasedAndIndependentOfOrder(t *testing.T) {
-	const size = 20_000
-	layout := newFlatLayout(t, size, 2000)
-	var payloads [][]byte
-	means := make([]float64, size)
-	for seed := range uint64(4) {
-		payloads = append(payloads, encodeValues(t, layout, 0, generateNormalValues(size, 0.01*(1+float64(seed)/7), seed), apiv1.MaxBudgetBytes))
-		for i, value := range decodeValues(t, layout, 0, payloads[seed]) {
-			means[i] += float64(value) / 4
+	const size = 40_000
+	for _, stepPermille := range []uint32{2000, 4200} {
+		layout := newFlatLayout(t, size, stepPermille)
+		var payloads [][]byte
+		means := make([]float64, size)
+		for seed := range uint64(4) {
+			payloads = append(payloads, encodeValues(t, layout, 0, generateNormalValues(size, 0.01*(1+float64(seed)/10), seed), apiv1.MaxBudgetBytes))
+			for i, value := range decodeValues(t, layout, 0, payloads[seed]) {
+				means[i] += float64(value) / 4
+			}
+		}
+		// The second budget is the size of one delta.
+		for _, budgetBytes := range []int{apiv1.MaxBudgetBytes, len(payloads[0])} {
+			update, err := layout.AverageDeltas(0, payloads, budgetBytes)
+			require.NoError(t, err)
+			var product, squareSum, errorSquareSum float64
+			for i, value := range decodeValues(t, layout, 0, update) {
+				product += float64(value) * means[i]
+				squareSum += means[i] * means[i]
+				errorSquareSum += (float64(value) - means[i]) * (float64(value) - means[i])
+			}
+			if budgetBytes == apiv1.MaxBudgetBytes {
+				require.InDelta(t, 1, product/squareSum, 0.01)
+				require.Less(t, errorSquareSum/squareSum, 0.06)
+			} else {
+				require.InDelta(t, 1, product/squareSum, 0.08)
+			}
+
+			slices.Reverse(payloads)
+			reversed, err := layout.AverageDeltas(0, payloads, budgetBytes)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(update, reversed))
 		}
 	}
-	update, err := layout.AverageDeltas(0, payloads, apiv1.MaxBudgetBytes)
-	require.NoError(t, err)
-	var product, squareSum, errorSquareSum float64
-	for i, value := range decodeValues(t, layout, 0, update) {
-		product += float64(value) * means[i]
-		squareSum += means[i] * means[i]
-		errorSquareSum += (float64(value) - means[i]) * (float64(value) - means[i])
-	}
-	require.InDelta(t, 1, product/squareSum, 0.05)
-	require.Less(t, errorSquareSum/squareSum, 0.02)
-
-	slices.Reverse(payloads)
-	reversed, err := layout.AverageDeltas(0, payloads, apiv1.MaxBudgetBytes)
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(update, reversed))
 }
 
 func TestAverageOfZeroOrOppositeDeltasIsZero(t *testing.T) {

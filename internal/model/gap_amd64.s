@@ -109,7 +109,7 @@ TEXT ·measureGapsAVX512(SB), NOSPLIT, $0-40
 	MOVQ         gaps+0(FP), DI
 	MOVQ         plane_base+8(FP), SI
 	MOVQ         plane_len+16(FP), CX
-	VMOVDQU8     byteIndices<>(SB), Z1
+	VMOVDQU8     ·byteIndices(SB), Z1
 	MOVL         $64, AX
 	VPBROADCASTW AX, Z2
 	VPXORD       Z3, Z3, Z3
@@ -226,12 +226,12 @@ tooLong:
 	MOVB $0, ret+24(FP)
 	RET
 
-DATA  byteIndices<>+0(SB)/8, $0x0706050403020100
-DATA  byteIndices<>+8(SB)/8, $0x0f0e0d0c0b0a0908
-DATA  byteIndices<>+16(SB)/8, $0x1716151413121110
-DATA  byteIndices<>+24(SB)/8, $0x1f1e1d1c1b1a1918
-DATA  byteIndices<>+32(SB)/8, $0x2726252423222120
-DATA  byteIndices<>+40(SB)/8, $0x2f2e2d2c2b2a2928
-DATA  byteIndices<>+48(SB)/8, $0x3736353433323130
-DATA  byteIndices<>+56(SB)/8, $0x3f3e3d3c3b3a3938
-GLOBL byteIndices<>(SB), RODATA|NOPTR, $64
+DATA  ·byteIndices+0(SB)/8, $0x0706050403020100
+DATA  ·byteIndices+8(SB)/8, $0x0f0e0d0c0b0a0908
+DATA  ·byteIndices+16(SB)/8, $0x1716151413121110
+DATA  ·byteIndices+24(SB)/8, $0x1f1e1d1c1b1a1918
+DATA  ·byteIndices+32(SB)/8, $0x2726252423222120
+DATA  ·byteIndices+40(SB)/8, $0x2f2e2d2c2b2a2928
+DATA  ·byteIndices+48(SB)/8, $0x3736353433323130
+DATA  ·byteIndices+56(SB)/8, $0x3f3e3d3c3b3a3938
+GLOBL ·byteIndices(SB), RODATA|NOPTR, $64

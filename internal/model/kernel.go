@@ -114,27 +114,33 @@ func addScaledPlain(target, levels []int32, step int32) {
 	}
 }
 
+// rounding says how values are rounded to levels. The value at index i of a block is divided by count * step, and its
+// magnitude is rounded down after adding the fraction (firstDither + i * ditherIncrement) mod 2^32 / 2^32.
+type rounding struct {
+	count, firstDither, ditherIncrement uint32
+}
+
+var roundToNearest = rounding{count: 1, firstDither: 1 << 31}
+
 // divisor divides by multiplication, exactly for every numerator below 2^31.
 type divisor struct {
-	value, multiplier, shift uint32
+	value, multiplier, shift, firstDither, ditherIncrement uint32
 }
 
-func newDivisor(value uint32) divisor {
+func (r rounding) newDivisor(step int32) divisor {
+	value := r.count * uint32(step)
 	shift := 31 + uint32(bits.Len32(value-1))
-	return divisor{value: value, multiplier: uint32((1<<shift + uint64(value) - 1) / uint64(value)), shift: shift}
+	return divisor{value, uint32((1<<shift + uint64(value) - 1) / uint64(value)), shift, r.firstDither, r.ditherIncrement}
 }
 
-// divideRoundedPlain sets target to source / by, rounded to nearest with ties to even. Each magnitude plus half of the
-// divisor must be below 2^31.
+// divideRoundedPlain sets target to the levels of source. Each magnitude plus the divisor must be at most 2^31.
 func divideRoundedPlain(target, source []int32, by divisor) {
+	dither := by.firstDither
 	for i, value := range source[:len(target)] {
 		sign := value >> 31
-		numerator := uint32((value^sign)-sign) + by.value/2
-		quotient := uint32(uint64(numerator) * uint64(by.multiplier) >> (by.shift & 63))
-		if (numerator-quotient*by.value)|by.value&1 == 0 {
-			quotient &^= 1
-		}
-		target[i] = (int32(quotient) ^ sign) - sign
+		numerator := uint64((value^sign)-sign) + uint64(dither)*uint64(by.value)>>32
+		target[i] = (int32(numerator*uint64(by.multiplier)>>(by.shift&63)) ^ sign) - sign
+		dither += by.ditherIncrement
 	}
 }
 

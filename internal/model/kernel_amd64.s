@@ -221,37 +221,43 @@ TEXT ·addScaledAVX512(SB), NOSPLIT, $0-52
 	VZEROUPPER
 	RET
 
-// Z8 is the divisor, Z9 its half, Z10 the multiplier, Z11 the shift, Z12 is 1 if the divisor is even, and Z13 is 0.
-// Z1 becomes the numerators and Z2 the quotients. K2 marks the ties.
+// Z8 is the divisor, Z10 the multiplier, Z11 the shift, and Z13 is 0. Z6 holds the dithers and Z7 their increment.
+// Z2 computes the even lanes and Z3 the odd lanes, in 64 bits.
 #define DIVIDE \
 	VMOVDQU32.Z (SI)(AX*4), K7, Z0 \
 	VPCMPGTD    Z0, Z13, K1        \
-	VPABSD      Z0, Z1             \
-	VPADDD      Z9, Z1, Z1         \
-	VPSRLQ      $32, Z1, Z3        \
-	VPMULUDQ    Z10, Z1, Z2        \
+	VPABSD      Z0, Z0             \
+	VPSRLQ      $32, Z6, Z3        \
+	VPMULUDQ    Z8, Z6, Z2         \
+	VPMULUDQ    Z8, Z3, Z3         \
+	VPADDD      Z7, Z6, Z6         \
+	VPSRLQ      $32, Z2, Z2        \
+	VPADDD      Z0, Z2, Z2         \
+	VPADDD      Z0, Z3, Z3         \
+	VPSRLQ      $32, Z3, Z3        \
+	VPMULUDQ    Z10, Z2, Z2        \
 	VPMULUDQ    Z10, Z3, Z3        \
 	VPSRLVQ     Z11, Z2, Z2        \
 	VPSRLVQ     Z11, Z3, Z3        \
 	VPSLLQ      $32, Z3, Z3        \
 	VPORD       Z3, Z2, Z2         \
-	VPMULLD     Z8, Z2, Z3         \
-	VPCMPEQD    Z3, Z1, K2         \
-	VPANDND     Z2, Z12, K2, Z2    \
 	VPSUBD      Z2, Z13, K1, Z2    \
 	VMOVDQU32   Z2, K7, (DI)(AX*4)
 
-TEXT ·divideRoundedAVX512(SB), NOSPLIT, $0-60
+TEXT ·divideRoundedAVX512(SB), NOSPLIT, $0-68
 	MOVQ         target_base+0(FP), DI
 	MOVQ         target_len+8(FP), CX
 	MOVQ         source_base+24(FP), SI
 	BROADCAST(by_value+48(FP), Z8)
-	VPSRLD       $1, Z8, Z9
 	BROADCAST(by_multiplier+52(FP), Z10)
 	MOVL         by_shift+56(FP), DX
 	VPBROADCASTQ DX, Z11
-	BROADCAST($1, Z12)
-	VPANDND      Z12, Z8, Z12
+	BROADCAST(by_firstDither+60(FP), Z6)
+	BROADCAST(by_ditherIncrement+64(FP), Z7)
+	VPMOVZXBD    ·byteIndices(SB), Z0
+	VPMULLD      Z7, Z0, Z0
+	VPADDD       Z0, Z6, Z6
+	VPSLLD       $4, Z7, Z7
 	VPXORD       Z13, Z13, Z13
 	FOR_EACH_VECTOR(DIVIDE)
 	VZEROUPPER

@@ -57,7 +57,7 @@ func TestSelectedKernelsMatchThePlainOnes(t *testing.T) {
 		for i := range source {
 			source[i] = int32(random.Int64N(2<<magnitudeBits-1)-(1<<magnitudeBits-1)) * random.Int32N(2)
 		}
-		by := newDivisor(rapid.Uint32Range(1, 6*2*MaxDeltaNorm).Draw(t, "divisor"))
+		by := drawDivisor(t)
 		require.Equal(t, traceKernels(plainKernels, source, by), traceKernels(kernels, source, by))
 	})
 }
@@ -94,22 +94,23 @@ func TestGapKernelsMatchThePlainOnes(t *testing.T) {
 	})
 }
 
-func TestDivisionRoundsToNearestWithTiesToEven(t *testing.T) {
+func drawDivisor(t *rapid.T) divisor {
+	mode := rounding{rapid.Uint32Range(1, 6).Draw(t, "count"), rapid.Uint32().Draw(t, "firstDither"), rapid.Uint32().Draw(t, "ditherIncrement")}
+	return mode.newDivisor(decodeStep(rapid.IntRange(1, maxStepCode).Draw(t, "stepCode")))
+}
+
+func TestDivisionByMultiplicationIsExact(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const maxSum = 6 * MaxDeltaNorm
-		by := int64(rapid.Uint32Range(1, 2*maxSum).Draw(t, "divisor"))
-		nearTie := rapid.Int64Range(-maxSum/by, maxSum/by).Draw(t, "multiple")*by + by/2
-		var source []int32
-		for _, value := range []int64{nearTie - 1, nearTie, nearTie + 1, maxSum, -maxSum, 0} {
-			source = append(source, int32(min(value, maxSum)))
-		}
-		for _, set := range []kernelSet{plainKernels, kernels} {
-			levels := make([]int32, len(source))
-			set.divideRounded(levels, source, newDivisor(uint32(by)))
-			for i, level := range levels {
-				doubledError := 2 * (int64(source[i]) - int64(level)*by)
-				distance := max(doubledError, -doubledError)
-				require.True(t, distance < by || distance == by && level%2 == 0, "%d / %d = %d", source[i], by, level)
+		by := drawDivisor(t)
+		value := int64(by.value)
+		addend := int64(by.firstDither) * value >> 32
+		boundary := rapid.Int64Range(0, maxSum/value).Draw(t, "multiple")*value - addend
+		for _, magnitude := range []int64{max(0, boundary-1), max(0, boundary), maxSum} {
+			for _, set := range []kernelSet{plainKernels, kernels} {
+				var level [1]int32
+				set.divideRounded(level[:], []int32{int32(-magnitude)}, by)
+				require.EqualValues(t, -(magnitude+addend)/value, level[0])
 			}
 		}
 	})

@@ -185,7 +185,7 @@ func (s *tensorSet) encodeExact(vector []int32) []byte {
 			stepCodes[i] = 1
 		}
 	}
-	return s.encodePayload(vector, 1, stepCodes)
+	return s.encodePayload(vector, roundToNearest, stepCodes)
 }
 
 func (s *tensorSet) decodeExact(payload []byte) ([]int32, error) {

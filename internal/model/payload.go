@@ -11,8 +11,8 @@ import (
 const (
 	formatVersion = 1
 	stepCodeBits  = 9
-	// maxStepCode is the code of 2 * MaxDeltaNorm, a step at which every valid value rounds to 0.
-	maxStepCode = 400
+	// maxStepCode is the code of MaxDeltaNorm.
+	maxStepCode = 384
 )
 
 // decodeStep returns the step of a code: 0 to 31, and then 16 steps per power of two.
@@ -64,26 +64,26 @@ func (s *tensorSet) appendHeader(data []byte, stepCodes []int) []byte {
 
 var payloadBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// encodePayload encodes vector / count, rounded to the given steps.
-func (s *tensorSet) encodePayload(vector []int32, count int, stepCodes []int) []byte {
+// encodePayload encodes vector at the given steps.
+func (s *tensorSet) encodePayload(vector []int32, mode rounding, stepCodes []int) []byte {
 	buffer := payloadBufferPool.Get().(*[]byte)
 	defer payloadBufferPool.Put(buffer)
 	*buffer = s.appendHeader((*buffer)[:0], stepCodes)
 	for i, tensor := range s.tensors {
-		*buffer = appendTensor(*buffer, tensor.sliceValues(vector), count, stepCodes[i])
+		*buffer = appendTensor(*buffer, tensor.sliceValues(vector), mode, stepCodes[i])
 	}
 	return bytes.Clone(*buffer)
 }
 
-// appendTensor appends the blocks of values / count, rounded to the step of stepCode.
-func appendTensor(data []byte, values []int32, count, stepCode int) []byte {
+// appendTensor appends the blocks of values at the step of stepCode.
+func appendTensor(data []byte, values []int32, mode rounding, stepCode int) []byte {
 	if stepCode == 0 {
 		return data
 	}
 	coder := blockCoderPool.Get().(*blockCoder)
 	defer blockCoderPool.Put(coder)
 	writer := bitWriter{data: data}
-	by := newDivisor(uint32(count) * uint32(decodeStep(stepCode)))
+	by := mode.newDivisor(decodeStep(stepCode))
 	for start := 0; start < len(values); start += blockSize {
 		levels := coder.front[:min(blockSize, len(values)-start)]
 		kernels.divideRounded(levels, values[start:], by)
@@ -92,15 +92,16 @@ func appendTensor(data []byte, values []int32, count, stepCode int) []byte {
 	return writer.data
 }
 
-// payloadKind selects the norm bound of a payload, as a multiple of the manifest's.
-type payloadKind uint64
+// payloadKind selects the limits of a payload.
+type payloadKind int
 
 const (
-	// checkpointPayload has no norm bound. Its steps are 0 or 1.
-	checkpointPayload payloadKind = 0
-	deltaPayload      payloadKind = 1
-	// updatePayload allows for rounding, which at most doubles a value.
-	updatePayload payloadKind = 2
+	// checkpointPayload has steps of 0 or 1.
+	checkpointPayload payloadKind = iota
+	// deltaPayload is within the norm bounds.
+	deltaPayload
+	// updatePayload has values below maxMagnitude. Rounding can carry it over a norm bound.
+	updatePayload
 )
 
 // payloadDecoder decodes and validates one payload, block by block.
@@ -146,22 +147,25 @@ func (s *tensorSet) readHeader(payload []byte, kind payloadKind) (payloadDecoder
 // addBlock decodes the block at index start of a tensor, and adds its values to vector unless that is nil.
 func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step int32, start int, vector []int32) *apiv1.Refusal {
 	levelCount := min(blockSize, tensor.size-start)
-	squareSum, err := coder.readBlock(&d.reader, levelCount, vector != nil)
+	summary, err := coder.readBlock(&d.reader, levelCount, vector != nil)
 	if err != nil {
 		return refuseMalformed("tensor %q, block at index %d: %v", tensor.GetName(), start, err)
 	}
 	if start == 0 {
 		d.squareSum = 0
 	}
-	if d.kind != checkpointPayload {
-		maxNorm := uint64(d.kind) * tensor.GetMaxDeltaNorm()
-		if d.squareSum += squareSum; !isWithinNorm(d.squareSum, step, maxNorm) {
+	if d.kind == updatePayload && summary.magnitudeBound*int64(step) >= maxMagnitude {
+		return refuseMalformed("tensor %q has levels of up to %d at step %d, which could overflow a weight", tensor.GetName(), summary.magnitudeBound, step)
+	}
+	if d.kind == deltaPayload {
+		maxNorm := tensor.GetMaxDeltaNorm()
+		if d.squareSum += summary.squareSum; !isWithinNorm(d.squareSum, step, maxNorm) {
 			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED,
 				"tensor %q exceeds max_delta_norm %d: its step is %d and its squared levels sum to at least %d; clip the delta",
 				tensor.GetName(), maxNorm, step, d.squareSum)
 		}
 	}
-	if vector != nil && squareSum > 0 {
+	if vector != nil && summary.squareSum > 0 {
 		kernels.addScaled(tensor.sliceValues(vector)[start:start+levelCount], coder.front[:levelCount], step)
 	}
 	return nil

@@ -76,7 +76,7 @@ func (w *Weights) applyUpdate(set *tensorSet, version *apiv1.Version) error {
 	if _, refusal := set.addPayloads(nil, updatePayload, version.GetUpdate()); refusal != nil {
 		return refusal
 	}
-	addValidPayload(set, &w.shared, w.layout.initialShared, version.GetUpdate())
+	addValidPayload(set, &w.shared, w.layout.initialShared, updatePayload, version.GetUpdate())
 	return nil
 }
 
@@ -93,16 +93,16 @@ func (w *Weights) applyRows(set *tensorSet, version *apiv1.Version) error {
 		}
 	}
 	for _, row := range version.GetRows() {
-		addValidPayload(set, &w.rows[row.GetMemberIndex()], w.layout.initialRow, row.GetPayload())
+		addValidPayload(set, &w.rows[row.GetMemberIndex()], w.layout.initialRow, deltaPayload, row.GetPayload())
 	}
 	return nil
 }
 
-func addValidPayload(set *tensorSet, vector *[]int32, initial []int32, payload []byte) {
+func addValidPayload(set *tensorSet, vector *[]int32, initial []int32, kind payloadKind, payload []byte) {
 	if *vector == nil {
 		*vector = slices.Clone(initial)
 	}
-	if _, refusal := set.addPayloads(*vector, updatePayload, payload); refusal != nil {
+	if _, refusal := set.addPayloads(*vector, kind, payload); refusal != nil {
 		panic("model: a validated payload does not decode: " + refusal.GetMessage())
 	}
 }

@@ -46,7 +46,7 @@ func generateIntegerDelta(set *tensorSet, stepCode int, seed uint64) []byte {
 	for i := range stepCodes {
 		stepCodes[i] = stepCode + i
 	}
-	return set.encodePayload(vector, 1, stepCodes)
+	return set.encodePayload(vector, roundToNearest, stepCodes)
 }
 
 func applyRandomRound(t *testing.T, weights *Weights) *apiv1.Version {
@@ -59,14 +59,14 @@ func applyRandomRound(t *testing.T, weights *Weights) *apiv1.Version {
 // Replicas hash these bytes, so a change here splits a cluster that is being upgraded. It needs a new format version.
 func TestEncodingMatchesGoldenValues(t *testing.T) {
 	small := newFlatLayout(t, 12, 1000)
-	require.Equal(t, "010c2400655222f8012601", hex.EncodeToString(small.shared.encodePayload([]int32{0, 40, -40, 0, 0, 80, 0, 20, 60, 0, -1000, 0}, 1, []int{36})))
+	require.Equal(t, "010c2400665a22f9019408", hex.EncodeToString(small.shared.encodePayload([]int32{0, 40, -40, 0, 0, 80, 0, 20, 60, 0, -1000, 0}, roundToNearest, []int{36})))
 
 	weights := newTestWeights(newZeroLayout(t, newTestManifest()))
 	for range 5 {
 		applyRandomRound(t, weights)
 	}
-	require.Equal(t, "06eed77c6f27a1b0744d5c6afba088ca1cbee718dac2eeb0995764e6e1cc3c20", hex.EncodeToString(weights.GetHash()))
-	require.Equal(t, "90a2c24d896ce8b4f7d23756bb1d5b55810919a33143bd1297d5a949d2269258", hex.EncodeToString(Digest(weights.EncodeCheckpoint().GetShared())))
+	require.Equal(t, "ba92a350b6304b0c1625f1e529bd4d93ac6ba57d55514d44e0ea7a4a5f30d029", hex.EncodeToString(weights.GetHash()))
+	require.Equal(t, "805c1bc9b1a0e2aaeec4f7450824dd4724f60b1c6bb66ba0b25a36f37100c83c", hex.EncodeToString(Digest(weights.EncodeCheckpoint().GetShared())))
 
 	large := newFlatLayout(t, 70_001, 1000)
 	payloads := [][]byte{generateIntegerDelta(&large.shared, 80, 1), generateIntegerDelta(&large.shared, 97, 2), generateIntegerDelta(&large.shared, 110, 3)}
@@ -76,7 +76,7 @@ func TestEncodingMatchesGoldenValues(t *testing.T) {
 		require.NoError(t, err)
 		updates = append(updates, update...)
 	}
-	require.Equal(t, "2f3a7aaf4a22ad0e8dd44c791d4e02a3f55d214c204f049f91ac817cdc455187", hex.EncodeToString(Digest(updates)))
+	require.Equal(t, "e651af525376598847a0e8ee807eed218941f6fd81a1e87b1959b81af08f3242", hex.EncodeToString(Digest(updates)))
 }
 
 func TestCheckpointReplacesTheChain(t *testing.T) {
@@ -117,6 +117,11 @@ func TestInvalidVersionLeavesWeightsUnchanged(t *testing.T) {
 		version.Receipt.UpdateDigest = Digest(version.GetUpdate())
 		version.Receipt.Hash = HashReceipt(weights.GetHash(), version.GetReceipt())
 	})
+	requireRefusal("could overflow a weight", func(version *apiv1.Version) {
+		copy(version.Update, layout.phases[0].appendHeader(nil, []int{maxStepCode, 1, 1, 1}))
+		version.Receipt.UpdateDigest = Digest(version.GetUpdate())
+		version.Receipt.Hash = HashReceipt(weights.GetHash(), version.GetReceipt())
+	})
 	for range 3 {
 		applyRandomRound(t, weights)
 	}
@@ -133,4 +138,17 @@ func TestWeightsSaturate(t *testing.T) {
 	restored := newTestWeights(layout)
 	require.NoError(t, restored.LoadCheckpoint(weights.EncodeCheckpoint()))
 	require.Equal(t, []float32{1024, -1024}, restored.GetShared())
+}
+
+func TestRowWithNeedlessLowBitsApplies(t *testing.T) {
+	manifest := newTestManifest()
+	manifest.Phases, manifest.Tensors[2].Shape = manifest.GetPhases()[2:], []uint32{1}
+	layout := newZeroLayout(t, manifest)
+	writer := bitWriter{data: layout.phases[0].appendHeader(nil, []int{16})}
+	writer.writeBits(1|30<<1, 1+lowBitCountBits+1+30+1) // level 1, with 30 low bits
+	writer.writePadding()
+	require.Nil(t, layout.ValidateDelta(0, writer.data))
+	weights := newTestWeights(layout)
+	require.NoError(t, weights.ApplyVersion(buildNextVersion(t, weights, writer.data)))
+	require.Equal(t, []float32{16.0 / (1 << testFractionBits)}, weights.GetRow(0))
 }

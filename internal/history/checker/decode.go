@@ -14,7 +14,7 @@ const (
 	payloadFormatVersion = 1
 	blockSize            = 8192
 	quotientPlaneCount   = 12
-	maxStepCode          = 400
+	maxStepCode          = 384
 	maxMagnitude         = 1 << 30
 	maxWeightCount       = 1 << 25
 )

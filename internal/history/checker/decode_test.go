@@ -32,7 +32,7 @@ func TestAverageAgreesWithThePlainImplementation(t *testing.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 
 		var payloads [][]byte
-		sums, maxStepCode := tensorValues{}, 0
+		sum := newDeltaSum()
 		for range rapid.IntRange(1, apiv1.MaxCohortSize).Draw(t, "deltaCount") {
 			trained, scale := make([]float32, size), rapid.SampledFrom([]float64{0, 1e-6, 1e-3, 1, 1e30}).Draw(t, "scale")
 			for i := range trained {
@@ -44,15 +44,15 @@ func TestAverageAgreesWithThePlainImplementation(t *testing.T) {
 			decoded, err := decodePayload(payload, tensors)
 			require.NoError(t, err)
 			require.True(t, decoded[0].isWithinNorm(int64(tensor.GetMaxDeltaNorm())))
-			sums.addTensors(tensors, decoded)
-			payloads, maxStepCode = append(payloads, payload), max(maxStepCode, decoded[0].stepCode)
+			sum.addDelta(payload, tensors, decoded)
+			payloads = append(payloads, payload)
 		}
 		update, err := layout.AverageDeltas(0, payloads, budgetBytes)
 		require.NoError(t, err)
 		require.Less(t, len(update), budgetBytes)
 		decoded, err := decodePayload(update, tensors)
 		require.NoError(t, err)
-		require.NoError(t, compareWithMean(decoded[0], sums["weight"], int64(len(payloads)), maxStepCode, true))
+		require.NoError(t, sum.compareWithMean("weight", decoded[0], len(update) >= budgetBytes/16))
 	})
 }
 
@@ -87,10 +87,10 @@ func FuzzDecodersAgree(f *testing.F) {
 		require.NoError(t, err)
 		decodedUpdate, err := decodePayload(update, tensors)
 		require.NoError(t, err)
-		sums := tensorValues{}
-		sums.addTensors(tensors, decoded)
+		sum := newDeltaSum()
+		sum.addDelta(payload, tensors, decoded)
 		for i, tensor := range tensors {
-			require.NoError(t, compareWithMean(decodedUpdate[i], sums[tensor.GetName()], 1, decoded[i].stepCode, false))
+			require.NoError(t, sum.compareWithMean(tensor.GetName(), decodedUpdate[i], false))
 		}
 	})
 }

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -41,25 +40,25 @@ func (m *mixChecker) newWeights() *mixWeights {
 	return weights
 }
 
-// decodeRecorded returns the tensors of a payload of the event holder, or nil after reporting why it cannot.
-func (m *mixChecker) decodeRecorded(holder *event, payload *history.Payload, tensors []*apiv1.Tensor) []decodedTensor {
+// decodeRecorded returns the tensors and the bytes of a payload of the event holder, or nil after reporting why it cannot.
+func (m *mixChecker) decodeRecorded(holder *event, payload *history.Payload, tensors []*apiv1.Tensor) ([]decodedTensor, []byte) {
 	data, err := m.index.payloads.LoadPayload(payload)
 	if err != nil {
 		m.reportViolation(RuleMissingRecord, []*event{holder}, "%v", err)
-		return nil
+		return nil, nil
 	}
 	decoded, err := decodePayload(data, tensors)
 	if err != nil {
 		m.reportViolation(RuleWrongWeights, []*event{holder}, "the payload with digest %x does not decode: %v", payload.Digest, err)
-		return nil
+		return nil, nil
 	}
-	return decoded
+	return decoded, data
 }
 
 // decodeValues returns the weights in a payload of all tensors of a kind, or nil after reporting why it cannot.
 func (m *mixChecker) decodeValues(holder *event, payload *history.Payload, kind apiv1.TensorKind) tensorValues {
 	tensors := listKindTensors(m.model.Manifest, kind)
-	decoded := m.decodeRecorded(holder, payload, tensors)
+	decoded, _ := m.decodeRecorded(holder, payload, tensors)
 	if decoded == nil {
 		return nil
 	}
@@ -72,8 +71,8 @@ func (m *mixChecker) decodeValues(holder *event, payload *history.Payload, kind 
 func (m *mixChecker) recomputeVersion(first *event, deltas []*upload, weights *mixWeights) {
 	version := first.Receipt.GetVersion()
 	tensors := listPhaseTensors(m.model.Manifest, findPhase(m.model.Manifest, version))
-	sums, maxStepCodes := m.sumDeltas(deltas, tensors)
-	if sums == nil {
+	sum := m.sumDeltas(deltas, tensors)
+	if sum == nil {
 		return
 	}
 	if isPerMemberVersion(m.model.Manifest, version) {
@@ -82,7 +81,7 @@ func (m *mixChecker) recomputeVersion(first *event, deltas []*upload, weights *m
 			weights.rows[memberIndex] = append(weights.rows[memberIndex], delta)
 		}
 	} else {
-		update := m.checkUpdate(version, deltas, tensors, sums, maxStepCodes)
+		update := m.checkUpdate(version, deltas, tensors, sum)
 		if update == nil {
 			return
 		}
@@ -94,78 +93,6 @@ func (m *mixChecker) recomputeVersion(first *event, deltas []*upload, weights *m
 	if weights.version == version-1 {
 		weights.version = version
 	}
-}
-
-// sumDeltas returns the sum of deltas and the largest step code of each tensor, or nil if any delta is invalid.
-func (m *mixChecker) sumDeltas(deltas []*upload, tensors []*apiv1.Tensor) (tensorValues, []int) {
-	if len(deltas) == 0 {
-		return nil, nil
-	}
-	sums, maxStepCodes := tensorValues{}, make([]int, len(tensors))
-	for _, delta := range deltas {
-		decoded := m.decodeRecorded(delta.start, delta.start.Payload, tensors)
-		if decoded == nil {
-			return nil, nil
-		}
-		for i, tensor := range tensors {
-			if !decoded[i].isWithinNorm(int64(tensor.GetMaxDeltaNorm())) {
-				m.reportViolation(RuleWrongWeights, []*event{delta.start}, "the committed delta of studio %s exceeds the norm bound of tensor %q", delta.studio, tensor.GetName())
-				return nil, nil
-			}
-			maxStepCodes[i] = max(maxStepCodes[i], decoded[i].stepCode)
-		}
-		sums.addTensors(tensors, decoded) // Within the norm bounds, a sum does not saturate.
-	}
-	return sums, maxStepCodes
-}
-
-// checkUpdate returns the update of version, or nil if it is wrong or no studio received it.
-func (m *mixChecker) checkUpdate(version uint32, deltas []*upload, tensors []*apiv1.Tensor, sums tensorValues, maxStepCodes []int) []decodedTensor {
-	i := slices.IndexFunc(m.observations[version], func(observed *event) bool { return observed.Kind == history.KindVersion && observed.Payload != nil })
-	if i < 0 {
-		m.result.UnobservedVersionCount++
-		return nil
-	}
-	holder := m.observations[version][i]
-	if holder.Payload.SizeBytes >= m.getBudgetBytes() {
-		m.reportViolation(RuleOverBudget, []*event{holder}, "the update of version %d has %d bytes, and the budget is %d", version, holder.Payload.SizeBytes, m.getBudgetBytes())
-	}
-	update := m.decodeRecorded(holder, holder.Payload, tensors)
-	if update == nil {
-		return nil
-	}
-	// An update may have coarser steps than the preferred ones only in order to fit, so it must then use its budget.
-	mayBeCoarser := holder.Payload.SizeBytes >= m.getBudgetBytes()/16
-	for i, tensor := range tensors {
-		if err := compareWithMean(update[i], sums[tensor.GetName()], int64(len(deltas)), maxStepCodes[i], mayBeCoarser); err != nil {
-			events := []*event{holder}
-			for _, delta := range deltas {
-				events = append(events, delta.start)
-			}
-			m.reportViolation(RuleWrongWeights, events, "the update of version %d is not the mean of its %d deltas: tensor %q %v", version, len(deltas), tensor.GetName(), err)
-			return nil
-		}
-	}
-	return update
-}
-
-// compareWithMean checks that update is sums / count, rounded to its step with ties to even.
-func compareWithMean(update decodedTensor, sums []int32, count int64, maxStepCode int, mayBeCoarser bool) error {
-	preferredCode := min(1, maxStepCode)
-	for decodeStep(preferredCode+1) <= decodeStep(maxStepCode)/(2*count) {
-		preferredCode++
-	}
-	if update.stepCode < preferredCode || update.stepCode > preferredCode && !mayBeCoarser {
-		return fmt.Errorf("has step %d, expected %d", decodeStep(update.stepCode), decodeStep(preferredCode))
-	}
-	divisor := count * decodeStep(update.stepCode)
-	for i, level := range update.levels {
-		doubledError := 2 * (int64(sums[i]) - int64(level)*divisor)
-		if distance := max(doubledError, -doubledError); distance > divisor || distance == divisor && level%2 != 0 {
-			return fmt.Errorf("has level %d at index %d, where the deltas sum to %d and the step is %d", level, i, sums[i], decodeStep(update.stepCode))
-		}
-	}
-	return nil
 }
 
 // checkCheckpoint compares a checkpoint with the recomputed weights, unless an earlier version was not recomputed.
@@ -200,7 +127,7 @@ func (m *mixChecker) recomputeRow(deltas []*upload) tensorValues {
 	row := m.decodeValues(m.model, m.model.Rows[0].Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER)
 	tensors := listPhaseTensors(m.model.Manifest, uint32(len(m.model.Manifest.GetPhases())-1))
 	for _, delta := range deltas {
-		if decoded := m.decodeRecorded(delta.start, delta.start.Payload, tensors); decoded != nil && row != nil {
+		if decoded, _ := m.decodeRecorded(delta.start, delta.start.Payload, tensors); decoded != nil && row != nil {
 			row.addTensors(tensors, decoded)
 		}
 	}

@@ -1,0 +1,111 @@
+package checker
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/history"
+)
+
+const ditherIncrement = 0x9e3779b9
+
+// deltaSum is what determines the update of a round.
+type deltaSum struct {
+	values       tensorValues
+	maxStepCodes map[string]int
+	count        int64
+	firstDither  uint32
+}
+
+func newDeltaSum() *deltaSum {
+	return &deltaSum{values: tensorValues{}, maxStepCodes: map[string]int{}}
+}
+
+// addDelta adds a delta that is within its norm bounds, so that the sum does not saturate.
+func (s *deltaSum) addDelta(payload []byte, tensors []*apiv1.Tensor, decoded []decodedTensor) {
+	s.values.addTensors(tensors, decoded)
+	for i, tensor := range tensors {
+		s.maxStepCodes[tensor.GetName()] = max(s.maxStepCodes[tensor.GetName()], decoded[i].stepCode)
+	}
+	s.count++
+	s.firstDither += crc32.ChecksumIEEE(payload)
+}
+
+// compareWithMean checks that update, a tensor of that name, is exactly the specified rounding of the mean.
+func (s *deltaSum) compareWithMean(name string, update decodedTensor, mayBeCoarser bool) error {
+	preferredCode := min(1, s.maxStepCodes[name])
+	for decodeStep(preferredCode+1) <= decodeStep(s.maxStepCodes[name])/(2*s.count) {
+		preferredCode++
+	}
+	// Code 0 follows the largest step.
+	isCoarser := update.stepCode > preferredCode || update.stepCode == 0
+	if update.stepCode != preferredCode && (!isCoarser || !mayBeCoarser) {
+		return fmt.Errorf("has step %d, expected %d", decodeStep(update.stepCode), decodeStep(preferredCode))
+	}
+	if update.stepCode == 0 {
+		return nil
+	}
+	divisor := s.count * decodeStep(update.stepCode)
+	for i, sum := range s.values[name] {
+		dither := s.firstDither + uint32(i%blockSize)*ditherIncrement
+		expected := (int64(max(sum, -sum)) + int64(dither)*divisor>>32) / divisor
+		if expected *= int64(max(-1, min(sum, 1))); int64(update.levels[i]) != expected {
+			return fmt.Errorf("has level %d at index %d, expected %d: the deltas sum to %d and the step is %d", update.levels[i], i, expected, sum, decodeStep(update.stepCode))
+		}
+	}
+	return nil
+}
+
+// sumDeltas returns nil if there is no delta or any is invalid.
+func (m *mixChecker) sumDeltas(deltas []*upload, tensors []*apiv1.Tensor) *deltaSum {
+	if len(deltas) == 0 {
+		return nil
+	}
+	sum := newDeltaSum()
+	for _, delta := range deltas {
+		decoded, payload := m.decodeRecorded(delta.start, delta.start.Payload, tensors)
+		if decoded == nil {
+			return nil
+		}
+		for i, tensor := range tensors {
+			if !decoded[i].isWithinNorm(int64(tensor.GetMaxDeltaNorm())) {
+				m.reportViolation(RuleWrongWeights, []*event{delta.start}, "the committed delta of studio %s exceeds the norm bound of tensor %q", delta.studio, tensor.GetName())
+				return nil
+			}
+		}
+		sum.addDelta(payload, tensors, decoded)
+	}
+	return sum
+}
+
+// checkUpdate returns the update of version, or nil if it is wrong or no studio received it.
+func (m *mixChecker) checkUpdate(version uint32, deltas []*upload, tensors []*apiv1.Tensor, sum *deltaSum) []decodedTensor {
+	i := slices.IndexFunc(m.observations[version], func(observed *event) bool { return observed.Kind == history.KindVersion && observed.Payload != nil })
+	if i < 0 {
+		m.result.UnobservedVersionCount++
+		return nil
+	}
+	holder := m.observations[version][i]
+	if holder.Payload.SizeBytes >= m.getBudgetBytes() {
+		m.reportViolation(RuleOverBudget, []*event{holder}, "the update of version %d has %d bytes, and the budget is %d", version, holder.Payload.SizeBytes, m.getBudgetBytes())
+	}
+	update, _ := m.decodeRecorded(holder, holder.Payload, tensors)
+	if update == nil {
+		return nil
+	}
+	// An update may have coarser steps than the preferred ones only in order to fit, so it must then use its budget.
+	mayBeCoarser := holder.Payload.SizeBytes >= m.getBudgetBytes()/16
+	for i, tensor := range tensors {
+		if err := sum.compareWithMean(tensor.GetName(), update[i], mayBeCoarser); err != nil {
+			events := []*event{holder}
+			for _, delta := range deltas {
+				events = append(events, delta.start)
+			}
+			m.reportViolation(RuleWrongWeights, events, "the update of version %d is not the mean of its %d deltas: tensor %q %v", version, len(deltas), tensor.GetName(), err)
+			return nil
+		}
+	}
+	return update
+}
