@@ -71,7 +71,7 @@ func New(config Config) (*Client, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	if config.Observer == nil {
-		config.Observer = nopObserver{}
+		config.Observer = NopObserver{}
 	}
 	client := &Client{
 		config: config, token: rand.Uint64() | 1, addresses: slices.Compact(slices.Sorted(slices.Values(config.Addresses))),
@@ -213,14 +213,3 @@ func waitForRetry(ctx context.Context, refusal *apiv1.Refusal) error {
 	}
 	return nil
 }
-
-type nopObserver struct{}
-
-func (nopObserver) ObserveModel(*apiv1.Model)                                      {}
-func (nopObserver) ObserveUploadStart(*apiv1.DeltaHeader, []byte)                  {}
-func (nopObserver) ObserveUploadSent(*apiv1.DeltaHeader, []byte)                   {}
-func (nopObserver) ObserveUploadResult(*apiv1.DeltaHeader, []byte, *apiv1.Refusal) {}
-func (nopObserver) ObserveMix(*apiv1.MixSpec, *apiv1.MixStatus, time.Time)         {}
-func (nopObserver) ObserveVersion(uint64, *apiv1.Version)                          {}
-func (nopObserver) ObserveDelivery(uint64, *apiv1.Receipt)                         {}
-func (nopObserver) ObserveCheckpoint(uint64, *apiv1.Checkpoint)                    {}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
@@ -32,24 +31,6 @@ type Config struct {
 	OnAddressesChanged func([]string)
 	// MaxUplinkBytesPerSecond caps the bytes written to the network. 0 means no cap.
 	MaxUplinkBytesPerSecond int
-}
-
-// Observer records a client's traffic for the history checker. Its methods are called concurrently.
-type Observer interface {
-	ObserveModel(*apiv1.Model)
-	// ObserveUploadStart is called before the first byte of the upload can leave.
-	ObserveUploadStart(header *apiv1.DeltaHeader, payload []byte)
-	// ObserveUploadSent is called once per attempt that carried the payload, when its last byte was written.
-	ObserveUploadSent(header *apiv1.DeltaHeader, digest []byte)
-	// ObserveUploadResult reports the acknowledgement (a nil refusal) or the final refusal.
-	ObserveUploadResult(header *apiv1.DeltaHeader, digest []byte, refusal *apiv1.Refusal)
-	// ObserveMix reports a status as received, before any filtering. requestTime is when the read or session began.
-	ObserveMix(spec *apiv1.MixSpec, status *apiv1.MixStatus, requestTime time.Time)
-	// ObserveVersion and ObserveCheckpoint report what was received, before any filtering or verification.
-	ObserveVersion(mix uint64, version *apiv1.Version)
-	ObserveCheckpoint(mix uint64, checkpoint *apiv1.Checkpoint)
-	// ObserveDelivery is called for each version and checkpoint just before the SessionHandler receives it.
-	ObserveDelivery(mix uint64, receipt *apiv1.Receipt)
 }
 
 // KnownMix is the version of a mix that the application holds.

@@ -113,7 +113,7 @@ type linkObserver struct {
 
 func (a *Agent) newLinkObserver() client.Observer {
 	if a.config.Observer == nil {
-		return linkObserver{nullObserver{}, a}
+		return linkObserver{client.NopObserver{}, a}
 	}
 	return linkObserver{a.config.Observer, a}
 }
@@ -122,14 +122,3 @@ func (l linkObserver) ObserveUploadSent(header *apiv1.DeltaHeader, digest []byte
 	_ = l.agent.checkStoreError(l.agent.ledger.RecordTransmission(header, time.Now()))
 	l.Observer.ObserveUploadSent(header, digest)
 }
-
-type nullObserver struct{}
-
-func (nullObserver) ObserveModel(*apiv1.Model)                                      {}
-func (nullObserver) ObserveUploadStart(*apiv1.DeltaHeader, []byte)                  {}
-func (nullObserver) ObserveUploadSent(*apiv1.DeltaHeader, []byte)                   {}
-func (nullObserver) ObserveUploadResult(*apiv1.DeltaHeader, []byte, *apiv1.Refusal) {}
-func (nullObserver) ObserveMix(*apiv1.MixSpec, *apiv1.MixStatus, time.Time)         {}
-func (nullObserver) ObserveVersion(uint64, *apiv1.Version)                          {}
-func (nullObserver) ObserveCheckpoint(uint64, *apiv1.Checkpoint)                    {}
-func (nullObserver) ObserveDelivery(uint64, *apiv1.Receipt)                         {}

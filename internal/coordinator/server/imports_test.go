@@ -1,0 +1,33 @@
+package server_test
+
+import (
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var forbiddenImportPattern = regexp.MustCompile(
+	`^(image|golang\.org/x/image|github\.com/sketchmix/sketchmix/internal/(dataset|nn|gan|studio|training|blendscore))(/|$)`)
+
+// listForbiddenImports returns the image, data set and generator packages that pattern depends on, directly or not.
+func listForbiddenImports(t *testing.T, pattern string) []string {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", pattern).Output()
+	require.NoError(t, err)
+	require.NotEmpty(t, output)
+	var forbidden []string
+	for path := range strings.FieldsSeq(string(output)) {
+		if forbiddenImportPattern.MatchString(path) {
+			forbidden = append(forbidden, path)
+		}
+	}
+	return forbidden
+}
+
+func TestPromise5CoordinatorImportsNoImageOrGeneratorCode(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, listForbiddenImports(t, "github.com/sketchmix/sketchmix/internal/coordinator/..."))
+	require.Contains(t, listForbiddenImports(t, "github.com/sketchmix/sketchmix/internal/dataset"), "image/png", "the check can fail")
+}
