@@ -21,6 +21,9 @@ import (
 // minPassphraseLength is short of what an offline attack needs; it only refuses an evident mistake.
 const minPassphraseLength = 8
 
+// scryptWorkFactor is the base-2 logarithm of the passphrase's hashing cost. 18 takes about a second. Tests lower it.
+var scryptWorkFactor = 18
+
 func newStudioBackupCommand() *cobra.Command {
 	command := attachAgentCall(&cobra.Command{
 		Use:     "backup FILE",
@@ -44,6 +47,7 @@ func newStudioBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		recipient.SetWorkFactor(scryptWorkFactor)
 		return atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient) })
 	})
 	addPassphraseFlag(command)

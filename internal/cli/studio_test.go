@@ -130,6 +130,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, tensors)
 
+	scryptWorkFactor = 10
 	archive, passphrase := filepath.Join(directory, "studio.age"), filepath.Join(directory, "passphrase.txt")
 	require.NoError(t, os.WriteFile(passphrase, []byte("\ufeffa long passphrase\r\n"), 0o600))
 	requester.requireSuccess("studio", "backup", archive, "--passphrase-file", passphrase)

@@ -133,6 +133,7 @@ func TestAgentThatCannotTrainLeavesTheMixAndUploadsNothing(t *testing.T) {
 		require.Contains(t, members[2+i].GetDropReason(), reason)
 		deltas, _ := studios[2+i].readLedger()
 		require.Empty(t, deltas)
+		waitUntil(t, "the mix is no longer held in memory", func() bool { return studios[2+i].getStatus().GetLiveMixCount() == 0 })
 	}
 	_, err := studios[2].api.CreateMix(studios[2].ctx, connect.NewRequest(newCreateRequest("own", "a")))
 	require.ErrorContains(t, err, "this studio cannot train")
@@ -154,7 +155,7 @@ func TestMemberDroppedDuringGeneratorTrainingCausesRetraining(t *testing.T) {
 }
 
 func TestPayloadIsReusedAfterRefusedRound(t *testing.T) {
-	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, 500*time.Millisecond))
+	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, 3*time.Second))
 	requester := studios[0]
 	blocker := studios[1].blockRounds(0)
 	startAgents(studios...)

@@ -273,7 +273,7 @@ func (s *testStudio) requireGenerator(selector string, studios ...string) *apiv1
 	return task
 }
 
-// readLedger returns the delta entries, and the total of all entries.
+// readLedger returns the delta entries without retransmissions, and the total of all entries.
 func (s *testStudio) readLedger() (deltas []*apiv1.LedgerEntry, totalBytes uint64) {
 	stream, err := s.api.ReadLedger(s.ctx, connect.NewRequest(&apiv1.ReadLedgerRequest{}))
 	require.NoError(s.t, err)
@@ -286,7 +286,9 @@ func (s *testStudio) readLedger() (deltas []*apiv1.LedgerEntry, totalBytes uint6
 		}
 	}
 	require.NoError(s.t, stream.Err())
-	return deltas, totalBytes
+	return slices.CompactFunc(deltas, func(first, second *apiv1.LedgerEntry) bool {
+		return first.GetMix() == second.GetMix() && first.GetRound() == second.GetRound()
+	}), totalBytes
 }
 
 const (

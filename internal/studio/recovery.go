@@ -29,7 +29,7 @@ func (a *Agent) needsRecovery(record *storepb.MixRecord) bool {
 // runRecoveryLoop trains missing generators again, newest first, one at a time and at the lowest priority. It does not
 // wait for a designer to ask, because the coordinator deletes an ended mix's weights after its retention period.
 func (a *Agent) runRecoveryLoop(ctx context.Context) error {
-	// A failure other than a refusal may be over after a restart, so it is remembered only in memory.
+	// failed holds the mixes whose failure was not a refusal. They are tried again after the next trigger.
 	failed := map[uint64]bool{}
 	for {
 		var mixes []*apiv1.Mix
@@ -47,6 +47,7 @@ func (a *Agent) runRecoveryLoop(ctx context.Context) error {
 			if err := waitForTrigger(ctx, a.recoveryTrigger); err != nil {
 				return err
 			}
+			clear(failed)
 			continue
 		}
 		for _, mix := range mixes {

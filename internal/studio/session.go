@@ -62,6 +62,7 @@ func (s sessionHandler) HandleSynchronized(unknownMixes []uint64) {
 	s.logger.Info("connected to the coordinator", "live_mix_count", len(s.liveMixes))
 	s.isConnected, s.hasSynchronized, s.sessionProblem = true, true, ""
 	sendTrigger(s.historyTrigger)
+	sendTrigger(s.recoveryTrigger)
 }
 
 func (s sessionHandler) HandleDisconnect(err error) {
