@@ -53,6 +53,10 @@ func (c *Core) sendPings() {
 	}
 	for _, peer := range c.ListPeers() {
 		c.sendMessage(Message{To: peer.Name, Ping: ping})
+		// A peer with an old membership may know none of the nodes that could answer its pings.
+		if ping.MembershipIndex > 0 && !c.isHealthy(peer.Name) {
+			c.sendMessage(Message{To: peer.Name, Membership: new(c.latestMembership)})
+		}
 	}
 }
 
