@@ -146,5 +146,8 @@ func (c *Client) downloadBackup(ctx context.Context, url string, writer io.Write
 }
 
 func callAdmin[Request, Response any](ctx context.Context, c *Client, method unaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request) (*Response, error) {
+	if expiry := c.credentials.GetExpiry(); time.Now().After(expiry) {
+		return nil, fmt.Errorf("the administrator's certificate expired on %s: run `sketchmix cluster renew`", expiry.Format(time.DateOnly))
+	}
 	return callUnary(ctx, c.pool, apiv1connect.NewAdminServiceClient, method, request)
 }

@@ -1,8 +1,10 @@
 package admin_test
 
 import (
+	"context"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -219,6 +221,23 @@ func TestMixSurvivesReplacedAddedRemovedAndWipedNodes(t *testing.T) {
 	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(f.GetHome("node-3"))))
 	f.StartNode("node-3")
 	waitForMembers("node-1", "node-3", "node-4")
+}
+
+func TestStatusReportsASilentNodeWithoutDeclaringTheClusterUnavailable(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 3)
+	adminClient, err := admin.NewClient(cluster.GetHome(admin.AdminHomeName), func(ctx context.Context, address string) (net.Conn, error) {
+		if address == cluster.Nodes[0].ClientAddress {
+			<-ctx.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
+	require.NoError(t, err)
+	defer adminClient.Close()
+	status := adminClient.GetClusterStatus(t.Context())
+	require.True(t, status.IsAvailable, "%+v", status)
+	require.False(t, status.IsHealthy())
+	require.Equal(t, "unreachable", status.Nodes[0].Health)
 }
 
 func TestRestoreKeepsStudiosFailsLiveMixesAndReusesNoMixNumber(t *testing.T) {

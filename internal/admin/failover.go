@@ -80,9 +80,7 @@ func (p *nodePool) callAnyNode(ctx context.Context, attempt func(url string) err
 		for _, address := range addresses {
 			err := attempt("https://" + address)
 			if err == nil {
-				p.mutex.Lock()
-				p.lastAddress = address
-				p.mutex.Unlock()
+				p.preferAddress(address)
 				return nil
 			}
 			if permanentErr := findPermanentError(err); permanentErr != nil {
@@ -104,6 +102,12 @@ func (p *nodePool) callAnyNode(ctx context.Context, attempt func(url string) err
 			return fmt.Errorf("no coordinator node answered (%w); check that a majority of the nodes is running and reachable:\n%w", ctx.Err(), joinFailures(addresses, failures))
 		}
 	}
+}
+
+func (p *nodePool) preferAddress(address string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.lastAddress = address
 }
 
 // listAddresses returns all addresses, beginning with the node that answered last.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// statusTimeout bounds the wait for a leader, and then for each node.
-	statusTimeout = 5 * time.Second
+	nodeStatusTimeout = 4 * time.Second
+	overviewTimeout   = 10 * time.Second
 	// expiryWarningPeriod is how long before a certificate expires the status warns of it.
 	expiryWarningPeriod = 90 * 24 * time.Hour
 	// maxNodeClockError is the offset at which a node's clock is reported, because it decides when invitations expire.
@@ -89,22 +90,20 @@ func (s *ClusterStatus) IsHealthy() bool {
 
 // GetClusterStatus asks every node for its status, and any node for the replicated state. A failure is part of the result.
 func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
-	overviewCtx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	overview, err := c.GetOverview(overviewCtx)
-	status := SummarizeOverview(overview)
-	if status.IsAvailable = err == nil; !status.IsAvailable {
-		status.Warnings = append(status.Warnings, "no node can serve: a majority of the nodes must run and reach each other")
-	} else if err := c.storeMembers(overview.GetMembers()); err != nil {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("cannot store the members in the administrator's home: %v", err))
-	}
 	nodes := c.credentials.GetProfile().Nodes
-	status.Nodes = make([]NodeReport, len(nodes))
-	var group sync.WaitGroup
-	for i, node := range nodes {
-		group.Go(func() { status.Nodes[i] = c.inspectNode(ctx, node) })
+	reports := c.inspectNodes(ctx, nodes)
+	overview, err := c.getOverviewFromHealthyNode(ctx, reports)
+	status := SummarizeOverview(overview)
+	if status.IsAvailable = err == nil; status.IsAvailable {
+		err = c.storeMembers(overview.GetMembers())
 	}
-	group.Wait()
+	if err != nil {
+		status.Warnings = append(status.Warnings, err.Error())
+	}
+	if members := c.credentials.GetProfile().Nodes; !slices.Equal(members, nodes) {
+		reports = c.inspectNodes(ctx, members)
+	}
+	status.Nodes = reports
 	status.checkExpiry("the administrator", c.credentials.GetExpiry())
 	for _, node := range status.Nodes {
 		status.checkExpiry("node "+node.Name, node.CertificateExpiry)
@@ -121,8 +120,30 @@ func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
 	}
 }
 
+// getOverviewFromHealthyNode begins with a healthy node, so that a silent one does not use up the timeout.
+func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeReport) (*apiv1.Overview, error) {
+	index := slices.IndexFunc(reports, func(report NodeReport) bool { return report.Health == "healthy" })
+	if index < 0 {
+		return nil, errors.New("no node can serve: a majority of the nodes must run and reach each other")
+	}
+	c.pool.preferAddress(reports[index].ClientAddress)
+	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
+	defer cancel()
+	return c.GetOverview(ctx)
+}
+
+func (c *Client) inspectNodes(ctx context.Context, nodes []pki.Node) []NodeReport {
+	reports := make([]NodeReport, len(nodes))
+	var group sync.WaitGroup
+	for i, node := range nodes {
+		group.Go(func() { reports[i] = c.inspectNode(ctx, node) })
+	}
+	group.Wait()
+	return reports
+}
+
 func (c *Client) inspectNode(ctx context.Context, node pki.Node) NodeReport {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	status, err := c.GetNodeStatus(ctx, node.Name)
 	if err != nil {

@@ -30,7 +30,7 @@ It must name every tensor in the weights. docs/operations.md lists the other fie
 		Example: "  sketchmix admin model register manifest.json discriminator.safetensors --home consortium/admin",
 		Args:    cobra.ExactArgs(2),
 	}
-	return runWithAdminClient(command, 5*time.Minute, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
 		built, err := readModelFiles(arguments[0], arguments[1])
 		if err != nil {
 			return err

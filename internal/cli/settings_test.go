@@ -36,7 +36,7 @@ func TestFlagsOverrideTheEnvironmentWhichOverridesTheFile(t *testing.T) {
 
 func TestInvalidSettingsNameTheirSource(t *testing.T) {
 	for config, expected := range map[string]string{
-		"log-levle: debug":                 `line 1: key "log-levle"`,
+		"verbosity: debug":                 `line 1: key "verbosity"`,
 		"cluster:\n  status: {}":           `key "cluster" is neither`,
 		"cluster status:\n  wiat: 1s":      "line 2: `sketchmix cluster status` has no flag --wiat",
 		"cluster status:\n  wait: forever": `line 2: invalid argument "forever"`,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -40,8 +41,10 @@ func (s *Server) RemoveStudio(ctx context.Context, request *connect.Request[apiv
 
 // UpdateSettings implements AdminService.
 func (s *Server) UpdateSettings(ctx context.Context, request *connect.Request[apiv1.Settings]) (*connect.Response[apiv1.Settings], error) {
-	if _, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Operation: &statepb.Command_UpdateSettings{UpdateSettings: request.Msg}}); err != nil {
-		return nil, encodeError(err)
+	if proto.Size(request.Msg) > 0 {
+		if _, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Operation: &statepb.Command_UpdateSettings{UpdateSettings: request.Msg}}); err != nil {
+			return nil, encodeError(err)
+		}
 	}
 	var settings *apiv1.Settings
 	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
