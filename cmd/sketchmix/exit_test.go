@@ -76,9 +76,11 @@ func TestNodeLogsWhyItExits(t *testing.T) {
 
 func TestUsageErrorExitsWithAMessage(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		`unknown command "stauts"`:        {"cluster", "stauts"},
-		"sketchmix cluster status --help": {"cluster", "status", "--wiat"},
-		"has no identity":                 {"coordinator", "run"},
+		`unknown command "stauts"`:             {"cluster", "stauts"},
+		"sketchmix cluster status --help":      {"cluster", "status", "--wiat"},
+		"usage: sketchmix admin invite STUDIO": {"admin", "invite"},
+		"usage: sketchmix cluster init":        {"cluster", "init"},
+		"has no identity":                      {"coordinator", "run"},
 	} {
 		output, err := newProcess(t, append(arguments, "--home", t.TempDir())...).CombinedOutput()
 		require.EqualError(t, err, "exit status 1")

@@ -40,17 +40,20 @@ func Run(arguments []string) int {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:               "sketchmix",
-		Short:             "Train sketch generators across studios while the drawings stay on each studio's machines",
-		Example:           "  sketchmix demo",
-		Version:           getBuildVersion(),
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command) },
+		Use:           "sketchmix",
+		Short:         "Train sketch generators across studios while the drawings stay on each studio's machines",
+		Example:       "  sketchmix demo",
+		Version:       getBuildVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applySettings(command); err != nil {
+				return err
+			}
+			return addUsageHint(command, command.ValidateRequiredFlags())
+		},
 	}
-	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
-		return fmt.Errorf("%w; see `%s --help`", err, command.CommandPath())
-	})
+	root.SetFlagErrorFunc(addUsageHint)
 	flags := root.PersistentFlags()
 	flags.String("home", getDefaultHome(), "`directory` of this process's identity and state")
 	flags.String("config", "", "YAML `file` with values of flags (default: config.yaml in the home, if it exists)")
@@ -72,7 +75,27 @@ func newRootCommand() *cobra.Command {
 		newVerifyCommand(),
 		newVersionCommand(),
 	)
+	explainArgumentErrors(root)
 	return root
+}
+
+// addUsageHint appends the usage line of command to err, unless err is nil.
+func addUsageHint(command *cobra.Command, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nusage: %s; see `%s --help`", err, command.UseLine(), command.CommandPath())
+}
+
+func explainArgumentErrors(command *cobra.Command) {
+	if validate := command.Args; validate != nil {
+		command.Args = func(_ *cobra.Command, arguments []string) error {
+			return addUsageHint(command, validate(command, arguments))
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		explainArgumentErrors(subcommand)
+	}
 }
 
 // newGroupCommand returns a command that only holds subcommands. An unknown subcommand is an error.
@@ -83,7 +106,7 @@ func newGroupCommand(name, description, example string, subcommands ...*cobra.Co
 		Example: example,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 {
-				return fmt.Errorf("unknown command %q; see `%s --help`", arguments[0], command.CommandPath())
+				return addUsageHint(command, fmt.Errorf("unknown command %q", arguments[0]))
 			}
 			return command.Help()
 		},
