@@ -59,18 +59,15 @@ func (s sessionHandler) HandleSynchronized(unknownMixes []uint64) {
 			s.stopOnError(s.endLocally(mix, "the coordinator has no record of this mix; it was probably restored from an older backup"))
 		}
 	}
-	s.logger.Info("connected to the coordinator", "live_mix_count", len(s.liveMixes))
+	s.logger.Info("session synchronized", "live_mix_count", len(s.liveMixes))
 	s.isConnected, s.hasSynchronized, s.sessionProblem = true, true, ""
 	sendTrigger(s.historyTrigger)
 	sendTrigger(s.recoveryTrigger)
 }
 
-func (s sessionHandler) HandleDisconnect(err error) {
+func (s sessionHandler) HandleDisconnect(error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isConnected && s.ctx.Err() == nil {
-		s.logger.Warn("disconnected from the coordinator", "error", err)
-	}
 	s.isConnected = false
 }
 

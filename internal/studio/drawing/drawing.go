@@ -3,6 +3,7 @@ package drawing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -26,8 +27,10 @@ const (
 	MaxPhotoCount = 1024
 	// MaxPhotoBytes bounds their total size.
 	MaxPhotoBytes = 128 << 20
-	// maxChunkSize is the most photos in one forward pass.
-	maxChunkSize = 32
+	// drawChunkSize spreads the cost of Generator.Draw's allocation of a network over many photos.
+	drawChunkSize = 256
+	// maxThreadCount bounds one request's threads, each of which holds a PNG compressor of about 1 MB.
+	maxThreadCount = 8
 	// pngHeaderBytes is the size of the signature and the IHDR chunk, which must come first.
 	pngHeaderBytes = 33
 	mixIDKey       = "sketchmix_mix_id"
@@ -47,19 +50,46 @@ func DrawSketches(ctx context.Context, spec *apiv1.MixSpec, stored *storepb.Gene
 	if err != nil {
 		return nil, err
 	}
-	sketchRenderer := renderer{generator: generator, weights: weights, seed: request.GetSeed(), textChunks: encodeTextChunks(buildMetadata(spec, stored.GetInfo(), weights))}
-	sketches := make([]*apiv1.Sketch, len(photos))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	chunkSize := min(maxChunkSize, 1+len(photos)/runtime.GOMAXPROCS(0))
-	for first := 0; first < len(photos) && ctx.Err() == nil; first += chunkSize {
-		last := min(first+chunkSize, len(photos))
-		group.Go(func() error { return sketchRenderer.drawChunk(photos[first:last], sketches[first:last]) })
+	size := generator.GetImageSize()
+	pixelCount := size * size
+	sketches, luminance, ink := make([]*apiv1.Sketch, len(photos)), make([]uint8, len(photos)*pixelCount), make([]uint8, len(photos)*pixelCount)
+	textChunks := encodeTextChunks(buildMetadata(spec, stored.GetInfo(), weights))
+	decodePhoto := func(index int) error {
+		photo, err := dataset.ReadPhoto(bytes.NewReader(photos[index]), size)
+		if copy(luminance[index*pixelCount:], photo); err != nil {
+			sketches[index] = &apiv1.Sketch{Error: strings.ToValidUTF8(err.Error(), "?")}
+		}
+		return nil
 	}
-	if err := group.Wait(); err != nil {
+	chunks := slices.Collect(slices.Chunk(luminance, drawChunkSize*pixelCount))
+	drawChunk := func(index int) error {
+		drawn, err := generator.Draw(chunks[index], weights, request.GetSeed())
+		copy(ink[index*drawChunkSize*pixelCount:], drawn)
+		return err
+	}
+	encodeSketch := func(index int) (err error) {
+		if sketches[index] == nil {
+			sketches[index], err = encodePNG(ink[index*pixelCount:][:pixelCount], size, textChunks)
+		}
+		return err
+	}
+	if err := runInParallel(ctx, len(photos), decodePhoto); err != nil {
 		return nil, err
 	}
-	return sketches, ctx.Err()
+	if err := runInParallel(ctx, len(chunks), drawChunk); err != nil {
+		return nil, err
+	}
+	return sketches, runInParallel(ctx, len(photos), encodeSketch)
+}
+
+// runInParallel calls run with each index below count.
+func runInParallel(ctx context.Context, count int, run func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(min(maxThreadCount, runtime.GOMAXPROCS(0)))
+	for index := 0; index < count && ctx.Err() == nil; index++ {
+		group.Go(func() error { return run(index) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 func loadGenerator(spec *apiv1.MixSpec, stored *storepb.Generator) (*gan.Generator, error) {
@@ -129,41 +159,12 @@ func buildMetadata(spec *apiv1.MixSpec, info *apiv1.GeneratorInfo, weights map[s
 	return metadata
 }
 
-type renderer struct {
-	generator  *gan.Generator
-	weights    map[string]float64
-	seed       uint64
-	textChunks []byte
-}
-
-func (r renderer) drawChunk(files [][]byte, sketches []*apiv1.Sketch) error {
-	size := r.generator.GetImageSize()
-	var photos []uint8
-	var decodedIndices []int
-	for i, file := range files {
-		photo, err := dataset.ReadPhoto(bytes.NewReader(file), size)
-		if err != nil {
-			sketches[i] = &apiv1.Sketch{Error: strings.ToValidUTF8(err.Error(), "?")}
-			continue
-		}
-		photos, decodedIndices = append(photos, photo...), append(decodedIndices, i)
-	}
-	if len(photos) == 0 {
-		return nil
-	}
-	ink, err := r.generator.Draw(photos, r.weights, r.seed)
-	if err != nil {
-		return err
-	}
+func encodePNG(ink []uint8, size int, textChunks []byte) (*apiv1.Sketch, error) {
 	var encoded bytes.Buffer
-	for position, index := range decodedIndices {
-		encoded.Reset()
-		if err := dataset.WriteSketch(&encoded, ink[position*size*size:][:size*size], size); err != nil {
-			return err
-		}
-		sketches[index] = &apiv1.Sketch{Png: slices.Concat(encoded.Bytes()[:pngHeaderBytes], r.textChunks, encoded.Bytes()[pngHeaderBytes:])}
+	if err := dataset.WriteSketch(&encoded, ink, size); err != nil {
+		return nil, err
 	}
-	return nil
+	return &apiv1.Sketch{Png: slices.Concat(encoded.Bytes()[:pngHeaderBytes], textChunks, encoded.Bytes()[pngHeaderBytes:])}, nil
 }
 
 // encodeTextChunks returns one PNG tEXt chunk per entry. The coordinator restricts IDs and names to ASCII.

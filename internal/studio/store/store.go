@@ -64,6 +64,9 @@ func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirecto
 // its cluster. Mix numbers are unique only within a cluster, so a store of another owner is refused.
 func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {
 	database, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: pebbleLogger{logger}})
+	if pebble.IsCorruptionError(err) {
+		return nil, fmt.Errorf("the state directory %s is corrupt; move it away, and then restore a backup or start the agent, which rebuilds it: %w", directory, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the state directory %s (is another agent running with the same --home?): %w", directory, err)
 	}

@@ -1,0 +1,37 @@
+package drawing
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+func BenchmarkDrawSketches(b *testing.B) {
+	const photoCount = 256
+	size, _ := gan.GetImageSize(gan.DefaultModelName)
+	pairs := synthetic.NewStudio(1, 0).RenderPairs(photoCount, size)
+	trainer, err := gan.NewTrainer(gan.DefaultModelName, pairs)
+	require.NoError(b, err)
+	generator, err := trainer.Pretrain(b.Context(), 1)
+	require.NoError(b, err)
+	request := &apiv1.DrawRequest{}
+	for i := range photoCount {
+		var file bytes.Buffer
+		require.NoError(b, dataset.WritePhoto(&file, pairs.GetPhoto(i), size))
+		request.Photos = append(request.Photos, file.Bytes())
+	}
+	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Model: gan.DefaultModelName}}
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := DrawSketches(b.Context(), spec, &storepb.Generator{Generator: generator}, request)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*photoCount), "µs/photo")
+}

@@ -1,0 +1,58 @@
+# The studio agent: reconciliation, storage and the first scheduling policy
+
+## Problem
+
+An agent follows dozens of mixes over a session that merges events, drops and reconnects. Its disk may be wiped, rolled back or cloned.
+An agent that reacts to transitions needs a recovery path for each of these.
+
+## Decisions
+
+Only the last row of this table was compared with its alternative by measurement. The others were reasoned.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Each status maps to one work key, and work continues while the key is unchanged | One task per round number | The key of a delta is (phase, base version), or (phase, row count) in the per-member phase. So a refused round reuses the payload, and a slow member's row is not aborted each time a round closes without it. |
+| One Pebble database, with one fsync just before each upload | A file per delta and per generator | The log is ordered, so that fsync also covers the high-water mark and the ledger entry, and concurrent mixes share it. |
+| Received versions are stored and replayed | Download them again after a restart | With 390 KB updates, 70 mixes would download about 300 MB. |
+| The agent builds its own model and checks the genesis hash | Fetch the manifest from the coordinator | The coordinator cannot choose which tensors leave. The price: initial weights must be bit-identical on every architecture. |
+| The consent is sent only while a marker file says that it changed | Send it on every connection | An agent restored from an old backup would otherwise undo a withdrawal. |
+| The session opens after loading and pretraining | Open it at once | Other studios proceed without an offline member, but wait a deadline for one that is online and not ready. |
+| Missing generators are trained again in the background | On the first `draw` | The coordinator deletes an ended mix's weights after 7 days. |
+| Seeds are random | Derive them from the mix and the round | A retry needs another seed anyway, and nobody outside can predict the minibatches. Runs are not bit-reproducible. |
+| `draw` decodes, draws and encodes in three passes | Chunks of up to 32 photos from file to file | See below. |
+
+Two races needed explicit handling:
+
+- The event that shows a delta as delivered can overtake the acknowledgement. Cancelling the upload on that event would lose the
+  acknowledgement from the history, so a delivered upload gets 2 more seconds.
+- A granted skip and its revocation can be merged into one event that equals the original request. The agent therefore waits 1 second
+  after a grant, and trains if no event has cancelled the work by then.
+
+## Scheduling policy
+
+The policy in `internal/studio/scheduler/policy.go` is a starting point, and no other order has been measured: rounds before generators, oldest mix
+first, and a skip request when the backlog exceeds 250 ms and twice the new job's duration. The backlog counts only queued work. It ignores the
+generators that a studio's live mixes will need, and a generator task cannot be preempted.
+
+One run each, on a host whose load average was 30 to 140 from other work:
+
+| Run | Result |
+|---|---|
+| `small.json` | p99 12.2 s, lower bound 7.3 s |
+| `small.json --synthetic-delta-bytes 390000` | p99 231 s, lower bound 204 s. Accepted deltas were 97.4 to 99.0% of each uplink, with a leader kill. No round was refused. |
+| `peak-faults.json` on 6 cores | p99 116 s, lower bound 95 s (the host). 300 of 300 complete. |
+
+In the last run the two studios with 12 and 14 generators spent 68 and 78% of their training time on them.
+
+## Drawing
+
+Each `Generator.Draw` call allocates a whole network, and that was 69% of the bytes that drawing allocated. The first version called it once per 32 photos or
+fewer. The second decodes in parallel, draws 256 at a time, and encodes in parallel. `sketchmix draw` on 10,000 16x16 photos, to a memory file system, alternately:
+
+| Version | Agent CPU time | Wall time |
+|---|---|---|
+| Chunks of up to 32 | 4.62, 4.72, 4.34 s | 0.89, 0.75, 1.03 s |
+| Three passes | 3.13, 2.79, 2.79 s | 0.63, 1.02, 0.74 s |
+
+The wall times are within the noise of the loaded host. On one thread `BenchmarkDrawSketches` did not change (117 to 140 µs per photo against 122 to 134),
+so the guess that the allocation dominates a photo's cost was wrong.
