@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -176,4 +177,31 @@ func BenchmarkIdleConnections(b *testing.B) {
 	finalBytes, finalCount := getUsage()
 	b.ReportMetric((finalBytes-initialBytes)/(studioCount*workstationCount), "B/connection")
 	b.ReportMetric((finalCount-initialCount)/(studioCount*workstationCount), "goroutines/connection")
+}
+
+// BenchmarkLargeUploads has 600 connections send 600 bodies of 390,000 bytes at once, each for a slot of its own.
+func BenchmarkLargeUploads(b *testing.B) {
+	const studioCount, workstationCount, cohortSize = 40, 15, 4
+	cluster := startCluster(b, 3)
+	studios, layout := cluster.startStudios(studioCount), cluster.registerModel(390_000)
+	payload := layout.GenerateSyntheticDelta(0, 1)
+	var uploads []func(round uint32) error
+	for cohort := range slices.Chunk(studios, cohortSize) {
+		for range workstationCount {
+			mix := cluster.createMix(layout, 0, cohort...)
+			for _, studio := range cohort {
+				workstation := studio.connectWorkstations(1)[0]
+				uploads = append(uploads, func(round uint32) error {
+					return workstation.UploadDelta(cluster.ctx, &apiv1.DeltaHeader{Mix: mix.number, Round: round, BaseVersion: round - 1}, payload)
+				})
+			}
+		}
+	}
+	for _, studio := range studios {
+		studio.Close()
+	}
+	b.SetBytes(int64(len(uploads) * len(payload)))
+	for round := uint32(1); b.Loop(); round++ {
+		runConcurrently(uploads, func(upload func(uint32) error) { assert.NoError(b, upload(round)) })
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
+
+func newReloadError() error { return newUnavailableError("the node has reloaded its state") }
 
 // mixDefinition is the immutable part of a mix that an upload is validated against.
 type mixDefinition struct {
@@ -32,6 +35,8 @@ type liveMix struct {
 
 // directory mirrors the studios and the live mixes, so that uploads, heartbeats and events never wait for Apply.
 type directory struct {
+	loadCount atomic.Uint64
+
 	mutex   sync.RWMutex // guards the maps
 	studios map[string]*studio
 	mixes   map[uint64]*liveMix
@@ -64,14 +69,16 @@ func (d *directory) findLiveMix(studioID string, number uint64) *mixDefinition {
 	return nil
 }
 
-// loadState ends every call, because the changes between the old state and the new one are unknown.
+// loadState ends every call, because the changes between the old state and the new one are unknown. The new state is
+// empty if the node has discarded a corrupt disk, so a missing key does not mean a revocation.
 func (d *directory) loadState(machine *state.Machine) error {
+	d.loadCount.Add(1)
 	for _, studio := range d.listStudios() {
-		studio.cancelCalls(newUnavailableError("the node has installed a snapshot"))
-		d.updateKey(machine, studio.id)
+		studio.setKey(machine.GetStudio(studio.id).GetKeyFingerprint(), newReloadError())
+		studio.cancelCalls(newReloadError())
 	}
 	for _, studio := range machine.ListStudios() {
-		d.updateKey(machine, studio.GetId())
+		d.addStudio(studio.GetId()).setKey(studio.GetKeyFingerprint(), newReloadError())
 	}
 	mixes := map[uint64]*liveMix{}
 	for _, mix := range machine.ListLiveMixes("") {
@@ -87,19 +94,18 @@ func (d *directory) loadState(machine *state.Machine) error {
 	return nil
 }
 
-func (d *directory) updateKey(machine *state.Machine, id string) {
+func (d *directory) addStudio(id string) *studio {
 	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if d.studios[id] == nil {
 		d.studios[id] = newStudio(id)
 	}
-	studio := d.studios[id]
-	d.mutex.Unlock()
-	studio.setKey(machine.GetStudio(id).GetKeyFingerprint())
+	return d.studios[id]
 }
 
 func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, changes state.Changes) error {
 	for _, id := range changes.RekeyedStudios {
-		d.updateKey(machine, id)
+		d.addStudio(id).setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(id))
 	}
 	for _, mix := range changes.Mixes {
 		previousVersion, err := d.updateMix(machine, mix)

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -165,4 +167,21 @@ func TestBodyIsStoppedWhenItsMixEnds(t *testing.T) {
 	_, err := mix.cohort[0].CancelMix(cluster.ctx, mix.number)
 	require.NoError(t, err)
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, receiveResult(t, stream))
+}
+
+func TestReloadWithEmptyStateIsNoRevocation(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 3, 2, smallDeltaBytes)
+	node := cluster.nodes[0]
+	stream := openRawSession(t, mix.cohort[0], &apiv1.Hello{IsSubscribed: true})
+	receiveUntil(t, stream, (*apiv1.SessionResponse).GetIsSynchronized)
+	mix.cohort[0].moveToNode(node)
+	// A node that discards its disk applies nothing until it has a snapshot, and has no peer until it rejoins.
+	node.peerLink.refuseConnections()
+	node.applyGate.Lock()
+	defer node.applyGate.Unlock()
+	require.NoError(t, node.stateMachine.Load(kv.Memory{}))
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(receiveError(stream)))
+	mix.runRounds(1, 1)
+	require.Empty(t, mix.cohort[0].sessionResult)
 }

@@ -160,11 +160,15 @@ func (s *Server) findCaller(ctx context.Context, identity pki.Identity) (*studio
 	}
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
+	loadCount := s.directory.loadCount.Load()
 	if err := s.node.WaitLinearizable(ctx); err != nil {
 		return nil, err
 	}
 	if studio := s.directory.getStudio(identity.Name); studio.hasKey(identity.KeyFingerprint) {
 		return studio, nil
+	}
+	if s.directory.loadCount.Load() != loadCount {
+		return nil, newReloadError()
 	}
 	return nil, newKeyError(identity.Name)
 }

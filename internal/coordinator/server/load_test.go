@@ -236,3 +236,17 @@ func TestUplinkBytesAreMostlyPayload(t *testing.T) {
 	require.Greater(t, float64(cluster.getStudioRecord(studios[0].id).GetAcceptedDeltaBytes()), 0.95*float64(sent))
 	require.Less(t, float64(sent)/time.Since(startTime).Seconds(), 1.05*limitBytesPerSecond, "the cap holds")
 }
+
+func TestMoreCallsThanStreamsShareOneConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	shared := cluster.newClient(client.Config{TLS: cluster.enrollKey("busy")})
+	var calls sync.WaitGroup
+	for range 300 {
+		calls.Go(func() {
+			_, err := shared.ListPartners(cluster.ctx)
+			assert.NoError(t, err)
+		})
+	}
+	calls.Wait()
+}

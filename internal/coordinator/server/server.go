@@ -135,7 +135,8 @@ func (s *Server) viewLinearizable(ctx context.Context, read func(*state.Machine,
 	if err := s.waitLinearizable(ctx); err != nil {
 		return err
 	}
-	return s.stateMachine.View(read)
+	// A reload between the wait and the view has cancelled ctx, and invalidates the result.
+	return cmp.Or(s.stateMachine.View(read), ctx.Err())
 }
 
 func newUnavailableError(reason string) error {

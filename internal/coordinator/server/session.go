@@ -50,12 +50,13 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 			isDue = true
 		case <-ctx.Done():
 		}
+		// The check follows takeResponse, so that nothing is sent that was read after a revocation or a reload.
+		response, hasContent := current.outbox.takeResponse()
 		if cause := context.Cause(ctx); errors.Is(cause, io.EOF) {
 			return nil
 		} else if cause != nil {
 			return cause
 		}
-		response, hasContent := current.outbox.takeResponse()
 		if !hasContent && !isDue {
 			continue
 		}

@@ -71,8 +71,8 @@ func newKeyError(id string) error {
 	return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the key of studio %q is not enrolled, or was revoked or replaced", id))
 }
 
-// setKey cuts the calls and connections of the previous key.
-func (s *studio) setKey(fingerprint []byte) {
+// setKey ends the calls of the previous key with cause, and closes its connections.
+func (s *studio) setKey(fingerprint []byte, cause error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if bytes.Equal(s.keyFingerprint, fingerprint) {
@@ -80,7 +80,7 @@ func (s *studio) setKey(fingerprint []byte) {
 	}
 	s.keyFingerprint = fingerprint
 	for call := range s.calls {
-		call.cancel(newKeyError(s.id))
+		call.cancel(cause)
 	}
 	for connection := range s.connections {
 		time.AfterFunc(closeDelay, connection.closeSocket)
@@ -101,7 +101,7 @@ func (s *studio) addCall(added *call, fingerprint []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !bytes.Equal(s.keyFingerprint, fingerprint) {
-		return newKeyError(s.id)
+		return newUnavailableError("the key of the studio has just changed on this node")
 	}
 	if _, isCounted := s.connections[added.connection]; !isCounted {
 		if len(s.connections) >= maxConnectionCount {

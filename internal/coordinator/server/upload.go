@@ -64,6 +64,9 @@ func (s *Server) runUpload(ctx context.Context, stream *uploadStream) error {
 	if err == nil {
 		err = upload.transferDelta(ctx)
 	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	refusal := apiv1.FindRefusal(err)
 	if refusal != nil {
 		s.metrics.countRefusal(refusal)
