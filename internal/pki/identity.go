@@ -38,6 +38,9 @@ const (
 
 	roleAuthority Role = "authority"
 	roleIssuer    Role = "issuer"
+	// roleAgent and roleWorker are self-signed and used only within a studio. See LANIdentity.
+	roleAgent  Role = "agent"
+	roleWorker Role = "worker"
 )
 
 // Identity is the subject of a certificate.

@@ -23,6 +23,7 @@ import (
 
 const (
 	tokenPrefix        = "smx1_"
+	workerTokenPrefix  = "smw1_"
 	authorityHashBytes = 16
 	seedBytes          = 16
 	checksumBytes      = 4
@@ -51,11 +52,13 @@ func (c *Credentials) NewToken(studio string, addresses []string) *Token {
 }
 
 // ParseToken decodes the text of a token. It ignores white space and enclosing quotes, which mail programs add.
-func ParseToken(text string) (*Token, error) {
+func ParseToken(text string) (*Token, error) { return parseToken(text, tokenPrefix, "admin invite") }
+
+func parseToken(text, prefix, issuingCommand string) (*Token, error) {
 	text = strings.Trim(strings.Join(strings.Fields(text), ""), "\"'`<>“”‘’.\ufeff")
-	encoded, hasPrefix := strings.CutPrefix(text, tokenPrefix)
+	encoded, hasPrefix := strings.CutPrefix(text, prefix)
 	if !hasPrefix {
-		return nil, fmt.Errorf("the token does not begin with %q: copy the output of `sketchmix admin invite`, and use the same release as the administrator", tokenPrefix)
+		return nil, fmt.Errorf("the token does not begin with %q: copy the output of `sketchmix %s`, and use the same release as its issuer", prefix, issuingCommand)
 	}
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	end := len(data) - checksumBytes
@@ -64,16 +67,18 @@ func ParseToken(text string) (*Token, error) {
 	}
 	fields := strings.Fields(string(data[authorityHashBytes+seedBytes : end]))
 	if len(fields) < 2 {
-		return nil, errors.New("the token has no coordinator address: ask the administrator for a new one")
+		return nil, errors.New("the token has no address: ask its issuer for a new one")
 	}
 	token := &Token{Studio: fields[0], Addresses: fields[1:], authorityHash: data[:authorityHashBytes], seed: data[authorityHashBytes:][:seedBytes]}
 	return token, ValidateName("the token's studio", token.Studio)
 }
 
 // Encode returns the text of the token, which is a secret.
-func (t *Token) Encode() string {
+func (t *Token) Encode() string { return t.encodeWithPrefix(tokenPrefix) }
+
+func (t *Token) encodeWithPrefix(prefix string) string {
 	data := slices.Concat(t.authorityHash, t.seed, []byte(t.Studio+" "+strings.Join(t.Addresses, " ")))
-	return tokenPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
+	return prefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
 }
 
 // GetFingerprint returns the fingerprint of the invitation's key.

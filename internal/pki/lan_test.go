@@ -1,0 +1,76 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func createLANIdentity(t *testing.T) (string, *LANIdentity) {
+	home := t.TempDir()
+	require.NoError(t, os.Mkdir(GetIdentityDirectory(home), 0o700))
+	identity, err := OpenLANIdentity(home)
+	require.NoError(t, err)
+	return home, identity
+}
+
+// requestOverTLS makes one request to a new server, and returns the client's identity as the server saw it.
+func requestOverTLS(t *testing.T, serverConfig, clientConfig *tls.Config) (Identity, error) {
+	callers := make(chan Identity, 1)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		caller, _ := GetIdentity(request.TLS)
+		callers <- caller
+	}))
+	server.TLS = serverConfig
+	server.StartTLS()
+	defer server.Close()
+	response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: clientConfig}}).Get(server.URL)
+	if err != nil {
+		return Identity{}, err
+	}
+	require.NoError(t, response.Body.Close())
+	return <-callers, nil
+}
+
+func TestLANCertificateChangesOnlyForANewHost(t *testing.T) {
+	home, first := createLANIdentity(t)
+	reopened, err := OpenLANIdentity(home)
+	require.NoError(t, err)
+	require.Equal(t, first.GetFingerprint(), reopened.GetFingerprint())
+
+	renamed, err := OpenLANIdentity(home, "agent.example.com")
+	require.NoError(t, err)
+	require.NotEqual(t, first.GetFingerprint(), renamed.GetFingerprint())
+	require.False(t, renamed.keyPair.Leaf.IsCA)
+	roots := x509.NewCertPool()
+	roots.AddCert(renamed.keyPair.Leaf)
+	_, err = requestOverTLS(t, renamed.GetBrowserTLS(), &tls.Config{RootCAs: roots, ServerName: "agent.example.com"})
+	require.NoError(t, err)
+}
+
+func TestWorkerTokenPinsTheAgentKey(t *testing.T) {
+	home, identity := createLANIdentity(t)
+	issued := identity.NewWorkerToken("studio-01", []string{"agent.example.com:7461"})
+	_, err := ParseToken(issued.Encode())
+	require.ErrorContains(t, err, "admin invite")
+	token, err := ParseWorkerToken(" " + issued.Encode() + "\r\n")
+	require.NoError(t, err)
+	require.Equal(t, issued.GetAddresses(), token.GetAddresses())
+	clientConfig, err := token.GetClientTLS()
+	require.NoError(t, err)
+
+	renamed, err := OpenLANIdentity(home, "agent.example.com")
+	require.NoError(t, err)
+	caller, err := requestOverTLS(t, renamed.GetWorkerTLS(), clientConfig)
+	require.NoError(t, err)
+	require.Equal(t, issued.GetFingerprint(), caller.KeyFingerprint)
+
+	_, other := createLANIdentity(t)
+	_, err = requestOverTLS(t, other.GetWorkerTLS(), clientConfig)
+	require.ErrorContains(t, err, "not the agent of studio-01")
+}
