@@ -83,7 +83,7 @@ func (b *batch) setPhotos(photos *[nn.BatchSize][]uint8) {
 		scales[image] = 1 / (squareSums[image]/(sums[image]+1e-6) + 1e-6)
 	}
 	b.mask.SetAffine(b.mask, scales, nn.Vector{})
-	b.mask.SetRamp(b.mask, 0.2, 0.8)
+	b.mask.SetRamp(b.mask, 0.1, 1.1) // A narrower ramp discards the partial coverage that locates the outline within a pixel.
 }
 
 // findBorderMedian returns the lower median of the four sides of an image.
@@ -123,7 +123,7 @@ func (b *batch) computeRegions() {
 // computeDistanceRegions partitions each image into six bands by distance from the outline.
 func (b *batch) computeDistanceRegions(coverage, wideCoverage nn.Plane) {
 	contour, background, interior := b.regions[outerContourRegion], b.regions[farBackgroundRegion], b.regions[shallowInteriorRegion]
-	background.SetRamp(coverage, 0.12, 0)
+	background.SetRamp(coverage, 0.25, 0.1)
 	interior.SetRamp(coverage, 0.8, 1)
 	contour.SetWeightedSum(background, 1, interior, 1)
 	contour.SetRamp(contour, 1, 0)
