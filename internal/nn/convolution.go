@@ -7,7 +7,7 @@ import (
 )
 
 // TapCount is the number of weights in a 3×3 filter.
-const TapCount = 9
+const TapCount = kernel.TapCount
 
 // Convolution is a 3×3 convolution with zero padding and stride 1.
 type Convolution struct {
@@ -45,6 +45,11 @@ func (c *Convolution) Forward(output, input Tensor) {
 	if c.Biases != nil {
 		biases = c.Biases.Values
 	}
+	if kernel.CanUseWinograd(len(input), len(output), input[0].getShape()) {
+		c.setWinogradOperands(input, output)
+		kernel.ConvolveWinograd(c.planes, c.taps, c.getFilters(c.Weights.Values), biases, input[0].getShape())
+		return
+	}
 	c.setOperands(input, output)
 	weights := kernel.Matrix[float32]{Values: c.Weights.Values, OutputStride: 1, InputStride: c.OutputCount}
 	kernel.Multiply(c.planes, c.taps, weights, biases, input[0].getShape())
@@ -53,6 +58,14 @@ func (c *Convolution) Forward(output, input Tensor) {
 // BackwardInput sets inputGradient to the gradient of the first len(inputGradient) input channels.
 func (c *Convolution) BackwardInput(inputGradient, outputGradient Tensor) {
 	c.checkChannelCounts(max(len(inputGradient), c.InputCount), len(outputGradient))
+	if kernel.CanUseWinograd(len(outputGradient), len(inputGradient), outputGradient[0].getShape()) {
+		c.setWinogradOperands(outputGradient, inputGradient)
+		flipped := kernel.Filters{
+			Values: c.Weights.Values, FirstTap: (TapCount - 1) * c.OutputCount, TapStride: -c.OutputCount, OutputStride: TapCount * c.OutputCount, InputStride: 1,
+		}
+		kernel.ConvolveWinograd(c.planes, c.taps, flipped, nil, outputGradient[0].getShape())
+		return
+	}
 	c.taps, c.planes = c.taps[:0], inputGradient.appendPixels(c.planes[:0])
 	for tap := range TapCount {
 		for _, plane := range outputGradient {
@@ -65,8 +78,23 @@ func (c *Convolution) BackwardInput(inputGradient, outputGradient Tensor) {
 
 // BackwardParameters adds to the gradients of the weights and biases.
 func (c *Convolution) BackwardParameters(input, outputGradient Tensor) {
-	const chunkTapCount = 24 // A multiple of every tile height, and small enough that laneSums stays in the L1 cache.
 	c.checkChannelCounts(len(input), len(outputGradient))
+	if kernel.CanUseWinograd(len(input), len(outputGradient), input[0].getShape()) {
+		c.setWinogradOperands(input, outputGradient)
+		kernel.CorrelateWinograd(c.getFilters(c.Weights.Gradients), c.taps, c.planes, input[0].getShape())
+	} else {
+		c.addWeightGradientsDirectly(input, outputGradient)
+	}
+	if c.Biases != nil {
+		for channel, plane := range outputGradient {
+			sum, _ := plane.SumMoments(plane)
+			c.Biases.Gradients[channel] += sum.Sum()
+		}
+	}
+}
+
+func (c *Convolution) addWeightGradientsDirectly(input, outputGradient Tensor) {
+	const chunkTapCount = 24 // A multiple of every tile height, and small enough that laneSums stays in the L1 cache.
 	if c.laneSums == nil {
 		c.laneSums = make([]Vector, chunkTapCount*c.OutputCount)
 	}
@@ -76,11 +104,18 @@ func (c *Convolution) BackwardParameters(input, outputGradient Tensor) {
 		kernel.Correlate(c.laneSums, c.OutputCount, 1, taps, c.planes, input[0].getShape())
 		kernel.AddLaneSums(c.Weights.Gradients[first*c.OutputCount:][:len(taps)*c.OutputCount], c.laneSums)
 	}
-	if c.Biases != nil {
-		for channel, plane := range outputGradient {
-			sum, _ := plane.SumMoments(plane)
-			c.Biases.Gradients[channel] += sum.Sum()
-		}
+}
+
+// getFilters returns a view of the weights or of their gradients.
+func (c *Convolution) getFilters(values []float32) kernel.Filters {
+	return kernel.Filters{Values: values, OutputStride: 1, InputStride: TapCount * c.OutputCount, TapStride: c.OutputCount}
+}
+
+// setWinogradOperands lists the padded planes of input and the planes of output.
+func (c *Convolution) setWinogradOperands(input, output Tensor) {
+	c.taps, c.planes = c.taps[:0], output.appendPixels(c.planes[:0])
+	for _, plane := range input {
+		c.taps = append(c.taps, plane.padded)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
-const testSize = 8
+const testSize = 16
 
 func createRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 

@@ -45,3 +45,25 @@ type elementwiseArguments struct {
 	rowGapBytes int
 	columnCount int
 }
+
+type transformArguments struct {
+	planes         unsafe.Pointer
+	points         unsafe.Pointer
+	factors        unsafe.Pointer
+	biases         unsafe.Pointer
+	offsetBytes    int
+	rowStrideBytes int
+	channelCount   int
+	tileCount      int
+}
+
+type pointArguments struct {
+	inputs           unsafe.Pointer
+	outputs          unsafe.Pointer
+	filters          unsafe.Pointer
+	pointCount       int
+	outputBlockCount int
+	inputCount       int
+	inputBlockCount  int
+	filterGapBytes   int
+}

@@ -106,11 +106,13 @@ type tile struct {
 
 // instructionSet lists the routines of one instruction set. Tiles are in order of preference and end with 1×1.
 type instructionSet struct {
-	name                                              string
-	laneCount                                         int
-	multiplyTiles, multiplyLanesTiles, correlateTiles []tile
-	addLaneSums                                       routine
-	elementwise                                       [elementwiseKindCount]routine
+	name                                               string
+	laneCount                                          int
+	multiplyTiles, multiplyLanesTiles, correlateTiles  []tile
+	addLaneSums                                        routine
+	transformInput, transformGradient, transformOutput routine
+	multiplyPoints, correlatePoints                    routine
+	elementwise                                        [elementwiseKindCount]routine
 }
 
 // selectTile returns the first tile that has at most rowCount rows and divides columnCount.

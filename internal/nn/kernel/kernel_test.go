@@ -117,23 +117,28 @@ func runWithInstructionSet(set *instructionSet, run func()) {
 	run()
 }
 
+// createComparison returns the property that call leaves the same operands with set as with the Go reference.
+func createComparison(set *instructionSet, call func(*testCase), tolerance float64) func(*rapid.T) {
+	return func(t *rapid.T) {
+		seed := rapid.Uint64().Draw(t, "seed")
+		expected, actual := newTestCase(seed), newTestCase(seed)
+		runWithInstructionSet(nil, func() { call(expected) })
+		runWithInstructionSet(set, func() { call(actual) })
+		for operand := range expected.recorded {
+			actualValues := Flatten(actual.recorded[operand])
+			for i, value := range Flatten(expected.recorded[operand]) {
+				if !(math.Abs(float64(value-actualValues[i])) <= tolerance) {
+					t.Fatalf("shape %+v, operand %d, index %d: got %g, expected %g", expected.shape, operand, i, actualValues[i], value)
+				}
+			}
+		}
+	}
+}
+
 func TestAssemblyMatchesReference(t *testing.T) {
 	for _, set := range getSupportedInstructionSets() {
 		for name, call := range kernelCalls {
-			t.Run(set.name+"/"+name, rapid.MakeCheck(func(t *rapid.T) {
-				seed := rapid.Uint64().Draw(t, "seed")
-				expected, actual := newTestCase(seed), newTestCase(seed)
-				runWithInstructionSet(nil, func() { call(expected) })
-				runWithInstructionSet(set, func() { call(actual) })
-				for operand := range expected.recorded {
-					actualValues := Flatten(actual.recorded[operand])
-					for i, value := range Flatten(expected.recorded[operand]) {
-						if !(math.Abs(float64(value-actualValues[i])) <= 1e-4) {
-							t.Fatalf("shape %+v, operand %d, index %d: got %g, expected %g", expected.shape, operand, i, actualValues[i], value)
-						}
-					}
-				}
-			}))
+			t.Run(set.name+"/"+name, rapid.MakeCheck(createComparison(set, call, 1e-4)))
 		}
 	}
 }

@@ -11,38 +11,48 @@ var instructionSetAVX512 = instructionSet{
 	multiplyLanesTiles: []tile{{4, 4, 5}, {3, 8, 6}, {1, 8, 7}, {4, 1, 8}, {1, 1, 9}},
 	correlateTiles:     []tile{{4, 4, 10}, {1, 8, 11}, {8, 1, 12}, {1, 1, 13}},
 	addLaneSums:        14,
+	transformInput:     15,
+	transformGradient:  16,
+	transformOutput:    17,
+	multiplyPoints:     18,
+	correlatePoints:    19,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           15,
-		rampKind:              16,
-		productKind:           17,
-		addAffineKind:         18,
-		momentsKind:           19,
-		activateKind:          20,
-		activateBackwardKind:  21,
-		deviationKind:         22,
-		deviationBackwardKind: 23,
-		adamKind:              24,
+		combineKind:           20,
+		rampKind:              21,
+		productKind:           22,
+		addAffineKind:         23,
+		momentsKind:           24,
+		activateKind:          25,
+		activateBackwardKind:  26,
+		deviationKind:         27,
+		deviationBackwardKind: 28,
+		adamKind:              29,
 	},
 }
 
 var instructionSetAVX2 = instructionSet{
 	name:               "AVX2",
 	laneCount:          8,
-	multiplyTiles:      []tile{{3, 4, 25}, {2, 4, 26}, {1, 8, 27}, {4, 1, 28}, {1, 1, 29}},
-	multiplyLanesTiles: []tile{{3, 4, 30}, {2, 4, 31}, {1, 8, 32}, {4, 1, 33}, {1, 1, 34}},
-	correlateTiles:     []tile{{3, 4, 35}, {2, 4, 36}, {1, 8, 37}, {8, 1, 38}, {1, 1, 39}},
-	addLaneSums:        40,
+	multiplyTiles:      []tile{{3, 4, 30}, {2, 4, 31}, {1, 8, 32}, {4, 1, 33}, {1, 1, 34}},
+	multiplyLanesTiles: []tile{{3, 4, 35}, {2, 4, 36}, {1, 8, 37}, {4, 1, 38}, {1, 1, 39}},
+	correlateTiles:     []tile{{3, 4, 40}, {2, 4, 41}, {1, 8, 42}, {8, 1, 43}, {1, 1, 44}},
+	addLaneSums:        45,
+	transformInput:     46,
+	transformGradient:  47,
+	transformOutput:    48,
+	multiplyPoints:     49,
+	correlatePoints:    50,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           41,
-		rampKind:              42,
-		productKind:           43,
-		addAffineKind:         44,
-		momentsKind:           45,
-		activateKind:          46,
-		activateBackwardKind:  47,
-		deviationKind:         48,
-		deviationBackwardKind: 49,
-		adamKind:              50,
+		combineKind:           51,
+		rampKind:              52,
+		productKind:           53,
+		addAffineKind:         54,
+		momentsKind:           55,
+		activateKind:          56,
+		activateBackwardKind:  57,
+		deviationKind:         58,
+		deviationBackwardKind: 59,
+		adamKind:              60,
 	},
 }
 
@@ -79,76 +89,96 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 14:
 		addLaneSumsAVX512(arguments)
 	case 15:
-		combineAVX512(arguments)
+		transformInputAVX512(arguments)
 	case 16:
-		rampAVX512(arguments)
+		transformGradientAVX512(arguments)
 	case 17:
-		productAVX512(arguments)
+		transformOutputAVX512(arguments)
 	case 18:
-		addAffineAVX512(arguments)
+		multiplyPointsAVX512(arguments)
 	case 19:
-		momentsAVX512(arguments)
+		correlatePointsAVX512(arguments)
 	case 20:
-		activateAVX512(arguments)
+		combineAVX512(arguments)
 	case 21:
-		activateBackwardAVX512(arguments)
+		rampAVX512(arguments)
 	case 22:
-		deviationAVX512(arguments)
+		productAVX512(arguments)
 	case 23:
-		deviationBackwardAVX512(arguments)
+		addAffineAVX512(arguments)
 	case 24:
-		adamAVX512(arguments)
+		momentsAVX512(arguments)
 	case 25:
-		multiply3x4AVX2(arguments)
+		activateAVX512(arguments)
 	case 26:
-		multiply2x4AVX2(arguments)
+		activateBackwardAVX512(arguments)
 	case 27:
-		multiply1x8AVX2(arguments)
+		deviationAVX512(arguments)
 	case 28:
-		multiply4x1AVX2(arguments)
+		deviationBackwardAVX512(arguments)
 	case 29:
-		multiply1x1AVX2(arguments)
+		adamAVX512(arguments)
 	case 30:
-		multiplyLanes3x4AVX2(arguments)
+		multiply3x4AVX2(arguments)
 	case 31:
-		multiplyLanes2x4AVX2(arguments)
+		multiply2x4AVX2(arguments)
 	case 32:
-		multiplyLanes1x8AVX2(arguments)
+		multiply1x8AVX2(arguments)
 	case 33:
-		multiplyLanes4x1AVX2(arguments)
+		multiply4x1AVX2(arguments)
 	case 34:
-		multiplyLanes1x1AVX2(arguments)
+		multiply1x1AVX2(arguments)
 	case 35:
-		correlate3x4AVX2(arguments)
+		multiplyLanes3x4AVX2(arguments)
 	case 36:
-		correlate2x4AVX2(arguments)
+		multiplyLanes2x4AVX2(arguments)
 	case 37:
-		correlate1x8AVX2(arguments)
+		multiplyLanes1x8AVX2(arguments)
 	case 38:
-		correlate8x1AVX2(arguments)
+		multiplyLanes4x1AVX2(arguments)
 	case 39:
-		correlate1x1AVX2(arguments)
+		multiplyLanes1x1AVX2(arguments)
 	case 40:
-		addLaneSumsAVX2(arguments)
+		correlate3x4AVX2(arguments)
 	case 41:
-		combineAVX2(arguments)
+		correlate2x4AVX2(arguments)
 	case 42:
-		rampAVX2(arguments)
+		correlate1x8AVX2(arguments)
 	case 43:
-		productAVX2(arguments)
+		correlate8x1AVX2(arguments)
 	case 44:
-		addAffineAVX2(arguments)
+		correlate1x1AVX2(arguments)
 	case 45:
-		momentsAVX2(arguments)
+		addLaneSumsAVX2(arguments)
 	case 46:
-		activateAVX2(arguments)
+		transformInputAVX2(arguments)
 	case 47:
-		activateBackwardAVX2(arguments)
+		transformGradientAVX2(arguments)
 	case 48:
-		deviationAVX2(arguments)
+		transformOutputAVX2(arguments)
 	case 49:
-		deviationBackwardAVX2(arguments)
+		multiplyPointsAVX2(arguments)
 	case 50:
+		correlatePointsAVX2(arguments)
+	case 51:
+		combineAVX2(arguments)
+	case 52:
+		rampAVX2(arguments)
+	case 53:
+		productAVX2(arguments)
+	case 54:
+		addAffineAVX2(arguments)
+	case 55:
+		momentsAVX2(arguments)
+	case 56:
+		activateAVX2(arguments)
+	case 57:
+		activateBackwardAVX2(arguments)
+	case 58:
+		deviationAVX2(arguments)
+	case 59:
+		deviationBackwardAVX2(arguments)
+	case 60:
 		adamAVX2(arguments)
 	}
 }
@@ -197,6 +227,21 @@ func correlate1x1AVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func addLaneSumsAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func transformInputAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func transformGradientAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func transformOutputAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func multiplyPointsAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func correlatePointsAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func combineAVX512(arguments unsafe.Pointer)
@@ -275,6 +320,21 @@ func correlate1x1AVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func addLaneSumsAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func transformInputAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func transformGradientAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func transformOutputAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func multiplyPointsAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func correlatePointsAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func combineAVX2(arguments unsafe.Pointer)

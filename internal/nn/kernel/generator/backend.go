@@ -47,6 +47,7 @@ type backend interface {
 
 	loadInteger(destination register, source address)
 	addInteger(destination register, source address)
+	moveRegister(destination, source register)
 	addRegister(destination, source register)
 	addImmediate(destination register, value int)
 	defineLabel(label string)
@@ -57,10 +58,13 @@ type backend interface {
 	load(destination vector, source address)
 	broadcast(destination vector, source address)
 	store(destination address, source vector)
+	move(destination, source vector)
 	setZero(destination vector)
 	apply(kind operation, destination, left, right vector)
 	// multiplyAdd computes accumulator += left * right.
 	multiplyAdd(accumulator, left, right vector)
+	// multiplySubtract computes accumulator -= left * right.
+	multiplySubtract(accumulator, left, right vector)
 	computeSquareRoot(destination, source vector)
 	// scaleWhereNotPositive multiplies value by factor in the lanes where condition <= 0. It overwrites condition.
 	scaleWhereNotPositive(value, factor, condition vector)

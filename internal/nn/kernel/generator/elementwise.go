@@ -134,9 +134,7 @@ func emitAdam(e element) {
 func emitElementwise(r *routine, kernel elementwiseKernel) {
 	e := element{routine: r, constants: r.allocateVectors(kernel.constantCount), x: r.allocateVector(), y: r.allocateVector(), z: r.allocateVector()}
 	sums := r.allocateVectors(unrollCount * kernel.sumCount)
-	for _, sum := range sums {
-		r.setZero(sum)
-	}
+	r.setZeros(sums)
 	offset, table := r.loadArgument("offsetBytes"), r.loadArgument("constants")
 	for i, constant := range e.constants {
 		r.load(constant, address{base: table, index: offset, displacement: i * vectorBytes})

@@ -65,7 +65,7 @@ func printAvo(context *build.Context) ([]byte, error) {
 
 func declareArguments() []byte {
 	source := []byte("package kernel\n\nimport \"unsafe\"\n")
-	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments} {
+	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments} {
 		source = fmt.Appendf(source, "\ntype %s struct {\n", arguments.name)
 		for _, name := range arguments.pointers {
 			source = fmt.Appendf(source, "%s unsafe.Pointer\n", name)
@@ -103,7 +103,16 @@ func emitArchitecture(backends ...backend) []byte {
 		defineTiles("multiply", target.multiplyTiles, multiplyArguments, func(r *routine, shape tile) { emitMultiply(r, shape, false) })
 		defineTiles("multiplyLanes", target.multiplyTiles, multiplyArguments, func(r *routine, shape tile) { emitMultiply(r, shape, true) })
 		defineTiles("correlate", target.correlateTiles, correlateArguments, emitCorrelate)
-		source = fmt.Appendf(source, "addLaneSums: %d,\nelementwise: [elementwiseKindCount]routine{\n", define("addLaneSums", laneSumArguments, emitAddLaneSums))
+		defineField := func(name string, arguments argumentsType, emit func(*routine)) {
+			source = fmt.Appendf(source, "%s: %d,\n", name, define(name, arguments, emit))
+		}
+		defineField("addLaneSums", laneSumArguments, emitAddLaneSums)
+		defineField("transformInput", transformArguments, func(r *routine) { emitTransform(r, inputTransform, false) })
+		defineField("transformGradient", transformArguments, func(r *routine) { emitTransform(r, gradientTransform, false) })
+		defineField("transformOutput", transformArguments, func(r *routine) { emitTransform(r, outputTransform, true) })
+		defineField("multiplyPoints", pointArguments, emitMultiplyPoints)
+		defineField("correlatePoints", pointArguments, emitCorrelatePoints)
+		source = append(source, "elementwise: [elementwiseKindCount]routine{\n"...)
 		for _, kernel := range elementwiseKernels {
 			source = fmt.Appendf(source, "%sKind: %d,\n", kernel.name, define(kernel.name, elementwiseArguments, func(r *routine) { emitElementwise(r, kernel) }))
 		}

@@ -86,9 +86,7 @@ var correlateArguments = argumentsType{
 // emitCorrelate emits results[i][j] = sum over pixels p of lefts[i][p] * rights[j][p] for one tile of results.
 func emitCorrelate(r *routine, shape tile) {
 	accumulators := r.allocateVectors(shape.rowCount * shape.columnCount)
-	for _, accumulator := range accumulators {
-		r.setZero(accumulator)
-	}
+	r.setZeros(accumulators)
 	offset := r.allocateRegister()
 	loadPointers := func(tableName string, count int) []register {
 		r.loadInteger(offset, r.getArgument(tableName))

@@ -60,6 +60,12 @@ func (r *routine) releaseVectors(vectors ...vector) {
 	r.freeVectors = append(slices.Clone(vectors), r.freeVectors...)
 }
 
+func (r *routine) setZeros(vectors []vector) {
+	for _, zeroed := range vectors {
+		r.setZero(zeroed)
+	}
+}
+
 // getArgument returns the address of a field of the arguments struct.
 func (r *routine) getArgument(name string) address {
 	index := slices.Index(slices.Concat(r.arguments.pointers, r.arguments.integers), name)
@@ -83,7 +89,13 @@ func (r *routine) createLabel() string {
 
 // emitLoop emits a loop whose iteration count, at least 1, is the argument countName.
 func (r *routine) emitLoop(countName string, emitBody func()) {
-	counter, label := r.loadArgument(countName), r.createLabel()
+	r.emitLoopWith(r.allocateRegister(), countName, emitBody)
+}
+
+// emitLoopWith is emitLoop with a given counter register.
+func (r *routine) emitLoopWith(counter register, countName string, emitBody func()) {
+	label := r.createLabel()
+	r.loadInteger(counter, r.getArgument(countName))
 	r.defineLabel(label)
 	emitBody()
 	r.decrementAndJumpIfNonzero(counter, label)

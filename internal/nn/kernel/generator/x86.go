@@ -51,6 +51,10 @@ func (x x86) addInteger(destination register, source address) {
 	x.ADDQ(getMemory(source), x86Registers[destination])
 }
 
+func (x x86) moveRegister(destination, source register) {
+	x.MOVQ(x86Registers[source], x86Registers[destination])
+}
+
 func (x x86) addRegister(destination, source register) {
 	x.ADDQ(x86Registers[source], x86Registers[destination])
 }
@@ -85,6 +89,10 @@ func (x x86) store(destination address, source vector) {
 	x.VMOVUPS(x.getVector(source), getMemory(destination))
 }
 
+func (x x86) move(destination, source vector) {
+	x.VMOVAPS(x.getVector(source), x.getVector(destination))
+}
+
 func (x x86) setZero(destination vector) {
 	zeroed := x.getVector(destination)
 	x.VXORPS(zeroed, zeroed, zeroed)
@@ -99,6 +107,10 @@ func (x x86) apply(kind operation, destination, left, right vector) {
 
 func (x x86) multiplyAdd(accumulator, left, right vector) {
 	x.VFMADD231PS(x.getVector(right), x.getVector(left), x.getVector(accumulator))
+}
+
+func (x x86) multiplySubtract(accumulator, left, right vector) {
+	x.VFNMADD231PS(x.getVector(right), x.getVector(left), x.getVector(accumulator))
 }
 
 func (x x86) computeSquareRoot(destination, source vector) {

@@ -1,0 +1,223 @@
+package main
+
+import "slices"
+
+// Sizes of the transform domain, whose layout is [channel][slot][tile]. They equal the constants in ../winograd.go.
+const (
+	pointCount     = 36
+	chunkTileCount = 4
+	blockSize      = 4 // Channels in a block of packed filters.
+	slotBytes      = chunkTileCount * vectorBytes
+	channelBytes   = (pointCount + 1) * slotBytes
+)
+
+// Matrices of F(4×4, 3×3) at the points 0, 1, -1, 2, -2 and infinity.
+var (
+	inputTransform = [][]int{
+		{4, 0, -5, 0, 1, 0}, {0, -4, -4, 1, 1, 0}, {0, 4, -4, -1, 1, 0}, {0, -2, -1, 2, 1, 0}, {0, 2, -1, -2, 1, 0}, {0, 4, 0, -5, 0, 1},
+	}
+	outputTransform   = [][]int{{1, 1, 1, 1, 1, 0}, {0, 1, -1, 2, -2, 0}, {0, 1, 1, 4, 4, 0}, {0, 1, -1, 8, -8, 1}}
+	gradientTransform = [][]int{{1, 0, 0, 0}, {1, 1, 1, 1}, {1, -1, 1, -1}, {1, 2, 4, 8}, {1, -2, 4, -8}, {0, 0, 0, 1}} // The transpose of outputTransform.
+
+	// transformFactors are the magnitudes other than 0 and 1 in the matrices, in the order of the argument "factors".
+	transformFactors = []int{2, 4, 5, 8}
+)
+
+var transformArguments = argumentsType{
+	name:     "transformArguments",
+	pointers: []string{"planes", "points", "factors", "biases"},
+	integers: []string{"offsetBytes", "rowStrideBytes", "channelCount", "tileCount"},
+}
+
+// emitTransform emits matrix·X·matrixᵀ for each tile X of a chunk, in each channel. It reads planes and writes points or,
+// with isInverse, reads points and writes planes with a bias.
+func emitTransform(r *routine, matrix [][]int, isInverse bool) {
+	factors, columns := r.allocateVectors(len(transformFactors)), r.allocateVectors(len(matrix[0]))
+	result, operand, bias := r.allocateVector(), r.allocateVector(), r.allocateVector()
+	biases := r.loadArgument("factors")
+	for i, factor := range factors {
+		r.broadcast(factor, address{base: biases, displacement: 4 * i})
+	}
+	r.loadInteger(biases, r.getArgument("biases"))
+	planes, points, rowStride := r.loadArgument("planes"), r.loadArgument("points"), r.loadArgument("rowStrideBytes")
+	rowPairs := []register{r.allocateRegister(), r.allocateRegister(), r.allocateRegister()}
+	getSource := func(y, x int) address {
+		return address{base: rowPairs[y/2], index: rowStride * register(y%2), displacement: x * vectorBytes}
+	}
+	getDestination := func(y, x int) address { return address{base: points, displacement: (6*y + x) * slotBytes} }
+	if isInverse {
+		getSource, getDestination = getDestination, getSource
+	}
+
+	// emitCombination sets sum to Σ coefficients[i]·term i. Every row of the matrices has a coefficient of 1, whose term
+	// comes first. getTerm returns a register with the term, and may use scratch for it.
+	emitCombination := func(sum vector, coefficients []int, getTerm func(i int, scratch vector) vector) {
+		first := slices.Index(coefficients, 1)
+		if term := getTerm(first, sum); term != sum {
+			r.move(sum, term)
+		}
+		for i, coefficient := range coefficients {
+			switch {
+			case i == first || coefficient == 0:
+			case coefficient == 1:
+				r.apply(add, sum, sum, getTerm(i, operand))
+			case coefficient == -1:
+				r.apply(subtract, sum, sum, getTerm(i, operand))
+			case coefficient > 0:
+				r.multiplyAdd(sum, getTerm(i, operand), factors[slices.Index(transformFactors, coefficient)])
+			default:
+				r.multiplySubtract(sum, getTerm(i, operand), factors[slices.Index(transformFactors, -coefficient)])
+			}
+		}
+	}
+	emitTile := func() {
+		for y, vertical := range matrix {
+			for x, column := range columns {
+				emitCombination(column, vertical, func(i int, scratch vector) vector {
+					r.load(scratch, getSource(i, x))
+					return scratch
+				})
+			}
+			if isInverse { // Column 1 of outputTransform is all ones, so this adds the bias to every pixel of the row.
+				r.apply(add, columns[1], columns[1], bias)
+			}
+			for x, horizontal := range matrix {
+				emitCombination(result, horizontal, func(i int, _ vector) vector { return columns[i] })
+				r.store(getDestination(y, x), result)
+			}
+		}
+	}
+	r.emitLoop("channelCount", func() {
+		r.loadInteger(rowPairs[0], address{base: planes})
+		r.addInteger(rowPairs[0], r.getArgument("offsetBytes"))
+		for i := 1; i < len(rowPairs); i++ {
+			r.moveRegister(rowPairs[i], rowPairs[i-1])
+			r.addRegister(rowPairs[i], rowStride)
+			r.addRegister(rowPairs[i], rowStride)
+		}
+		if isInverse {
+			r.broadcast(bias, address{base: biases})
+			r.addImmediate(biases, 4)
+		}
+		r.emitLoop("tileCount", func() {
+			emitTile()
+			r.addImmediate(points, vectorBytes)
+			for _, rowPair := range rowPairs {
+				r.addImmediate(rowPair, 4*vectorBytes)
+			}
+		})
+		r.addImmediate(planes, sliceHeaderBytes)
+		r.addImmediate(points, channelBytes-slotBytes)
+	})
+}
+
+var pointArguments = argumentsType{
+	name:     "pointArguments",
+	pointers: []string{"inputs", "outputs", "filters"},
+	integers: []string{"pointCount", "outputBlockCount", "inputCount", "inputBlockCount", "filterGapBytes"},
+}
+
+// getBlockRowCount returns how many rows of a block with 4 columns of accumulators fit the registers.
+func getBlockRowCount(r *routine) int {
+	if r.getTarget().vectorCount < 5*blockSize+1 {
+		return blockSize / 2
+	}
+	return blockSize
+}
+
+// emitMultiplyPoints emits outputs[m][point] = Σ_k filters[point][m/4][k][m%4]·inputs[k][point] for one chunk.
+func emitMultiplyPoints(r *routine) {
+	rowCount := getBlockRowCount(r)
+	accumulators, weights, value := r.allocateVectors(rowCount*chunkTileCount), r.allocateVectors(rowCount), r.allocateVector()
+	inputs, outputs, filters := r.loadArgument("inputs"), r.loadArgument("outputs"), r.loadArgument("filters")
+	input, output, filter, counter := r.allocateRegister(), r.allocateRegister(), r.allocateRegister(), r.allocateRegister()
+	emitBlock := func(firstRow, laneBytes int) {
+		r.setZeros(accumulators)
+		r.moveRegister(input, inputs)
+		r.moveRegister(filter, filters)
+		r.emitLoopWith(counter, "inputCount", func() {
+			for i, weight := range weights {
+				r.broadcast(weight, address{base: filter, displacement: 4 * (firstRow + i)})
+			}
+			for j := range chunkTileCount {
+				r.load(value, address{base: input, displacement: j*vectorBytes + laneBytes})
+				for i, weight := range weights {
+					r.multiplyAdd(accumulators[i*chunkTileCount+j], value, weight)
+				}
+			}
+			r.addImmediate(input, channelBytes)
+			r.addImmediate(filter, 4*blockSize)
+		})
+		for i, accumulator := range accumulators {
+			r.store(address{base: output, displacement: (firstRow+i/chunkTileCount)*channelBytes + i%chunkTileCount*vectorBytes + laneBytes}, accumulator)
+		}
+	}
+	r.emitLoop("pointCount", func() {
+		r.moveRegister(output, outputs)
+		r.emitLoop("outputBlockCount", func() {
+			for firstRow := 0; firstRow < blockSize; firstRow += rowCount {
+				for laneBytes := 0; laneBytes < vectorBytes; laneBytes += 4 * r.getTarget().laneCount {
+					emitBlock(firstRow, laneBytes)
+				}
+			}
+			r.moveRegister(filters, filter)
+			r.addImmediate(output, blockSize*channelBytes)
+		})
+		r.addInteger(filters, r.getArgument("filterGapBytes"))
+		r.addImmediate(inputs, slotBytes)
+		r.addImmediate(outputs, slotBytes)
+	})
+}
+
+// emitCorrelatePoints emits filters[point][m/4][k][m%4] += the sum over the tiles and lanes of a chunk of
+// inputs[k][point]·outputs[m][point].
+func emitCorrelatePoints(r *routine) {
+	rowCount, laneCount := getBlockRowCount(r), r.getTarget().laneCount
+	accumulators, values, gradient := r.allocateVectors(rowCount*blockSize), r.allocateVectors(rowCount), r.allocateVector()
+	inputs, outputs, filters := r.loadArgument("inputs"), r.loadArgument("outputs"), r.loadArgument("filters")
+	input, output := r.allocateRegister(), r.allocateRegister()
+	r.prepareAddPairs()
+	emitBlock := func(firstRow int) {
+		for offset := 0; offset < slotBytes; offset += 4 * laneCount {
+			for i, value := range values {
+				r.load(value, address{base: input, displacement: (firstRow+i)*channelBytes + offset})
+			}
+			for j := range blockSize {
+				r.load(gradient, address{base: output, displacement: j*channelBytes + offset})
+				for i, value := range values {
+					if offset == 0 {
+						r.apply(multiply, accumulators[i*blockSize+j], value, gradient)
+					} else {
+						r.multiplyAdd(accumulators[i*blockSize+j], value, gradient)
+					}
+				}
+			}
+		}
+		for group := range slices.Chunk(accumulators, laneCount) {
+			for distance := 1; distance < laneCount; distance *= 2 {
+				for i := 0; i < laneCount; i += 2 * distance {
+					r.addPairs(group[i], group[i+distance])
+				}
+			}
+			r.load(gradient, address{base: filters})
+			r.apply(add, gradient, gradient, group[0])
+			r.store(address{base: filters}, gradient)
+			r.addImmediate(filters, 4*laneCount)
+		}
+	}
+	r.emitLoop("pointCount", func() {
+		r.moveRegister(output, outputs)
+		r.emitLoop("outputBlockCount", func() {
+			r.moveRegister(input, inputs)
+			r.emitLoop("inputBlockCount", func() {
+				for firstRow := 0; firstRow < blockSize; firstRow += rowCount {
+					emitBlock(firstRow)
+				}
+				r.addImmediate(input, blockSize*channelBytes)
+			})
+			r.addImmediate(output, blockSize*channelBytes)
+		})
+		r.addImmediate(inputs, slotBytes)
+		r.addImmediate(outputs, slotBytes)
+	})
+}

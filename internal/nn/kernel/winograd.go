@@ -1,0 +1,192 @@
+package kernel
+
+import (
+	"fmt"
+	"sync"
+	"unsafe"
+)
+
+// Winograd's F(4×4, 3×3) computes a tile of 4×4 pixels from 36 products per pair of channels instead of 144. A chunk of 4
+// adjacent tiles is transformed to 36 points per channel, multiplied point by point with the transformed filters, and
+// transformed back. journal/training-kernels.md has the measurements.
+const (
+	// TapCount is the number of weights in a 3×3 filter.
+	TapCount = 9
+
+	tileSize       = 4
+	pointCount     = 36
+	chunkTileCount = 4
+	blockSize      = 4
+	// The points of a channel have one spare slot. The products of a point overwrite the inputs of the previous point,
+	// which are still in the L1 cache.
+	channelVectorCount = (pointCount + 1) * chunkTileCount
+	// minWinogradChannelCount is the number of inputs or outputs below which the transforms cost more than they save.
+	minWinogradChannelCount = 3
+)
+
+var transformFactors = [...]float32{2, 4, 5, 8}
+
+// filterTransform is the Kronecker square of the filter matrix G, with the shape [point][tap].
+var filterTransform = func() (product [pointCount * TapCount]float32) {
+	matrix := [6][3]float32{{1. / 4, 0, 0}, {-1. / 6, -1. / 6, -1. / 6}, {-1. / 6, 1. / 6, -1. / 6}, {1. / 24, 1. / 12, 1. / 6}, {1. / 24, -1. / 12, 1. / 6}, {0, 0, 1}}
+	for i := range product {
+		point, tap := i/TapCount, i%TapCount
+		product[i] = matrix[point/6][tap/3] * matrix[point%6][tap%3]
+	}
+	return product
+}()
+
+// Filters is a strided view of 3×3 filters. The weight of output m, input k and row-major tap t is
+// Values[FirstTap + m*OutputStride + k*InputStride + t*TapStride].
+type Filters struct {
+	Values                                         []float32
+	FirstTap, OutputStride, InputStride, TapStride int
+}
+
+// winogradScratch comes from a pool, so that all layers that run on one processor share one cached copy.
+type winogradScratch struct {
+	points, filters []Vector
+	zeros           []float32
+	// filterTaps and filterPoints are views of filters, each with the shape [output/4][input][output%4].
+	filterTaps   [TapCount][]Vector
+	filterPoints [pointCount][]Vector
+	filterShape  Shape
+}
+
+var winogradScratchPool = sync.Pool{New: func() any { return new(winogradScratch) }}
+
+func getWinogradScratch(channelCount, filterCount int) *winogradScratch {
+	s := winogradScratchPool.Get().(*winogradScratch)
+	if len(s.zeros) < channelCount {
+		s.points, s.zeros = make([]Vector, channelCount*channelVectorCount), make([]float32, channelCount)
+	}
+	vectorCount := divideRoundingUp(filterCount, LaneCount)
+	if len(s.filters) < (TapCount+pointCount)*vectorCount {
+		s.filters = make([]Vector, (TapCount+pointCount)*vectorCount)
+	}
+	for point := range s.filterPoints {
+		s.filterPoints[point] = s.filters[point*vectorCount:]
+	}
+	for tap := range s.filterTaps {
+		s.filterTaps[tap] = s.filters[(pointCount+tap)*vectorCount:]
+	}
+	s.filterShape = NewFlatShape(vectorCount)
+	return s
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
+
+// CanUseWinograd reports whether ConvolveWinograd and CorrelateWinograd apply to a layer and are faster than the direct
+// Multiply and Correlate, which are their reference.
+func CanUseWinograd(inputCount, outputCount int, shape Shape) bool {
+	return active != nil && min(inputCount, outputCount) >= minWinogradChannelCount &&
+		shape.RowCount%tileSize == 0 && shape.ColumnCount%(tileSize*chunkTileCount) == 0
+}
+
+func checkWinogradOperands(inputs, outputs [][]Vector, shape Shape) {
+	if !CanUseWinograd(len(inputs), len(outputs), shape) {
+		panic(fmt.Sprintf("kernel: no Winograd convolution for %d inputs, %d outputs and shape %+v", len(inputs), len(outputs), shape))
+	}
+	shape.checkOperands(outputs)
+	for _, input := range inputs {
+		checkLength("an input", len(input), (shape.RowCount+1)*shape.RowStride+shape.ColumnCount+2)
+	}
+}
+
+// iterateChunks yields the offset in bytes of each chunk's first pixel.
+func (s Shape) iterateChunks(yield func(int) bool) {
+	for row := 0; row < s.RowCount; row += tileSize {
+		for column := 0; column < s.ColumnCount; column += tileSize * chunkTileCount {
+			if !yield((row*s.RowStride + column) * vectorBytes) {
+				return
+			}
+		}
+	}
+}
+
+// transformChunk runs one of the three transforms between planes and points.
+func transformChunk(transform routine, planes [][]Vector, points []Vector, biases []float32, offsetBytes int, shape Shape) {
+	arguments := transformArguments{
+		planes: unsafe.Pointer(&planes[0]), factors: unsafe.Pointer(&transformFactors), biases: unsafe.Pointer(unsafe.SliceData(biases)),
+		rowStrideBytes: shape.RowStride * vectorBytes, channelCount: len(planes), tileCount: chunkTileCount,
+	}
+	for lane := 0; lane < LaneCount; lane += active.laneCount {
+		arguments.points, arguments.offsetBytes = unsafe.Pointer(&points[0][lane]), offsetBytes+lane*floatBytes
+		callRoutine(transform, unsafe.Pointer(&arguments))
+	}
+}
+
+// ConvolveWinograd sets outputs to the 3×3 convolution of inputs, plus biases unless they are nil. An input starts one row
+// and one column before its first pixel. CanUseWinograd must hold.
+func ConvolveWinograd(outputs, inputs [][]Vector, filters Filters, biases []float32, shape Shape) {
+	checkWinogradOperands(inputs, outputs, shape)
+	blockCount := divideRoundingUp(len(outputs), blockSize)
+	filterCount := blockCount * blockSize * len(inputs)
+	s := getWinogradScratch(max(len(inputs), blockCount*blockSize), filterCount)
+	defer winogradScratchPool.Put(s)
+	if biases == nil {
+		biases = s.zeros
+	}
+	checkLength("biases", len(biases), len(outputs))
+	s.packFilters(filters, len(inputs), len(outputs))
+	Multiply(s.filterPoints[:], s.filterTaps[:], Matrix[float32]{filterTransform[:], TapCount, 1}, nil, s.filterShape)
+	arguments := pointArguments{
+		inputs: unsafe.Pointer(&s.points[chunkTileCount]), outputs: unsafe.Pointer(&s.points[0]), filters: unsafe.Pointer(&s.filters[0]),
+		pointCount: pointCount, outputBlockCount: blockCount, inputCount: len(inputs), filterGapBytes: s.filterShape.ColumnCount*vectorBytes - filterCount*floatBytes,
+	}
+	for offsetBytes := range shape.iterateChunks {
+		transformChunk(active.transformInput, inputs, s.points[chunkTileCount:], nil, offsetBytes, shape)
+		callRoutine(active.multiplyPoints, unsafe.Pointer(&arguments))
+		transformChunk(active.transformOutput, outputs, s.points, biases, offsetBytes, shape)
+	}
+}
+
+// packFilters fills filterTaps. The outputs that pad the last block get zeros.
+func (s *winogradScratch) packFilters(filters Filters, inputCount, outputCount int) {
+	for tap, vectors := range &s.filterTaps {
+		packed := Flatten(vectors[:s.filterShape.ColumnCount])
+		clear(packed)
+		for output := range outputCount {
+			source, destination := filters.FirstTap+tap*filters.TapStride+output*filters.OutputStride, getPackedIndex(output, inputCount)
+			for input := range inputCount {
+				packed[destination+input*blockSize] = filters.Values[source+input*filters.InputStride]
+			}
+		}
+	}
+}
+
+// getPackedIndex returns the index of an output's first input in the shape [output/4][input][output%4].
+func getPackedIndex(output, inputCount int) int {
+	return output/blockSize*blockSize*inputCount + output%blockSize
+}
+
+// CorrelateWinograd adds the gradient of ConvolveWinograd's filters, summed over the lanes, to gradients.
+func CorrelateWinograd(gradients Filters, inputs, outputGradients [][]Vector, shape Shape) {
+	checkWinogradOperands(inputs, outputGradients, shape)
+	inputBlockCount, outputBlockCount := divideRoundingUp(len(inputs), blockSize), divideRoundingUp(len(outputGradients), blockSize)
+	paddedInputCount, paddedOutputCount := inputBlockCount*blockSize, outputBlockCount*blockSize
+	s := getWinogradScratch(paddedInputCount+paddedOutputCount, paddedInputCount*paddedOutputCount)
+	defer winogradScratchPool.Put(s)
+	// The channels that pad a block hold stale values. Their sums are separate lanes, which are never read.
+	outputPoints := s.points[paddedInputCount*channelVectorCount:]
+	clear(s.filters[:pointCount*s.filterShape.ColumnCount])
+	arguments := pointArguments{
+		inputs: unsafe.Pointer(&s.points[0]), outputs: unsafe.Pointer(&outputPoints[0]), filters: unsafe.Pointer(&s.filters[0]),
+		pointCount: pointCount, outputBlockCount: outputBlockCount, inputBlockCount: inputBlockCount,
+	}
+	for offsetBytes := range shape.iterateChunks {
+		transformChunk(active.transformInput, inputs, s.points, nil, offsetBytes, shape)
+		transformChunk(active.transformGradient, outputGradients, outputPoints, nil, offsetBytes, shape)
+		callRoutine(active.correlatePoints, unsafe.Pointer(&arguments))
+	}
+	Multiply(s.filterTaps[:], s.filterPoints[:], Matrix[float32]{filterTransform[:], 1, TapCount}, nil, s.filterShape)
+	for tap, vectors := range &s.filterTaps {
+		packed := Flatten(vectors)
+		for output := range outputGradients {
+			source, destination := getPackedIndex(output, paddedInputCount), gradients.FirstTap+tap*gradients.TapStride+output*gradients.OutputStride
+			for input := range inputs {
+				gradients.Values[destination+input*gradients.InputStride] += packed[source+input*blockSize]
+			}
+		}
+	}
+}
