@@ -51,7 +51,7 @@ func (c *Convolution) Forward(output, input Tensor) {
 		return
 	}
 	c.setOperands(input, output)
-	weights := kernel.Matrix[float32]{Values: c.Weights.Values, OutputStride: 1, InputStride: c.OutputCount}
+	weights := kernel.Matrix{Values: c.Weights.Values, OutputStride: 1, InputStride: c.OutputCount}
 	kernel.Multiply(c.planes, c.taps, weights, biases, input[0].getShape())
 }
 
@@ -72,7 +72,7 @@ func (c *Convolution) BackwardInput(inputGradient, outputGradient Tensor) {
 			c.taps = append(c.taps, plane.getTap(TapCount-1-tap))
 		}
 	}
-	weights := kernel.Matrix[float32]{Values: c.Weights.Values, OutputStride: TapCount * c.OutputCount, InputStride: 1}
+	weights := kernel.Matrix{Values: c.Weights.Values, OutputStride: TapCount * c.OutputCount, InputStride: 1}
 	kernel.Multiply(c.planes, c.taps, weights, nil, outputGradient[0].getShape())
 }
 

@@ -1,24 +1,31 @@
 package nn
 
-import "github.com/sketchmix/sketchmix/internal/nn/kernel"
+import (
+	"slices"
 
-// poolChannelCount is the number of channels that RegionPool processes at once.
-const poolChannelCount = 4
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
+)
 
 // RegionPool is a leaky ReLU, followed by the weighted mean and standard deviation of each channel within each region of
 // each image. Statistics have the shape [2][channel][region]: all means, then all deviations.
 // It keeps no state between calls, so one RegionPool serves all layers of one width.
 type RegionPool struct {
 	channelCount, regionCount int
-	slope                     float32
-	scratch                   Tensor
-	regions, planes           [][]Vector // Reused operand lists.
+	pooling                   kernel.Pooling
+	// discarded and zeros stand for every channel of a nil output and of a nil output gradient.
+	discarded, zeros         Tensor
+	outputs, outputGradients [][]Vector // Reused operand lists.
 }
 
 // NewRegionPool returns a layer for planes of size×size pixels. slope is that of the leaky ReLU: it may be negative, and
 // 1 pools the input itself.
 func NewRegionPool(channelCount, regionCount, size int, slope float32) *RegionPool {
-	return &RegionPool{channelCount: channelCount, regionCount: regionCount, slope: slope, scratch: NewTensor(2*poolChannelCount+1, size)}
+	return &RegionPool{
+		channelCount: channelCount, regionCount: regionCount,
+		// The kernels treat a plane as one run of vectors. The border between its rows is 0 in every operand and result.
+		pooling:   kernel.Pooling{Slope: slope, PixelCount: size * (size + 1)},
+		discarded: slices.Repeat(NewTensor(1, size), channelCount), zeros: slices.Repeat(NewTensor(1, size), channelCount),
+	}
 }
 
 // GetStatisticCount returns the length of a slice of statistics.
@@ -28,23 +35,12 @@ func (p *RegionPool) GetStatisticCount() int { return 2 * p.channelCount * p.reg
 // to 1 in each image, or to less in an empty region. A deviation is sqrt(variance + 1e-4).
 func (p *RegionPool) Forward(statistics []Vector, output, input, regions Tensor) {
 	const epsilon = 1e-4
-	means, deviations := p.splitStatistics(statistics)
-	shape := input[0].getShape()
-	p.regions = regions.appendPixels(p.regions[:0])
-	for first := 0; first < p.channelCount; first += poolChannelCount {
-		count := min(poolChannelCount, p.channelCount-first)
-		activations, squares := p.scratch[:count], p.scratch[poolChannelCount:][:count]
-		if output != nil {
-			activations = output[first:][:count]
-		}
-		for i, plane := range activations {
-			kernel.Activate(plane.getPixels(), input[first+i].getPixels(), Broadcast(1), Vector{}, p.slope, shape)
-			squares[i].SetProduct(plane, plane)
-		}
-		p.planes = squares.appendPixels(activations.appendPixels(p.planes[:0]))
-		kernel.Correlate(means[first*p.regionCount:], 1, p.regionCount, p.regions, p.planes[:count], shape)
-		kernel.Correlate(deviations[first*p.regionCount:], 1, p.regionCount, p.regions, p.planes[count:], shape)
+	if output == nil {
+		output = p.discarded
 	}
+	p.setOperands(output, input, regions)
+	p.pooling.Forward(statistics, p.outputs)
+	means, deviations := p.splitStatistics(statistics)
 	kernel.ConvertToDeviations(deviations, means, epsilon, kernel.NewFlatShape(len(means)))
 }
 
@@ -54,25 +50,17 @@ func (p *RegionPool) Backward(inputGradient, outputGradient Tensor, statisticGra
 	means, deviations := p.splitStatistics(statistics)
 	shiftWeights, scaleWeights := p.splitStatistics(statisticGradients)
 	kernel.ConvertToDeviationsBackward(shiftWeights, scaleWeights, means, deviations, kernel.NewFlatShape(len(means)))
-	shape := input[0].getShape()
-	p.regions, p.planes = regions.appendPixels(p.regions[:0]), p.scratch.appendPixels(p.planes[:0])
-	for first := 0; first < p.channelCount; first += poolChannelCount {
-		count := min(poolChannelCount, p.channelCount-first)
-		shifts, scales, activation := p.planes[:count], p.planes[poolChannelCount:][:count], p.planes[2*poolChannelCount]
-		kernel.MultiplyLanes(shifts, p.regions, kernel.Matrix[Vector]{Values: shiftWeights[first*p.regionCount:], OutputStride: p.regionCount, InputStride: 1}, shape)
-		kernel.MultiplyLanes(scales, p.regions, kernel.Matrix[Vector]{Values: scaleWeights[first*p.regionCount:], OutputStride: p.regionCount, InputStride: 1}, shape)
-		for i := range count {
-			gradient, pixels := inputGradient[first+i], input[first+i].getPixels()
-			if outputGradient == nil {
-				gradient.Clear()
-			} else {
-				gradient.Set(outputGradient[first+i])
-			}
-			kernel.Activate(activation, pixels, Broadcast(1), Vector{}, p.slope, shape)
-			kernel.AddAffine(gradient.getPixels(), activation, scales[i], shifts[i], shape)
-			kernel.ActivateBackward(gradient.getPixels(), pixels, Broadcast(1), Vector{}, p.slope, shape)
-		}
+	if outputGradient == nil {
+		outputGradient = p.zeros
 	}
+	p.setOperands(inputGradient, input, regions)
+	p.outputGradients = outputGradient.appendPixels(p.outputGradients[:0])
+	p.pooling.Backward(p.outputs, p.outputGradients, statisticGradients)
+}
+
+func (p *RegionPool) setOperands(output, input, regions Tensor) {
+	p.outputs = output.appendPixels(p.outputs[:0])
+	p.pooling.Inputs, p.pooling.Regions = input[:p.channelCount].appendPixels(p.pooling.Inputs[:0]), regions[:p.regionCount].appendPixels(p.pooling.Regions[:0])
 }
 
 func (p *RegionPool) splitStatistics(statistics []Vector) (means, deviations []Vector) {

@@ -24,13 +24,13 @@ func NewProjection(weights []float32, inputCount int) *Projection {
 // Forward sets output to the projection of input.
 func (p *Projection) Forward(output, input []Vector) {
 	shape := p.setOperands(input, output)
-	kernel.Multiply(p.outputs, p.inputs, kernel.Matrix[float32]{Values: p.weights, OutputStride: p.inputCount, InputStride: 1}, nil, shape)
+	kernel.Multiply(p.outputs, p.inputs, kernel.Matrix{Values: p.weights, OutputStride: p.inputCount, InputStride: 1}, nil, shape)
 }
 
 // Backward sets inputGradient.
 func (p *Projection) Backward(inputGradient, outputGradient []Vector) {
 	shape := p.setOperands(inputGradient, outputGradient)
-	kernel.Multiply(p.inputs, p.outputs, kernel.Matrix[float32]{Values: p.weights, OutputStride: 1, InputStride: p.inputCount}, nil, shape)
+	kernel.Multiply(p.inputs, p.outputs, kernel.Matrix{Values: p.weights, OutputStride: 1, InputStride: p.inputCount}, nil, shape)
 }
 
 func (p *Projection) setOperands(input, output []Vector) kernel.Shape {

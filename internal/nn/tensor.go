@@ -173,7 +173,7 @@ func (p Plane) SetFiltered(source Plane, filter *[TapCount]float32) {
 	for tap := range taps {
 		taps[tap] = source.getTap(tap)
 	}
-	kernel.Multiply([][]Vector{p.getPixels()}, taps[:], kernel.Matrix[float32]{Values: filter[:], InputStride: 1}, nil, p.getShape())
+	kernel.Multiply([][]Vector{p.getPixels()}, taps[:], kernel.Matrix{Values: filter[:], InputStride: 1}, nil, p.getShape())
 }
 
 // SumMoments returns, per image, the sums of p and of p·other over the pixels.

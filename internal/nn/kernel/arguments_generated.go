@@ -67,3 +67,18 @@ type pointArguments struct {
 	inputBlockCount  int
 	filterGapBytes   int
 }
+
+type poolArguments struct {
+	inputs           unsafe.Pointer
+	outputs          unsafe.Pointer
+	outputGradients  unsafe.Pointer
+	regions          unsafe.Pointer
+	statistics       unsafe.Pointer
+	slope            unsafe.Pointer
+	startBytes       int
+	endBytes         int
+	lastChannelBytes int
+	regionCount      int
+	channelStepBytes int
+	secondHalfBytes  int
+}

@@ -8,7 +8,6 @@ const (
 	combineKind elementwiseKind = iota
 	rampKind
 	productKind
-	addAffineKind
 	momentsKind
 	activateKind
 	activateBackwardKind
@@ -47,11 +46,6 @@ func Ramp(output, input []Vector, scale, shift Vector, low, high float32, shape 
 // SetProduct sets output = left·right.
 func SetProduct(output, left, right []Vector, shape Shape) {
 	applyElementwise(productKind, shape, [][]Vector{output, left, right}, nil)
-}
-
-// AddAffine adds input·scales + shifts to output.
-func AddAffine(output, input, scales, shifts []Vector, shape Shape) {
-	applyElementwise(addAffineKind, shape, [][]Vector{output, input, scales, shifts}, nil)
 }
 
 // SumMoments returns the sums of left and of left·right over the pixels.

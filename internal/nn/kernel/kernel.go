@@ -108,8 +108,8 @@ type tile struct {
 type instructionSet struct {
 	name                                               string
 	laneCount                                          int
-	multiplyTiles, multiplyLanesTiles, correlateTiles  []tile
-	addLaneSums                                        routine
+	multiplyTiles, correlateTiles, poolTiles           []tile
+	addLaneSums, poolBackward                          routine
 	transformInput, transformGradient, transformOutput routine
 	multiplyPoints, correlatePoints                    routine
 	elementwise                                        [elementwiseKindCount]routine

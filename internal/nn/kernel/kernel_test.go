@@ -47,21 +47,26 @@ func (c *testCase) createPositiveOperand() []Vector {
 	return operand
 }
 
-func (c *testCase) createOperands(maxCount int) [][]Vector {
-	operands := make([][]Vector, 1+c.random.IntN(maxCount))
+func (c *testCase) createOperands(count int) [][]Vector {
+	operands := make([][]Vector, count)
 	for i := range operands {
 		operands[i] = c.createOperand()
 	}
 	return operands
 }
 
-// createMatrix returns a row-major or a column-major matrix.
-func (c *testCase) createMatrix(outputCount, inputCount int) Matrix[Vector] {
-	values := c.createVectors(outputCount * inputCount)
-	if c.random.IntN(2) == 0 {
-		return Matrix[Vector]{values, inputCount, 1}
+// createMatrix returns a row-major or a column-major matrix of vectors.
+func (c *testCase) createMatrix(rowCount, columnCount int) (values []Vector, rowStride, columnStride int) {
+	if values = c.createVectors(rowCount * columnCount); c.random.IntN(2) == 0 {
+		return values, columnCount, 1
 	}
-	return Matrix[Vector]{values, 1, outputCount}
+	return values, 1, rowCount
+}
+
+func (c *testCase) createPooling() (pooling *Pooling, statistics []Vector) {
+	c.shape = NewFlatShape(4 * (1 + c.random.IntN(25)))
+	pooling = &Pooling{Inputs: c.createOperands(1 + c.random.IntN(3)), Regions: c.createOperands(1 + c.random.IntN(14)), Slope: -0.5, PixelCount: c.shape.ColumnCount}
+	return pooling, c.createVectors(2*len(pooling.Inputs)*len(pooling.Regions) + 1)
 }
 
 func (c *testCase) recordSums(first, second Vector) {
@@ -70,18 +75,23 @@ func (c *testCase) recordSums(first, second Vector) {
 
 var kernelCalls = map[string]func(c *testCase){
 	"Multiply": func(c *testCase) {
-		outputs, inputs := c.createOperands(9), c.createOperands(12)
-		weights, biases := c.createMatrix(len(outputs), len(inputs)), [][]float32{nil, Flatten(c.createVectors(1))}[c.random.IntN(2)]
-		Multiply(outputs, inputs, Matrix[float32]{Flatten(weights.Values), weights.OutputStride, weights.InputStride}, biases, c.shape)
+		outputs, inputs := c.createOperands(1+c.random.IntN(9)), c.createOperands(1+c.random.IntN(12))
+		weights, outputStride, inputStride := c.createMatrix(len(outputs), len(inputs))
+		biases := [][]float32{nil, Flatten(c.createVectors(1))}[c.random.IntN(2)]
+		Multiply(outputs, inputs, Matrix{Flatten(weights), outputStride, inputStride}, biases, c.shape)
 	},
-	"MultiplyLanes": func(c *testCase) {
-		outputs, inputs := c.createOperands(9), c.createOperands(9)
-		MultiplyLanes(outputs, inputs, c.createMatrix(len(outputs), len(inputs)), c.shape)
+	"Pooling.Forward": func(c *testCase) {
+		pooling, statistics := c.createPooling()
+		pooling.Forward(statistics, c.createOperands(len(pooling.Inputs)))
+	},
+	"Pooling.Backward": func(c *testCase) {
+		pooling, weights := c.createPooling()
+		pooling.Backward(c.createOperands(len(pooling.Inputs)), c.createOperands(len(pooling.Inputs)), weights)
 	},
 	"Correlate": func(c *testCase) {
-		lefts, rights := c.createOperands(10), c.createOperands(8)
-		results := c.createMatrix(len(lefts), len(rights))
-		Correlate(results.Values, results.OutputStride, results.InputStride, lefts, rights, c.shape)
+		lefts, rights := c.createOperands(1+c.random.IntN(10)), c.createOperands(1+c.random.IntN(8))
+		results, leftStride, rightStride := c.createMatrix(len(lefts), len(rights))
+		Correlate(results, leftStride, rightStride, lefts, rights, c.shape)
 	},
 	"AddLaneSums": func(c *testCase) { AddLaneSums(Flatten(c.createVectors(4))[:c.random.IntN(60)], c.createVectors(60)) },
 	"Combine": func(c *testCase) {
@@ -91,9 +101,6 @@ var kernelCalls = map[string]func(c *testCase){
 		Ramp(c.createOperand(), c.createOperand(), c.createConstant(), c.createConstant(), -0.2, 0.6, c.shape)
 	},
 	"SetProduct": func(c *testCase) { SetProduct(c.createOperand(), c.createOperand(), c.createOperand(), c.shape) },
-	"AddAffine": func(c *testCase) {
-		AddAffine(c.createOperand(), c.createOperand(), c.createOperand(), c.createOperand(), c.shape)
-	},
 	"SumMoments": func(c *testCase) { c.recordSums(SumMoments(c.createOperand(), c.createOperand(), c.shape)) },
 	"Activate": func(c *testCase) {
 		Activate(c.createOperand(), c.createOperand(), c.createConstant(), c.createConstant(), 2*c.random.Float32()-1, c.shape)
@@ -147,7 +154,7 @@ func TestShortOperandPanics(t *testing.T) {
 	long, short, shape := make([]Vector, 9), make([]Vector, 8), Shape{RowCount: 2, ColumnCount: 4, RowStride: 5}
 	require.PanicsWithValue(t, "kernel: an operand has length 8, expected at least 9", func() { SetProduct(long, long, short, shape) })
 	require.PanicsWithValue(t, "kernel: weights has length 1, expected at least 2", func() {
-		Multiply([][]Vector{long}, [][]Vector{long, long}, Matrix[float32]{make([]float32, 1), 1, 1}, nil, shape)
+		Multiply([][]Vector{long}, [][]Vector{long, long}, Matrix{make([]float32, 1), 1, 1}, nil, shape)
 	})
 }
 

@@ -3,14 +3,14 @@ package kernel
 import "unsafe"
 
 // Matrix is a strided view: the element for output m and input k is Values[m*OutputStride + k*InputStride].
-type Matrix[Element float32 | Vector] struct {
-	Values                    []Element
+type Matrix struct {
+	Values                    []float32
 	OutputStride, InputStride int
 }
 
-func (m Matrix[Element]) checkSize(outputCount, inputCount int) {
-	checkLength("a weight stride", min(m.OutputStride, m.InputStride), 0)
-	checkLength("weights", len(m.Values), (outputCount-1)*m.OutputStride+(inputCount-1)*m.InputStride+1)
+func checkStrides(name string, length, rowCount, rowStride, columnCount, columnStride int) {
+	checkLength("a stride", min(rowStride, columnStride), 0)
+	checkLength(name, length, (rowCount-1)*rowStride+(columnCount-1)*columnStride+1)
 }
 
 // zeroBiases has one entry for each row of the tallest tile.
@@ -18,10 +18,10 @@ var zeroBiases [8]float32
 
 // Multiply sets outputs[m][p] = biases[m] + Σ_k weights[m,k]·inputs[k][p] for each pixel p. Nil biases count as 0.
 // Inputs may overlap one another, which makes a convolution of shifted views, but must not overlap an output.
-func Multiply(outputs, inputs [][]Vector, weights Matrix[float32], biases []float32, shape Shape) {
+func Multiply(outputs, inputs [][]Vector, weights Matrix, biases []float32, shape Shape) {
 	shape.checkOperands(outputs)
 	shape.checkOperands(inputs)
-	weights.checkSize(len(outputs), len(inputs))
+	checkStrides("weights", len(weights.Values), len(outputs), weights.OutputStride, len(inputs), weights.InputStride)
 	if biases != nil {
 		checkLength("biases", len(biases), len(outputs))
 	}
@@ -29,40 +29,23 @@ func Multiply(outputs, inputs [][]Vector, weights Matrix[float32], biases []floa
 		multiplyReference(outputs, inputs, weights, biases, shape)
 		return
 	}
-	multiplyTiles(active.multiplyTiles, outputs, inputs, weights, biases, shape)
-}
-
-// MultiplyLanes is Multiply with a separate weight in each lane and no biases.
-func MultiplyLanes(outputs, inputs [][]Vector, weights Matrix[Vector], shape Shape) {
-	shape.checkOperands(outputs)
-	shape.checkOperands(inputs)
-	weights.checkSize(len(outputs), len(inputs))
-	if active == nil {
-		multiplyLanesReference(outputs, inputs, weights, shape)
-		return
-	}
-	multiplyTiles(active.multiplyLanesTiles, outputs, inputs, weights, nil, shape)
-}
-
-func multiplyTiles[Element float32 | Vector](tiles []tile, outputs, inputs [][]Vector, weights Matrix[Element], biases []float32, shape Shape) {
 	const stripVectorCount = 512 // Input vectors in a strip of rows, which stays in the L1 cache for all outputs.
-	elementBytes := int(unsafe.Sizeof(weights.Values[0]))
 	arguments := multiplyArguments{
 		inputs: unsafe.Pointer(&inputs[0]), inputCount: len(inputs), biases: unsafe.Pointer(&zeroBiases), rowGapBytes: shape.getRowGapBytes(),
-		inputStrideBytes: weights.InputStride * elementBytes, outputStrideBytes: weights.OutputStride * elementBytes,
+		inputStrideBytes: weights.InputStride * floatBytes, outputStrideBytes: weights.OutputStride * floatBytes,
 	}
 	stripRowCount := max(1, stripVectorCount/(len(inputs)*shape.ColumnCount))
 	for row := 0; row < shape.RowCount; row += stripRowCount {
 		arguments.rowCount = min(stripRowCount, shape.RowCount-row)
 		for output := 0; output < len(outputs); {
-			selected := selectTile(tiles, len(outputs)-output, shape.ColumnCount)
+			selected := selectTile(active.multiplyTiles, len(outputs)-output, shape.ColumnCount)
 			arguments.outputs, arguments.tileCount = unsafe.Pointer(&outputs[output]), shape.ColumnCount/selected.columnCount
+			arguments.weights = unsafe.Pointer(&weights.Values[output*weights.OutputStride])
 			if biases != nil {
 				arguments.biases = unsafe.Pointer(&biases[output])
 			}
 			for laneBytes := 0; laneBytes < vectorBytes; laneBytes += active.laneCount * floatBytes {
 				arguments.offsetBytes = row*shape.RowStride*vectorBytes + laneBytes
-				arguments.weights = unsafe.Add(unsafe.Pointer(&weights.Values[output*weights.OutputStride]), laneBytes%elementBytes)
 				callRoutine(selected.routine, unsafe.Pointer(&arguments))
 			}
 			output += selected.rowCount
@@ -75,7 +58,7 @@ func multiplyTiles[Element float32 | Vector](tiles []tile, outputs, inputs [][]V
 func Correlate(results []Vector, leftStride, rightStride int, lefts, rights [][]Vector, shape Shape) {
 	shape.checkOperands(lefts)
 	shape.checkOperands(rights)
-	Matrix[Vector]{results, leftStride, rightStride}.checkSize(len(lefts), len(rights))
+	checkStrides("results", len(results), len(lefts), leftStride, len(rights), rightStride)
 	if active == nil {
 		correlateReference(results, leftStride, rightStride, lefts, rights, shape)
 		return

@@ -2,7 +2,7 @@ package kernel
 
 import "math"
 
-func multiplyReference(outputs, inputs [][]Vector, weights Matrix[float32], biases []float32, shape Shape) {
+func multiplyReference(outputs, inputs [][]Vector, weights Matrix, biases []float32, shape Shape) {
 	for m, output := range outputs {
 		for pixel := range shape.iterateIndices {
 			var sum Vector
@@ -20,14 +20,40 @@ func multiplyReference(outputs, inputs [][]Vector, weights Matrix[float32], bias
 	}
 }
 
-func multiplyLanesReference(outputs, inputs [][]Vector, weights Matrix[Vector], shape Shape) {
-	for m, output := range outputs {
-		for pixel := range shape.iterateIndices {
-			var sum Vector
-			for k, input := range inputs {
-				sum.addProduct(&weights.Values[m*weights.OutputStride+k*weights.InputStride], &input[pixel])
+func poolReference(p *Pooling, statistics []Vector, outputs [][]Vector) {
+	sums, squareSums := statistics, statistics[len(p.Inputs)*len(p.Regions):]
+	for channel, input := range p.Inputs {
+		for pixel := range p.PixelCount {
+			var activation, square Vector
+			for lane, value := range &input[pixel] {
+				activation[lane] = max(value, value*p.Slope)
 			}
-			output[pixel] = sum
+			outputs[channel][pixel] = activation
+			square.addProduct(&activation, &activation)
+			for i, region := range p.Regions {
+				sums[channel*len(p.Regions)+i].addProduct(&region[pixel], &activation)
+				squareSums[channel*len(p.Regions)+i].addProduct(&region[pixel], &square)
+			}
+		}
+	}
+}
+
+func poolBackwardReference(p *Pooling, inputGradients, outputGradients [][]Vector, weights []Vector) {
+	shifts, scales := weights, weights[len(p.Inputs)*len(p.Regions):]
+	for channel, input := range p.Inputs {
+		for pixel := range p.PixelCount {
+			gradient, scale := outputGradients[channel][pixel], Vector{}
+			for i, region := range p.Regions {
+				gradient.addProduct(&region[pixel], &shifts[channel*len(p.Regions)+i])
+				scale.addProduct(&region[pixel], &scales[channel*len(p.Regions)+i])
+			}
+			for lane, value := range &input[pixel] {
+				gradient[lane] += scale[lane] * max(value, value*p.Slope)
+				if value <= 0 {
+					gradient[lane] *= p.Slope
+				}
+			}
+			inputGradients[channel][pixel] = gradient
 		}
 	}
 }
@@ -81,8 +107,6 @@ func computeElement(kind elementwiseKind, operands *[4]*float32, constants *[7]f
 		*output = min(max(affine, constants[2]), constants[3])
 	case productKind:
 		*output = *input * *operands[2]
-	case addAffineKind:
-		*output += *input**operands[2] + *operands[3]
 	case momentsKind:
 		return *operands[0], *operands[0] * *operands[1]
 	case activateKind:

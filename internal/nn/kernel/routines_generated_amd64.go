@@ -5,54 +5,54 @@ package kernel
 import "unsafe"
 
 var instructionSetAVX512 = instructionSet{
-	name:               "AVX512",
-	laneCount:          16,
-	multiplyTiles:      []tile{{4, 4, 0}, {3, 8, 1}, {1, 8, 2}, {4, 1, 3}, {1, 1, 4}},
-	multiplyLanesTiles: []tile{{4, 4, 5}, {3, 8, 6}, {1, 8, 7}, {4, 1, 8}, {1, 1, 9}},
-	correlateTiles:     []tile{{4, 4, 10}, {1, 8, 11}, {8, 1, 12}, {1, 1, 13}},
-	addLaneSums:        14,
-	transformInput:     15,
-	transformGradient:  16,
-	transformOutput:    17,
-	multiplyPoints:     18,
-	correlatePoints:    19,
+	name:              "AVX512",
+	laneCount:         16,
+	multiplyTiles:     []tile{{4, 4, 0}, {3, 8, 1}, {1, 8, 2}, {4, 1, 3}, {1, 1, 4}},
+	poolTiles:         []tile{{8, 1, 5}, {4, 1, 6}, {1, 1, 7}},
+	correlateTiles:    []tile{{4, 4, 8}, {1, 8, 9}, {8, 1, 10}, {1, 1, 11}},
+	addLaneSums:       12,
+	poolBackward:      13,
+	transformInput:    14,
+	transformGradient: 15,
+	transformOutput:   16,
+	multiplyPoints:    17,
+	correlatePoints:   18,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           20,
-		rampKind:              21,
-		productKind:           22,
-		addAffineKind:         23,
-		momentsKind:           24,
-		activateKind:          25,
-		activateBackwardKind:  26,
-		deviationKind:         27,
-		deviationBackwardKind: 28,
-		adamKind:              29,
+		combineKind:           19,
+		rampKind:              20,
+		productKind:           21,
+		momentsKind:           22,
+		activateKind:          23,
+		activateBackwardKind:  24,
+		deviationKind:         25,
+		deviationBackwardKind: 26,
+		adamKind:              27,
 	},
 }
 
 var instructionSetAVX2 = instructionSet{
-	name:               "AVX2",
-	laneCount:          8,
-	multiplyTiles:      []tile{{3, 4, 30}, {2, 4, 31}, {1, 8, 32}, {4, 1, 33}, {1, 1, 34}},
-	multiplyLanesTiles: []tile{{3, 4, 35}, {2, 4, 36}, {1, 8, 37}, {4, 1, 38}, {1, 1, 39}},
-	correlateTiles:     []tile{{3, 4, 40}, {2, 4, 41}, {1, 8, 42}, {8, 1, 43}, {1, 1, 44}},
-	addLaneSums:        45,
-	transformInput:     46,
-	transformGradient:  47,
-	transformOutput:    48,
-	multiplyPoints:     49,
-	correlatePoints:    50,
+	name:              "AVX2",
+	laneCount:         8,
+	multiplyTiles:     []tile{{3, 4, 28}, {2, 4, 29}, {1, 8, 30}, {4, 1, 31}, {1, 1, 32}},
+	poolTiles:         []tile{{4, 1, 33}, {1, 1, 34}},
+	correlateTiles:    []tile{{3, 4, 35}, {2, 4, 36}, {1, 8, 37}, {8, 1, 38}, {1, 1, 39}},
+	addLaneSums:       40,
+	poolBackward:      41,
+	transformInput:    42,
+	transformGradient: 43,
+	transformOutput:   44,
+	multiplyPoints:    45,
+	correlatePoints:   46,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           51,
-		rampKind:              52,
-		productKind:           53,
-		addAffineKind:         54,
-		momentsKind:           55,
-		activateKind:          56,
-		activateBackwardKind:  57,
-		deviationKind:         58,
-		deviationBackwardKind: 59,
-		adamKind:              60,
+		combineKind:           47,
+		rampKind:              48,
+		productKind:           49,
+		momentsKind:           50,
+		activateKind:          51,
+		activateBackwardKind:  52,
+		deviationKind:         53,
+		deviationBackwardKind: 54,
+		adamKind:              55,
 	},
 }
 
@@ -69,116 +69,106 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 4:
 		multiply1x1AVX512(arguments)
 	case 5:
-		multiplyLanes4x4AVX512(arguments)
+		pool8x1AVX512(arguments)
 	case 6:
-		multiplyLanes3x8AVX512(arguments)
+		pool4x1AVX512(arguments)
 	case 7:
-		multiplyLanes1x8AVX512(arguments)
+		pool1x1AVX512(arguments)
 	case 8:
-		multiplyLanes4x1AVX512(arguments)
-	case 9:
-		multiplyLanes1x1AVX512(arguments)
-	case 10:
 		correlate4x4AVX512(arguments)
-	case 11:
+	case 9:
 		correlate1x8AVX512(arguments)
-	case 12:
+	case 10:
 		correlate8x1AVX512(arguments)
-	case 13:
+	case 11:
 		correlate1x1AVX512(arguments)
-	case 14:
+	case 12:
 		addLaneSumsAVX512(arguments)
-	case 15:
+	case 13:
+		poolBackwardAVX512(arguments)
+	case 14:
 		transformInputAVX512(arguments)
-	case 16:
+	case 15:
 		transformGradientAVX512(arguments)
-	case 17:
+	case 16:
 		transformOutputAVX512(arguments)
-	case 18:
+	case 17:
 		multiplyPointsAVX512(arguments)
-	case 19:
+	case 18:
 		correlatePointsAVX512(arguments)
-	case 20:
+	case 19:
 		combineAVX512(arguments)
-	case 21:
+	case 20:
 		rampAVX512(arguments)
-	case 22:
+	case 21:
 		productAVX512(arguments)
-	case 23:
-		addAffineAVX512(arguments)
-	case 24:
+	case 22:
 		momentsAVX512(arguments)
-	case 25:
+	case 23:
 		activateAVX512(arguments)
-	case 26:
+	case 24:
 		activateBackwardAVX512(arguments)
-	case 27:
+	case 25:
 		deviationAVX512(arguments)
-	case 28:
+	case 26:
 		deviationBackwardAVX512(arguments)
-	case 29:
+	case 27:
 		adamAVX512(arguments)
-	case 30:
+	case 28:
 		multiply3x4AVX2(arguments)
-	case 31:
+	case 29:
 		multiply2x4AVX2(arguments)
-	case 32:
+	case 30:
 		multiply1x8AVX2(arguments)
-	case 33:
+	case 31:
 		multiply4x1AVX2(arguments)
-	case 34:
+	case 32:
 		multiply1x1AVX2(arguments)
+	case 33:
+		pool4x1AVX2(arguments)
+	case 34:
+		pool1x1AVX2(arguments)
 	case 35:
-		multiplyLanes3x4AVX2(arguments)
-	case 36:
-		multiplyLanes2x4AVX2(arguments)
-	case 37:
-		multiplyLanes1x8AVX2(arguments)
-	case 38:
-		multiplyLanes4x1AVX2(arguments)
-	case 39:
-		multiplyLanes1x1AVX2(arguments)
-	case 40:
 		correlate3x4AVX2(arguments)
-	case 41:
+	case 36:
 		correlate2x4AVX2(arguments)
-	case 42:
+	case 37:
 		correlate1x8AVX2(arguments)
-	case 43:
+	case 38:
 		correlate8x1AVX2(arguments)
-	case 44:
+	case 39:
 		correlate1x1AVX2(arguments)
-	case 45:
+	case 40:
 		addLaneSumsAVX2(arguments)
-	case 46:
+	case 41:
+		poolBackwardAVX2(arguments)
+	case 42:
 		transformInputAVX2(arguments)
-	case 47:
+	case 43:
 		transformGradientAVX2(arguments)
-	case 48:
+	case 44:
 		transformOutputAVX2(arguments)
-	case 49:
+	case 45:
 		multiplyPointsAVX2(arguments)
-	case 50:
+	case 46:
 		correlatePointsAVX2(arguments)
-	case 51:
+	case 47:
 		combineAVX2(arguments)
-	case 52:
+	case 48:
 		rampAVX2(arguments)
-	case 53:
+	case 49:
 		productAVX2(arguments)
-	case 54:
-		addAffineAVX2(arguments)
-	case 55:
+	case 50:
 		momentsAVX2(arguments)
-	case 56:
+	case 51:
 		activateAVX2(arguments)
-	case 57:
+	case 52:
 		activateBackwardAVX2(arguments)
-	case 58:
+	case 53:
 		deviationAVX2(arguments)
-	case 59:
+	case 54:
 		deviationBackwardAVX2(arguments)
-	case 60:
+	case 55:
 		adamAVX2(arguments)
 	}
 }
@@ -199,19 +189,13 @@ func multiply4x1AVX512(arguments unsafe.Pointer)
 func multiply1x1AVX512(arguments unsafe.Pointer)
 
 //go:noescape
-func multiplyLanes4x4AVX512(arguments unsafe.Pointer)
+func pool8x1AVX512(arguments unsafe.Pointer)
 
 //go:noescape
-func multiplyLanes3x8AVX512(arguments unsafe.Pointer)
+func pool4x1AVX512(arguments unsafe.Pointer)
 
 //go:noescape
-func multiplyLanes1x8AVX512(arguments unsafe.Pointer)
-
-//go:noescape
-func multiplyLanes4x1AVX512(arguments unsafe.Pointer)
-
-//go:noescape
-func multiplyLanes1x1AVX512(arguments unsafe.Pointer)
+func pool1x1AVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func correlate4x4AVX512(arguments unsafe.Pointer)
@@ -227,6 +211,9 @@ func correlate1x1AVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func addLaneSumsAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func poolBackwardAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func transformInputAVX512(arguments unsafe.Pointer)
@@ -251,9 +238,6 @@ func rampAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func productAVX512(arguments unsafe.Pointer)
-
-//go:noescape
-func addAffineAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func momentsAVX512(arguments unsafe.Pointer)
@@ -289,19 +273,10 @@ func multiply4x1AVX2(arguments unsafe.Pointer)
 func multiply1x1AVX2(arguments unsafe.Pointer)
 
 //go:noescape
-func multiplyLanes3x4AVX2(arguments unsafe.Pointer)
+func pool4x1AVX2(arguments unsafe.Pointer)
 
 //go:noescape
-func multiplyLanes2x4AVX2(arguments unsafe.Pointer)
-
-//go:noescape
-func multiplyLanes1x8AVX2(arguments unsafe.Pointer)
-
-//go:noescape
-func multiplyLanes4x1AVX2(arguments unsafe.Pointer)
-
-//go:noescape
-func multiplyLanes1x1AVX2(arguments unsafe.Pointer)
+func pool1x1AVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func correlate3x4AVX2(arguments unsafe.Pointer)
@@ -320,6 +295,9 @@ func correlate1x1AVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func addLaneSumsAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func poolBackwardAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func transformInputAVX2(arguments unsafe.Pointer)
@@ -344,9 +322,6 @@ func rampAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func productAVX2(arguments unsafe.Pointer)
-
-//go:noescape
-func addAffineAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func momentsAVX2(arguments unsafe.Pointer)

@@ -443,410 +443,246 @@ label3:
 	VZEROUPPER
 	RET
 
-// func multiplyLanes4x4AVX512(arguments *byte)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiplyLanes4x4AVX512(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R10
+// func pool8x1AVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·pool8x1AVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         64(AX), BX
+	MOVQ         40(AX), CX
+	MOVQ         32(AX), DX
+	VBROADCASTSS (CX), Z0
+	MOVQ         24(AX), SI
+	MOVQ         (SI), R8
+	ADDQ         56(AX), R8
+	MOVQ         24(SI), R9
+	ADDQ         56(AX), R9
+	MOVQ         48(SI), R10
+	ADDQ         56(AX), R10
+	MOVQ         72(SI), R11
+	ADDQ         56(AX), R11
+	MOVQ         96(SI), R12
+	ADDQ         56(AX), R12
+	MOVQ         120(SI), R13
+	ADDQ         56(AX), R13
+	MOVQ         144(SI), R14
+	ADDQ         56(AX), R14
+	MOVQ         168(SI), R15
+	ADDQ         56(AX), R15
 
 label1:
-	MOVQ 56(AX), R11
-
-label2:
-	MOVQ   24(AX), DI
-	VXORPS Z0, Z0, Z0
-	VXORPS Z1, Z1, Z1
-	VXORPS Z2, Z2, Z2
-	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
-	VXORPS Z5, Z5, Z5
-	VXORPS Z6, Z6, Z6
-	VXORPS Z7, Z7, Z7
-	VXORPS Z8, Z8, Z8
-	VXORPS Z9, Z9, Z9
-	VXORPS Z10, Z10, Z10
-	VXORPS Z11, Z11, Z11
-	VXORPS Z12, Z12, Z12
-	VXORPS Z13, Z13, Z13
-	VXORPS Z14, Z14, Z14
-	VXORPS Z15, Z15, Z15
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   16(AX), R9
-	ADDQ   DX, R9
-	ADDQ   DX, R9
-	MOVQ   64(AX), R12
+	CMPQ    BX, $+0
+	JL      label2
+	MOVQ    DX, SI
+	ADDQ    88(AX), SI
+	VMOVUPS (DX), Z1
+	VMOVUPS (SI), Z9
+	VMOVUPS 64(DX), Z2
+	VMOVUPS 64(SI), Z10
+	VMOVUPS 128(DX), Z3
+	VMOVUPS 128(SI), Z11
+	VMOVUPS 192(DX), Z4
+	VMOVUPS 192(SI), Z12
+	VMOVUPS 256(DX), Z5
+	VMOVUPS 256(SI), Z13
+	VMOVUPS 320(DX), Z6
+	VMOVUPS 320(SI), Z14
+	VMOVUPS 384(DX), Z7
+	VMOVUPS 384(SI), Z15
+	VMOVUPS 448(DX), Z8
+	VMOVUPS 448(SI), Z16
+	MOVQ    (AX), SI
+	MOVQ    (SI)(BX*1), SI
+	ADDQ    56(AX), SI
+	MOVQ    8(AX), DI
+	MOVQ    (DI)(BX*1), DI
+	ADDQ    56(AX), DI
+	MOVQ    48(AX), CX
 
 label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Z16
-	VMOVUPS     (R8)(DX*1), Z17
-	VMOVUPS     (R9), Z18
-	VMOVUPS     (R9)(DX*1), Z19
-	VMOVUPS     (DI), Z20
-	VFMADD231PS Z16, Z20, Z0
-	VFMADD231PS Z17, Z20, Z4
-	VFMADD231PS Z18, Z20, Z8
-	VFMADD231PS Z19, Z20, Z12
-	VMOVUPS     64(DI), Z20
-	VFMADD231PS Z16, Z20, Z1
-	VFMADD231PS Z17, Z20, Z5
-	VFMADD231PS Z18, Z20, Z9
-	VFMADD231PS Z19, Z20, Z13
-	VMOVUPS     128(DI), Z20
-	VFMADD231PS Z16, Z20, Z2
-	VFMADD231PS Z17, Z20, Z6
-	VFMADD231PS Z18, Z20, Z10
-	VFMADD231PS Z19, Z20, Z14
-	VMOVUPS     192(DI), Z20
-	VFMADD231PS Z16, Z20, Z3
-	VFMADD231PS Z17, Z20, Z7
-	VFMADD231PS Z18, Z20, Z11
-	VFMADD231PS Z19, Z20, Z15
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	ADDQ        CX, R9
-	DECQ        R12
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z0, (DI)
-	VMOVUPS     Z1, 64(DI)
-	VMOVUPS     Z2, 128(DI)
-	VMOVUPS     Z3, 192(DI)
-	MOVQ        24(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z4, (DI)
-	VMOVUPS     Z5, 64(DI)
-	VMOVUPS     Z6, 128(DI)
-	VMOVUPS     Z7, 192(DI)
-	MOVQ        48(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z8, (DI)
-	VMOVUPS     Z9, 64(DI)
-	VMOVUPS     Z10, 128(DI)
-	VMOVUPS     Z11, 192(DI)
-	MOVQ        72(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z12, (DI)
-	VMOVUPS     Z13, 64(DI)
-	VMOVUPS     Z14, 128(DI)
-	VMOVUPS     Z15, 192(DI)
-	ADDQ        $+256, BX
-	DECQ        R11
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R10
-	JNZ         label1
+	VMOVUPS     (SI)(CX*1), Z18
+	VMULPS      Z0, Z18, Z17
+	VMAXPS      Z18, Z17, Z17
+	VMOVUPS     Z17, (DI)(CX*1)
+	VMULPS      Z17, Z17, Z18
+	VMOVUPS     (R8)(CX*1), Z19
+	VFMADD231PS Z17, Z19, Z1
+	VFMADD231PS Z18, Z19, Z9
+	VMOVUPS     (R9)(CX*1), Z19
+	VFMADD231PS Z17, Z19, Z2
+	VFMADD231PS Z18, Z19, Z10
+	VMOVUPS     (R10)(CX*1), Z19
+	VFMADD231PS Z17, Z19, Z3
+	VFMADD231PS Z18, Z19, Z11
+	VMOVUPS     (R11)(CX*1), Z19
+	VFMADD231PS Z17, Z19, Z4
+	VFMADD231PS Z18, Z19, Z12
+	VMOVUPS     (R12)(CX*1), Z19
+	VFMADD231PS Z17, Z19, Z5
+	VFMADD231PS Z18, Z19, Z13
+	VMOVUPS     (R13)(CX*1), Z19
+	VFMADD231PS Z17, Z19, Z6
+	VFMADD231PS Z18, Z19, Z14
+	VMOVUPS     (R14)(CX*1), Z19
+	VFMADD231PS Z17, Z19, Z7
+	VFMADD231PS Z18, Z19, Z15
+	VMOVUPS     (R15)(CX*1), Z19
+	VFMADD231PS Z17, Z19, Z8
+	VFMADD231PS Z18, Z19, Z16
+	ADDQ        $+64, CX
+	CMPQ        CX, $+0
+	JL          label3
+	MOVQ        DX, SI
+	ADDQ        88(AX), SI
+	VMOVUPS     Z1, (DX)
+	VMOVUPS     Z9, (SI)
+	VMOVUPS     Z2, 64(DX)
+	VMOVUPS     Z10, 64(SI)
+	VMOVUPS     Z3, 128(DX)
+	VMOVUPS     Z11, 128(SI)
+	VMOVUPS     Z4, 192(DX)
+	VMOVUPS     Z12, 192(SI)
+	VMOVUPS     Z5, 256(DX)
+	VMOVUPS     Z13, 256(SI)
+	VMOVUPS     Z6, 320(DX)
+	VMOVUPS     Z14, 320(SI)
+	VMOVUPS     Z7, 384(DX)
+	VMOVUPS     Z15, 384(SI)
+	VMOVUPS     Z8, 448(DX)
+	VMOVUPS     Z16, 448(SI)
+	ADDQ        80(AX), DX
+	ADDQ        $-24, BX
+	JMP         label1
+
+label2:
 	VZEROUPPER
 	RET
 
-// func multiplyLanes3x8AVX512(arguments *byte)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiplyLanes3x8AVX512(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R10
+// func pool4x1AVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·pool4x1AVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         64(AX), BX
+	MOVQ         40(AX), CX
+	MOVQ         32(AX), DX
+	VBROADCASTSS (CX), Z0
+	MOVQ         24(AX), SI
+	MOVQ         (SI), R8
+	ADDQ         56(AX), R8
+	MOVQ         24(SI), R9
+	ADDQ         56(AX), R9
+	MOVQ         48(SI), R10
+	ADDQ         56(AX), R10
+	MOVQ         72(SI), R11
+	ADDQ         56(AX), R11
 
 label1:
-	MOVQ 56(AX), R11
-
-label2:
-	MOVQ   24(AX), DI
-	VXORPS Z0, Z0, Z0
-	VXORPS Z1, Z1, Z1
-	VXORPS Z2, Z2, Z2
-	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
-	VXORPS Z5, Z5, Z5
-	VXORPS Z6, Z6, Z6
-	VXORPS Z7, Z7, Z7
-	VXORPS Z8, Z8, Z8
-	VXORPS Z9, Z9, Z9
-	VXORPS Z10, Z10, Z10
-	VXORPS Z11, Z11, Z11
-	VXORPS Z12, Z12, Z12
-	VXORPS Z13, Z13, Z13
-	VXORPS Z14, Z14, Z14
-	VXORPS Z15, Z15, Z15
-	VXORPS Z16, Z16, Z16
-	VXORPS Z17, Z17, Z17
-	VXORPS Z18, Z18, Z18
-	VXORPS Z19, Z19, Z19
-	VXORPS Z20, Z20, Z20
-	VXORPS Z21, Z21, Z21
-	VXORPS Z22, Z22, Z22
-	VXORPS Z23, Z23, Z23
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   16(AX), R9
-	ADDQ   DX, R9
-	ADDQ   DX, R9
-	MOVQ   64(AX), R12
+	CMPQ    BX, $+0
+	JL      label2
+	MOVQ    DX, SI
+	ADDQ    88(AX), SI
+	VMOVUPS (DX), Z1
+	VMOVUPS (SI), Z5
+	VMOVUPS 64(DX), Z2
+	VMOVUPS 64(SI), Z6
+	VMOVUPS 128(DX), Z3
+	VMOVUPS 128(SI), Z7
+	VMOVUPS 192(DX), Z4
+	VMOVUPS 192(SI), Z8
+	MOVQ    (AX), SI
+	MOVQ    (SI)(BX*1), SI
+	ADDQ    56(AX), SI
+	MOVQ    8(AX), DI
+	MOVQ    (DI)(BX*1), DI
+	ADDQ    56(AX), DI
+	MOVQ    48(AX), CX
 
 label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Z24
-	VMOVUPS     (R8)(DX*1), Z25
-	VMOVUPS     (R9), Z26
-	VMOVUPS     (DI), Z27
-	VFMADD231PS Z24, Z27, Z0
-	VFMADD231PS Z25, Z27, Z8
-	VFMADD231PS Z26, Z27, Z16
-	VMOVUPS     64(DI), Z27
-	VFMADD231PS Z24, Z27, Z1
-	VFMADD231PS Z25, Z27, Z9
-	VFMADD231PS Z26, Z27, Z17
-	VMOVUPS     128(DI), Z27
-	VFMADD231PS Z24, Z27, Z2
-	VFMADD231PS Z25, Z27, Z10
-	VFMADD231PS Z26, Z27, Z18
-	VMOVUPS     192(DI), Z27
-	VFMADD231PS Z24, Z27, Z3
-	VFMADD231PS Z25, Z27, Z11
-	VFMADD231PS Z26, Z27, Z19
-	VMOVUPS     256(DI), Z27
-	VFMADD231PS Z24, Z27, Z4
-	VFMADD231PS Z25, Z27, Z12
-	VFMADD231PS Z26, Z27, Z20
-	VMOVUPS     320(DI), Z27
-	VFMADD231PS Z24, Z27, Z5
-	VFMADD231PS Z25, Z27, Z13
-	VFMADD231PS Z26, Z27, Z21
-	VMOVUPS     384(DI), Z27
-	VFMADD231PS Z24, Z27, Z6
-	VFMADD231PS Z25, Z27, Z14
-	VFMADD231PS Z26, Z27, Z22
-	VMOVUPS     448(DI), Z27
-	VFMADD231PS Z24, Z27, Z7
-	VFMADD231PS Z25, Z27, Z15
-	VFMADD231PS Z26, Z27, Z23
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	ADDQ        CX, R9
-	DECQ        R12
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z0, (DI)
-	VMOVUPS     Z1, 64(DI)
-	VMOVUPS     Z2, 128(DI)
-	VMOVUPS     Z3, 192(DI)
-	VMOVUPS     Z4, 256(DI)
-	VMOVUPS     Z5, 320(DI)
-	VMOVUPS     Z6, 384(DI)
-	VMOVUPS     Z7, 448(DI)
-	MOVQ        24(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z8, (DI)
-	VMOVUPS     Z9, 64(DI)
-	VMOVUPS     Z10, 128(DI)
-	VMOVUPS     Z11, 192(DI)
-	VMOVUPS     Z12, 256(DI)
-	VMOVUPS     Z13, 320(DI)
-	VMOVUPS     Z14, 384(DI)
-	VMOVUPS     Z15, 448(DI)
-	MOVQ        48(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z16, (DI)
-	VMOVUPS     Z17, 64(DI)
-	VMOVUPS     Z18, 128(DI)
-	VMOVUPS     Z19, 192(DI)
-	VMOVUPS     Z20, 256(DI)
-	VMOVUPS     Z21, 320(DI)
-	VMOVUPS     Z22, 384(DI)
-	VMOVUPS     Z23, 448(DI)
-	ADDQ        $+512, BX
-	DECQ        R11
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R10
-	JNZ         label1
+	VMOVUPS     (SI)(CX*1), Z10
+	VMULPS      Z0, Z10, Z9
+	VMAXPS      Z10, Z9, Z9
+	VMOVUPS     Z9, (DI)(CX*1)
+	VMULPS      Z9, Z9, Z10
+	VMOVUPS     (R8)(CX*1), Z11
+	VFMADD231PS Z9, Z11, Z1
+	VFMADD231PS Z10, Z11, Z5
+	VMOVUPS     (R9)(CX*1), Z11
+	VFMADD231PS Z9, Z11, Z2
+	VFMADD231PS Z10, Z11, Z6
+	VMOVUPS     (R10)(CX*1), Z11
+	VFMADD231PS Z9, Z11, Z3
+	VFMADD231PS Z10, Z11, Z7
+	VMOVUPS     (R11)(CX*1), Z11
+	VFMADD231PS Z9, Z11, Z4
+	VFMADD231PS Z10, Z11, Z8
+	ADDQ        $+64, CX
+	CMPQ        CX, $+0
+	JL          label3
+	MOVQ        DX, SI
+	ADDQ        88(AX), SI
+	VMOVUPS     Z1, (DX)
+	VMOVUPS     Z5, (SI)
+	VMOVUPS     Z2, 64(DX)
+	VMOVUPS     Z6, 64(SI)
+	VMOVUPS     Z3, 128(DX)
+	VMOVUPS     Z7, 128(SI)
+	VMOVUPS     Z4, 192(DX)
+	VMOVUPS     Z8, 192(SI)
+	ADDQ        80(AX), DX
+	ADDQ        $-24, BX
+	JMP         label1
+
+label2:
 	VZEROUPPER
 	RET
 
-// func multiplyLanes1x8AVX512(arguments *byte)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiplyLanes1x8AVX512(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R9
+// func pool1x1AVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·pool1x1AVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         64(AX), BX
+	MOVQ         40(AX), CX
+	MOVQ         32(AX), DX
+	VBROADCASTSS (CX), Z0
+	MOVQ         24(AX), SI
+	MOVQ         (SI), R8
+	ADDQ         56(AX), R8
 
 label1:
-	MOVQ 56(AX), R10
-
-label2:
-	MOVQ   24(AX), DI
-	VXORPS Z0, Z0, Z0
-	VXORPS Z1, Z1, Z1
-	VXORPS Z2, Z2, Z2
-	VXORPS Z3, Z3, Z3
-	VXORPS Z4, Z4, Z4
-	VXORPS Z5, Z5, Z5
-	VXORPS Z6, Z6, Z6
-	VXORPS Z7, Z7, Z7
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   64(AX), R11
+	CMPQ    BX, $+0
+	JL      label2
+	MOVQ    DX, SI
+	ADDQ    88(AX), SI
+	VMOVUPS (DX), Z1
+	VMOVUPS (SI), Z2
+	MOVQ    (AX), SI
+	MOVQ    (SI)(BX*1), SI
+	ADDQ    56(AX), SI
+	MOVQ    8(AX), DI
+	MOVQ    (DI)(BX*1), DI
+	ADDQ    56(AX), DI
+	MOVQ    48(AX), CX
 
 label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Z8
-	VMOVUPS     (DI), Z9
-	VFMADD231PS Z8, Z9, Z0
-	VMOVUPS     64(DI), Z9
-	VFMADD231PS Z8, Z9, Z1
-	VMOVUPS     128(DI), Z9
-	VFMADD231PS Z8, Z9, Z2
-	VMOVUPS     192(DI), Z9
-	VFMADD231PS Z8, Z9, Z3
-	VMOVUPS     256(DI), Z9
-	VFMADD231PS Z8, Z9, Z4
-	VMOVUPS     320(DI), Z9
-	VFMADD231PS Z8, Z9, Z5
-	VMOVUPS     384(DI), Z9
-	VFMADD231PS Z8, Z9, Z6
-	VMOVUPS     448(DI), Z9
-	VFMADD231PS Z8, Z9, Z7
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	DECQ        R11
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z0, (DI)
-	VMOVUPS     Z1, 64(DI)
-	VMOVUPS     Z2, 128(DI)
-	VMOVUPS     Z3, 192(DI)
-	VMOVUPS     Z4, 256(DI)
-	VMOVUPS     Z5, 320(DI)
-	VMOVUPS     Z6, 384(DI)
-	VMOVUPS     Z7, 448(DI)
-	ADDQ        $+512, BX
-	DECQ        R10
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R9
-	JNZ         label1
-	VZEROUPPER
-	RET
-
-// func multiplyLanes4x1AVX512(arguments *byte)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiplyLanes4x1AVX512(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R10
-
-label1:
-	MOVQ 56(AX), R11
+	VMOVUPS     (SI)(CX*1), Z4
+	VMULPS      Z0, Z4, Z3
+	VMAXPS      Z4, Z3, Z3
+	VMOVUPS     Z3, (DI)(CX*1)
+	VMULPS      Z3, Z3, Z4
+	VMOVUPS     (R8)(CX*1), Z5
+	VFMADD231PS Z3, Z5, Z1
+	VFMADD231PS Z4, Z5, Z2
+	ADDQ        $+64, CX
+	CMPQ        CX, $+0
+	JL          label3
+	MOVQ        DX, SI
+	ADDQ        88(AX), SI
+	VMOVUPS     Z1, (DX)
+	VMOVUPS     Z2, (SI)
+	ADDQ        80(AX), DX
+	ADDQ        $-24, BX
+	JMP         label1
 
 label2:
-	MOVQ   24(AX), DI
-	VXORPS Z0, Z0, Z0
-	VXORPS Z1, Z1, Z1
-	VXORPS Z2, Z2, Z2
-	VXORPS Z3, Z3, Z3
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   16(AX), R9
-	ADDQ   DX, R9
-	ADDQ   DX, R9
-	MOVQ   64(AX), R12
-
-label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Z4
-	VMOVUPS     (R8)(DX*1), Z5
-	VMOVUPS     (R9), Z6
-	VMOVUPS     (R9)(DX*1), Z7
-	VMOVUPS     (DI), Z8
-	VFMADD231PS Z4, Z8, Z0
-	VFMADD231PS Z5, Z8, Z1
-	VFMADD231PS Z6, Z8, Z2
-	VFMADD231PS Z7, Z8, Z3
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	ADDQ        CX, R9
-	DECQ        R12
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z0, (DI)
-	MOVQ        24(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z1, (DI)
-	MOVQ        48(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z2, (DI)
-	MOVQ        72(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z3, (DI)
-	ADDQ        $+64, BX
-	DECQ        R11
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R10
-	JNZ         label1
-	VZEROUPPER
-	RET
-
-// func multiplyLanes1x1AVX512(arguments *byte)
-// Requires: AVX, AVX512DQ, AVX512F
-TEXT ·multiplyLanes1x1AVX512(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R9
-
-label1:
-	MOVQ 56(AX), R10
-
-label2:
-	MOVQ   24(AX), DI
-	VXORPS Z0, Z0, Z0
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   64(AX), R11
-
-label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Z1
-	VMOVUPS     (DI), Z2
-	VFMADD231PS Z1, Z2, Z0
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	DECQ        R11
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Z0, (DI)
-	ADDQ        $+64, BX
-	DECQ        R10
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R9
-	JNZ         label1
 	VZEROUPPER
 	RET
 
@@ -1267,6 +1103,108 @@ label1:
 	ADDQ      $+1024, CX
 	DECQ      DX
 	JNZ       label1
+	VZEROUPPER
+	RET
+
+// func poolBackwardAVX512(arguments *byte)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·poolBackwardAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         64(AX), BX
+	MOVQ         40(AX), CX
+	MOVQ         32(AX), DX
+	VBROADCASTSS (CX), Z0
+	MOVQ         88(AX), R12
+	MOVQ         56(AX), R13
+
+label1:
+	CMPQ BX, $+0
+	JL   label2
+	MOVQ (AX), SI
+	MOVQ (SI)(BX*1), SI
+	ADDQ 56(AX), SI
+	MOVQ 8(AX), DI
+	MOVQ (DI)(BX*1), DI
+	ADDQ 56(AX), DI
+	MOVQ 16(AX), R8
+	MOVQ (R8)(BX*1), R8
+	ADDQ 56(AX), R8
+	MOVQ 48(AX), CX
+
+label3:
+	VMOVUPS (R8)(CX*1), Z1
+	VMOVUPS 64(R8)(CX*1), Z2
+	VMOVUPS 128(R8)(CX*1), Z3
+	VMOVUPS 192(R8)(CX*1), Z4
+	VXORPS  Z5, Z5, Z5
+	VXORPS  Z6, Z6, Z6
+	VXORPS  Z7, Z7, Z7
+	VXORPS  Z8, Z8, Z8
+	MOVQ    24(AX), R9
+	MOVQ    DX, R11
+	MOVQ    72(AX), R14
+
+label4:
+	MOVQ        (R9), R10
+	ADDQ        R13, R10
+	VMOVUPS     (R11), Z9
+	VMOVUPS     (R11)(R12*1), Z10
+	VMOVUPS     (R10)(CX*1), Z11
+	VFMADD231PS Z9, Z11, Z1
+	VFMADD231PS Z10, Z11, Z5
+	VMOVUPS     64(R10)(CX*1), Z11
+	VFMADD231PS Z9, Z11, Z2
+	VFMADD231PS Z10, Z11, Z6
+	VMOVUPS     128(R10)(CX*1), Z11
+	VFMADD231PS Z9, Z11, Z3
+	VFMADD231PS Z10, Z11, Z7
+	VMOVUPS     192(R10)(CX*1), Z11
+	VFMADD231PS Z9, Z11, Z4
+	VFMADD231PS Z10, Z11, Z8
+	ADDQ        $+24, R9
+	ADDQ        $+64, R11
+	DECQ        R14
+	JNZ         label4
+	VMOVUPS     (SI)(CX*1), Z11
+	VMULPS      Z0, Z11, Z10
+	VMAXPS      Z11, Z10, Z10
+	VFMADD231PS Z10, Z5, Z1
+	VXORPS      Z31, Z31, Z31
+	VCMPPS      $0x1a, Z31, Z11, K1
+	VMULPS      Z0, Z1, K1, Z1
+	VMOVUPS     Z1, (DI)(CX*1)
+	VMOVUPS     64(SI)(CX*1), Z11
+	VMULPS      Z0, Z11, Z10
+	VMAXPS      Z11, Z10, Z10
+	VFMADD231PS Z10, Z6, Z2
+	VXORPS      Z31, Z31, Z31
+	VCMPPS      $0x1a, Z31, Z11, K1
+	VMULPS      Z0, Z2, K1, Z2
+	VMOVUPS     Z2, 64(DI)(CX*1)
+	VMOVUPS     128(SI)(CX*1), Z11
+	VMULPS      Z0, Z11, Z10
+	VMAXPS      Z11, Z10, Z10
+	VFMADD231PS Z10, Z7, Z3
+	VXORPS      Z31, Z31, Z31
+	VCMPPS      $0x1a, Z31, Z11, K1
+	VMULPS      Z0, Z3, K1, Z3
+	VMOVUPS     Z3, 128(DI)(CX*1)
+	VMOVUPS     192(SI)(CX*1), Z11
+	VMULPS      Z0, Z11, Z10
+	VMAXPS      Z11, Z10, Z10
+	VFMADD231PS Z10, Z8, Z4
+	VXORPS      Z31, Z31, Z31
+	VCMPPS      $0x1a, Z31, Z11, K1
+	VMULPS      Z0, Z4, K1, Z4
+	VMOVUPS     Z4, 192(DI)(CX*1)
+	ADDQ        $+256, CX
+	CMPQ        CX, $+0
+	JL          label3
+	ADDQ        80(AX), DX
+	ADDQ        $-24, BX
+	JMP         label1
+
+label2:
 	VZEROUPPER
 	RET
 
@@ -2842,93 +2780,6 @@ label5:
 	VZEROUPPER
 	RET
 
-// func addAffineAVX512(arguments *byte)
-// Requires: AVX, AVX512F
-TEXT ·addAffineAVX512(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 24(AX), BX
-	MOVQ 8(AX), CX
-	MOVQ (AX), CX
-	MOVQ (CX), DX
-	ADDQ BX, DX
-	MOVQ 24(CX), SI
-	ADDQ BX, SI
-	MOVQ 48(CX), DI
-	ADDQ BX, DI
-	MOVQ 72(CX), R8
-	ADDQ BX, R8
-	MOVQ 32(AX), R9
-
-label1:
-	MOVQ 48(AX), R10
-
-label2:
-	CMPQ        R10, $+4
-	JL          label3
-	VMOVUPS     (DX), Z0
-	VMOVUPS     (R8), Z1
-	VADDPS      Z1, Z0, Z0
-	VMOVUPS     (SI), Z1
-	VMOVUPS     (DI), Z2
-	VFMADD231PS Z2, Z1, Z0
-	VMOVUPS     Z0, (DX)
-	VMOVUPS     64(DX), Z0
-	VMOVUPS     64(R8), Z1
-	VADDPS      Z1, Z0, Z0
-	VMOVUPS     64(SI), Z1
-	VMOVUPS     64(DI), Z2
-	VFMADD231PS Z2, Z1, Z0
-	VMOVUPS     Z0, 64(DX)
-	VMOVUPS     128(DX), Z0
-	VMOVUPS     128(R8), Z1
-	VADDPS      Z1, Z0, Z0
-	VMOVUPS     128(SI), Z1
-	VMOVUPS     128(DI), Z2
-	VFMADD231PS Z2, Z1, Z0
-	VMOVUPS     Z0, 128(DX)
-	VMOVUPS     192(DX), Z0
-	VMOVUPS     192(R8), Z1
-	VADDPS      Z1, Z0, Z0
-	VMOVUPS     192(SI), Z1
-	VMOVUPS     192(DI), Z2
-	VFMADD231PS Z2, Z1, Z0
-	VMOVUPS     Z0, 192(DX)
-	ADDQ        $+256, DX
-	ADDQ        $+256, SI
-	ADDQ        $+256, DI
-	ADDQ        $+256, R8
-	ADDQ        $-4, R10
-	JMP         label2
-
-label3:
-label4:
-	CMPQ        R10, $+1
-	JL          label5
-	VMOVUPS     (DX), Z0
-	VMOVUPS     (R8), Z1
-	VADDPS      Z1, Z0, Z0
-	VMOVUPS     (SI), Z1
-	VMOVUPS     (DI), Z2
-	VFMADD231PS Z2, Z1, Z0
-	VMOVUPS     Z0, (DX)
-	ADDQ        $+64, DX
-	ADDQ        $+64, SI
-	ADDQ        $+64, DI
-	ADDQ        $+64, R8
-	ADDQ        $-1, R10
-	JMP         label4
-
-label5:
-	ADDQ 40(AX), DX
-	ADDQ 40(AX), SI
-	ADDQ 40(AX), DI
-	ADDQ 40(AX), R8
-	DECQ R9
-	JNZ  label1
-	MOVQ 16(AX), CX
-	VZEROUPPER
-	RET
-
 // func momentsAVX512(arguments *byte)
 // Requires: AVX, AVX512DQ, AVX512F
 TEXT ·momentsAVX512(SB), NOSPLIT, $0-8
@@ -3875,336 +3726,132 @@ label3:
 	VZEROUPPER
 	RET
 
-// func multiplyLanes3x4AVX2(arguments *byte)
+// func pool4x1AVX2(arguments *byte)
 // Requires: AVX, FMA3
-TEXT ·multiplyLanes3x4AVX2(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R10
+TEXT ·pool4x1AVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         64(AX), BX
+	MOVQ         40(AX), CX
+	MOVQ         32(AX), DX
+	VBROADCASTSS (CX), Y0
+	MOVQ         24(AX), SI
+	MOVQ         (SI), R8
+	ADDQ         56(AX), R8
+	MOVQ         24(SI), R9
+	ADDQ         56(AX), R9
+	MOVQ         48(SI), R10
+	ADDQ         56(AX), R10
+	MOVQ         72(SI), R11
+	ADDQ         56(AX), R11
 
 label1:
-	MOVQ 56(AX), R11
-
-label2:
-	MOVQ   24(AX), DI
-	VXORPS Y0, Y0, Y0
-	VXORPS Y1, Y1, Y1
-	VXORPS Y2, Y2, Y2
-	VXORPS Y3, Y3, Y3
-	VXORPS Y4, Y4, Y4
-	VXORPS Y5, Y5, Y5
-	VXORPS Y6, Y6, Y6
-	VXORPS Y7, Y7, Y7
-	VXORPS Y8, Y8, Y8
-	VXORPS Y9, Y9, Y9
-	VXORPS Y10, Y10, Y10
-	VXORPS Y11, Y11, Y11
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   16(AX), R9
-	ADDQ   DX, R9
-	ADDQ   DX, R9
-	MOVQ   64(AX), R12
+	CMPQ    BX, $+0
+	JL      label2
+	MOVQ    DX, SI
+	ADDQ    88(AX), SI
+	VMOVUPS (DX), Y1
+	VMOVUPS (SI), Y5
+	VMOVUPS 64(DX), Y2
+	VMOVUPS 64(SI), Y6
+	VMOVUPS 128(DX), Y3
+	VMOVUPS 128(SI), Y7
+	VMOVUPS 192(DX), Y4
+	VMOVUPS 192(SI), Y8
+	MOVQ    (AX), SI
+	MOVQ    (SI)(BX*1), SI
+	ADDQ    56(AX), SI
+	MOVQ    8(AX), DI
+	MOVQ    (DI)(BX*1), DI
+	ADDQ    56(AX), DI
+	MOVQ    48(AX), CX
 
 label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Y12
-	VMOVUPS     (R8)(DX*1), Y13
-	VMOVUPS     (R9), Y14
-	VMOVUPS     (DI), Y15
-	VFMADD231PS Y12, Y15, Y0
-	VFMADD231PS Y13, Y15, Y4
-	VFMADD231PS Y14, Y15, Y8
-	VMOVUPS     64(DI), Y15
-	VFMADD231PS Y12, Y15, Y1
-	VFMADD231PS Y13, Y15, Y5
-	VFMADD231PS Y14, Y15, Y9
-	VMOVUPS     128(DI), Y15
-	VFMADD231PS Y12, Y15, Y2
-	VFMADD231PS Y13, Y15, Y6
-	VFMADD231PS Y14, Y15, Y10
-	VMOVUPS     192(DI), Y15
-	VFMADD231PS Y12, Y15, Y3
-	VFMADD231PS Y13, Y15, Y7
-	VFMADD231PS Y14, Y15, Y11
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	ADDQ        CX, R9
-	DECQ        R12
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y0, (DI)
-	VMOVUPS     Y1, 64(DI)
-	VMOVUPS     Y2, 128(DI)
-	VMOVUPS     Y3, 192(DI)
-	MOVQ        24(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y4, (DI)
-	VMOVUPS     Y5, 64(DI)
-	VMOVUPS     Y6, 128(DI)
-	VMOVUPS     Y7, 192(DI)
-	MOVQ        48(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y8, (DI)
-	VMOVUPS     Y9, 64(DI)
-	VMOVUPS     Y10, 128(DI)
-	VMOVUPS     Y11, 192(DI)
-	ADDQ        $+256, BX
-	DECQ        R11
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R10
-	JNZ         label1
+	VMOVUPS     (SI)(CX*1), Y10
+	VMULPS      Y0, Y10, Y9
+	VMAXPS      Y10, Y9, Y9
+	VMOVUPS     Y9, (DI)(CX*1)
+	VMULPS      Y9, Y9, Y10
+	VMOVUPS     (R8)(CX*1), Y11
+	VFMADD231PS Y9, Y11, Y1
+	VFMADD231PS Y10, Y11, Y5
+	VMOVUPS     (R9)(CX*1), Y11
+	VFMADD231PS Y9, Y11, Y2
+	VFMADD231PS Y10, Y11, Y6
+	VMOVUPS     (R10)(CX*1), Y11
+	VFMADD231PS Y9, Y11, Y3
+	VFMADD231PS Y10, Y11, Y7
+	VMOVUPS     (R11)(CX*1), Y11
+	VFMADD231PS Y9, Y11, Y4
+	VFMADD231PS Y10, Y11, Y8
+	ADDQ        $+64, CX
+	CMPQ        CX, $+0
+	JL          label3
+	MOVQ        DX, SI
+	ADDQ        88(AX), SI
+	VMOVUPS     Y1, (DX)
+	VMOVUPS     Y5, (SI)
+	VMOVUPS     Y2, 64(DX)
+	VMOVUPS     Y6, 64(SI)
+	VMOVUPS     Y3, 128(DX)
+	VMOVUPS     Y7, 128(SI)
+	VMOVUPS     Y4, 192(DX)
+	VMOVUPS     Y8, 192(SI)
+	ADDQ        80(AX), DX
+	ADDQ        $-24, BX
+	JMP         label1
+
+label2:
 	VZEROUPPER
 	RET
 
-// func multiplyLanes2x4AVX2(arguments *byte)
+// func pool1x1AVX2(arguments *byte)
 // Requires: AVX, FMA3
-TEXT ·multiplyLanes2x4AVX2(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R9
+TEXT ·pool1x1AVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         64(AX), BX
+	MOVQ         40(AX), CX
+	MOVQ         32(AX), DX
+	VBROADCASTSS (CX), Y0
+	MOVQ         24(AX), SI
+	MOVQ         (SI), R8
+	ADDQ         56(AX), R8
 
 label1:
-	MOVQ 56(AX), R10
-
-label2:
-	MOVQ   24(AX), DI
-	VXORPS Y0, Y0, Y0
-	VXORPS Y1, Y1, Y1
-	VXORPS Y2, Y2, Y2
-	VXORPS Y3, Y3, Y3
-	VXORPS Y4, Y4, Y4
-	VXORPS Y5, Y5, Y5
-	VXORPS Y6, Y6, Y6
-	VXORPS Y7, Y7, Y7
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   64(AX), R11
+	CMPQ    BX, $+0
+	JL      label2
+	MOVQ    DX, SI
+	ADDQ    88(AX), SI
+	VMOVUPS (DX), Y1
+	VMOVUPS (SI), Y2
+	MOVQ    (AX), SI
+	MOVQ    (SI)(BX*1), SI
+	ADDQ    56(AX), SI
+	MOVQ    8(AX), DI
+	MOVQ    (DI)(BX*1), DI
+	ADDQ    56(AX), DI
+	MOVQ    48(AX), CX
 
 label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Y8
-	VMOVUPS     (R8)(DX*1), Y9
-	VMOVUPS     (DI), Y10
-	VFMADD231PS Y8, Y10, Y0
-	VFMADD231PS Y9, Y10, Y4
-	VMOVUPS     64(DI), Y10
-	VFMADD231PS Y8, Y10, Y1
-	VFMADD231PS Y9, Y10, Y5
-	VMOVUPS     128(DI), Y10
-	VFMADD231PS Y8, Y10, Y2
-	VFMADD231PS Y9, Y10, Y6
-	VMOVUPS     192(DI), Y10
-	VFMADD231PS Y8, Y10, Y3
-	VFMADD231PS Y9, Y10, Y7
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	DECQ        R11
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y0, (DI)
-	VMOVUPS     Y1, 64(DI)
-	VMOVUPS     Y2, 128(DI)
-	VMOVUPS     Y3, 192(DI)
-	MOVQ        24(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y4, (DI)
-	VMOVUPS     Y5, 64(DI)
-	VMOVUPS     Y6, 128(DI)
-	VMOVUPS     Y7, 192(DI)
-	ADDQ        $+256, BX
-	DECQ        R10
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R9
-	JNZ         label1
-	VZEROUPPER
-	RET
-
-// func multiplyLanes1x8AVX2(arguments *byte)
-// Requires: AVX, FMA3
-TEXT ·multiplyLanes1x8AVX2(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R9
-
-label1:
-	MOVQ 56(AX), R10
+	VMOVUPS     (SI)(CX*1), Y4
+	VMULPS      Y0, Y4, Y3
+	VMAXPS      Y4, Y3, Y3
+	VMOVUPS     Y3, (DI)(CX*1)
+	VMULPS      Y3, Y3, Y4
+	VMOVUPS     (R8)(CX*1), Y5
+	VFMADD231PS Y3, Y5, Y1
+	VFMADD231PS Y4, Y5, Y2
+	ADDQ        $+64, CX
+	CMPQ        CX, $+0
+	JL          label3
+	MOVQ        DX, SI
+	ADDQ        88(AX), SI
+	VMOVUPS     Y1, (DX)
+	VMOVUPS     Y2, (SI)
+	ADDQ        80(AX), DX
+	ADDQ        $-24, BX
+	JMP         label1
 
 label2:
-	MOVQ   24(AX), DI
-	VXORPS Y0, Y0, Y0
-	VXORPS Y1, Y1, Y1
-	VXORPS Y2, Y2, Y2
-	VXORPS Y3, Y3, Y3
-	VXORPS Y4, Y4, Y4
-	VXORPS Y5, Y5, Y5
-	VXORPS Y6, Y6, Y6
-	VXORPS Y7, Y7, Y7
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   64(AX), R11
-
-label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Y8
-	VMOVUPS     (DI), Y9
-	VFMADD231PS Y8, Y9, Y0
-	VMOVUPS     64(DI), Y9
-	VFMADD231PS Y8, Y9, Y1
-	VMOVUPS     128(DI), Y9
-	VFMADD231PS Y8, Y9, Y2
-	VMOVUPS     192(DI), Y9
-	VFMADD231PS Y8, Y9, Y3
-	VMOVUPS     256(DI), Y9
-	VFMADD231PS Y8, Y9, Y4
-	VMOVUPS     320(DI), Y9
-	VFMADD231PS Y8, Y9, Y5
-	VMOVUPS     384(DI), Y9
-	VFMADD231PS Y8, Y9, Y6
-	VMOVUPS     448(DI), Y9
-	VFMADD231PS Y8, Y9, Y7
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	DECQ        R11
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y0, (DI)
-	VMOVUPS     Y1, 64(DI)
-	VMOVUPS     Y2, 128(DI)
-	VMOVUPS     Y3, 192(DI)
-	VMOVUPS     Y4, 256(DI)
-	VMOVUPS     Y5, 320(DI)
-	VMOVUPS     Y6, 384(DI)
-	VMOVUPS     Y7, 448(DI)
-	ADDQ        $+512, BX
-	DECQ        R10
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R9
-	JNZ         label1
-	VZEROUPPER
-	RET
-
-// func multiplyLanes4x1AVX2(arguments *byte)
-// Requires: AVX, FMA3
-TEXT ·multiplyLanes4x1AVX2(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R10
-
-label1:
-	MOVQ 56(AX), R11
-
-label2:
-	MOVQ   24(AX), DI
-	VXORPS Y0, Y0, Y0
-	VXORPS Y1, Y1, Y1
-	VXORPS Y2, Y2, Y2
-	VXORPS Y3, Y3, Y3
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   16(AX), R9
-	ADDQ   DX, R9
-	ADDQ   DX, R9
-	MOVQ   64(AX), R12
-
-label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Y4
-	VMOVUPS     (R8)(DX*1), Y5
-	VMOVUPS     (R9), Y6
-	VMOVUPS     (R9)(DX*1), Y7
-	VMOVUPS     (DI), Y8
-	VFMADD231PS Y4, Y8, Y0
-	VFMADD231PS Y5, Y8, Y1
-	VFMADD231PS Y6, Y8, Y2
-	VFMADD231PS Y7, Y8, Y3
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	ADDQ        CX, R9
-	DECQ        R12
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y0, (DI)
-	MOVQ        24(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y1, (DI)
-	MOVQ        48(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y2, (DI)
-	MOVQ        72(SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y3, (DI)
-	ADDQ        $+64, BX
-	DECQ        R11
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R10
-	JNZ         label1
-	VZEROUPPER
-	RET
-
-// func multiplyLanes1x1AVX2(arguments *byte)
-// Requires: AVX, FMA3
-TEXT ·multiplyLanes1x1AVX2(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 32(AX), BX
-	MOVQ 72(AX), CX
-	MOVQ 80(AX), DX
-	MOVQ 40(AX), R9
-
-label1:
-	MOVQ 56(AX), R10
-
-label2:
-	MOVQ   24(AX), DI
-	VXORPS Y0, Y0, Y0
-	MOVQ   8(AX), SI
-	MOVQ   16(AX), R8
-	MOVQ   64(AX), R11
-
-label3:
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     (R8), Y1
-	VMOVUPS     (DI), Y2
-	VFMADD231PS Y1, Y2, Y0
-	ADDQ        $+24, SI
-	ADDQ        CX, R8
-	DECQ        R11
-	JNZ         label3
-	MOVQ        (AX), SI
-	MOVQ        (SI), DI
-	ADDQ        BX, DI
-	VMOVUPS     Y0, (DI)
-	ADDQ        $+64, BX
-	DECQ        R10
-	JNZ         label2
-	ADDQ        48(AX), BX
-	DECQ        R9
-	JNZ         label1
 	VZEROUPPER
 	RET
 
@@ -4633,6 +4280,112 @@ label1:
 	ADDQ    $+512, CX
 	DECQ    DX
 	JNZ     label1
+	VZEROUPPER
+	RET
+
+// func poolBackwardAVX2(arguments *byte)
+// Requires: AVX, FMA3
+TEXT ·poolBackwardAVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         64(AX), BX
+	MOVQ         40(AX), CX
+	MOVQ         32(AX), DX
+	VBROADCASTSS (CX), Y0
+	MOVQ         88(AX), R12
+	MOVQ         56(AX), R13
+
+label1:
+	CMPQ BX, $+0
+	JL   label2
+	MOVQ (AX), SI
+	MOVQ (SI)(BX*1), SI
+	ADDQ 56(AX), SI
+	MOVQ 8(AX), DI
+	MOVQ (DI)(BX*1), DI
+	ADDQ 56(AX), DI
+	MOVQ 16(AX), R8
+	MOVQ (R8)(BX*1), R8
+	ADDQ 56(AX), R8
+	MOVQ 48(AX), CX
+
+label3:
+	VMOVUPS (R8)(CX*1), Y1
+	VMOVUPS 64(R8)(CX*1), Y2
+	VMOVUPS 128(R8)(CX*1), Y3
+	VMOVUPS 192(R8)(CX*1), Y4
+	VXORPS  Y5, Y5, Y5
+	VXORPS  Y6, Y6, Y6
+	VXORPS  Y7, Y7, Y7
+	VXORPS  Y8, Y8, Y8
+	MOVQ    24(AX), R9
+	MOVQ    DX, R11
+	MOVQ    72(AX), R14
+
+label4:
+	MOVQ        (R9), R10
+	ADDQ        R13, R10
+	VMOVUPS     (R11), Y9
+	VMOVUPS     (R11)(R12*1), Y10
+	VMOVUPS     (R10)(CX*1), Y11
+	VFMADD231PS Y9, Y11, Y1
+	VFMADD231PS Y10, Y11, Y5
+	VMOVUPS     64(R10)(CX*1), Y11
+	VFMADD231PS Y9, Y11, Y2
+	VFMADD231PS Y10, Y11, Y6
+	VMOVUPS     128(R10)(CX*1), Y11
+	VFMADD231PS Y9, Y11, Y3
+	VFMADD231PS Y10, Y11, Y7
+	VMOVUPS     192(R10)(CX*1), Y11
+	VFMADD231PS Y9, Y11, Y4
+	VFMADD231PS Y10, Y11, Y8
+	ADDQ        $+24, R9
+	ADDQ        $+64, R11
+	DECQ        R14
+	JNZ         label4
+	VMOVUPS     (SI)(CX*1), Y11
+	VMULPS      Y0, Y11, Y10
+	VMAXPS      Y11, Y10, Y10
+	VFMADD231PS Y10, Y5, Y1
+	VXORPS      Y15, Y15, Y15
+	VCMPPS      $0x1a, Y15, Y11, Y11
+	VMULPS      Y0, Y1, Y15
+	VBLENDVPS   Y11, Y15, Y1, Y1
+	VMOVUPS     Y1, (DI)(CX*1)
+	VMOVUPS     64(SI)(CX*1), Y11
+	VMULPS      Y0, Y11, Y10
+	VMAXPS      Y11, Y10, Y10
+	VFMADD231PS Y10, Y6, Y2
+	VXORPS      Y15, Y15, Y15
+	VCMPPS      $0x1a, Y15, Y11, Y11
+	VMULPS      Y0, Y2, Y15
+	VBLENDVPS   Y11, Y15, Y2, Y2
+	VMOVUPS     Y2, 64(DI)(CX*1)
+	VMOVUPS     128(SI)(CX*1), Y11
+	VMULPS      Y0, Y11, Y10
+	VMAXPS      Y11, Y10, Y10
+	VFMADD231PS Y10, Y7, Y3
+	VXORPS      Y15, Y15, Y15
+	VCMPPS      $0x1a, Y15, Y11, Y11
+	VMULPS      Y0, Y3, Y15
+	VBLENDVPS   Y11, Y15, Y3, Y3
+	VMOVUPS     Y3, 128(DI)(CX*1)
+	VMOVUPS     192(SI)(CX*1), Y11
+	VMULPS      Y0, Y11, Y10
+	VMAXPS      Y11, Y10, Y10
+	VFMADD231PS Y10, Y8, Y4
+	VXORPS      Y15, Y15, Y15
+	VCMPPS      $0x1a, Y15, Y11, Y11
+	VMULPS      Y0, Y4, Y15
+	VBLENDVPS   Y11, Y15, Y4, Y4
+	VMOVUPS     Y4, 192(DI)(CX*1)
+	ADDQ        $+256, CX
+	CMPQ        CX, $+0
+	JL          label3
+	ADDQ        80(AX), DX
+	ADDQ        $-24, BX
+	JMP         label1
+
+label2:
 	VZEROUPPER
 	RET
 
@@ -6393,93 +6146,6 @@ label5:
 	ADDQ 40(AX), SI
 	ADDQ 40(AX), DI
 	DECQ R8
-	JNZ  label1
-	MOVQ 16(AX), CX
-	VZEROUPPER
-	RET
-
-// func addAffineAVX2(arguments *byte)
-// Requires: AVX, FMA3
-TEXT ·addAffineAVX2(SB), NOSPLIT, $0-8
-	MOVQ arguments+0(FP), AX
-	MOVQ 24(AX), BX
-	MOVQ 8(AX), CX
-	MOVQ (AX), CX
-	MOVQ (CX), DX
-	ADDQ BX, DX
-	MOVQ 24(CX), SI
-	ADDQ BX, SI
-	MOVQ 48(CX), DI
-	ADDQ BX, DI
-	MOVQ 72(CX), R8
-	ADDQ BX, R8
-	MOVQ 32(AX), R9
-
-label1:
-	MOVQ 48(AX), R10
-
-label2:
-	CMPQ        R10, $+4
-	JL          label3
-	VMOVUPS     (DX), Y0
-	VMOVUPS     (R8), Y1
-	VADDPS      Y1, Y0, Y0
-	VMOVUPS     (SI), Y1
-	VMOVUPS     (DI), Y2
-	VFMADD231PS Y2, Y1, Y0
-	VMOVUPS     Y0, (DX)
-	VMOVUPS     64(DX), Y0
-	VMOVUPS     64(R8), Y1
-	VADDPS      Y1, Y0, Y0
-	VMOVUPS     64(SI), Y1
-	VMOVUPS     64(DI), Y2
-	VFMADD231PS Y2, Y1, Y0
-	VMOVUPS     Y0, 64(DX)
-	VMOVUPS     128(DX), Y0
-	VMOVUPS     128(R8), Y1
-	VADDPS      Y1, Y0, Y0
-	VMOVUPS     128(SI), Y1
-	VMOVUPS     128(DI), Y2
-	VFMADD231PS Y2, Y1, Y0
-	VMOVUPS     Y0, 128(DX)
-	VMOVUPS     192(DX), Y0
-	VMOVUPS     192(R8), Y1
-	VADDPS      Y1, Y0, Y0
-	VMOVUPS     192(SI), Y1
-	VMOVUPS     192(DI), Y2
-	VFMADD231PS Y2, Y1, Y0
-	VMOVUPS     Y0, 192(DX)
-	ADDQ        $+256, DX
-	ADDQ        $+256, SI
-	ADDQ        $+256, DI
-	ADDQ        $+256, R8
-	ADDQ        $-4, R10
-	JMP         label2
-
-label3:
-label4:
-	CMPQ        R10, $+1
-	JL          label5
-	VMOVUPS     (DX), Y0
-	VMOVUPS     (R8), Y1
-	VADDPS      Y1, Y0, Y0
-	VMOVUPS     (SI), Y1
-	VMOVUPS     (DI), Y2
-	VFMADD231PS Y2, Y1, Y0
-	VMOVUPS     Y0, (DX)
-	ADDQ        $+64, DX
-	ADDQ        $+64, SI
-	ADDQ        $+64, DI
-	ADDQ        $+64, R8
-	ADDQ        $-1, R10
-	JMP         label4
-
-label5:
-	ADDQ 40(AX), DX
-	ADDQ 40(AX), SI
-	ADDQ 40(AX), DI
-	ADDQ 40(AX), R8
-	DECQ R9
 	JNZ  label1
 	MOVQ 16(AX), CX
 	VZEROUPPER

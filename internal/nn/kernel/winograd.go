@@ -129,7 +129,7 @@ func ConvolveWinograd(outputs, inputs [][]Vector, filters Filters, biases []floa
 	}
 	checkLength("biases", len(biases), len(outputs))
 	s.packFilters(filters, len(inputs), len(outputs))
-	Multiply(s.filterPoints[:], s.filterTaps[:], Matrix[float32]{filterTransform[:], TapCount, 1}, nil, s.filterShape)
+	Multiply(s.filterPoints[:], s.filterTaps[:], Matrix{filterTransform[:], TapCount, 1}, nil, s.filterShape)
 	arguments := pointArguments{
 		inputs: unsafe.Pointer(&s.points[chunkTileCount]), outputs: unsafe.Pointer(&s.points[0]), filters: unsafe.Pointer(&s.filters[0]),
 		pointCount: pointCount, outputBlockCount: blockCount, inputCount: len(inputs), filterGapBytes: s.filterShape.ColumnCount*vectorBytes - filterCount*floatBytes,
@@ -179,7 +179,7 @@ func CorrelateWinograd(gradients Filters, inputs, outputGradients [][]Vector, sh
 		transformChunk(active.transformGradient, outputGradients, outputPoints, nil, offsetBytes, shape)
 		callRoutine(active.correlatePoints, unsafe.Pointer(&arguments))
 	}
-	Multiply(s.filterTaps[:], s.filterPoints[:], Matrix[float32]{filterTransform[:], 1, TapCount}, nil, s.filterShape)
+	Multiply(s.filterTaps[:], s.filterPoints[:], Matrix{filterTransform[:], 1, TapCount}, nil, s.filterShape)
 	for tap, vectors := range &s.filterTaps {
 		packed := Flatten(vectors)
 		for output := range outputGradients {

@@ -34,7 +34,7 @@ func callConvolve(c *testCase) {
 	layer := c.createConvolution()
 	biases := [][]float32{nil, Flatten(c.createVectors(1))}[c.random.IntN(2)]
 	if active == nil {
-		Multiply(layer.outputs, layer.taps, Matrix[float32]{layer.filters.Values, 1, len(layer.outputs)}, biases, c.shape)
+		Multiply(layer.outputs, layer.taps, Matrix{layer.filters.Values, 1, len(layer.outputs)}, biases, c.shape)
 	} else {
 		ConvolveWinograd(layer.outputs, layer.inputs, layer.filters, biases, c.shape)
 	}

@@ -49,15 +49,6 @@ var elementwiseKernels = []elementwiseKernel{
 		e.apply(multiply, e.y, e.x, e.y)
 		e.store(e.operands[0], e.y)
 	}},
-	{"addAffine", 4, 0, 0, func(e element) {
-		e.load(e.x, e.operands[0])
-		e.load(e.y, e.operands[3])
-		e.apply(add, e.x, e.x, e.y)
-		e.load(e.y, e.operands[1])
-		e.load(e.z, e.operands[2])
-		e.multiplyAdd(e.x, e.y, e.z)
-		e.store(e.operands[0], e.x)
-	}},
 	{"moments", 2, 0, 2, func(e element) {
 		e.load(e.x, e.operands[0])
 		e.load(e.y, e.operands[1])

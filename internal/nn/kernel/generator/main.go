@@ -65,7 +65,7 @@ func printAvo(context *build.Context) ([]byte, error) {
 
 func declareArguments() []byte {
 	source := []byte("package kernel\n\nimport \"unsafe\"\n")
-	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments} {
+	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments, poolArguments} {
 		source = fmt.Appendf(source, "\ntype %s struct {\n", arguments.name)
 		for _, name := range arguments.pointers {
 			source = fmt.Appendf(source, "%s unsafe.Pointer\n", name)
@@ -100,13 +100,14 @@ func emitArchitecture(backends ...backend) []byte {
 			source = append(source, "},\n"...)
 		}
 		source = fmt.Appendf(source, "\nvar instructionSet%s = instructionSet{\nname: %[1]q,\nlaneCount: %d,\n", target.name, target.laneCount)
-		defineTiles("multiply", target.multiplyTiles, multiplyArguments, func(r *routine, shape tile) { emitMultiply(r, shape, false) })
-		defineTiles("multiplyLanes", target.multiplyTiles, multiplyArguments, func(r *routine, shape tile) { emitMultiply(r, shape, true) })
+		defineTiles("multiply", target.multiplyTiles, multiplyArguments, emitMultiply)
+		defineTiles("pool", target.poolTiles, poolArguments, func(r *routine, shape tile) { emitPool(r, shape.rowCount) })
 		defineTiles("correlate", target.correlateTiles, correlateArguments, emitCorrelate)
 		defineField := func(name string, arguments argumentsType, emit func(*routine)) {
 			source = fmt.Appendf(source, "%s: %d,\n", name, define(name, arguments, emit))
 		}
 		defineField("addLaneSums", laneSumArguments, emitAddLaneSums)
+		defineField("poolBackward", poolArguments, emitPoolBackward)
 		defineField("transformInput", transformArguments, func(r *routine) { emitTransform(r, inputTransform, false) })
 		defineField("transformGradient", transformArguments, func(r *routine) { emitTransform(r, gradientTransform, false) })
 		defineField("transformOutput", transformArguments, func(r *routine) { emitTransform(r, outputTransform, true) })

@@ -7,8 +7,8 @@ var multiplyArguments = argumentsType{
 }
 
 // emitMultiply emits outputs[m][p] = biases[m] + sum over k of weights[m][k] * inputs[k][p], for shape.rowCount outputs
-// and shape.columnCount pixels at a time. With hasLaneWeights a weight is a vector and there is no bias.
-func emitMultiply(r *routine, shape tile, hasLaneWeights bool) {
+// and shape.columnCount pixels at a time.
+func emitMultiply(r *routine, shape tile) {
 	accumulators := r.allocateVectors(shape.rowCount * shape.columnCount)
 	weights, input := r.allocateVectors(shape.rowCount), r.allocateVector()
 	offset, inputStride, outputStride := r.loadArgument("offsetBytes"), r.loadArgument("inputStrideBytes"), r.loadArgument("outputStrideBytes")
@@ -17,19 +17,11 @@ func emitMultiply(r *routine, shape tile, hasLaneWeights bool) {
 	for i := range weightPointers {
 		weightPointers[i] = r.allocateRegister()
 	}
-	loadWeight := r.broadcast
-	if hasLaneWeights {
-		loadWeight = r.load
-	}
 
 	emitInitialization := func() {
 		r.loadInteger(pointer, r.getArgument("biases"))
 		for i, accumulator := range accumulators {
-			if hasLaneWeights {
-				r.setZero(accumulator)
-			} else {
-				r.broadcast(accumulator, address{base: pointer, displacement: 4 * (i / shape.columnCount)})
-			}
+			r.broadcast(accumulator, address{base: pointer, displacement: 4 * (i / shape.columnCount)})
 		}
 		r.loadInteger(table, r.getArgument("inputs"))
 		for i, weightPointer := range weightPointers {
@@ -43,7 +35,7 @@ func emitMultiply(r *routine, shape tile, hasLaneWeights bool) {
 		r.loadInteger(pointer, address{base: table})
 		r.addRegister(pointer, offset)
 		for i, weight := range weights {
-			loadWeight(weight, address{base: weightPointers[i/2], index: outputStride * register(i%2)})
+			r.broadcast(weight, address{base: weightPointers[i/2], index: outputStride * register(i%2)})
 		}
 		for j := range shape.columnCount {
 			r.load(input, address{base: pointer, displacement: j * vectorBytes})
