@@ -89,14 +89,7 @@ func (p Plane) Set(source Plane) { copy(p.padded, source.padded) }
 
 // SetImages sets each image of the batch to its row-major pixels, divided by 255.
 func (p Plane) SetImages(images *[BatchSize][]uint8) {
-	for y := range p.size {
-		row := p.GetRow(y)
-		for image, pixels := range images {
-			for x, pixel := range pixels[y*p.size:][:len(row)] {
-				row[x][image] = float32(pixel) * (1.0 / 255)
-			}
-		}
-	}
+	kernel.Gather(p.getPixels(), images, p.size, 1.0/255, p.getShape())
 }
 
 // Crops selects a square of a row-major array for each image: pixel (y, x) is Values[image][y*RowStride + x].
@@ -108,27 +101,12 @@ type Crops struct {
 
 // SetCrops sets each image of the batch to its crop, times scale.
 func (p Plane) SetCrops(crops *Crops, scale float32) {
-	for y := range p.size {
-		row := p.GetRow(y)
-		for image, values := range &crops.Values {
-			for x, value := range values[y*crops.RowStride:][:len(row)] {
-				row[x][image] = value * scale
-			}
-		}
-	}
+	kernel.Gather(p.getPixels(), &crops.Values, crops.RowStride, scale, p.getShape())
 }
 
 // AddToCrops adds each image of the batch, times scale, to its crop. It is the backward pass of SetCrops.
 func (p Plane) AddToCrops(crops *Crops, scale float32) {
-	for y := range p.size {
-		row := p.GetRow(y)
-		for image, values := range &crops.Values {
-			values = values[y*crops.RowStride:][:len(row)]
-			for x := range row {
-				values[x] += row[x][image] * scale
-			}
-		}
-	}
+	kernel.ScatterAdd(&crops.Values, p.getPixels(), crops.RowStride, scale, p.getShape())
 }
 
 // ReadImage writes one image of the batch to pixels, clamped to [0, 1] and scaled to [0, 255].

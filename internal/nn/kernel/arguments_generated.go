@@ -82,3 +82,10 @@ type poolArguments struct {
 	channelStepBytes int
 	secondHalfBytes  int
 }
+
+type transposeArguments struct {
+	images      unsafe.Pointer
+	vectors     unsafe.Pointer
+	scale       unsafe.Pointer
+	offsetBytes int
+}

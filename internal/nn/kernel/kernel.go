@@ -112,6 +112,7 @@ type instructionSet struct {
 	addLaneSums, poolBackward                          routine
 	transformInput, transformGradient, transformOutput routine
 	multiplyPoints, correlatePoints                    routine
+	gatherBytes, gatherFloats, scatterAdd              routine
 	elementwise                                        [elementwiseKindCount]routine
 }
 

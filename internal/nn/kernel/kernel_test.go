@@ -69,6 +69,17 @@ func (c *testCase) createPooling() (pooling *Pooling, statistics []Vector) {
 	return pooling, c.createVectors(2*len(pooling.Inputs)*len(pooling.Regions) + 1)
 }
 
+const imageRowStride = 19
+
+// createImages returns overlapping images.
+func (c *testCase) createImages() (images *[LaneCount][]float32) {
+	images, values := new([LaneCount][]float32), Flatten(c.createVectors(10))
+	for i := range images {
+		images[i] = values[c.random.IntN(40):]
+	}
+	return images
+}
+
 func (c *testCase) recordSums(first, second Vector) {
 	c.recorded = append(c.recorded, []Vector{first, second})
 }
@@ -93,7 +104,18 @@ var kernelCalls = map[string]func(c *testCase){
 		results, leftStride, rightStride := c.createMatrix(len(lefts), len(rights))
 		Correlate(results, leftStride, rightStride, lefts, rights, c.shape)
 	},
-	"AddLaneSums": func(c *testCase) { AddLaneSums(Flatten(c.createVectors(4))[:c.random.IntN(60)], c.createVectors(60)) },
+	"GatherBytes": func(c *testCase) {
+		var images [LaneCount][]uint8
+		for i, image := range c.createImages() {
+			for _, value := range image {
+				images[i] = append(images[i], uint8(128+127*value))
+			}
+		}
+		Gather(c.createOperand(), &images, imageRowStride, 1.0/255, c.shape)
+	},
+	"GatherFloats": func(c *testCase) { Gather(c.createOperand(), c.createImages(), imageRowStride, 3, c.shape) },
+	"ScatterAdd":   func(c *testCase) { ScatterAdd(c.createImages(), c.createOperand(), imageRowStride, 3, c.shape) },
+	"AddLaneSums":  func(c *testCase) { AddLaneSums(Flatten(c.createVectors(4))[:c.random.IntN(60)], c.createVectors(60)) },
 	"Combine": func(c *testCase) {
 		Combine(c.createOperand(), c.createOperand(), c.createOperand(), c.createConstant(), c.createConstant(), c.createConstant(), c.shape)
 	},

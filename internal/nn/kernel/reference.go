@@ -134,3 +134,14 @@ func computeElement(kind elementwiseKind, operands *[4]*float32, constants *[7]f
 func computeSquareRoot(value float32) float32 {
 	return float32(math.Sqrt(float64(value)))
 }
+
+// visitImagePixels calls visit with each value of plane and the corresponding pixel of its image.
+func visitImagePixels[Element any](plane []Vector, images *[LaneCount][]Element, imageRowStride int, shape Shape, visit func(*float32, *Element)) {
+	for y := range shape.RowCount {
+		for lane, image := range images {
+			for x := range shape.ColumnCount {
+				visit(&plane[y*shape.RowStride+x][lane], &image[y*imageRowStride+x])
+			}
+		}
+	}
+}

@@ -12,47 +12,53 @@ var instructionSetAVX512 = instructionSet{
 	correlateTiles:    []tile{{4, 4, 8}, {1, 8, 9}, {8, 1, 10}, {1, 1, 11}},
 	addLaneSums:       12,
 	poolBackward:      13,
-	transformInput:    14,
-	transformGradient: 15,
-	transformOutput:   16,
-	multiplyPoints:    17,
-	correlatePoints:   18,
+	gatherBytes:       14,
+	gatherFloats:      15,
+	scatterAdd:        16,
+	transformInput:    17,
+	transformGradient: 18,
+	transformOutput:   19,
+	multiplyPoints:    20,
+	correlatePoints:   21,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           19,
-		rampKind:              20,
-		productKind:           21,
-		momentsKind:           22,
-		activateKind:          23,
-		activateBackwardKind:  24,
-		deviationKind:         25,
-		deviationBackwardKind: 26,
-		adamKind:              27,
+		combineKind:           22,
+		rampKind:              23,
+		productKind:           24,
+		momentsKind:           25,
+		activateKind:          26,
+		activateBackwardKind:  27,
+		deviationKind:         28,
+		deviationBackwardKind: 29,
+		adamKind:              30,
 	},
 }
 
 var instructionSetAVX2 = instructionSet{
 	name:              "AVX2",
 	laneCount:         8,
-	multiplyTiles:     []tile{{3, 4, 28}, {2, 4, 29}, {1, 8, 30}, {4, 1, 31}, {1, 1, 32}},
-	poolTiles:         []tile{{4, 1, 33}, {1, 1, 34}},
-	correlateTiles:    []tile{{3, 4, 35}, {2, 4, 36}, {1, 8, 37}, {8, 1, 38}, {1, 1, 39}},
-	addLaneSums:       40,
-	poolBackward:      41,
-	transformInput:    42,
-	transformGradient: 43,
-	transformOutput:   44,
-	multiplyPoints:    45,
-	correlatePoints:   46,
+	multiplyTiles:     []tile{{3, 4, 31}, {2, 4, 32}, {1, 8, 33}, {4, 1, 34}, {1, 1, 35}},
+	poolTiles:         []tile{{4, 1, 36}, {1, 1, 37}},
+	correlateTiles:    []tile{{3, 4, 38}, {2, 4, 39}, {1, 8, 40}, {8, 1, 41}, {1, 1, 42}},
+	addLaneSums:       43,
+	poolBackward:      44,
+	gatherBytes:       45,
+	gatherFloats:      46,
+	scatterAdd:        47,
+	transformInput:    48,
+	transformGradient: 49,
+	transformOutput:   50,
+	multiplyPoints:    51,
+	correlatePoints:   52,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           47,
-		rampKind:              48,
-		productKind:           49,
-		momentsKind:           50,
-		activateKind:          51,
-		activateBackwardKind:  52,
-		deviationKind:         53,
-		deviationBackwardKind: 54,
-		adamKind:              55,
+		combineKind:           53,
+		rampKind:              54,
+		productKind:           55,
+		momentsKind:           56,
+		activateKind:          57,
+		activateBackwardKind:  58,
+		deviationKind:         59,
+		deviationBackwardKind: 60,
+		adamKind:              61,
 	},
 }
 
@@ -87,88 +93,100 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 13:
 		poolBackwardAVX512(arguments)
 	case 14:
-		transformInputAVX512(arguments)
+		gatherBytesAVX512(arguments)
 	case 15:
-		transformGradientAVX512(arguments)
+		gatherFloatsAVX512(arguments)
 	case 16:
-		transformOutputAVX512(arguments)
+		scatterAddAVX512(arguments)
 	case 17:
-		multiplyPointsAVX512(arguments)
+		transformInputAVX512(arguments)
 	case 18:
-		correlatePointsAVX512(arguments)
+		transformGradientAVX512(arguments)
 	case 19:
-		combineAVX512(arguments)
+		transformOutputAVX512(arguments)
 	case 20:
-		rampAVX512(arguments)
+		multiplyPointsAVX512(arguments)
 	case 21:
-		productAVX512(arguments)
+		correlatePointsAVX512(arguments)
 	case 22:
-		momentsAVX512(arguments)
+		combineAVX512(arguments)
 	case 23:
-		activateAVX512(arguments)
+		rampAVX512(arguments)
 	case 24:
-		activateBackwardAVX512(arguments)
+		productAVX512(arguments)
 	case 25:
-		deviationAVX512(arguments)
+		momentsAVX512(arguments)
 	case 26:
-		deviationBackwardAVX512(arguments)
+		activateAVX512(arguments)
 	case 27:
-		adamAVX512(arguments)
+		activateBackwardAVX512(arguments)
 	case 28:
-		multiply3x4AVX2(arguments)
+		deviationAVX512(arguments)
 	case 29:
-		multiply2x4AVX2(arguments)
+		deviationBackwardAVX512(arguments)
 	case 30:
-		multiply1x8AVX2(arguments)
+		adamAVX512(arguments)
 	case 31:
-		multiply4x1AVX2(arguments)
+		multiply3x4AVX2(arguments)
 	case 32:
-		multiply1x1AVX2(arguments)
+		multiply2x4AVX2(arguments)
 	case 33:
-		pool4x1AVX2(arguments)
+		multiply1x8AVX2(arguments)
 	case 34:
-		pool1x1AVX2(arguments)
+		multiply4x1AVX2(arguments)
 	case 35:
-		correlate3x4AVX2(arguments)
+		multiply1x1AVX2(arguments)
 	case 36:
-		correlate2x4AVX2(arguments)
+		pool4x1AVX2(arguments)
 	case 37:
-		correlate1x8AVX2(arguments)
+		pool1x1AVX2(arguments)
 	case 38:
-		correlate8x1AVX2(arguments)
+		correlate3x4AVX2(arguments)
 	case 39:
-		correlate1x1AVX2(arguments)
+		correlate2x4AVX2(arguments)
 	case 40:
-		addLaneSumsAVX2(arguments)
+		correlate1x8AVX2(arguments)
 	case 41:
-		poolBackwardAVX2(arguments)
+		correlate8x1AVX2(arguments)
 	case 42:
-		transformInputAVX2(arguments)
+		correlate1x1AVX2(arguments)
 	case 43:
-		transformGradientAVX2(arguments)
+		addLaneSumsAVX2(arguments)
 	case 44:
-		transformOutputAVX2(arguments)
+		poolBackwardAVX2(arguments)
 	case 45:
-		multiplyPointsAVX2(arguments)
+		gatherBytesAVX2(arguments)
 	case 46:
-		correlatePointsAVX2(arguments)
+		gatherFloatsAVX2(arguments)
 	case 47:
-		combineAVX2(arguments)
+		scatterAddAVX2(arguments)
 	case 48:
-		rampAVX2(arguments)
+		transformInputAVX2(arguments)
 	case 49:
-		productAVX2(arguments)
+		transformGradientAVX2(arguments)
 	case 50:
-		momentsAVX2(arguments)
+		transformOutputAVX2(arguments)
 	case 51:
-		activateAVX2(arguments)
+		multiplyPointsAVX2(arguments)
 	case 52:
-		activateBackwardAVX2(arguments)
+		correlatePointsAVX2(arguments)
 	case 53:
-		deviationAVX2(arguments)
+		combineAVX2(arguments)
 	case 54:
-		deviationBackwardAVX2(arguments)
+		rampAVX2(arguments)
 	case 55:
+		productAVX2(arguments)
+	case 56:
+		momentsAVX2(arguments)
+	case 57:
+		activateAVX2(arguments)
+	case 58:
+		activateBackwardAVX2(arguments)
+	case 59:
+		deviationAVX2(arguments)
+	case 60:
+		deviationBackwardAVX2(arguments)
+	case 61:
 		adamAVX2(arguments)
 	}
 }
@@ -214,6 +232,15 @@ func addLaneSumsAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func poolBackwardAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func gatherBytesAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func gatherFloatsAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func scatterAddAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func transformInputAVX512(arguments unsafe.Pointer)
@@ -298,6 +325,15 @@ func addLaneSumsAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func poolBackwardAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func gatherBytesAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func gatherFloatsAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func scatterAddAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func transformInputAVX2(arguments unsafe.Pointer)

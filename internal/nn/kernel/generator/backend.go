@@ -57,6 +57,8 @@ type backend interface {
 	decrementAndJumpIfNonzero(counter register, label string)
 
 	load(destination vector, source address)
+	// loadBytes converts one unsigned byte per lane.
+	loadBytes(destination vector, source address)
 	broadcast(destination vector, source address)
 	store(destination address, source vector)
 	move(destination, source vector)
@@ -71,6 +73,8 @@ type backend interface {
 	scaleWhereNotPositive(value, factor, condition vector)
 	// addPairs sets left to the sums of adjacent lanes of left, followed by those of right. It overwrites right.
 	addPairs(left, right vector)
-	// prepareAddPairs loads the constants of addPairs.
-	prepareAddPairs()
+	// deinterleave sets left to the even lanes of left and right, in that order, and right to their odd lanes.
+	deinterleave(left, right vector)
+	// prepareShuffles loads the constants of addPairs and deinterleave.
+	prepareShuffles()
 }

@@ -65,7 +65,7 @@ func printAvo(context *build.Context) ([]byte, error) {
 
 func declareArguments() []byte {
 	source := []byte("package kernel\n\nimport \"unsafe\"\n")
-	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments, poolArguments} {
+	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments, poolArguments, transposeArguments} {
 		source = fmt.Appendf(source, "\ntype %s struct {\n", arguments.name)
 		for _, name := range arguments.pointers {
 			source = fmt.Appendf(source, "%s unsafe.Pointer\n", name)
@@ -108,6 +108,9 @@ func emitArchitecture(backends ...backend) []byte {
 		}
 		defineField("addLaneSums", laneSumArguments, emitAddLaneSums)
 		defineField("poolBackward", poolArguments, emitPoolBackward)
+		defineField("gatherBytes", transposeArguments, func(r *routine) { emitGather(r, r.loadBytes) })
+		defineField("gatherFloats", transposeArguments, func(r *routine) { emitGather(r, r.load) })
+		defineField("scatterAdd", transposeArguments, emitScatterAdd)
 		defineField("transformInput", transformArguments, func(r *routine) { emitTransform(r, inputTransform, false) })
 		defineField("transformGradient", transformArguments, func(r *routine) { emitTransform(r, gradientTransform, false) })
 		defineField("transformOutput", transformArguments, func(r *routine) { emitTransform(r, outputTransform, true) })

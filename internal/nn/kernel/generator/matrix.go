@@ -133,7 +133,7 @@ var laneSumArguments = argumentsType{name: "laneSumArguments", pointers: []strin
 func emitAddLaneSums(r *routine) {
 	laneCount := r.getTarget().laneCount
 	sums, vectors := r.loadArgument("sums"), r.loadArgument("vectors")
-	r.prepareAddPairs()
+	r.prepareShuffles()
 	var emitTree func(first, count int) vector
 	emitTree = func(first, count int) vector {
 		if count > 1 {

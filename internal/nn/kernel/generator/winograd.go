@@ -176,7 +176,7 @@ func emitCorrelatePoints(r *routine) {
 	accumulators, values, gradient := r.allocateVectors(rowCount*blockSize), r.allocateVectors(rowCount), r.allocateVector()
 	inputs, outputs, filters := r.loadArgument("inputs"), r.loadArgument("outputs"), r.loadArgument("filters")
 	input, output := r.allocateRegister(), r.allocateRegister()
-	r.prepareAddPairs()
+	r.prepareShuffles()
 	emitBlock := func(firstRow int) {
 		for offset := 0; offset < slotBytes; offset += 4 * laneCount {
 			for i, value := range values {

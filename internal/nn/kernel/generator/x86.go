@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"github.com/mmcloughlin/avo/attr"
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
@@ -11,7 +13,10 @@ var x86Registers = [registerCount]reg.Register{
 	reg.RAX, reg.RBX, reg.RCX, reg.RDX, reg.RSI, reg.RDI, reg.R8, reg.R9, reg.R10, reg.R11, reg.R12, reg.R13, reg.R14, reg.R15,
 }
 
-const notGreaterPredicate = 0x1a // _CMP_NGT_UQ
+const (
+	notGreaterPredicate = 0x1a // _CMP_NGT_UQ
+	orderQuarters0213   = 0xd8
+)
 
 // x86 holds the instructions that AVX2 and AVX-512 have in common.
 type x86 struct {
@@ -81,6 +86,11 @@ func (x x86) load(destination vector, source address) {
 	x.VMOVUPS(getMemory(source), x.getVector(destination))
 }
 
+func (x x86) loadBytes(destination vector, source address) {
+	x.VPMOVZXBD(getMemory(source), x.getVector(destination))
+	x.VCVTDQ2PS(x.getVector(destination), x.getVector(destination))
+}
+
 func (x x86) broadcast(destination vector, source address) {
 	x.VBROADCASTSS(getMemory(source), x.getVector(destination))
 }
@@ -117,7 +127,7 @@ func (x x86) computeSquareRoot(destination, source vector) {
 	x.VSQRTPS(x.getVector(source), x.getVector(destination))
 }
 
-// avx512 reserves Z30 and Z31 as scratch registers.
+// avx512 reserves Z29 and Z30 for the indices of shuffles, and Z31 as a scratch register.
 type avx512 struct {
 	x86
 	pairIndices operand.Mem
@@ -136,7 +146,7 @@ func newAVX512(context *build.Context) avx512 {
 
 func (avx512) getTarget() target {
 	return target{
-		name: "AVX512", laneCount: 16, vectorCount: 30,
+		name: "AVX512", laneCount: 16, vectorCount: 29,
 		multiplyTiles:  []tile{{4, 4}, {3, 8}, {1, 8}, {4, 1}, {1, 1}},
 		correlateTiles: []tile{{4, 4}, {1, 8}, {8, 1}, {1, 1}},
 		poolTiles:      []tile{{8, 1}, {4, 1}, {1, 1}},
@@ -149,19 +159,25 @@ func (x avx512) scaleWhereNotPositive(value, factor, condition vector) {
 	x.VMULPS(x.getVector(factor), x.getVector(value), reg.K1, x.getVector(value))
 }
 
-func (x avx512) prepareAddPairs() {
+func (x avx512) prepareShuffles() {
+	x.VMOVUPS(x.pairIndices, reg.Z29)
 	x.VMOVUPS(x.pairIndices.Offset(vectorBytes), reg.Z30)
 }
 
-func (x avx512) addPairs(left, right vector) {
-	x.VMOVUPS(x.pairIndices, reg.Z31)
-	x.VPERMI2PS(x.getVector(right), x.getVector(left), reg.Z31)
-	x.VPERMT2PS(x.getVector(right), reg.Z30, x.getVector(left))
-	x.VADDPS(reg.Z31, x.getVector(left), x.getVector(left))
+func (x avx512) deinterleave(left, right vector) {
+	x.VMOVAPS(x.getVector(left), reg.Z31)
+	x.VPERMT2PS(x.getVector(right), reg.Z29, x.getVector(left))
+	x.VPERMT2PS(x.getVector(right), reg.Z30, reg.Z31)
+	x.VMOVAPS(reg.Z31, x.getVector(right))
 }
 
-// avx2 uses Y15 as a scratch register in scaleWhereNotPositive. Registers are allocated from Y0 upwards, and the
-// element-wise routines that call it need fewer than 16.
+func (x avx512) addPairs(left, right vector) {
+	x.deinterleave(left, right)
+	x.apply(add, left, left, right)
+}
+
+// avx2 uses Y15 as a scratch register in scaleWhereNotPositive and deinterleave. Registers are allocated from Y0 upwards,
+// and the routines that call those need fewer than 16.
 type avx2 struct{ x86 }
 
 func newAVX2(context *build.Context) avx2 { return avx2{x86{context, reg.S256}} }
@@ -176,19 +192,31 @@ func (avx2) getTarget() target {
 }
 
 func (x avx2) scaleWhereNotPositive(value, factor, condition vector) {
-	if max(value, factor, condition) == 15 {
-		panic("scaleWhereNotPositive: an operand is in the scratch register Y15")
-	}
+	checkScratchIsFree(value, factor, condition)
 	x.VXORPS(reg.Y15, reg.Y15, reg.Y15)
 	x.VCMPPS(operand.U8(notGreaterPredicate), reg.Y15, x.getVector(condition), x.getVector(condition))
 	x.VMULPS(x.getVector(factor), x.getVector(value), reg.Y15)
 	x.VBLENDVPS(x.getVector(condition), reg.Y15, x.getVector(value), x.getVector(value))
 }
 
-func (avx2) prepareAddPairs() {}
+func checkScratchIsFree(operands ...vector) {
+	if slices.Contains(operands, 15) {
+		panic("an operand is in the scratch register Y15")
+	}
+}
+
+func (avx2) prepareShuffles() {}
+
+func (x avx2) deinterleave(left, right vector) {
+	const selectEvenLanes, selectOddLanes = 0x88, 0xdd
+	checkScratchIsFree(left, right)
+	x.VSHUFPS(operand.U8(selectEvenLanes), x.getVector(right), x.getVector(left), reg.Y15)
+	x.VSHUFPS(operand.U8(selectOddLanes), x.getVector(right), x.getVector(left), x.getVector(right))
+	x.VPERMPD(operand.U8(orderQuarters0213), reg.Y15, x.getVector(left))
+	x.VPERMPD(operand.U8(orderQuarters0213), x.getVector(right), x.getVector(right))
+}
 
 func (x avx2) addPairs(left, right vector) {
-	const orderQuarters0213 = 0xd8
 	x.VHADDPS(x.getVector(right), x.getVector(left), x.getVector(left))
 	x.VPERMPD(operand.U8(orderQuarters0213), x.getVector(left), x.getVector(left))
 }
