@@ -141,23 +141,23 @@ func ConvolveWinograd(outputs, inputs [][]Vector, filters Filters, biases []floa
 	}
 }
 
-// packFilters fills filterTaps. The outputs that pad the last block get zeros.
+// packFilters fills filterTaps. The outputs that pad the last block repeat the last output.
 func (s *winogradScratch) packFilters(filters Filters, inputCount, outputCount int) {
 	for tap, vectors := range &s.filterTaps {
-		packed := Flatten(vectors[:s.filterShape.ColumnCount])
-		clear(packed)
-		for output := range outputCount {
-			source, destination := filters.FirstTap+tap*filters.TapStride+output*filters.OutputStride, getPackedIndex(output, inputCount)
+		packed := Flatten(vectors)
+		for output := 0; output < outputCount; output += blockSize {
+			var sources [blockSize]int
+			for i := range sources {
+				sources[i] = filters.FirstTap + tap*filters.TapStride + min(output+i, outputCount-1)*filters.OutputStride
+			}
 			for input := range inputCount {
-				packed[destination+input*blockSize] = filters.Values[source+input*filters.InputStride]
+				block, offset := (*[blockSize]float32)(packed), input*filters.InputStride
+				block[0], block[1] = filters.Values[sources[0]+offset], filters.Values[sources[1]+offset]
+				block[2], block[3] = filters.Values[sources[2]+offset], filters.Values[sources[3]+offset]
+				packed = packed[blockSize:]
 			}
 		}
 	}
-}
-
-// getPackedIndex returns the index of an output's first input in the shape [output/4][input][output%4].
-func getPackedIndex(output, inputCount int) int {
-	return output/blockSize*blockSize*inputCount + output%blockSize
 }
 
 // CorrelateWinograd adds the gradient of ConvolveWinograd's filters, summed over the lanes, to gradients.
@@ -181,12 +181,18 @@ func CorrelateWinograd(gradients Filters, inputs, outputGradients [][]Vector, sh
 	}
 	Multiply(s.filterTaps[:], s.filterPoints[:], Matrix{filterTransform[:], 1, TapCount}, nil, s.filterShape)
 	for tap, vectors := range &s.filterTaps {
-		packed := Flatten(vectors)
 		for output := range outputGradients {
-			source, destination := getPackedIndex(output, paddedInputCount), gradients.FirstTap+tap*gradients.TapStride+output*gradients.OutputStride
-			for input := range inputs {
-				gradients.Values[destination+input*gradients.InputStride] += packed[source+input*blockSize]
-			}
+			packed := Flatten(vectors)[output/blockSize*blockSize*paddedInputCount+output%blockSize:]
+			addStrided(gradients.Values[gradients.FirstTap+tap*gradients.TapStride+output*gradients.OutputStride:], gradients.InputStride, packed, len(inputs))
 		}
+	}
+}
+
+// addStrided adds the first value of each of count blocks to sums.
+//
+//go:noinline
+func addStrided(sums []float32, sumStride int, blocks []float32, count int) {
+	for i := range count {
+		sums[i*sumStride] += blocks[i*blockSize]
 	}
 }
