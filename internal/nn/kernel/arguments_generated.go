@@ -61,6 +61,7 @@ type pointArguments struct {
 	inputs           unsafe.Pointer
 	outputs          unsafe.Pointer
 	filters          unsafe.Pointer
+	prefetches       unsafe.Pointer
 	pointCount       int
 	outputBlockCount int
 	inputCount       int

@@ -2941,17 +2941,20 @@ label2:
 	RET
 
 // func multiplyPointsAVX512(arguments *byte)
-// Requires: AVX, AVX512DQ, AVX512F
+// Requires: AVX, AVX512DQ, AVX512F, MMX+
 TEXT ·multiplyPointsAVX512(SB), NOSPLIT, $0-8
 	MOVQ arguments+0(FP), AX
 	MOVQ (AX), BX
 	MOVQ 8(AX), CX
 	MOVQ 16(AX), DX
 	MOVQ 24(AX), R10
+	MOVQ 32(AX), R12
 
 label1:
+	MOVQ (R10), R11
+	ADDQ $+8, R10
 	MOVQ CX, DI
-	MOVQ 32(AX), R11
+	MOVQ 40(AX), R13
 
 label2:
 	VXORPS Z0, Z0, Z0
@@ -2972,7 +2975,7 @@ label2:
 	VXORPS Z15, Z15, Z15
 	MOVQ   BX, SI
 	MOVQ   DX, R8
-	MOVQ   40(AX), R9
+	MOVQ   48(AX), R9
 
 label3:
 	VBROADCASTSS (R8), Z16
@@ -2999,6 +3002,8 @@ label3:
 	VFMADD231PS  Z17, Z20, Z7
 	VFMADD231PS  Z18, Z20, Z11
 	VFMADD231PS  Z19, Z20, Z15
+	PREFETCHT1   (R11)
+	ADDQ         $+64, R11
 	ADDQ         $+9472, SI
 	ADDQ         $+16, R8
 	DECQ         R9
@@ -3021,18 +3026,18 @@ label3:
 	VMOVUPS      Z15, 28608(DI)
 	MOVQ         R8, DX
 	ADDQ         $+37888, DI
-	DECQ         R11
+	DECQ         R13
 	JNZ          label2
-	ADDQ         56(AX), DX
+	ADDQ         64(AX), DX
 	ADDQ         $+256, BX
 	ADDQ         $+256, CX
-	DECQ         R10
+	DECQ         R12
 	JNZ          label1
 	VZEROUPPER
 	RET
 
 // func correlatePointsAVX512(arguments *byte)
-// Requires: AVX, AVX512F
+// Requires: AVX, AVX512F, MMX+
 TEXT ·correlatePointsAVX512(SB), NOSPLIT, $0-8
 	MOVQ    arguments+0(FP), AX
 	MOVQ    (AX), BX
@@ -3041,14 +3046,17 @@ TEXT ·correlatePointsAVX512(SB), NOSPLIT, $0-8
 	VMOVUPS pairIndices<>+0(SB), Z29
 	VMOVUPS pairIndices<>+64(SB), Z30
 	MOVQ    24(AX), R8
+	MOVQ    32(AX), R10
 
 label1:
+	MOVQ (R8), R9
+	ADDQ $+8, R8
 	MOVQ CX, DI
-	MOVQ 32(AX), R9
+	MOVQ 40(AX), R11
 
 label2:
 	MOVQ BX, SI
-	MOVQ 48(AX), R10
+	MOVQ 56(AX), R12
 
 label3:
 	VMOVUPS     (SI), Z16
@@ -3226,15 +3234,20 @@ label3:
 	VADDPS      Z0, Z20, Z20
 	VMOVUPS     Z20, (DX)
 	ADDQ        $+64, DX
+	PREFETCHT1  (R9)
+	PREFETCHT1  64(R9)
+	PREFETCHT1  128(R9)
+	PREFETCHT1  192(R9)
+	ADDQ        $+256, R9
 	ADDQ        $+37888, SI
-	DECQ        R10
+	DECQ        R12
 	JNZ         label3
 	ADDQ        $+37888, DI
-	DECQ        R9
+	DECQ        R11
 	JNZ         label2
 	ADDQ        $+256, BX
 	ADDQ        $+256, CX
-	DECQ        R8
+	DECQ        R10
 	JNZ         label1
 	VZEROUPPER
 	RET
@@ -6430,17 +6443,20 @@ label2:
 	RET
 
 // func multiplyPointsAVX2(arguments *byte)
-// Requires: AVX, FMA3
+// Requires: AVX, FMA3, MMX+
 TEXT ·multiplyPointsAVX2(SB), NOSPLIT, $0-8
 	MOVQ arguments+0(FP), AX
 	MOVQ (AX), BX
 	MOVQ 8(AX), CX
 	MOVQ 16(AX), DX
 	MOVQ 24(AX), R10
+	MOVQ 32(AX), R12
 
 label1:
+	MOVQ (R10), R11
+	ADDQ $+8, R10
 	MOVQ CX, DI
-	MOVQ 32(AX), R11
+	MOVQ 40(AX), R13
 
 label2:
 	VXORPS Y0, Y0, Y0
@@ -6453,7 +6469,7 @@ label2:
 	VXORPS Y7, Y7, Y7
 	MOVQ   BX, SI
 	MOVQ   DX, R8
-	MOVQ   40(AX), R9
+	MOVQ   48(AX), R9
 
 label3:
 	VBROADCASTSS (R8), Y8
@@ -6470,6 +6486,8 @@ label3:
 	VMOVUPS      192(SI), Y10
 	VFMADD231PS  Y8, Y10, Y3
 	VFMADD231PS  Y9, Y10, Y7
+	PREFETCHT1   (R11)
+	ADDQ         $+64, R11
 	ADDQ         $+9472, SI
 	ADDQ         $+16, R8
 	DECQ         R9
@@ -6492,7 +6510,7 @@ label3:
 	VXORPS       Y7, Y7, Y7
 	MOVQ         BX, SI
 	MOVQ         DX, R8
-	MOVQ         40(AX), R9
+	MOVQ         48(AX), R9
 
 label4:
 	VBROADCASTSS (R8), Y8
@@ -6531,7 +6549,7 @@ label4:
 	VXORPS       Y7, Y7, Y7
 	MOVQ         BX, SI
 	MOVQ         DX, R8
-	MOVQ         40(AX), R9
+	MOVQ         48(AX), R9
 
 label5:
 	VBROADCASTSS 8(R8), Y8
@@ -6570,7 +6588,7 @@ label5:
 	VXORPS       Y7, Y7, Y7
 	MOVQ         BX, SI
 	MOVQ         DX, R8
-	MOVQ         40(AX), R9
+	MOVQ         48(AX), R9
 
 label6:
 	VBROADCASTSS 8(R8), Y8
@@ -6601,32 +6619,35 @@ label6:
 	VMOVUPS      Y7, 28640(DI)
 	MOVQ         R8, DX
 	ADDQ         $+37888, DI
-	DECQ         R11
+	DECQ         R13
 	JNZ          label2
-	ADDQ         56(AX), DX
+	ADDQ         64(AX), DX
 	ADDQ         $+256, BX
 	ADDQ         $+256, CX
-	DECQ         R10
+	DECQ         R12
 	JNZ          label1
 	VZEROUPPER
 	RET
 
 // func correlatePointsAVX2(arguments *byte)
-// Requires: AVX, AVX2, FMA3
+// Requires: AVX, AVX2, FMA3, MMX+
 TEXT ·correlatePointsAVX2(SB), NOSPLIT, $0-8
 	MOVQ arguments+0(FP), AX
 	MOVQ (AX), BX
 	MOVQ 8(AX), CX
 	MOVQ 16(AX), DX
 	MOVQ 24(AX), R8
+	MOVQ 32(AX), R10
 
 label1:
+	MOVQ (R8), R9
+	ADDQ $+8, R8
 	MOVQ CX, DI
-	MOVQ 32(AX), R9
+	MOVQ 40(AX), R11
 
 label2:
 	MOVQ BX, SI
-	MOVQ 48(AX), R10
+	MOVQ 56(AX), R12
 
 label3:
 	VMOVUPS     (SI), Y8
@@ -6889,15 +6910,20 @@ label3:
 	VADDPS      Y0, Y10, Y10
 	VMOVUPS     Y10, (DX)
 	ADDQ        $+32, DX
+	PREFETCHT1  (R9)
+	PREFETCHT1  64(R9)
+	PREFETCHT1  128(R9)
+	PREFETCHT1  192(R9)
+	ADDQ        $+256, R9
 	ADDQ        $+37888, SI
-	DECQ        R10
+	DECQ        R12
 	JNZ         label3
 	ADDQ        $+37888, DI
-	DECQ        R9
+	DECQ        R11
 	JNZ         label2
 	ADDQ        $+256, BX
 	ADDQ        $+256, CX
-	DECQ        R8
+	DECQ        R10
 	JNZ         label1
 	VZEROUPPER
 	RET

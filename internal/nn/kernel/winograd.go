@@ -51,6 +51,8 @@ type winogradScratch struct {
 	filterTaps   [TapCount][]Vector
 	filterPoints [pointCount][]Vector
 	filterShape  Shape
+	// prefetches has one address per point. They may lie past the end of a plane, so they are not pointers.
+	prefetches [pointCount]uintptr
 }
 
 var winogradScratchPool = sync.Pool{New: func() any { return new(winogradScratch) }}
@@ -72,6 +74,17 @@ func getWinogradScratch(channelCount, filterCount int) *winogradScratch {
 	}
 	s.filterShape = NewFlatShape(vectorCount)
 	return s
+}
+
+// setPrefetches lists the rows that the next transforms will access, for as many planes as there are points.
+func (s *winogradScratch) setPrefetches(outputs [][]Vector, outputOffsetBytes int, inputs [][]Vector, inputOffsetBytes int) {
+	for point := range s.prefetches {
+		if point < len(outputs) {
+			s.prefetches[point] = uintptr(unsafe.Pointer(&outputs[point][0])) + uintptr(outputOffsetBytes)
+		} else {
+			s.prefetches[point] = uintptr(unsafe.Pointer(&inputs[min(point-len(outputs), len(inputs)-1)][0])) + uintptr(inputOffsetBytes)
+		}
+	}
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
@@ -132,10 +145,11 @@ func ConvolveWinograd(outputs, inputs [][]Vector, filters Filters, biases []floa
 	Multiply(s.filterPoints[:], s.filterTaps[:], Matrix{filterTransform[:], TapCount, 1}, nil, s.filterShape)
 	arguments := pointArguments{
 		inputs: unsafe.Pointer(&s.points[chunkTileCount]), outputs: unsafe.Pointer(&s.points[0]), filters: unsafe.Pointer(&s.filters[0]),
-		pointCount: pointCount, outputBlockCount: blockCount, inputCount: len(inputs), filterGapBytes: s.filterShape.ColumnCount*vectorBytes - filterCount*floatBytes,
+		prefetches: unsafe.Pointer(&s.prefetches), pointCount: pointCount, outputBlockCount: blockCount, inputCount: len(inputs), filterGapBytes: s.filterShape.ColumnCount*vectorBytes - filterCount*floatBytes,
 	}
 	for offsetBytes := range shape.iterateChunks {
 		transformChunk(active.transformInput, inputs, s.points[chunkTileCount:], nil, offsetBytes, shape)
+		s.setPrefetches(outputs, offsetBytes, inputs, offsetBytes+(tileSize+2)*shape.RowStride*vectorBytes)
 		callRoutine(active.multiplyPoints, unsafe.Pointer(&arguments))
 		transformChunk(active.transformOutput, outputs, s.points, biases, offsetBytes, shape)
 	}
@@ -172,11 +186,12 @@ func CorrelateWinograd(gradients Filters, inputs, outputGradients [][]Vector, sh
 	clear(s.filters[:pointCount*s.filterShape.ColumnCount])
 	arguments := pointArguments{
 		inputs: unsafe.Pointer(&s.points[0]), outputs: unsafe.Pointer(&outputPoints[0]), filters: unsafe.Pointer(&s.filters[0]),
-		pointCount: pointCount, outputBlockCount: outputBlockCount, inputBlockCount: inputBlockCount,
+		prefetches: unsafe.Pointer(&s.prefetches), pointCount: pointCount, outputBlockCount: outputBlockCount, inputBlockCount: inputBlockCount,
 	}
 	for offsetBytes := range shape.iterateChunks {
 		transformChunk(active.transformInput, inputs, s.points, nil, offsetBytes, shape)
 		transformChunk(active.transformGradient, outputGradients, outputPoints, nil, offsetBytes, shape)
+		s.setPrefetches(outputGradients, offsetBytes+tileSize*shape.RowStride*vectorBytes, inputs, offsetBytes+(tileSize+2)*shape.RowStride*vectorBytes)
 		callRoutine(active.correlatePoints, unsafe.Pointer(&arguments))
 	}
 	Multiply(s.filterTaps[:], s.filterPoints[:], Matrix{filterTransform[:], 1, TapCount}, nil, s.filterShape)

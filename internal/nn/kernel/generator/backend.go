@@ -61,6 +61,8 @@ type backend interface {
 	loadBytes(destination vector, source address)
 	broadcast(destination vector, source address)
 	store(destination address, source vector)
+	// prefetch requests a line into the L2 cache. The address need not be valid.
+	prefetch(source address)
 	move(destination, source vector)
 	setZero(destination vector)
 	apply(kind operation, destination, left, right vector)

@@ -113,7 +113,7 @@ func emitTransform(r *routine, matrix [][]int, isInverse bool) {
 
 var pointArguments = argumentsType{
 	name:     "pointArguments",
-	pointers: []string{"inputs", "outputs", "filters"},
+	pointers: []string{"inputs", "outputs", "filters", "prefetches"},
 	integers: []string{"pointCount", "outputBlockCount", "inputCount", "inputBlockCount", "filterGapBytes"},
 }
 
@@ -125,12 +125,36 @@ func getBlockRowCount(r *routine) int {
 	return blockSize
 }
 
+// prefetcher spreads prefetches over the multiplications, which leave the memory system idle. Each point takes the next
+// address from the argument "prefetches" and requests consecutive lines from there.
+type prefetcher struct {
+	*routine
+	table, line register
+}
+
+func newPrefetcher(r *routine) prefetcher {
+	return prefetcher{r, r.loadArgument("prefetches"), r.allocateRegister()}
+}
+
+func (p prefetcher) beginPoint() {
+	p.loadInteger(p.line, address{base: p.table})
+	p.addImmediate(p.table, 8)
+}
+
+func (p prefetcher) prefetchLines(count int) {
+	for i := range count {
+		p.prefetch(address{base: p.line, displacement: i * vectorBytes})
+	}
+	p.addImmediate(p.line, count*vectorBytes)
+}
+
 // emitMultiplyPoints emits outputs[m][point] = Σ_k filters[point][m/4][k][m%4]·inputs[k][point] for one chunk.
 func emitMultiplyPoints(r *routine) {
 	rowCount := getBlockRowCount(r)
 	accumulators, weights, value := r.allocateVectors(rowCount*chunkTileCount), r.allocateVectors(rowCount), r.allocateVector()
 	inputs, outputs, filters := r.loadArgument("inputs"), r.loadArgument("outputs"), r.loadArgument("filters")
 	input, output, filter, counter := r.allocateRegister(), r.allocateRegister(), r.allocateRegister(), r.allocateRegister()
+	prefetcher := newPrefetcher(r)
 	emitBlock := func(firstRow, laneBytes int) {
 		r.setZeros(accumulators)
 		r.moveRegister(input, inputs)
@@ -145,6 +169,9 @@ func emitMultiplyPoints(r *routine) {
 					r.multiplyAdd(accumulators[i*chunkTileCount+j], value, weight)
 				}
 			}
+			if firstRow == 0 && laneBytes == 0 {
+				prefetcher.prefetchLines(1)
+			}
 			r.addImmediate(input, channelBytes)
 			r.addImmediate(filter, 4*blockSize)
 		})
@@ -153,6 +180,7 @@ func emitMultiplyPoints(r *routine) {
 		}
 	}
 	r.emitLoop("pointCount", func() {
+		prefetcher.beginPoint()
 		r.moveRegister(output, outputs)
 		r.emitLoop("outputBlockCount", func() {
 			for firstRow := 0; firstRow < blockSize; firstRow += rowCount {
@@ -177,6 +205,7 @@ func emitCorrelatePoints(r *routine) {
 	inputs, outputs, filters := r.loadArgument("inputs"), r.loadArgument("outputs"), r.loadArgument("filters")
 	input, output := r.allocateRegister(), r.allocateRegister()
 	r.prepareShuffles()
+	prefetcher := newPrefetcher(r)
 	emitBlock := func(firstRow int) {
 		for offset := 0; offset < slotBytes; offset += 4 * laneCount {
 			for i, value := range values {
@@ -206,6 +235,7 @@ func emitCorrelatePoints(r *routine) {
 		}
 	}
 	r.emitLoop("pointCount", func() {
+		prefetcher.beginPoint()
 		r.moveRegister(output, outputs)
 		r.emitLoop("outputBlockCount", func() {
 			r.moveRegister(input, inputs)
@@ -213,6 +243,7 @@ func emitCorrelatePoints(r *routine) {
 				for firstRow := 0; firstRow < blockSize; firstRow += rowCount {
 					emitBlock(firstRow)
 				}
+				prefetcher.prefetchLines(blockSize)
 				r.addImmediate(input, blockSize*channelBytes)
 			})
 			r.addImmediate(output, blockSize*channelBytes)

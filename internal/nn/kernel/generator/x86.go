@@ -99,6 +99,8 @@ func (x x86) store(destination address, source vector) {
 	x.VMOVUPS(x.getVector(source), getMemory(destination))
 }
 
+func (x x86) prefetch(source address) { x.PREFETCHT1(getMemory(source)) }
+
 func (x x86) move(destination, source vector) {
 	x.VMOVAPS(x.getVector(source), x.getVector(destination))
 }
