@@ -32,10 +32,14 @@ func writeFiles() error {
 	if err != nil {
 		return err
 	}
+	arm64 := newNEON()
+	arm64Declarations := emitArchitecture(arm64)
 	for name, content := range map[string][]byte{
 		"arguments_generated.go":      declareArguments(),
 		"routines_generated_amd64.go": amd64Declarations,
 		"routines_generated_amd64.s":  amd64Assembly,
+		"routines_generated_arm64.go": arm64Declarations,
+		"routines_generated_arm64.s":  []byte(arm64.String()),
 	} {
 		if filepath.Ext(name) == ".go" {
 			if content, err = format.Source(content); err != nil {
