@@ -21,7 +21,7 @@ const (
 	// which are still in the L1 cache.
 	channelVectorCount = (pointCount + 1) * chunkTileCount
 	// minWinogradChannelCount is the number of inputs or outputs below which the transforms cost more than they save.
-	minWinogradChannelCount = 3
+	minWinogradChannelCount = 4
 )
 
 var transformFactors = [...]float32{2, 4, 5, 8}
