@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -118,6 +119,22 @@ func TestConvolutionMatchesDefinition(t *testing.T) {
 			}
 			require.InDeltaSlice(t, expected, actual, 1e-4, "shape %v, size %d", shape, size)
 		}
+	}
+}
+
+func TestConcurrentConvolutionsDoNotShareScratch(t *testing.T) {
+	for index := range 4 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(index), 0))
+			convolution, input := createRandomConvolution(random, 4, 4), createRandomTensor(random, 4, testSize)
+			expected, actual := NewTensor(4, testSize), NewTensor(4, testSize)
+			convolution.Forward(expected, input)
+			for range 500 {
+				convolution.Forward(actual, input)
+				require.True(t, slices.Equal(expected[3].padded, actual[3].padded))
+			}
+		})
 	}
 }
 

@@ -3,6 +3,7 @@ package kernel
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -43,8 +44,9 @@ type Filters struct {
 	FirstTap, OutputStride, InputStride, TapStride int
 }
 
-// winogradScratch comes from a pool, so that all layers that run on one processor share one cached copy.
+// winogradScratch is shared by all layers that run on one processor, so that it stays in that processor's cache.
 type winogradScratch struct {
+	isClaimed       atomic.Bool
 	points, filters []Vector
 	zeros           []float32
 	// filterTaps and filterPoints are views of filters, each with the shape [output/4][input][output%4].
@@ -55,10 +57,38 @@ type winogradScratch struct {
 	prefetches [pointCount]uintptr
 }
 
-var winogradScratchPool = sync.Pool{New: func() any { return new(winogradScratch) }}
+var (
+	// recentScratches finds the scratch that this processor used last. It may drop entries, which allScratches keeps.
+	recentScratches sync.Pool
+	// allScratches has as many entries as convolutions have ever run at once. scratchMutex guards it.
+	allScratches []*winogradScratch
+	scratchMutex sync.Mutex
+)
 
+func claimScratch() *winogradScratch {
+	if s, isFound := recentScratches.Get().(*winogradScratch); isFound && !s.isClaimed.Swap(true) {
+		return s
+	}
+	scratchMutex.Lock()
+	defer scratchMutex.Unlock()
+	for i := 0; ; i++ {
+		if i == len(allScratches) {
+			allScratches = append(allScratches, new(winogradScratch))
+		}
+		if !allScratches[i].isClaimed.Swap(true) {
+			return allScratches[i]
+		}
+	}
+}
+
+func (s *winogradScratch) releaseScratch() {
+	s.isClaimed.Store(false)
+	recentScratches.Put(s)
+}
+
+// getWinogradScratch claims a scratch of the given capacity. The caller releases it.
 func getWinogradScratch(channelCount, filterCount int) *winogradScratch {
-	s := winogradScratchPool.Get().(*winogradScratch)
+	s := claimScratch()
 	if len(s.zeros) < channelCount {
 		s.points, s.zeros = make([]Vector, channelCount*channelVectorCount), make([]float32, channelCount)
 	}
@@ -136,7 +166,7 @@ func ConvolveWinograd(outputs, inputs [][]Vector, filters Filters, biases []floa
 	blockCount := divideRoundingUp(len(outputs), blockSize)
 	filterCount := blockCount * blockSize * len(inputs)
 	s := getWinogradScratch(max(len(inputs), blockCount*blockSize), filterCount)
-	defer winogradScratchPool.Put(s)
+	defer s.releaseScratch()
 	if biases == nil {
 		biases = s.zeros
 	}
@@ -180,7 +210,7 @@ func CorrelateWinograd(gradients Filters, inputs, outputGradients [][]Vector, sh
 	inputBlockCount, outputBlockCount := divideRoundingUp(len(inputs), blockSize), divideRoundingUp(len(outputGradients), blockSize)
 	paddedInputCount, paddedOutputCount := inputBlockCount*blockSize, outputBlockCount*blockSize
 	s := getWinogradScratch(paddedInputCount+paddedOutputCount, paddedInputCount*paddedOutputCount)
-	defer winogradScratchPool.Put(s)
+	defer s.releaseScratch()
 	// The channels that pad a block hold stale values. Their sums are separate lanes, which are never read.
 	outputPoints := s.points[paddedInputCount*channelVectorCount:]
 	clear(s.filters[:pointCount*s.filterShape.ColumnCount])
