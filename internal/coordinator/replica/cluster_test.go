@@ -124,11 +124,14 @@ func (c *testCluster) buildConfig(node *testNode) Config {
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = listener.Close() })
 	node.machine = &keyValueMachine{}
+	logger := slog.New(slog.DiscardHandler)
+	if _, isTest := c.t.(*testing.T); isTest {
+		logger = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.peer.Name)
+	}
 	return Config{
 		Name: node.peer.Name, DataDirectory: node.directory, Seeds: c.peers, Listener: listener, Dial: c.dialPeer,
 		ServerTLS: credentials.GetServerTLS(), GetClientTLS: credentials.GetNodeClientTLS, GetPeerName: pki.GetNodeName,
-		StateMachine: node.machine, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.peer.Name),
-		retention: c.retention,
+		StateMachine: node.machine, Logger: logger, retention: c.retention,
 		fs: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if fault := node.diskFault.Load(); fault != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				return (*fault)()

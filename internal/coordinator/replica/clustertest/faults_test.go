@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -16,7 +17,7 @@ const maxFaultDuration = 6 * time.Second
 var discardLogger = slog.New(slog.DiscardHandler)
 
 type faultState struct {
-	isHealed bool
+	isHealed, isVoteIntercepted bool
 	// removalTarget is the member that the spare replaces, or nil.
 	removalTarget *node
 }
@@ -34,6 +35,7 @@ func (s *simulation) startFaults() {
 	faults := []func(*node){
 		s.killProcess, s.cutPower, s.cutAllPower, s.isolateNode, s.blockDirection, s.splitCluster, s.pauseProcess, s.stallDisk,
 		s.disturbClock, s.reportFalsePeerDown, s.transferLeadership, s.wipeDisk, s.rollBackDisk, s.corruptDisk, s.rollBackDecidingVoter,
+		s.cutAllPowerAndWipe, s.rollBackNextVoter,
 	}
 	s.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	faults = faults[:2+s.random.IntN(len(faults)-1)]
@@ -166,6 +168,13 @@ func (s *simulation) cutAllPower(*node) {
 	}
 }
 
+// cutAllPowerAndWipe leaves only what the other nodes had made durable.
+func (s *simulation) cutAllPowerAndWipe(target *node) {
+	leader := s.findLeader()
+	s.cutAllPower(target)
+	s.wipeDisk(cmp.Or(leader, target))
+}
+
 func (s *simulation) blockLink(from, to *node, duration time.Duration) {
 	s.network.blockedUntil[direction{from.peer.Name, to.peer.Name}] = s.now + duration
 }
@@ -244,63 +253,6 @@ func (s *simulation) transferLeadership(target *node) {
 		p.scheduleInput(0, func() { p.core.TransferLeadership(request, target.peer.Name) })
 		s.schedule(time.Second, func() { request.IsCancelled.Store(true) })
 	}
-}
-
-// damageDisk stops target and calls damage, unless more than a minority of the nodes would then have lost data.
-func (s *simulation) damageDisk(kind string, target *node, damage func()) {
-	damagedCount := 1
-	for _, other := range s.listActiveNodes() {
-		if other != target && other.hasLostData {
-			damagedCount++
-		}
-	}
-	if memberCount := len(s.nodes) - 1; damagedCount <= memberCount/2 && !s.faults.isHealed {
-		s.recordEvent(kind, target.peer.Name)
-		s.crashNode(target, false, s.drawSkewedDuration(maxFaultDuration/2))
-		target.hasLostData = true
-		damage()
-	}
-}
-
-func (s *simulation) wipeDisk(target *node) {
-	s.damageDisk("wipe", target, func() { target.fs = vfs.NewCrashableMem() })
-}
-
-func (s *simulation) rollBackDisk(target *node) {
-	if len(target.oldDisks) > 0 {
-		s.damageDisk("rollback", target, func() { target.fs = cloneDisk(pickValue(s, target.oldDisks...)) })
-	}
-}
-
-func (s *simulation) corruptDisk(target *node) {
-	s.damageDisk("corruption", target, func() {
-		if path, sizeBytes := target.findNewestSegment(); sizeBytes > 0 {
-			data, err := target.fs.UnsafeGetFileDataBuffer(path)
-			s.requireNoError(err)
-			target.invertByte(path, data, s.random.Int64N(sizeBytes))
-		}
-	})
-}
-
-// rollBackDecidingVoter stages the case that breaks plain Raft: entries commit on a bare majority, then one node of
-// that majority rolls back and can reach only the nodes that lack them.
-func (s *simulation) rollBackDecidingVoter(target *node) {
-	leader := s.findLeader()
-	if leader == nil || leader == target {
-		return
-	}
-	lagging := slices.DeleteFunc(s.listActiveNodes(), func(other *node) bool { return other == leader || other == target })
-	s.random.Shuffle(len(lagging), func(i, j int) { lagging[i], lagging[j] = lagging[j], lagging[i] })
-	lagging = lagging[:(len(lagging)+1)/2]
-	lagDuration := s.drawDuration(time.Second)
-	s.separateNodes(lagging, lagDuration, true, true)
-	oldDisk := cloneDisk(target.fs)
-	s.schedule(lagDuration, func() {
-		s.damageDisk("rollback of the deciding voter", target, func() {
-			target.fs = oldDisk
-			s.separateNodes(append(lagging, target), s.drawDuration(maxFaultDuration), true, true)
-		})
-	})
 }
 
 // startReplacement plays an operator who adds the spare, waits until it has recovered, and removes another node.

@@ -154,7 +154,7 @@ func (p *process) scheduleInput(delay time.Duration, input func()) {
 	s := p.simulation
 	s.schedule(delay, func() {
 		switch {
-		case p.node.process != p:
+		case p.process != p:
 		case s.now < p.pausedUntil:
 			p.scheduleInput(p.pausedUntil-s.now, input)
 		default:
@@ -171,7 +171,7 @@ func (p *process) scheduleDrain() {
 	}
 	p.isDrainScheduled = true
 	p.simulation.schedule(p.simulation.drawDuration(500*time.Microsecond), func() {
-		if p.isDrainScheduled = false; p.node.process == p {
+		if p.isDrainScheduled = false; p.process == p {
 			p.performEffects(p.core.TakeEffects())
 		}
 	})
@@ -203,6 +203,7 @@ func (p *process) performEffects(effects protocol.Effects) {
 	s := p.simulation
 	for _, message := range effects.Messages {
 		s.checkLeaderUniqueness(p, message.Raft)
+		s.interceptVote(p.node, message)
 		if slices.ContainsFunc(p.connectedPeers, func(peer protocol.Peer) bool { return peer.Name == message.To }) {
 			s.sendMessage(message)
 		}

@@ -28,7 +28,8 @@ var (
 const (
 	faultDuration = 20 * time.Second
 	// healTimeout is the simulated time within which the healed cluster must finish a new mix.
-	healTimeout = 40 * time.Second
+	healTimeout   = 40 * time.Second
+	maxEventCount = 2_000_000
 )
 
 func TestClusterIsSafeUnderFaultsAndRecovers(t *testing.T) {
@@ -142,6 +143,9 @@ func (s *simulation) repeatAction(meanInterval time.Duration, action func() bool
 // runUntil processes events for at most timeout, and reports whether isMet came true.
 func (s *simulation) runUntil(timeout time.Duration, isMet func() bool) bool {
 	for deadline, checkTime := s.now+timeout, s.now; s.events[0].time <= deadline; {
+		if s.eventSequence > maxEventCount {
+			s.failRun("message storm: more than %d events", maxEventCount)
+		}
 		next := heap.Pop(&s.events).(event)
 		s.now = next.time
 		s.traceHash = s.traceHash*1099511628211 ^ uint64(next.time) ^ next.sequence<<32

@@ -118,7 +118,7 @@ func (s *simulation) proposeMaintenance(p *process) {
 func (s *simulation) startRead(p *process) {
 	requiredCount := s.history.observedCount
 	request := &protocol.Request{OnDone: func(_ any, err error) {
-		if err == nil && p.node.process == p {
+		if err == nil && p.process == p {
 			s.counts["read completed"]++
 			s.checkRealTimeOrder("read", requiredCount, p.machine.commandCount)
 			s.advanceMixes(p)

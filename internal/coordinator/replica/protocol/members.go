@@ -106,7 +106,7 @@ func (c *Core) handleMessageWithoutData(message Message) {
 		c.effects.IsStatusChanged = true
 	}
 	switch {
-	case !isMember:
+	case !isMember || self.IsLeaving:
 		c.logThrottledWarning("this node is not a member of the cluster; add it", "cluster_id", message.ClusterID)
 	case self.ID == c.incarnation:
 		c.config.Logger.Info("joined the cluster as a learner", "cluster_id", message.ClusterID)
@@ -128,6 +128,8 @@ func (c *Core) learnMembership(membership Membership) {
 	c.effects.IsStatusChanged = true
 	if self, isMember := membership.FindByName(c.config.Name); !isMember {
 		c.effects.Err = ErrRemoved
+	} else if self.IsLeaving {
+		c.config.Logger.Warn("this node is being removed from the cluster")
 	} else if self.ID != c.identity.ID {
 		c.effects.Err = ErrSuperseded
 	}
@@ -145,6 +147,8 @@ func (c *Core) applyMembership(membership Membership) {
 	for _, member := range previous.Members {
 		if _, isKept := membership.FindByID(member.ID); !isKept && member.ID != 0 {
 			c.changeRaftConfig(raftpb.ConfChangeRemoveNode, member.ID)
+		}
+		if _, isKept := membership.FindByName(member.Name); !isKept {
 			c.sendMessage(Message{To: member.Name, Membership: &membership})
 		}
 	}
@@ -189,8 +193,8 @@ func (c *Core) proposeMemberChange(change MemberChange) {
 	if !c.isLeader() || change.BaseIndex != c.membership.Position.Index || c.tick < c.members.changeTick {
 		return
 	}
-	if change.Member.Name == c.config.Name && (change.IsRemoval || change.Member.ID != c.identity.ID) {
-		if change.IsRemoval {
+	if change.Member.Name == c.config.Name && change.Member.ID != c.identity.ID {
+		if change.Member.IsLeaving {
 			c.transferLeadership(c.selectSuccessor())
 		}
 		return
@@ -203,6 +207,9 @@ func (c *Core) tickMembers() {
 	c.advanceOperations(c.tick%heartbeatTicks == 0)
 	if c.tick%heartbeatTicks != 0 {
 		return
+	}
+	if leaving, isLeaving := c.membership.findMember(func(member Member) bool { return member.IsLeaving }); isLeaving {
+		c.proposeMemberChange(MemberChange{BaseIndex: c.membership.Position.Index, Member: leaving, IsRemoval: true})
 	}
 	var promotable Member
 	c.visitFollowers(func(member Member, progress tracker.Progress) {

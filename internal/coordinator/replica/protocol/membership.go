@@ -18,6 +18,9 @@ type Member struct {
 	// ID is the Raft ID of the node's current data directory, or 0 if the node was admitted and has not joined.
 	ID      uint64
 	IsVoter bool
+	// IsLeaving marks the first of two steps of a removal, with ID 0. The second step commits only once a majority has
+	// stored that the first did, so no node can wait for the recovery report of a node that was told to stop.
+	IsLeaving bool `json:",omitempty"`
 }
 
 // Membership is a committed list of members. It is immutable.

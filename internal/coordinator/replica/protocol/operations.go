@@ -51,6 +51,8 @@ func (c *Core) AddMember(request *Request, peer Peer) {
 		switch {
 		case peer.Name == "" || peer.PeerAddress == "":
 			return nil, fmt.Errorf("a member needs a name and a peer address, got name %q and peer address %q", peer.Name, peer.PeerAddress)
+		case member.IsLeaving:
+			return nil, fmt.Errorf("%q is being removed; add it once that has finished", peer.Name)
 		case member.Peer == peer:
 			return nil, nil
 		case !isMember && len(membership.Members) >= maxMemberCount:
@@ -72,7 +74,9 @@ func (c *Core) RemoveMember(request *Request, name string) {
 		if member.IsVoter && len(c.latestMembership.buildConfState().GetVoters()) == 1 {
 			return nil, fmt.Errorf("%q has become the only voter and cannot be removed", name)
 		}
-		return &Message{Change: &MemberChange{BaseIndex: c.latestMembership.Position.Index, Member: member, IsRemoval: true}}, nil
+		return &Message{Change: &MemberChange{
+			BaseIndex: c.latestMembership.Position.Index, Member: Member{Peer: member.Peer, IsLeaving: true}, IsRemoval: member.IsLeaving,
+		}}, nil
 	})
 }
 

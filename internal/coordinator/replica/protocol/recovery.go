@@ -77,8 +77,8 @@ func (c *Core) tickRecovery() {
 	}
 	c.evaluateRecoveryReports()
 	if c.tick%waitingLogTicks == 0 {
-		c.config.Logger.Warn("recovery is waiting for peers; start them, or if they are lost for good and this disk was "+
-			"not restored from a copy, restart this node with --skip-recovery-quorum", "waiting_for", c.listAwaitedPeers())
+		c.config.Logger.Warn("recovery is waiting for peers; start them and check that this node is still a member, or if they are "+
+			"lost for good and this disk was not restored from a copy, restart this node with --skip-recovery-quorum", "waiting_for", c.listAwaitedPeers())
 	}
 }
 
