@@ -28,6 +28,9 @@ Two races needed explicit handling:
 - A granted skip and its revocation can be merged into one event that equals the original request. The agent therefore waits 1 second
   after a grant, and trains if no event has cancelled the work by then.
 
+A third race was a bug that the wipe tests found under the race detector on a loaded host. The recovery loop was woken before the ended mix's
+record was written, scanned the store, found nothing and slept, so the lost generator was not trained again until the next reconnection.
+
 ## Scheduling policy
 
 The policy in `internal/studio/scheduler/policy.go` is a starting point, and no other order has been measured: rounds before generators, oldest mix

@@ -59,10 +59,11 @@ func (a *Agent) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	if !isFinal {
 		return a.addLiveMix(record), a.saveRecord(record)
 	}
+	err := a.saveRecord(record)
 	if a.needsRecovery(record) {
-		sendTrigger(a.recoveryTrigger)
+		sendTrigger(a.recoveryTrigger) // After the write, because the recovery loop reads the store without the mutex.
 	}
-	return nil, a.saveRecord(record)
+	return nil, err
 }
 
 // endLocally fails a mix that the coordinator will report no further state of. The caller holds the mutex.
