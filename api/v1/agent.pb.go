@@ -21,6 +21,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// MixScope restricts a list of mixes.
+type MixScope int32
+
+const (
+	MixScope_MIX_SCOPE_UNSPECIFIED MixScope = 0
+	// Mixes that have not ended.
+	MixScope_MIX_SCOPE_LIVE MixScope = 1
+	// Mixes that the caller's account requested.
+	MixScope_MIX_SCOPE_CALLER MixScope = 2
+	// Mixes that other studios requested. It needs includes_foreign.
+	MixScope_MIX_SCOPE_FOREIGN MixScope = 3
+	// Live mixes that wait for this studio's approval. It needs includes_foreign.
+	MixScope_MIX_SCOPE_NEEDS_APPROVAL MixScope = 4
+)
+
+// Enum value maps for MixScope.
+var (
+	MixScope_name = map[int32]string{
+		0: "MIX_SCOPE_UNSPECIFIED",
+		1: "MIX_SCOPE_LIVE",
+		2: "MIX_SCOPE_CALLER",
+		3: "MIX_SCOPE_FOREIGN",
+		4: "MIX_SCOPE_NEEDS_APPROVAL",
+	}
+	MixScope_value = map[string]int32{
+		"MIX_SCOPE_UNSPECIFIED":    0,
+		"MIX_SCOPE_LIVE":           1,
+		"MIX_SCOPE_CALLER":         2,
+		"MIX_SCOPE_FOREIGN":        3,
+		"MIX_SCOPE_NEEDS_APPROVAL": 4,
+	}
+)
+
+func (x MixScope) Enum() *MixScope {
+	p := new(MixScope)
+	*p = x
+	return p
+}
+
+func (x MixScope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MixScope) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_agent_proto_enumTypes[0].Descriptor()
+}
+
+func (MixScope) Type() protoreflect.EnumType {
+	return &file_api_v1_agent_proto_enumTypes[0]
+}
+
+func (x MixScope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MixScope.Descriptor instead.
+func (MixScope) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{0}
+}
+
 // AccountRole is what an account may do.
 type AccountRole int32
 
@@ -55,11 +115,11 @@ func (x AccountRole) String() string {
 }
 
 func (AccountRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_agent_proto_enumTypes[0].Descriptor()
+	return file_api_v1_agent_proto_enumTypes[1].Descriptor()
 }
 
 func (AccountRole) Type() protoreflect.EnumType {
-	return &file_api_v1_agent_proto_enumTypes[0]
+	return &file_api_v1_agent_proto_enumTypes[1]
 }
 
 func (x AccountRole) Number() protoreflect.EnumNumber {
@@ -68,7 +128,7 @@ func (x AccountRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccountRole.Descriptor instead.
 func (AccountRole) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{0}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{1}
 }
 
 type EmptyResponse struct {
@@ -167,8 +227,12 @@ type AgentStatus struct {
 	// The caller.
 	Account          *Account `protobuf:"bytes,14,opt,name=account,proto3" json:"account,omitempty"`
 	GrantedSkipCount uint64   `protobuf:"varint,15,opt,name=granted_skip_count,json=grantedSkipCount,proto3" json:"granted_skip_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// URLs of the designer's page, the LAN's before the loopback one.
+	PageUrls []string `protobuf:"bytes,30,rep,name=page_urls,json=pageUrls,proto3" json:"page_urls,omitempty"`
+	// SHA-256 of the certificate of the LAN's URLs; empty without them.
+	PageCertificateFingerprint string `protobuf:"bytes,31,opt,name=page_certificate_fingerprint,json=pageCertificateFingerprint,proto3" json:"page_certificate_fingerprint,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -304,6 +368,20 @@ func (x *AgentStatus) GetGrantedSkipCount() uint64 {
 		return x.GrantedSkipCount
 	}
 	return 0
+}
+
+func (x *AgentStatus) GetPageUrls() []string {
+	if x != nil {
+		return x.PageUrls
+	}
+	return nil
+}
+
+func (x *AgentStatus) GetPageCertificateFingerprint() string {
+	if x != nil {
+		return x.PageCertificateFingerprint
+	}
+	return ""
 }
 
 // TaskStatistics sums the tasks of one kind.
@@ -803,10 +881,13 @@ type ListLocalMixesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also list the mixes that other studios requested, which use this studio's style. Requires the role OWNER.
 	IncludesForeign bool `protobuf:"varint,1,opt,name=includes_foreign,json=includesForeign,proto3" json:"includes_foreign,omitempty"`
-	// Case-insensitive substring of the ID, the name or a member.
+	// Case-insensitive substring of the ID, the name, the designer or a member.
 	Filter string `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
 	// 0 selects no limit.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// List only mixes with a lower number, which continues an earlier page. 0 begins at the newest.
+	BeforeMix     uint64   `protobuf:"varint,4,opt,name=before_mix,json=beforeMix,proto3" json:"before_mix,omitempty"`
+	Scope         MixScope `protobuf:"varint,5,opt,name=scope,proto3,enum=sketchmix.v1.MixScope" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +941,20 @@ func (x *ListLocalMixesRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListLocalMixesRequest) GetBeforeMix() uint64 {
+	if x != nil {
+		return x.BeforeMix
+	}
+	return 0
+}
+
+func (x *ListLocalMixesRequest) GetScope() MixScope {
+	if x != nil {
+		return x.Scope
+	}
+	return MixScope_MIX_SCOPE_UNSPECIFIED
 }
 
 type ListLocalMixesResponse struct {
@@ -1110,8 +1205,10 @@ type DrawRequest struct {
 	Seed    uint64          `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Use the latest intermediate generator if the mix has no finished one.
 	AllowsPreview bool `protobuf:"varint,5,opt,name=allows_preview,json=allowsPreview,proto3" json:"allows_preview,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Fill Sketch.reduced_photo.
+	ReturnsReducedPhotos bool `protobuf:"varint,6,opt,name=returns_reduced_photos,json=returnsReducedPhotos,proto3" json:"returns_reduced_photos,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DrawRequest) Reset() {
@@ -1179,6 +1276,13 @@ func (x *DrawRequest) GetAllowsPreview() bool {
 	return false
 }
 
+func (x *DrawRequest) GetReturnsReducedPhotos() bool {
+	if x != nil {
+		return x.ReturnsReducedPhotos
+	}
+	return false
+}
+
 type DrawResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the photos.
@@ -1232,13 +1336,15 @@ func (x *DrawResponse) GetIsPreview() bool {
 	return false
 }
 
-// Sketch holds one of its fields.
+// Sketch holds png or error.
 type Sketch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its text chunks carry the mix ID, the version and the weights.
 	Png []byte `protobuf:"bytes,1,opt,name=png,proto3" json:"png,omitempty"`
 	// Why the photo could not be read.
-	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The photo as the model saw it, as a PNG. Drawing it gives the same sketch without the cost of decoding the original.
+	ReducedPhoto  []byte `protobuf:"bytes,3,opt,name=reduced_photo,json=reducedPhoto,proto3" json:"reduced_photo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,6 +1393,94 @@ func (x *Sketch) GetError() string {
 	return ""
 }
 
+func (x *Sketch) GetReducedPhoto() []byte {
+	if x != nil {
+		return x.ReducedPhoto
+	}
+	return nil
+}
+
+type ListSamplePhotosRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSamplePhotosRequest) Reset() {
+	*x = ListSamplePhotosRequest{}
+	mi := &file_api_v1_agent_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSamplePhotosRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSamplePhotosRequest) ProtoMessage() {}
+
+func (x *ListSamplePhotosRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSamplePhotosRequest.ProtoReflect.Descriptor instead.
+func (*ListSamplePhotosRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{19}
+}
+
+type ListSamplePhotosResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// PNG files. Empty until the data set is loaded.
+	Photos        [][]byte `protobuf:"bytes,1,rep,name=photos,proto3" json:"photos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSamplePhotosResponse) Reset() {
+	*x = ListSamplePhotosResponse{}
+	mi := &file_api_v1_agent_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSamplePhotosResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSamplePhotosResponse) ProtoMessage() {}
+
+func (x *ListSamplePhotosResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSamplePhotosResponse.ProtoReflect.Descriptor instead.
+func (*ListSamplePhotosResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListSamplePhotosResponse) GetPhotos() [][]byte {
+	if x != nil {
+		return x.Photos
+	}
+	return nil
+}
+
 type SetLocalSharingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the coordinator was unreachable. The agent then sends the consent when it reconnects.
@@ -1297,7 +1491,7 @@ type SetLocalSharingResponse struct {
 
 func (x *SetLocalSharingResponse) Reset() {
 	*x = SetLocalSharingResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[19]
+	mi := &file_api_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1503,7 @@ func (x *SetLocalSharingResponse) String() string {
 func (*SetLocalSharingResponse) ProtoMessage() {}
 
 func (x *SetLocalSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[19]
+	mi := &file_api_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1516,7 @@ func (x *SetLocalSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalSharingResponse.ProtoReflect.Descriptor instead.
 func (*SetLocalSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetLocalSharingResponse) GetIsConfirmed() bool {
@@ -1343,7 +1537,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_v1_agent_proto_msgTypes[20]
+	mi := &file_api_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1549,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[20]
+	mi := &file_api_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1562,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Account) GetName() string {
@@ -1395,7 +1589,7 @@ type AddAccountResponse struct {
 
 func (x *AddAccountResponse) Reset() {
 	*x = AddAccountResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[21]
+	mi := &file_api_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1601,7 @@ func (x *AddAccountResponse) String() string {
 func (*AddAccountResponse) ProtoMessage() {}
 
 func (x *AddAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[21]
+	mi := &file_api_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1614,7 @@ func (x *AddAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddAccountResponse.ProtoReflect.Descriptor instead.
 func (*AddAccountResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddAccountResponse) GetToken() string {
@@ -1438,7 +1632,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[22]
+	mi := &file_api_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1644,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[22]
+	mi := &file_api_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1657,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 type ListAccountsResponse struct {
@@ -1475,7 +1669,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[23]
+	mi := &file_api_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1681,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[23]
+	mi := &file_api_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1694,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -1519,7 +1713,7 @@ type ReadLedgerRequest struct {
 
 func (x *ReadLedgerRequest) Reset() {
 	*x = ReadLedgerRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[24]
+	mi := &file_api_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1725,7 @@ func (x *ReadLedgerRequest) String() string {
 func (*ReadLedgerRequest) ProtoMessage() {}
 
 func (x *ReadLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[24]
+	mi := &file_api_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1738,7 @@ func (x *ReadLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReadLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadLedgerRequest) GetSinceUnixMs() int64 {
@@ -1563,7 +1757,7 @@ type ReadLedgerResponse struct {
 
 func (x *ReadLedgerResponse) Reset() {
 	*x = ReadLedgerResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[25]
+	mi := &file_api_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1769,7 @@ func (x *ReadLedgerResponse) String() string {
 func (*ReadLedgerResponse) ProtoMessage() {}
 
 func (x *ReadLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[25]
+	mi := &file_api_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1782,7 @@ func (x *ReadLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReadLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadLedgerResponse) GetEntries() []*LedgerEntry {
@@ -1614,7 +1808,7 @@ type LedgerEntry struct {
 
 func (x *LedgerEntry) Reset() {
 	*x = LedgerEntry{}
-	mi := &file_api_v1_agent_proto_msgTypes[26]
+	mi := &file_api_v1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1820,7 @@ func (x *LedgerEntry) String() string {
 func (*LedgerEntry) ProtoMessage() {}
 
 func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[26]
+	mi := &file_api_v1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1833,7 @@ func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerEntry.ProtoReflect.Descriptor instead.
 func (*LedgerEntry) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LedgerEntry) GetUnixMs() int64 {
@@ -1692,7 +1886,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[27]
+	mi := &file_api_v1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1898,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[27]
+	mi := &file_api_v1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1911,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 type BackupChunk struct {
@@ -1729,7 +1923,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_api_v1_agent_proto_msgTypes[28]
+	mi := &file_api_v1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1935,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[28]
+	mi := &file_api_v1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1948,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1773,7 +1967,7 @@ type SetStalledRequest struct {
 
 func (x *SetStalledRequest) Reset() {
 	*x = SetStalledRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[29]
+	mi := &file_api_v1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1979,7 @@ func (x *SetStalledRequest) String() string {
 func (*SetStalledRequest) ProtoMessage() {}
 
 func (x *SetStalledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[29]
+	mi := &file_api_v1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1992,7 @@ func (x *SetStalledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStalledRequest.ProtoReflect.Descriptor instead.
 func (*SetStalledRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetStalledRequest) GetIsStalled() bool {
@@ -1814,7 +2008,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
-	"\x15GetAgentStatusRequest\"\xa2\x04\n" +
+	"\x15GetAgentStatusRequest\"\x81\x05\n" +
 	"\vAgentStatus\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12!\n" +
@@ -1835,7 +2029,9 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\asharing\x18\f \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x16\n" +
 	"\x06models\x18\r \x03(\tR\x06models\x12/\n" +
 	"\aaccount\x18\x0e \x01(\v2\x15.sketchmix.v1.AccountR\aaccount\x12,\n" +
-	"\x12granted_skip_count\x18\x0f \x01(\x04R\x10grantedSkipCount\"\x93\x01\n" +
+	"\x12granted_skip_count\x18\x0f \x01(\x04R\x10grantedSkipCount\x12\x1b\n" +
+	"\tpage_urls\x18\x1e \x03(\tR\bpageUrls\x12@\n" +
+	"\x1cpage_certificate_fingerprint\x18\x1f \x01(\tR\x1apageCertificateFingerprint\"\x93\x01\n" +
 	"\x0eTaskStatistics\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fcompleted_count\x18\x02 \x01(\x04R\x0ecompletedCount\x12#\n" +
@@ -1872,11 +2068,14 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x0eGeneratorStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12$\n" +
-	"\x0eheld_out_error\x18\x03 \x01(\x01R\fheldOutError\"p\n" +
+	"\x0eheld_out_error\x18\x03 \x01(\x01R\fheldOutError\"\xbd\x01\n" +
 	"\x15ListLocalMixesRequest\x12)\n" +
 	"\x10includes_foreign\x18\x01 \x01(\bR\x0fincludesForeign\x12\x16\n" +
 	"\x06filter\x18\x02 \x01(\tR\x06filter\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"F\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"before_mix\x18\x04 \x01(\x04R\tbeforeMix\x12,\n" +
+	"\x05scope\x18\x05 \x01(\x0e2\x16.sketchmix.v1.MixScopeR\x05scope\"F\n" +
 	"\x16ListLocalMixesResponse\x12,\n" +
 	"\x05mixes\x18\x01 \x03(\v2\x16.sketchmix.v1.LocalMixR\x05mixes\"%\n" +
 	"\x11WatchMixesRequest\x12\x10\n" +
@@ -1888,20 +2087,25 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\";\n" +
 	"\x17ExportGeneratorResponse\x12 \n" +
-	"\vsafetensors\x18\x01 \x01(\fR\vsafetensors\"\xa8\x01\n" +
+	"\vsafetensors\x18\x01 \x01(\fR\vsafetensors\"\xde\x01\n" +
 	"\vDrawRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12\x16\n" +
 	"\x06photos\x18\x02 \x03(\fR\x06photos\x124\n" +
 	"\aweights\x18\x03 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\aweights\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\x04R\x04seed\x12%\n" +
-	"\x0eallows_preview\x18\x05 \x01(\bR\rallowsPreview\"_\n" +
+	"\x0eallows_preview\x18\x05 \x01(\bR\rallowsPreview\x124\n" +
+	"\x16returns_reduced_photos\x18\x06 \x01(\bR\x14returnsReducedPhotos\"_\n" +
 	"\fDrawResponse\x120\n" +
 	"\bsketches\x18\x01 \x03(\v2\x14.sketchmix.v1.SketchR\bsketches\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\x02 \x01(\bR\tisPreview\"0\n" +
+	"is_preview\x18\x02 \x01(\bR\tisPreview\"U\n" +
 	"\x06Sketch\x12\x10\n" +
 	"\x03png\x18\x01 \x01(\fR\x03png\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"<\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +
+	"\rreduced_photo\x18\x03 \x01(\fR\freducedPhoto\"\x19\n" +
+	"\x17ListSamplePhotosRequest\"2\n" +
+	"\x18ListSamplePhotosResponse\x12\x16\n" +
+	"\x06photos\x18\x01 \x03(\fR\x06photos\"<\n" +
 	"\x17SetLocalSharingResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\"L\n" +
 	"\aAccount\x12\x12\n" +
@@ -1929,11 +2133,17 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"2\n" +
 	"\x11SetStalledRequest\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x01 \x01(\bR\tisStalled*^\n" +
+	"is_stalled\x18\x01 \x01(\bR\tisStalled*\x84\x01\n" +
+	"\bMixScope\x12\x19\n" +
+	"\x15MIX_SCOPE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eMIX_SCOPE_LIVE\x10\x01\x12\x14\n" +
+	"\x10MIX_SCOPE_CALLER\x10\x02\x12\x15\n" +
+	"\x11MIX_SCOPE_FOREIGN\x10\x03\x12\x1c\n" +
+	"\x18MIX_SCOPE_NEEDS_APPROVAL\x10\x04*^\n" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xe6\f\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xc9\r\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12;\n" +
@@ -1947,7 +2157,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\tDeleteMix\x12\x19.sketchmix.v1.MixSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12S\n" +
 	"\x0fExportGenerator\x12\x19.sketchmix.v1.MixSelector\x1a%.sketchmix.v1.ExportGeneratorResponse\x12=\n" +
 	"\x04Draw\x12\x19.sketchmix.v1.DrawRequest\x1a\x1a.sketchmix.v1.DrawResponse\x12U\n" +
-	"\fListPartners\x12!.sketchmix.v1.ListPartnersRequest\x1a\".sketchmix.v1.ListPartnersResponse\x12T\n" +
+	"\fListPartners\x12!.sketchmix.v1.ListPartnersRequest\x1a\".sketchmix.v1.ListPartnersResponse\x12a\n" +
+	"\x10ListSamplePhotos\x12%.sketchmix.v1.ListSamplePhotosRequest\x1a&.sketchmix.v1.ListSamplePhotosResponse\x12T\n" +
 	"\n" +
 	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a%.sketchmix.v1.SetLocalSharingResponse\x12?\n" +
 	"\n" +
@@ -1976,111 +2187,117 @@ func file_api_v1_agent_proto_rawDescGZIP() []byte {
 	return file_api_v1_agent_proto_rawDescData
 }
 
-var file_api_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_v1_agent_proto_goTypes = []any{
-	(AccountRole)(0),                // 0: sketchmix.v1.AccountRole
-	(*EmptyResponse)(nil),           // 1: sketchmix.v1.EmptyResponse
-	(*GetAgentStatusRequest)(nil),   // 2: sketchmix.v1.GetAgentStatusRequest
-	(*AgentStatus)(nil),             // 3: sketchmix.v1.AgentStatus
-	(*TaskStatistics)(nil),          // 4: sketchmix.v1.TaskStatistics
-	(*MixSelector)(nil),             // 5: sketchmix.v1.MixSelector
-	(*CreateLocalMixRequest)(nil),   // 6: sketchmix.v1.CreateLocalMixRequest
-	(*StudioWeight)(nil),            // 7: sketchmix.v1.StudioWeight
-	(*LocalMix)(nil),                // 8: sketchmix.v1.LocalMix
-	(*GeneratorInfo)(nil),           // 9: sketchmix.v1.GeneratorInfo
-	(*GeneratorStyle)(nil),          // 10: sketchmix.v1.GeneratorStyle
-	(*ListLocalMixesRequest)(nil),   // 11: sketchmix.v1.ListLocalMixesRequest
-	(*ListLocalMixesResponse)(nil),  // 12: sketchmix.v1.ListLocalMixesResponse
-	(*WatchMixesRequest)(nil),       // 13: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),        // 14: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),        // 15: sketchmix.v1.RenameMixRequest
-	(*ExportGeneratorResponse)(nil), // 16: sketchmix.v1.ExportGeneratorResponse
-	(*DrawRequest)(nil),             // 17: sketchmix.v1.DrawRequest
-	(*DrawResponse)(nil),            // 18: sketchmix.v1.DrawResponse
-	(*Sketch)(nil),                  // 19: sketchmix.v1.Sketch
-	(*SetLocalSharingResponse)(nil), // 20: sketchmix.v1.SetLocalSharingResponse
-	(*Account)(nil),                 // 21: sketchmix.v1.Account
-	(*AddAccountResponse)(nil),      // 22: sketchmix.v1.AddAccountResponse
-	(*ListAccountsRequest)(nil),     // 23: sketchmix.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),    // 24: sketchmix.v1.ListAccountsResponse
-	(*ReadLedgerRequest)(nil),       // 25: sketchmix.v1.ReadLedgerRequest
-	(*ReadLedgerResponse)(nil),      // 26: sketchmix.v1.ReadLedgerResponse
-	(*LedgerEntry)(nil),             // 27: sketchmix.v1.LedgerEntry
-	(*CreateBackupRequest)(nil),     // 28: sketchmix.v1.CreateBackupRequest
-	(*BackupChunk)(nil),             // 29: sketchmix.v1.BackupChunk
-	(*SetStalledRequest)(nil),       // 30: sketchmix.v1.SetStalledRequest
-	(*Sharing)(nil),                 // 31: sketchmix.v1.Sharing
-	(*Mix)(nil),                     // 32: sketchmix.v1.Mix
-	(*ListPartnersRequest)(nil),     // 33: sketchmix.v1.ListPartnersRequest
-	(*SetSharingRequest)(nil),       // 34: sketchmix.v1.SetSharingRequest
-	(*LeaveRequest)(nil),            // 35: sketchmix.v1.LeaveRequest
-	(*ListPartnersResponse)(nil),    // 36: sketchmix.v1.ListPartnersResponse
-	(*LeaveResponse)(nil),           // 37: sketchmix.v1.LeaveResponse
+	(MixScope)(0),                    // 0: sketchmix.v1.MixScope
+	(AccountRole)(0),                 // 1: sketchmix.v1.AccountRole
+	(*EmptyResponse)(nil),            // 2: sketchmix.v1.EmptyResponse
+	(*GetAgentStatusRequest)(nil),    // 3: sketchmix.v1.GetAgentStatusRequest
+	(*AgentStatus)(nil),              // 4: sketchmix.v1.AgentStatus
+	(*TaskStatistics)(nil),           // 5: sketchmix.v1.TaskStatistics
+	(*MixSelector)(nil),              // 6: sketchmix.v1.MixSelector
+	(*CreateLocalMixRequest)(nil),    // 7: sketchmix.v1.CreateLocalMixRequest
+	(*StudioWeight)(nil),             // 8: sketchmix.v1.StudioWeight
+	(*LocalMix)(nil),                 // 9: sketchmix.v1.LocalMix
+	(*GeneratorInfo)(nil),            // 10: sketchmix.v1.GeneratorInfo
+	(*GeneratorStyle)(nil),           // 11: sketchmix.v1.GeneratorStyle
+	(*ListLocalMixesRequest)(nil),    // 12: sketchmix.v1.ListLocalMixesRequest
+	(*ListLocalMixesResponse)(nil),   // 13: sketchmix.v1.ListLocalMixesResponse
+	(*WatchMixesRequest)(nil),        // 14: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),         // 15: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),         // 16: sketchmix.v1.RenameMixRequest
+	(*ExportGeneratorResponse)(nil),  // 17: sketchmix.v1.ExportGeneratorResponse
+	(*DrawRequest)(nil),              // 18: sketchmix.v1.DrawRequest
+	(*DrawResponse)(nil),             // 19: sketchmix.v1.DrawResponse
+	(*Sketch)(nil),                   // 20: sketchmix.v1.Sketch
+	(*ListSamplePhotosRequest)(nil),  // 21: sketchmix.v1.ListSamplePhotosRequest
+	(*ListSamplePhotosResponse)(nil), // 22: sketchmix.v1.ListSamplePhotosResponse
+	(*SetLocalSharingResponse)(nil),  // 23: sketchmix.v1.SetLocalSharingResponse
+	(*Account)(nil),                  // 24: sketchmix.v1.Account
+	(*AddAccountResponse)(nil),       // 25: sketchmix.v1.AddAccountResponse
+	(*ListAccountsRequest)(nil),      // 26: sketchmix.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),     // 27: sketchmix.v1.ListAccountsResponse
+	(*ReadLedgerRequest)(nil),        // 28: sketchmix.v1.ReadLedgerRequest
+	(*ReadLedgerResponse)(nil),       // 29: sketchmix.v1.ReadLedgerResponse
+	(*LedgerEntry)(nil),              // 30: sketchmix.v1.LedgerEntry
+	(*CreateBackupRequest)(nil),      // 31: sketchmix.v1.CreateBackupRequest
+	(*BackupChunk)(nil),              // 32: sketchmix.v1.BackupChunk
+	(*SetStalledRequest)(nil),        // 33: sketchmix.v1.SetStalledRequest
+	(*Sharing)(nil),                  // 34: sketchmix.v1.Sharing
+	(*Mix)(nil),                      // 35: sketchmix.v1.Mix
+	(*ListPartnersRequest)(nil),      // 36: sketchmix.v1.ListPartnersRequest
+	(*SetSharingRequest)(nil),        // 37: sketchmix.v1.SetSharingRequest
+	(*LeaveRequest)(nil),             // 38: sketchmix.v1.LeaveRequest
+	(*ListPartnersResponse)(nil),     // 39: sketchmix.v1.ListPartnersResponse
+	(*LeaveResponse)(nil),            // 40: sketchmix.v1.LeaveResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
-	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
-	31, // 1: sketchmix.v1.AgentStatus.sharing:type_name -> sketchmix.v1.Sharing
-	21, // 2: sketchmix.v1.AgentStatus.account:type_name -> sketchmix.v1.Account
-	7,  // 3: sketchmix.v1.CreateLocalMixRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	32, // 4: sketchmix.v1.LocalMix.mix:type_name -> sketchmix.v1.Mix
-	9,  // 5: sketchmix.v1.LocalMix.generator:type_name -> sketchmix.v1.GeneratorInfo
-	10, // 6: sketchmix.v1.GeneratorInfo.styles:type_name -> sketchmix.v1.GeneratorStyle
-	8,  // 7: sketchmix.v1.ListLocalMixesResponse.mixes:type_name -> sketchmix.v1.LocalMix
-	7,  // 8: sketchmix.v1.DrawRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	19, // 9: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
-	0,  // 10: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
-	21, // 11: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	27, // 12: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
-	2,  // 13: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	6,  // 14: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	5,  // 15: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	11, // 16: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	13, // 17: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	5,  // 18: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	14, // 19: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	15, // 20: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	5,  // 21: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	5,  // 22: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.MixSelector
-	17, // 23: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	33, // 24: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	34, // 25: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	5,  // 26: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	5,  // 27: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	35, // 28: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	21, // 29: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	23, // 30: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	21, // 31: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	25, // 32: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	28, // 33: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	30, // 34: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
-	3,  // 35: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	8,  // 36: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	8,  // 37: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	12, // 38: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	8,  // 39: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	8,  // 40: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	8,  // 41: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	8,  // 42: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 43: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	16, // 44: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	18, // 45: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	36, // 46: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	20, // 47: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	8,  // 48: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	8,  // 49: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	37, // 50: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	22, // 51: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	24, // 52: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	1,  // 53: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	26, // 54: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	29, // 55: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	1,  // 56: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
-	35, // [35:57] is the sub-list for method output_type
-	13, // [13:35] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
+	34, // 1: sketchmix.v1.AgentStatus.sharing:type_name -> sketchmix.v1.Sharing
+	24, // 2: sketchmix.v1.AgentStatus.account:type_name -> sketchmix.v1.Account
+	8,  // 3: sketchmix.v1.CreateLocalMixRequest.weights:type_name -> sketchmix.v1.StudioWeight
+	35, // 4: sketchmix.v1.LocalMix.mix:type_name -> sketchmix.v1.Mix
+	10, // 5: sketchmix.v1.LocalMix.generator:type_name -> sketchmix.v1.GeneratorInfo
+	11, // 6: sketchmix.v1.GeneratorInfo.styles:type_name -> sketchmix.v1.GeneratorStyle
+	0,  // 7: sketchmix.v1.ListLocalMixesRequest.scope:type_name -> sketchmix.v1.MixScope
+	9,  // 8: sketchmix.v1.ListLocalMixesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	8,  // 9: sketchmix.v1.DrawRequest.weights:type_name -> sketchmix.v1.StudioWeight
+	20, // 10: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
+	1,  // 11: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
+	24, // 12: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
+	30, // 13: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	3,  // 14: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
+	7,  // 15: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	6,  // 16: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	12, // 17: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	14, // 18: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	6,  // 19: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	15, // 20: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	16, // 21: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	6,  // 22: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	6,  // 23: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.MixSelector
+	18, // 24: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	36, // 25: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	21, // 26: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	37, // 27: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	6,  // 28: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	6,  // 29: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	38, // 30: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	24, // 31: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	26, // 32: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	24, // 33: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	28, // 34: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	31, // 35: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	33, // 36: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
+	4,  // 37: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	9,  // 38: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 39: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	13, // 40: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	9,  // 41: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	9,  // 42: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 43: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 44: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	2,  // 45: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	17, // 46: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	19, // 47: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	39, // 48: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	22, // 49: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	23, // 50: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	9,  // 51: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 52: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	40, // 53: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	25, // 54: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	27, // 55: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	2,  // 56: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	29, // 57: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	32, // 58: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	2,  // 59: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
+	37, // [37:60] is the sub-list for method output_type
+	14, // [14:37] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_agent_proto_init() }
@@ -2097,8 +2314,8 @@ func file_api_v1_agent_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_agent_proto_rawDesc), len(file_api_v1_agent_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   30,
+			NumEnums:      2,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,6 +14,7 @@ func newStudioCommand() *cobra.Command {
 		newStudioLedgerCommand(),
 		newStudioMixesCommand(),
 		newStudioRestoreCommand(),
+		newStudioPageCommand(),
 		newStudioRunCommand(),
 		newStudioShareCommand(),
 		newStudioStatusCommand(),

@@ -44,6 +44,7 @@ type Agent struct {
 	catalog     *catalog
 	dispatcher  *dispatcher
 	listener    net.Listener
+	lan         lanEndpoint
 
 	// ctx is the agent's lifetime. stop ends it, with a fatal error as the cause if there is one.
 	ctx        context.Context

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -30,6 +31,8 @@ type trainingData struct {
 	// trainers is empty until a usable data set has been loaded.
 	trainers  map[string]training.Trainer
 	pairCount int
+	// samples holds a few pairs at the default model's image size.
+	samples *dataset.Pairs
 	// fingerprint identifies the files of the latest load.
 	fingerprint string
 	// problem says why the latest load gave no usable data set.

@@ -34,8 +34,10 @@ type Config struct {
 	MaxUplinkKbps int
 	// ProxyURL is an HTTP CONNECT proxy for the connection to the coordinator.
 	ProxyURL string
-	// ListenAddress is the loopback address of the local API. Empty selects a free port.
+	// ListenAddress is the loopback address of the local API. Empty selects the previous start's port, or a free one.
 	ListenAddress string
+	// LANListenAddress, if set, also serves the local API and the designer's page with TLS.
+	LANListenAddress string
 	// Observer, if set, records the traffic with the coordinator.
 	Observer client.Observer
 	// Logger is nil to discard logs.
@@ -74,7 +76,6 @@ func (c *Config) isSimulated() bool {
 func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	c.DataDirectory = cmp.Or(c.DataDirectory, joinedDataDirectory)
 	c.SlotCount = cmp.Or(c.SlotCount, max(1, runtime.GOMAXPROCS(0)/2))
-	c.ListenAddress = cmp.Or(c.ListenAddress, "127.0.0.1:0")
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	switch {
 	case c.SlotCount < 1 || c.SlotCount > maxSlotCount:

@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -83,7 +84,7 @@ func (a *Agent) loadData(ctx context.Context, fingerprint string, loadPairs func
 				"the data set has %d distinct sketches, and the agent uploads nothing from fewer than %d", count, dataset.MinPairCount))
 			return nil
 		}
-		data.pairCount = pairs.GetCount()
+		data.pairCount, data.samples = pairs.GetCount(), cmp.Or(data.samples, selectSamples(pairs))
 		if data.trainers[enabled.Definition.GetManifest().GetName()], err = enabled.NewTrainer(pairs); err != nil {
 			return err
 		}

@@ -3,7 +3,7 @@ package studio
 import (
 	"context"
 	"errors"
-	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -17,10 +17,10 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/web"
 )
 
 // maxRequestBytes allows for the base64 encoding of the photos in a JSON request.
@@ -28,18 +28,19 @@ const maxRequestBytes = drawing.MaxPhotoBytes*4/3 + 1<<20
 
 // designerProcedures are the calls that need no owner. Any other call does, including one that is added later.
 var designerProcedures = map[string]bool{
-	apiv1connect.AgentServiceGetStatusProcedure:       true,
-	apiv1connect.AgentServiceCreateMixProcedure:       true,
-	apiv1connect.AgentServiceGetMixProcedure:          true,
-	apiv1connect.AgentServiceListMixesProcedure:       true,
-	apiv1connect.AgentServiceWatchMixesProcedure:      true,
-	apiv1connect.AgentServiceCancelMixProcedure:       true,
-	apiv1connect.AgentServiceFinishMixProcedure:       true,
-	apiv1connect.AgentServiceRenameMixProcedure:       true,
-	apiv1connect.AgentServiceDeleteMixProcedure:       true,
-	apiv1connect.AgentServiceExportGeneratorProcedure: true,
-	apiv1connect.AgentServiceDrawProcedure:            true,
-	apiv1connect.AgentServiceListPartnersProcedure:    true,
+	apiv1connect.AgentServiceGetStatusProcedure:        true,
+	apiv1connect.AgentServiceCreateMixProcedure:        true,
+	apiv1connect.AgentServiceGetMixProcedure:           true,
+	apiv1connect.AgentServiceListMixesProcedure:        true,
+	apiv1connect.AgentServiceWatchMixesProcedure:       true,
+	apiv1connect.AgentServiceCancelMixProcedure:        true,
+	apiv1connect.AgentServiceFinishMixProcedure:        true,
+	apiv1connect.AgentServiceRenameMixProcedure:        true,
+	apiv1connect.AgentServiceDeleteMixProcedure:        true,
+	apiv1connect.AgentServiceExportGeneratorProcedure:  true,
+	apiv1connect.AgentServiceDrawProcedure:             true,
+	apiv1connect.AgentServiceListPartnersProcedure:     true,
+	apiv1connect.AgentServiceListSamplePhotosProcedure: true,
 }
 
 type accountKey struct{}
@@ -60,21 +61,17 @@ func isLoopbackHost(hostAndPort string) bool {
 	return host == "localhost" || (err == nil && address.IsLoopback())
 }
 
+// isOwnOrigin refuses the requests of another site's page. Without TLS, only the Host header reveals DNS rebinding.
+func isOwnOrigin(request *http.Request) bool {
+	origin := request.Header.Get("Origin")
+	if request.TLS != nil {
+		return origin == "" || origin == "https://"+request.Host
+	}
+	return isLoopbackHost(request.Host) && (origin == "" || origin == "http://"+request.Host)
+}
+
 // GetURL returns the URL of the local API.
 func (a *Agent) GetURL() string { return "http://" + a.listener.Addr().String() }
-
-func (a *Agent) listen() (err error) {
-	if !isLoopbackHost(a.config.ListenAddress) {
-		return fmt.Errorf("--listen is %q, expected a loopback address such as 127.0.0.1:7460, because the local API is not encrypted", a.config.ListenAddress)
-	}
-	if a.listener, err = net.Listen("tcp", a.config.ListenAddress); err != nil {
-		return fmt.Errorf("local API (choose another address with --listen): %w", err)
-	}
-	if err := atomicfile.WriteFile(agentclient.GetAddressPath(a.config.Home), []byte(a.GetURL()+"\n")); err != nil {
-		return errors.Join(err, a.listener.Close())
-	}
-	return nil
-}
 
 // serveLocalAPI returns once the agent has stopped and every request has ended.
 func (a *Agent) serveLocalAPI() {
@@ -82,6 +79,7 @@ func (a *Agent) serveLocalAPI() {
 		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(refusalEncoder{}))
 	mux := http.NewServeMux()
 	mux.Handle(path, a.requireAccount(service))
+	mux.Handle("/", web.NewHandler())
 	// Each request holds a read lock, so that the store is not closed under it.
 	var requests sync.RWMutex
 	server := &http.Server{
@@ -90,16 +88,21 @@ func (a *Agent) serveLocalAPI() {
 				panic(http.ErrAbortHandler)
 			}
 			defer requests.RUnlock()
-			if origin := request.Header.Get("Origin"); !isLoopbackHost(request.Host) || (origin != "" && origin != "http://"+request.Host) {
-				http.Error(writer, "the local API accepts only a loopback Host header and its own Origin", http.StatusForbidden)
+			if !isOwnOrigin(request) {
+				http.Error(writer, "the local API accepts only its own Origin and, without TLS, a loopback Host header", http.StatusForbidden)
 				return
 			}
 			mux.ServeHTTP(writer, request)
 		}),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		// A browser ends its first handshakes with an alert until its user accepts the certificate.
+		ErrorLog:    slog.NewLogLogger(a.logger.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return a.ctx },
 	}
-	a.logger.Info("local API is listening", "url", a.GetURL())
+	a.logger.Info("the local API and the designer's page are listening", "url", a.GetURL(), "lan_urls", a.lan.urls)
+	if a.lan.listener != nil {
+		a.startGoroutine(func(context.Context) error { return server.Serve(a.lan.listener) })
+	}
 	a.startGoroutine(func(context.Context) error { return server.Serve(a.listener) })
 	<-a.ctx.Done()
 	_ = os.Remove(agentclient.GetAddressPath(a.config.Home)) // A stale file gives a command a connection error.

@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -88,6 +86,7 @@ func (s *agentService) GetStatus(ctx context.Context, _ *connect.Request[apiv1.G
 	}
 	status.SentBytes, status.ReceivedBytes = s.client.GetByteCounts()
 	s.dispatcher.fillStatus(status)
+	status.PageUrls, status.PageCertificateFingerprint = append(slices.Clone(s.lan.urls), s.GetURL()), s.lan.fingerprint
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status.IsReady, status.IsConnected = data.isPretrained && s.hasSynchronized, s.isConnected
@@ -121,31 +120,6 @@ func (s *agentService) GetMix(ctx context.Context, request *connect.Request[apiv
 		return nil, err
 	}
 	return connect.NewResponse(s.buildView(record)), nil
-}
-
-func (s *agentService) ListMixes(ctx context.Context, request *connect.Request[apiv1.ListLocalMixesRequest]) (*connect.Response[apiv1.ListLocalMixesResponse], error) {
-	includesForeign, filter := request.Msg.GetIncludesForeign(), strings.ToLower(request.Msg.GetFilter())
-	if caller := getAccount(ctx); includesForeign && !isOwner(caller) {
-		return nil, newOwnerRefusal(caller, "list other studios' mixes")
-	}
-	response := &apiv1.ListLocalMixesResponse{}
-	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
-		if record.GetIsDeleted() || (!includesForeign && !s.isRequester(record.GetMix().GetSpec())) || !matchesFilter(record, filter) {
-			return nil
-		}
-		if response.Mixes = append(response.Mixes, s.buildView(record)); len(response.Mixes) == int(request.Msg.GetLimit()) {
-			return store.ErrStop
-		}
-		return nil
-	})
-	return buildResponse(response, err)
-}
-
-func matchesFilter(record *storepb.MixRecord, lowercaseFilter string) bool {
-	request := record.GetMix().GetSpec().GetRequest()
-	matchesText := func(text string) bool { return strings.Contains(strings.ToLower(text), lowercaseFilter) }
-	return matchesText(request.GetId()) || matchesText(record.GetName()) ||
-		slices.ContainsFunc(request.GetCohort(), func(share *apiv1.Share) bool { return matchesText(share.GetStudio()) })
 }
 
 func (s *agentService) CancelMix(ctx context.Context, request *connect.Request[apiv1.MixSelector]) (*localMixResponse, error) {

@@ -59,6 +59,9 @@ const (
 	// AgentServiceListPartnersProcedure is the fully-qualified name of the AgentService's ListPartners
 	// RPC.
 	AgentServiceListPartnersProcedure = "/sketchmix.v1.AgentService/ListPartners"
+	// AgentServiceListSamplePhotosProcedure is the fully-qualified name of the AgentService's
+	// ListSamplePhotos RPC.
+	AgentServiceListSamplePhotosProcedure = "/sketchmix.v1.AgentService/ListSamplePhotos"
 	// AgentServiceSetSharingProcedure is the fully-qualified name of the AgentService's SetSharing RPC.
 	AgentServiceSetSharingProcedure = "/sketchmix.v1.AgentService/SetSharing"
 	// AgentServiceApproveMixProcedure is the fully-qualified name of the AgentService's ApproveMix RPC.
@@ -105,6 +108,8 @@ type AgentServiceClient interface {
 	ExportGenerator(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.ExportGeneratorResponse], error)
 	Draw(context.Context, *connect.Request[v1.DrawRequest]) (*connect.Response[v1.DrawResponse], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
+	// ListSamplePhotos returns a few photos of the studio's data set, at the default model's image size.
+	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
@@ -204,6 +209,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListPartners")),
 			connect.WithClientOptions(opts...),
 		),
+		listSamplePhotos: connect.NewClient[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse](
+			httpClient,
+			baseURL+AgentServiceListSamplePhotosProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListSamplePhotos")),
+			connect.WithClientOptions(opts...),
+		),
 		setSharing: connect.NewClient[v1.SetSharingRequest, v1.SetLocalSharingResponse](
 			httpClient,
 			baseURL+AgentServiceSetSharingProcedure,
@@ -269,28 +280,29 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	getStatus       *connect.Client[v1.GetAgentStatusRequest, v1.AgentStatus]
-	createMix       *connect.Client[v1.CreateLocalMixRequest, v1.LocalMix]
-	getMix          *connect.Client[v1.MixSelector, v1.LocalMix]
-	listMixes       *connect.Client[v1.ListLocalMixesRequest, v1.ListLocalMixesResponse]
-	watchMixes      *connect.Client[v1.WatchMixesRequest, v1.LocalMix]
-	cancelMix       *connect.Client[v1.MixSelector, v1.LocalMix]
-	finishMix       *connect.Client[v1.FinishMixRequest, v1.LocalMix]
-	renameMix       *connect.Client[v1.RenameMixRequest, v1.LocalMix]
-	deleteMix       *connect.Client[v1.MixSelector, v1.EmptyResponse]
-	exportGenerator *connect.Client[v1.MixSelector, v1.ExportGeneratorResponse]
-	draw            *connect.Client[v1.DrawRequest, v1.DrawResponse]
-	listPartners    *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
-	setSharing      *connect.Client[v1.SetSharingRequest, v1.SetLocalSharingResponse]
-	approveMix      *connect.Client[v1.MixSelector, v1.LocalMix]
-	vetoMix         *connect.Client[v1.MixSelector, v1.LocalMix]
-	leave           *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
-	addAccount      *connect.Client[v1.Account, v1.AddAccountResponse]
-	listAccounts    *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
-	removeAccount   *connect.Client[v1.Account, v1.EmptyResponse]
-	readLedger      *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
-	createBackup    *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
-	setStalled      *connect.Client[v1.SetStalledRequest, v1.EmptyResponse]
+	getStatus        *connect.Client[v1.GetAgentStatusRequest, v1.AgentStatus]
+	createMix        *connect.Client[v1.CreateLocalMixRequest, v1.LocalMix]
+	getMix           *connect.Client[v1.MixSelector, v1.LocalMix]
+	listMixes        *connect.Client[v1.ListLocalMixesRequest, v1.ListLocalMixesResponse]
+	watchMixes       *connect.Client[v1.WatchMixesRequest, v1.LocalMix]
+	cancelMix        *connect.Client[v1.MixSelector, v1.LocalMix]
+	finishMix        *connect.Client[v1.FinishMixRequest, v1.LocalMix]
+	renameMix        *connect.Client[v1.RenameMixRequest, v1.LocalMix]
+	deleteMix        *connect.Client[v1.MixSelector, v1.EmptyResponse]
+	exportGenerator  *connect.Client[v1.MixSelector, v1.ExportGeneratorResponse]
+	draw             *connect.Client[v1.DrawRequest, v1.DrawResponse]
+	listPartners     *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
+	listSamplePhotos *connect.Client[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse]
+	setSharing       *connect.Client[v1.SetSharingRequest, v1.SetLocalSharingResponse]
+	approveMix       *connect.Client[v1.MixSelector, v1.LocalMix]
+	vetoMix          *connect.Client[v1.MixSelector, v1.LocalMix]
+	leave            *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
+	addAccount       *connect.Client[v1.Account, v1.AddAccountResponse]
+	listAccounts     *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	removeAccount    *connect.Client[v1.Account, v1.EmptyResponse]
+	readLedger       *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
+	createBackup     *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
+	setStalled       *connect.Client[v1.SetStalledRequest, v1.EmptyResponse]
 }
 
 // GetStatus calls sketchmix.v1.AgentService.GetStatus.
@@ -351,6 +363,11 @@ func (c *agentServiceClient) Draw(ctx context.Context, req *connect.Request[v1.D
 // ListPartners calls sketchmix.v1.AgentService.ListPartners.
 func (c *agentServiceClient) ListPartners(ctx context.Context, req *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error) {
 	return c.listPartners.CallUnary(ctx, req)
+}
+
+// ListSamplePhotos calls sketchmix.v1.AgentService.ListSamplePhotos.
+func (c *agentServiceClient) ListSamplePhotos(ctx context.Context, req *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error) {
+	return c.listSamplePhotos.CallUnary(ctx, req)
 }
 
 // SetSharing calls sketchmix.v1.AgentService.SetSharing.
@@ -424,6 +441,8 @@ type AgentServiceHandler interface {
 	ExportGenerator(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.ExportGeneratorResponse], error)
 	Draw(context.Context, *connect.Request[v1.DrawRequest]) (*connect.Response[v1.DrawResponse], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
+	// ListSamplePhotos returns a few photos of the studio's data set, at the default model's image size.
+	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
@@ -519,6 +538,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ListPartners")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceListSamplePhotosHandler := connect.NewUnaryHandler(
+		AgentServiceListSamplePhotosProcedure,
+		svc.ListSamplePhotos,
+		connect.WithSchema(agentServiceMethods.ByName("ListSamplePhotos")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceSetSharingHandler := connect.NewUnaryHandler(
 		AgentServiceSetSharingProcedure,
 		svc.SetSharing,
@@ -605,6 +630,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceDrawHandler.ServeHTTP(w, r)
 		case AgentServiceListPartnersProcedure:
 			agentServiceListPartnersHandler.ServeHTTP(w, r)
+		case AgentServiceListSamplePhotosProcedure:
+			agentServiceListSamplePhotosHandler.ServeHTTP(w, r)
 		case AgentServiceSetSharingProcedure:
 			agentServiceSetSharingHandler.ServeHTTP(w, r)
 		case AgentServiceApproveMixProcedure:
@@ -680,6 +707,10 @@ func (UnimplementedAgentServiceHandler) Draw(context.Context, *connect.Request[v
 
 func (UnimplementedAgentServiceHandler) ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListPartners is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListSamplePhotos is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error) {

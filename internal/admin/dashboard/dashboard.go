@@ -11,25 +11,21 @@ import (
 	"embed"
 	"encoding/json"
 	"io"
-	"io/fs"
 	"net/http"
 	"sync/atomic"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/webpage"
 )
 
 //go:embed static
 var staticFiles embed.FS
 
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'"
-
 // NewHandler returns the dashboard's handler, and the path of the link that opens it once.
 func NewHandler(getStatus func(context.Context) *admin.ClusterStatus) (handler http.Handler, linkPath string) {
 	linkToken, sessionToken := rand.Text(), rand.Text()
 	var isLinkUsed atomic.Bool
-	files, _ := fs.Sub(staticFiles, "static") // cannot fail for a valid name
-	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(files))
+	mux := webpage.NewServeMux(staticFiles)
 	mux.HandleFunc("POST /session", func(writer http.ResponseWriter, request *http.Request) {
 		if !hasToken(request, linkToken) || isLinkUsed.Swap(true) {
 			http.Error(writer, "the link is invalid or has been used", http.StatusUnauthorized)
@@ -45,12 +41,7 @@ func NewHandler(getStatus func(context.Context) *admin.ClusterStatus) (handler h
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(getStatus(request.Context()))
 	})
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
-		writer.Header().Set("X-Content-Type-Options", "nosniff")
-		writer.Header().Set("Cache-Control", "no-store")
-		mux.ServeHTTP(writer, request)
-	}), "/#" + linkToken
+	return webpage.AddSecurityHeaders(mux), "/#" + linkToken
 }
 
 func hasToken(request *http.Request, token string) bool {

@@ -27,11 +27,20 @@ func Open(home string) (apiv1connect.AgentServiceClient, error) {
 	if err != nil {
 		return nil, err
 	}
+	token, err := ReadOwnerToken(home)
+	if err != nil {
+		return nil, err
+	}
+	return New(url, token), nil
+}
+
+// ReadOwnerToken returns the token of the built-in owner of the agent in home.
+func ReadOwnerToken(home string) (string, error) {
 	token, err := os.ReadFile(GetOwnerTokenPath(home))
 	if err != nil {
-		return nil, fmt.Errorf("read the owner token: %w", err)
+		return "", fmt.Errorf("read the owner token: %w", err)
 	}
-	return New(url, string(token)), nil
+	return strings.TrimSpace(string(token)), nil
 }
 
 // ReadURL returns the URL of the agent that runs in home.

@@ -71,6 +71,9 @@ func DrawSketches(ctx context.Context, spec *apiv1.MixSpec, stored *storepb.Gene
 		if sketches[index] == nil {
 			sketches[index], err = encodePNG(ink[index*pixelCount:][:pixelCount], size, textChunks)
 		}
+		if err == nil && request.GetReturnsReducedPhotos() && sketches[index].GetError() == "" {
+			sketches[index].ReducedPhoto, err = EncodePhoto(luminance[index*pixelCount:][:pixelCount], size)
+		}
 		return err
 	}
 	if err := runInParallel(ctx, len(photos), decodePhoto); err != nil {
@@ -157,6 +160,13 @@ func buildMetadata(spec *apiv1.MixSpec, info *apiv1.GeneratorInfo, weights map[s
 		metadata["sketchmix_preview"] = "true"
 	}
 	return metadata
+}
+
+// EncodePhoto returns size×size luminance values as a PNG file.
+func EncodePhoto(luminance []uint8, size int) ([]byte, error) {
+	var encoded bytes.Buffer
+	err := dataset.WritePhoto(&encoded, luminance, size)
+	return encoded.Bytes(), err
 }
 
 func encodePNG(ink []uint8, size int, textChunks []byte) (*apiv1.Sketch, error) {

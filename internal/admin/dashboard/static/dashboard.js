@@ -1,5 +1,8 @@
 // Renders /status. All text enters the page as text nodes, never as markup.
 
+import { createElement } from "./shared/dom.js";
+import { formatDuration } from "./shared/format.js";
+
 const REFRESH_INTERVAL_MS = 2000;
 const UPLINK_WINDOW_MS = 30000;
 const MAX_MIX_ROW_COUNT = 500;
@@ -7,13 +10,6 @@ const MIX_STATES = ["running", "waiting", "queued", "complete", "partial", "fail
 
 // Accepted bytes by studio at each refresh within UPLINK_WINDOW_MS, oldest first.
 const uplinkSamples = [];
-
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
 
 const setChildren = (id, children) => document.getElementById(id).replaceChildren(...children);
 const createState = (state) => createElement("span", `state ${state}`, state);
@@ -23,12 +19,6 @@ function createCell(...children) {
   const cell = createElement("td", "", ...children);
   cell.title = cell.textContent;
   return cell;
-}
-
-function formatDuration(durationMs) {
-  const seconds = Math.max(0, Math.round(durationMs / 1000));
-  if (seconds < 120) return `${seconds} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
 
 function formatBytes(byteCount) {

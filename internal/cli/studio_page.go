@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/web"
+)
+
+type pageLinks struct {
+	Account                string   `json:"account"`
+	Links                  []string `json:"links"`
+	CertificateFingerprint string   `json:"certificate_fingerprint,omitempty"`
+}
+
+func newStudioPageCommand() *cobra.Command {
+	return attachAgentQuery(&cobra.Command{
+		Use:   "page",
+		Short: "Print the links that sign you in to the designer's page",
+		Long: "Print the links that sign you in to the designer's page. They hold your account's token, so do not pass them on.\n" +
+			"An owner creates each designer's own link on the page, under People.",
+		Example: "  sketchmix studio page",
+		Args:    cobra.NoArgs,
+	}, func(call agentCall) error {
+		status, err := call.agent.GetStatus(call.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		if err != nil {
+			return err
+		}
+		token := call.command.Flag("token").Value.String()
+		if token == "" {
+			if token, err = agentclient.ReadOwnerToken(getHome(call.command)); err != nil {
+				return err
+			}
+		}
+		page := pageLinks{Account: status.Msg.GetAccount().GetName(), CertificateFingerprint: status.Msg.GetPageCertificateFingerprint()}
+		for _, url := range status.Msg.GetPageUrls() {
+			page.Links = append(page.Links, web.FormatSignInLink(url, token))
+		}
+		if call.printsJSON() {
+			return writeJSON(call.output, page)
+		}
+		return printPageLinks(call.output, page)
+	})
+}
+
+func printPageLinks(output io.Writer, page pageLinks) (err error) {
+	for _, link := range page.Links {
+		if _, err := fmt.Fprintln(output, link); err != nil {
+			return err
+		}
+	}
+	if page.CertificateFingerprint != "" {
+		_, err = fmt.Fprintf(output, "The certificate of the https links is self-signed. Accept it only if its SHA-256 fingerprint is\n%s\n", page.CertificateFingerprint)
+	}
+	return err
+}
