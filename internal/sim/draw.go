@@ -27,6 +27,8 @@ import (
 const (
 	// ImageSize is the width and height of the default model's images, in pixels.
 	ImageSize = 16
+	// sketchesName is the directory of the sketches in the output directory.
+	sketchesName = "mixes"
 	// A Draw call carries at most maxBatchPhotos photos, and stops adding photos at maxBatchBytes.
 	maxBatchPhotos = 1024
 	maxBatchBytes  = 16 << 20
@@ -38,6 +40,7 @@ type photo struct {
 	path, name string
 }
 
+// listPhotos decodes every photo, so that an unreadable one is refused before the simulation starts.
 func listPhotos(directory string) ([]photo, error) {
 	paths, err := dataset.ListImages(directory)
 	if err != nil {
@@ -52,12 +55,42 @@ func listPhotos(directory string) ([]photo, error) {
 		if photos[i].name, err = filepath.Rel(directory, path); err != nil {
 			return nil, err
 		}
+		content, err := os.ReadFile(path)
+		if err == nil {
+			_, err = dataset.ReadPhoto(bytes.NewReader(content), ImageSize)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("--photos: %s: %w; remove or replace the file", path, err)
+		}
 	}
 	return photos, nil
 }
 
+// checkPhotosAreNotOutput refuses a run whose sketches would replace its own photos.
+func (s *Simulation) checkPhotosAreNotOutput() error {
+	sketches, err := os.Stat(filepath.Join(s.config.OutputDirectory, sketchesName))
+	if err != nil {
+		return nil //nolint:nilerr // A directory that does not exist holds no photo.
+	}
+	for _, source := range s.photos {
+		path, err := filepath.Abs(source.path)
+		if err == nil {
+			path, err = filepath.EvalSymlinks(path)
+		}
+		if err != nil {
+			return err
+		}
+		for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+			if ancestor, err := os.Stat(path); err == nil && os.SameFile(ancestor, sketches) {
+				return fmt.Errorf("--photos: %s is in %s, where sketches may replace it; choose another --output", source.path, path)
+			}
+		}
+	}
+	return nil
+}
+
 func (s *Simulation) getSketchPath(mixIndex int, source photo) string {
-	return filepath.Join(s.config.OutputDirectory, "mixes", strconv.Itoa(mixIndex), source.name)
+	return filepath.Join(s.config.OutputDirectory, sketchesName, strconv.Itoa(mixIndex), source.name)
 }
 
 // drawResults lets every finished generator draw the photos, and scores its blend if the styles are known.

@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	return &simulation.report, simulation.report.writeFile(filepath.Join(simulation.config.OutputDirectory, ReportName))
 }
 
-// prepareFiles validates the input paths, and removes the results of an earlier run that could be taken for this one's.
+// prepareFiles validates the input paths and prepares the output directory.
 func (s *Simulation) prepareFiles() (err error) {
 	config := &s.config
 	if config.SyntheticDeltaBytes > 0 && (config.DataDirectory != "" || config.PhotosDirectory != "") {
@@ -124,6 +124,15 @@ func (s *Simulation) prepareFiles() (err error) {
 	if err := os.MkdirAll(config.OutputDirectory, 0o755); err != nil {
 		return err
 	}
+	if err := s.checkPhotosAreNotOutput(); err != nil {
+		return err
+	}
+	return s.removeStaleResults()
+}
+
+// removeStaleResults removes the files of an earlier run that could be taken for this one's.
+func (s *Simulation) removeStaleResults() error {
+	config := &s.config
 	stalePaths := []string{filepath.Join(config.OutputDirectory, ReportName), filepath.Join(config.OutputDirectory, HistoryName)}
 	for mixIndex := range config.Scenario.Mixes {
 		for _, photo := range s.photos {

@@ -130,3 +130,24 @@ func TestUnusableDataFailsTheSetup(t *testing.T) {
 	require.Nil(t, report)
 	require.Contains(t, output, strconv.Itoa(dataset.MinPairCount))
 }
+
+func TestTimeoutFailsTheRunAndKeepsTheReport(t *testing.T) {
+	t.Parallel()
+	report, output, err := runSimulation(t, t.TempDir(), `{"at_s": 0, "action": "partition", "target": "coordinator:all", "duration_s": 3600}`,
+		"--synthetic-delta-bytes", "2000", "--timeout", "20s")
+	require.Error(t, err)
+	require.Contains(t, output, "the timeout of 20s has passed")
+	require.NotNil(t, report, output)
+	require.Nil(t, report.Mixes[0].DurationSeconds)
+	require.Nil(t, report.MixDurationSeconds.P99)
+}
+
+func TestPhotosThatSketchesWouldReplaceAreRefused(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, dataset.WritePairs(filepath.Join(directory, "results", "mixes", "0"), synthetic.NewStudio(2, 0).RenderPairs(1, sim.ImageSize)))
+	_, output, err := runSimulation(t, directory, "", "--photos", "results/mixes/0")
+	require.Error(t, err)
+	require.Contains(t, output, "choose another --output")
+	require.FileExists(t, filepath.Join(directory, "results", "mixes", "0", "photos", "000000.png"))
+}

@@ -1,0 +1,50 @@
+# Simulation
+
+## Problem
+
+The simulator must run the real commands without root, give each studio one shaped link for all its connections, and
+partition any process, on a host whose cores the studios saturate. Several simulations may run on that host at once.
+
+## Decisions
+
+| Question | Choice | Not built, and why |
+|---|---|---|
+| Where to shape | One HTTP CONNECT proxy per process, inside the simulator. It knows both ends, and studios need proxy support anyway. | `tc` and network namespaces need root. A forwarder per node does not know the source. A limiter in the agent is not outside the agent. |
+| How to shape | A FIFO queue in virtual time, reserved up to 100 ms ahead, in segments of 10 ms. | Sleeping for each segment's transmission turns every late wake-up into lost rate. |
+| Node ports | A block of 16 ports below the ephemeral range, locked by a listener on its first port. | A port from `:0` can be assigned to another socket while its node is killed. |
+| Copy for `rollback` | Copy while the process runs, then pause it and copy only what changed. | One copy under a pause is a hidden fault that grows with the state. A copy from before second 0 holds no acknowledged delta. |
+| Lower bound | The dual of the linear program that assigns each round's quorum, by multiplicative weights. Every iterate is a valid bound. | Letting each studio skip everything that it may ignores that two overloaded members of one cohort cannot both skip. |
+
+## Measured
+
+AMD EPYC Zen 5, 32 vCPUs, shared with other jobs.
+
+The shaper was measured with 40 links of 1,000 kbps and 80 ms over real TCP, during a peak run, at a load average of 74:
+
+| Measure | Expected | Measured |
+|---|---|---|
+| 1,250,000 bytes on every link at once | 10.04 s | 10.09 to 10.14 s |
+| Round trip of 1 byte | 80 ms | min 80.6, p50 93, p99 125 ms |
+
+So the rate holds within 1% under load, and the delay does not: a round trip needs six wake-ups, counting the two ends',
+and each waits for a core. The error only ever makes a run slower.
+
+Fault runs, each with every mix complete, no violation and no refused round:
+
+| Run | Result |
+|---|---|
+| `node-faults.json`, synthetic deltas of 500 bytes | Uploads in flight were acknowledged within 0.24 to 0.26 s after a kill, wipe or rollback; 1.3 to 1.9 s after a pause; 1.7 to 3.0 s after a partition; and 3.2 s after all nodes were killed for 2 s. |
+| The specification's `peak-faults.json` | 0.94 s after the leader was killed with 231 rounds open, and 0.29 s after a follower was wiped. One election. |
+| `studio-faults.json` | No election. |
+| The specification's `small.json`, synthetic deltas of 390,000 bytes | p99 230 s against a bound of 203 s. Accepted deltas were 98.5 to 99.0% of each uplink's bytes. |
+
+With one studio killed for good, its 8 unfinished mixes ended `partial` (6) or `failed` (2, which it had requested) and
+named it, 5 minutes later.
+
+## Known limits
+
+- `max_ack_delay_ms` includes an upload's transmission, which is 3 s for 390,000 bytes. It measures failover only with small deltas.
+- The compute bound uses measured CPU time, which grows when hardware threads share a core: 38 to 45 s for the same peak
+  scenario and commit.
+- Linux carries a process's peak RSS across `exec`, so a node's `peak_rss_bytes` is at least the simulator's RSS when the node started.
+- Every studio is its own process, also with synthetic deltas. Scenarios above 40 studios have not been run.
