@@ -2006,7 +2006,7 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
 	"\x15GetAgentStatusRequest\"\x81\x05\n" +
 	"\vAgentStatus\x12\x16\n" +
@@ -2143,7 +2143,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xc9\r\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\x9f\x11\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12;\n" +
@@ -2158,7 +2158,9 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x0fExportGenerator\x12\x19.sketchmix.v1.MixSelector\x1a%.sketchmix.v1.ExportGeneratorResponse\x12=\n" +
 	"\x04Draw\x12\x19.sketchmix.v1.DrawRequest\x1a\x1a.sketchmix.v1.DrawResponse\x12U\n" +
 	"\fListPartners\x12!.sketchmix.v1.ListPartnersRequest\x1a\".sketchmix.v1.ListPartnersResponse\x12a\n" +
-	"\x10ListSamplePhotos\x12%.sketchmix.v1.ListSamplePhotosRequest\x1a&.sketchmix.v1.ListSamplePhotosResponse\x12T\n" +
+	"\x10ListSamplePhotos\x12%.sketchmix.v1.ListSamplePhotosRequest\x1a&.sketchmix.v1.ListSamplePhotosResponse\x12Y\n" +
+	"\n" +
+	"ListModels\x12$.sketchmix.v1.ListLocalModelsRequest\x1a%.sketchmix.v1.ListLocalModelsResponse\x12T\n" +
 	"\n" +
 	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a%.sketchmix.v1.SetLocalSharingResponse\x12?\n" +
 	"\n" +
@@ -2168,7 +2170,12 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"AddAccount\x12\x15.sketchmix.v1.Account\x1a .sketchmix.v1.AddAccountResponse\x12U\n" +
 	"\fListAccounts\x12!.sketchmix.v1.ListAccountsRequest\x1a\".sketchmix.v1.ListAccountsResponse\x12C\n" +
-	"\rRemoveAccount\x12\x15.sketchmix.v1.Account\x1a\x1b.sketchmix.v1.EmptyResponse\x12Q\n" +
+	"\rRemoveAccount\x12\x15.sketchmix.v1.Account\x1a\x1b.sketchmix.v1.EmptyResponse\x12D\n" +
+	"\vEnableModel\x12\x1b.sketchmix.v1.ModelSelector\x1a\x18.sketchmix.v1.LocalModel\x12H\n" +
+	"\fDisableModel\x12\x1b.sketchmix.v1.ModelSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12J\n" +
+	"\tAddWorker\x12\x1c.sketchmix.v1.WorkerSelector\x1a\x1f.sketchmix.v1.AddWorkerResponse\x12R\n" +
+	"\vListWorkers\x12 .sketchmix.v1.ListWorkersRequest\x1a!.sketchmix.v1.ListWorkersResponse\x12I\n" +
+	"\fRevokeWorker\x12\x1c.sketchmix.v1.WorkerSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12Q\n" +
 	"\n" +
 	"ReadLedger\x12\x1f.sketchmix.v1.ReadLedgerRequest\x1a .sketchmix.v1.ReadLedgerResponse0\x01\x12N\n" +
 	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01\x12J\n" +
@@ -2227,10 +2234,18 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*Sharing)(nil),                  // 34: sketchmix.v1.Sharing
 	(*Mix)(nil),                      // 35: sketchmix.v1.Mix
 	(*ListPartnersRequest)(nil),      // 36: sketchmix.v1.ListPartnersRequest
-	(*SetSharingRequest)(nil),        // 37: sketchmix.v1.SetSharingRequest
-	(*LeaveRequest)(nil),             // 38: sketchmix.v1.LeaveRequest
-	(*ListPartnersResponse)(nil),     // 39: sketchmix.v1.ListPartnersResponse
-	(*LeaveResponse)(nil),            // 40: sketchmix.v1.LeaveResponse
+	(*ListLocalModelsRequest)(nil),   // 37: sketchmix.v1.ListLocalModelsRequest
+	(*SetSharingRequest)(nil),        // 38: sketchmix.v1.SetSharingRequest
+	(*LeaveRequest)(nil),             // 39: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),            // 40: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),           // 41: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),       // 42: sketchmix.v1.ListWorkersRequest
+	(*ListPartnersResponse)(nil),     // 43: sketchmix.v1.ListPartnersResponse
+	(*ListLocalModelsResponse)(nil),  // 44: sketchmix.v1.ListLocalModelsResponse
+	(*LeaveResponse)(nil),            // 45: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),               // 46: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),        // 47: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),      // 48: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	5,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -2260,41 +2275,53 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	18, // 24: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
 	36, // 25: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
 	21, // 26: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	37, // 27: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	6,  // 28: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	6,  // 29: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	38, // 30: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	24, // 31: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	26, // 32: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	24, // 33: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	28, // 34: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	31, // 35: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	33, // 36: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
-	4,  // 37: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	9,  // 38: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 39: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	13, // 40: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	9,  // 41: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	9,  // 42: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 43: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 44: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	2,  // 45: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	17, // 46: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	19, // 47: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	39, // 48: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	22, // 49: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	23, // 50: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	9,  // 51: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 52: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	40, // 53: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	25, // 54: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	27, // 55: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	2,  // 56: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	29, // 57: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	32, // 58: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	2,  // 59: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
-	37, // [37:60] is the sub-list for method output_type
-	14, // [14:37] is the sub-list for method input_type
+	37, // 27: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	38, // 28: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	6,  // 29: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	6,  // 30: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	39, // 31: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	24, // 32: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	26, // 33: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	24, // 34: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	40, // 35: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	40, // 36: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	41, // 37: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	42, // 38: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	41, // 39: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	28, // 40: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	31, // 41: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	33, // 42: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
+	4,  // 43: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	9,  // 44: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 45: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	13, // 46: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	9,  // 47: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	9,  // 48: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 49: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 50: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	2,  // 51: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	17, // 52: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	19, // 53: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	43, // 54: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	22, // 55: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	44, // 56: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	23, // 57: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	9,  // 58: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 59: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	45, // 60: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	25, // 61: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	27, // 62: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	2,  // 63: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	46, // 64: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	2,  // 65: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	47, // 66: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	48, // 67: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	2,  // 68: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	29, // 69: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	32, // 70: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	2,  // 71: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
+	43, // [43:72] is the sub-list for method output_type
+	14, // [14:43] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -2306,6 +2333,7 @@ func file_api_v1_agent_proto_init() {
 		return
 	}
 	file_api_v1_coordinator_proto_init()
+	file_api_v1_executor_proto_init()
 	file_api_v1_mix_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}

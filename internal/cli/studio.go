@@ -13,11 +13,13 @@ func newStudioCommand() *cobra.Command {
 		newStudioLeaveCommand(),
 		newStudioLedgerCommand(),
 		newStudioMixesCommand(),
+		newStudioModelCommand(),
 		newStudioRestoreCommand(),
 		newStudioPageCommand(),
 		newStudioRunCommand(),
 		newStudioShareCommand(),
 		newStudioStatusCommand(),
 		newStudioVetoCommand(),
+		newStudioWorkerCommand(),
 	)
 }

@@ -18,7 +18,7 @@ func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes 
 	if err != nil {
 		return nil, err
 	}
-	if err := l.checkTrainedWeights(phase, base, trained); err != nil {
+	if err := l.CheckTrainedWeights(phase, base, trained); err != nil {
 		return nil, err
 	}
 	vector := make([]int32, set.vectorSize)
@@ -41,7 +41,8 @@ func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes 
 // halfStepRatio is half of the mean ratio between consecutive steps. findStepCode rounds down.
 const halfStepRatio = 1.022
 
-func (l *Layout) checkTrainedWeights(phase uint32, base, trained []float32) error {
+// CheckTrainedWeights returns the error that EncodeDelta would return for these vectors. phase must exist.
+func (l *Layout) CheckTrainedWeights(phase uint32, base, trained []float32) error {
 	kind := l.getKindSet(l.IsPerMember(phase))
 	if len(base) != kind.vectorSize || len(trained) != kind.vectorSize {
 		return fmt.Errorf("phase %d has a vector of %d weights, but base has %d and trained has %d", phase, kind.vectorSize, len(base), len(trained))

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -57,18 +58,15 @@ func decodeFloat16(data []byte) float64 {
 // DecodeTensors returns the tensors of a file, in the order of their data. It converts F16, BF16 and F64 to float32,
 // and refuses any other dtype.
 func DecodeTensors(file []byte) ([]model.NamedTensor, error) {
-	if len(file) <= sizeFieldBytes || file[sizeFieldBytes] != '{' {
-		return nil, errors.New("not a safetensors file: no JSON header at byte 8; convert a PyTorch checkpoint with safetensors.torch.save_file")
+	header, data, err := splitFile(file)
+	if err != nil {
+		return nil, err
 	}
-	headerBytes, rest := binary.LittleEndian.Uint64(file), file[sizeFieldBytes:]
-	if headerBytes > uint64(min(len(rest), maxHeaderBytes)) {
-		return nil, fmt.Errorf("the safetensors header declares %d bytes, but the file has %d and the limit is %d", headerBytes, len(file), maxHeaderBytes)
-	}
-	entries, err := parseHeader(rest[:headerBytes])
+	entries, err := parseHeader(header)
 	if err != nil {
 		return nil, fmt.Errorf("safetensors header: %w", err)
 	}
-	data, offset := rest[headerBytes:], int64(0)
+	offset := int64(0)
 	tensors := make([]model.NamedTensor, len(entries))
 	for i, entry := range entries {
 		if entry.Offsets[0] != offset || entry.Offsets[1] < offset || entry.Offsets[1] > int64(len(data)) {
@@ -83,6 +81,38 @@ func DecodeTensors(file []byte) ([]model.NamedTensor, error) {
 		return nil, fmt.Errorf("the safetensors file has %d bytes after its last tensor", int64(len(data))-offset)
 	}
 	return tensors, nil
+}
+
+func splitFile(file []byte) (header, data []byte, err error) {
+	if len(file) <= sizeFieldBytes || file[sizeFieldBytes] != '{' {
+		return nil, nil, errors.New("not a safetensors file: no JSON header at byte 8; convert a PyTorch checkpoint with safetensors.torch.save_file")
+	}
+	headerBytes, rest := binary.LittleEndian.Uint64(file), file[sizeFieldBytes:]
+	if headerBytes > uint64(min(len(rest), maxHeaderBytes)) {
+		return nil, nil, fmt.Errorf("the safetensors header declares %d bytes, but the file has %d and the limit is %d", headerBytes, len(file), maxHeaderBytes)
+	}
+	return rest[:headerBytes], rest[headerBytes:], nil
+}
+
+// AddMetadata returns file with metadata added to its own. The tensors may have any dtype, and are not decoded.
+func AddMetadata(file []byte, metadata map[string]string) ([]byte, error) {
+	header, data, err := splitFile(file)
+	if err != nil {
+		return nil, err
+	}
+	var entries map[string]json.RawMessage
+	var existing map[string]string
+	if err = json.Unmarshal(header, &entries); err == nil && entries[metadataKey] != nil {
+		err = json.Unmarshal(entries[metadataKey], &existing)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("safetensors header: %w", err)
+	}
+	merged := map[string]string{}
+	maps.Copy(merged, existing)
+	maps.Copy(merged, metadata)
+	entries[metadataKey], _ = json.Marshal(merged) // cannot fail for strings
+	return joinFile(entries, data)
 }
 
 // parseHeader reads the keys one by one, because a map would hide a repeated name.
@@ -165,6 +195,10 @@ func EncodeTensors(tensors []model.NamedTensor, metadata map[string]string) ([]b
 		}
 		entries[tensor.Name] = headerEntry{Dtype: "F32", Shape: append([]int{}, tensor.Shape...), Offsets: []int64{start, int64(len(data))}}
 	}
+	return joinFile(entries, data)
+}
+
+func joinFile(entries any, data []byte) ([]byte, error) {
 	header, err := json.Marshal(entries)
 	if err != nil {
 		return nil, err

@@ -22,7 +22,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
-	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
@@ -45,6 +44,7 @@ type Agent struct {
 	dispatcher  *dispatcher
 	listener    net.Listener
 	lan         lanEndpoint
+	executors
 
 	// ctx is the agent's lifetime. stop ends it, with a fatal error as the cause if there is one.
 	ctx        context.Context
@@ -54,6 +54,8 @@ type Agent struct {
 	historyTrigger, recoveryTrigger chan struct{}
 	// consentMutex orders the changes of the consent files. It is taken before mutex.
 	consentMutex sync.Mutex
+	// modelMutex orders the changes of the enabled models. It is taken before mutex.
+	modelMutex sync.Mutex
 
 	// mutex guards the fields below, every liveMix, and each read-modify-write of a mix record.
 	mutex sync.Mutex
@@ -118,8 +120,10 @@ func (a *Agent) openComponents() (err error) {
 	if err != nil {
 		return err
 	}
-	local := &executor.Local{FindTrainer: a.catalog.findTrainer, Slowdown: a.config.ComputeSlowdown, Shutdown: a.ctx.Done()}
-	a.dispatcher = newDispatcher(local, a.config.SlotCount, a.client.SetBacklog)
+	a.dispatcher = newDispatcher(a.config.SlotCount, a.client.SetBacklog)
+	if err := a.openExecutors(); err != nil {
+		return err
+	}
 	if err := a.loadLiveMixes(); err != nil {
 		return err
 	}
@@ -132,6 +136,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.startGoroutine(a.runLedgerLoop)
 	a.goroutines.Go(func() { admin.RunRenewalLoop(a.ctx, a.credentials, a.dial, a.logger) })
 	a.startGoroutine(a.runHistoryLoop)
+	a.startGoroutine(a.serveWorkers)
 	a.startGoroutine(func(ctx context.Context) error {
 		// Other studios proceed at once without an offline member, but wait for one that is online and not ready.
 		if err := a.loadInitialData(ctx); err != nil {
@@ -152,6 +157,9 @@ func (a *Agent) Run(ctx context.Context) error {
 
 func (a *Agent) closeComponents() error {
 	var err error
+	if a.workerListener != nil {
+		a.workerListener.Close()
+	}
 	if a.client != nil {
 		a.client.Close()
 		err = a.ledger.Flush(time.Now())

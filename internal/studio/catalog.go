@@ -3,6 +3,8 @@ package studio
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,24 +14,32 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
+	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// catalog holds the enabled models and their trainers. The agent never takes a manifest from the coordinator, so the
-// coordinator cannot choose which tensors leave the studio.
+// catalog holds the enabled models and their trainers. A manifest comes from the coordinator only when the owner enables
+// it, so the coordinator cannot choose which tensors leave the studio.
 type catalog struct {
 	isSynthetic bool
 	observer    client.Observer
 
 	mutex   sync.Mutex
 	layouts map[string]*model.Layout
-	data    trainingData
+	// externalTrainers holds the enabled models that are not built in.
+	externalTrainers map[string]*external.Trainer
+	data             trainingData
+	// sourceChanged is closed and replaced whenever data.source changes.
+	sourceChanged chan struct{}
 }
 
 // trainingData is the result of one load of the data set. It is immutable.
 type trainingData struct {
 	// trainers is empty until a usable data set has been loaded.
-	trainers  map[string]training.Trainer
+	trainers map[string]training.Trainer
+	// source is nil while trainers is empty.
+	source    *pairSource
 	pairCount int
 	// samples holds a few pairs at the default model's image size.
 	samples *dataset.Pairs
@@ -42,7 +52,10 @@ type trainingData struct {
 }
 
 func newCatalog(config Config) (*catalog, error) {
-	models := &catalog{isSynthetic: config.IsSynthetic, observer: config.Observer, layouts: map[string]*model.Layout{}}
+	models := &catalog{
+		isSynthetic: config.IsSynthetic, observer: config.Observer, layouts: map[string]*model.Layout{},
+		externalTrainers: map[string]*external.Trainer{}, sourceChanged: make(chan struct{}),
+	}
 	for _, enabled := range config.Models {
 		if _, err := models.addModel(enabled.Definition); err != nil {
 			return nil, err
@@ -63,6 +76,45 @@ func (c *catalog) addModel(definition *apiv1.Model) (*model.Layout, error) {
 	return layout, nil
 }
 
+func (c *catalog) addExternalModel(definition *apiv1.Model, broker *lease.Broker, logger *slog.Logger) (*external.Trainer, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	layout, err := c.addModel(definition)
+	if err != nil {
+		return nil, err
+	}
+	trainer := external.NewTrainer(layout, broker, logger)
+	c.externalTrainers[layout.GetManifest().GetName()] = trainer
+	return trainer, nil
+}
+
+func (c *catalog) removeExternalModel(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.externalTrainers, name)
+	delete(c.layouts, name)
+}
+
+// findExternalTrainer returns a refusal unless name is an enabled external model.
+func (c *catalog) findExternalTrainer(name string) (*external.Trainer, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if trainer := c.externalTrainers[name]; trainer != nil {
+		return trainer, nil
+	}
+	return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_UNKNOWN,
+		"%.80q is not an enabled external model; the studio's owner enables one with `sketchmix studio model enable`", name)
+}
+
+func (c *catalog) listExternalTrainers() (trainers []*external.Trainer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(c.externalTrainers)) {
+		trainers = append(trainers, c.externalTrainers[name])
+	}
+	return trainers
+}
+
 // findLayout returns the layout of an enabled model.
 func (c *catalog) findLayout(name string) (*model.Layout, error) {
 	c.mutex.Lock()
@@ -73,7 +125,7 @@ func (c *catalog) findLayout(name string) (*model.Layout, error) {
 	suffix, hasPrefix := strings.CutPrefix(name, "synthetic-")
 	deltaBytes, err := strconv.Atoi(suffix)
 	if !c.isSynthetic || !hasPrefix || err != nil || strconv.Itoa(deltaBytes) != suffix {
-		return nil, fmt.Errorf("model %q is not enabled; the studio's owner enables it with `studio run --models`", name)
+		return nil, fmt.Errorf("model %q is not enabled; the studio's owner enables it with `studio model enable`, or a built-in one with `studio run --models`", name)
 	}
 	definition, err := model.NewSyntheticModel(deltaBytes)
 	if err != nil {
@@ -104,7 +156,18 @@ func (c *catalog) getData() trainingData {
 func (c *catalog) setData(data trainingData) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if data.source != c.data.source {
+		close(c.sourceChanged)
+		c.sourceChanged = make(chan struct{})
+	}
 	c.data = data
+}
+
+// watchDataVersion returns the data set's version, and a channel that is closed when it changes.
+func (c *catalog) watchDataVersion() (string, <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.data.source.getVersion(), c.sourceChanged
 }
 
 func (c *catalog) findTrainer(name string) (training.Trainer, error) {

@@ -8,10 +8,8 @@ import (
 	"math"
 	"runtime"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/training"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
 )
 
 const (
@@ -26,7 +24,7 @@ type Config struct {
 	Home string
 	// DataDirectory overrides the directory that was given to `studio join`.
 	DataDirectory string
-	// Models are the enabled models. The first is the default. Empty selects the built-in default model.
+	// Models are the enabled built-in models. The first is the default. Empty selects the built-in default model.
 	Models []Model
 	// SlotCount is the number of tasks that train at once. 0 selects half of the machine's logical cores.
 	SlotCount int
@@ -38,6 +36,8 @@ type Config struct {
 	ListenAddress string
 	// LANListenAddress, if set, also serves the local API and the designer's page with TLS.
 	LANListenAddress string
+	// WorkerListenAddress is the address of the TLS port for workers. Empty opens none.
+	WorkerListenAddress string
 	// Observer, if set, records the traffic with the coordinator.
 	Observer client.Observer
 	// Logger is nil to discard logs.
@@ -47,6 +47,8 @@ type Config struct {
 
 	// ComputeSlowdown makes a task hold its slot for this multiple of its CPU time.
 	ComputeSlowdown float64
+	// SharesSlots makes workers run the tasks of the agent's slots instead of adding their own.
+	SharesSlots bool
 	// DrawnData replaces the data directory with rendered pairs.
 	DrawnData *DrawnData
 	// IsSynthetic serves the "synthetic-N" models instead of Models, and loads no images.
@@ -60,17 +62,11 @@ type DrawnData struct {
 	PairCount   int
 }
 
-// Model is a model that the agent can train.
-type Model struct {
-	// Definition must equal the model that the coordinator has registered under the same name.
-	Definition *apiv1.Model
-	// ImageSize is the width and height of the pairs that NewTrainer takes.
-	ImageSize  int
-	NewTrainer func(*dataset.Pairs) (training.Trainer, error)
-}
+// Model is a built-in model.
+type Model = executor.Model
 
 func (c *Config) isSimulated() bool {
-	return c.ComputeSlowdown != 0 || c.DrawnData != nil || c.IsSynthetic
+	return c.ComputeSlowdown != 0 || c.SharesSlots || c.DrawnData != nil || c.IsSynthetic
 }
 
 func (c *Config) applyDefaults(joinedDataDirectory string) error {

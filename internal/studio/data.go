@@ -74,8 +74,9 @@ func (a *Agent) loadDirectory(ctx context.Context) error {
 // loadData replaces the trainers. Running tasks finish with the previous ones.
 func (a *Agent) loadData(ctx context.Context, fingerprint string, loadPairs func(size int) (*dataset.Pairs, error)) error {
 	data := trainingData{trainers: map[string]training.Trainer{}, fingerprint: fingerprint, isPretrained: a.catalog.getData().isPretrained}
+	data.source = newPairSource(loadPairs)
 	for _, enabled := range a.config.Models {
-		pairs, err := loadPairs(enabled.ImageSize)
+		pairs, err := data.source.getPairs(enabled.ImageSize)
 		if err != nil {
 			return err
 		}

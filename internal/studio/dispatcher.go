@@ -34,10 +34,8 @@ const (
 	suspendedForSimulation
 )
 
-// dispatcher connects the scheduler to goroutines, executors and the clock.
+// dispatcher connects the scheduler to goroutines and the clock.
 type dispatcher struct {
-	// freeSlots holds the executor of each slot that is not in use.
-	freeSlots     chan executor.Executor
 	reportBacklog func(time.Duration)
 
 	mutex     sync.Mutex
@@ -49,13 +47,9 @@ type dispatcher struct {
 	grantedSkipCount uint64
 }
 
-func newDispatcher(local executor.Executor, slotCount int, reportBacklog func(time.Duration)) *dispatcher {
-	freeSlots := make(chan executor.Executor, slotCount)
-	for range slotCount {
-		freeSlots <- local
-	}
+func newDispatcher(slotCount int, reportBacklog func(time.Duration)) *dispatcher {
 	return &dispatcher{
-		freeSlots: freeSlots, reportBacklog: reportBacklog, scheduler: scheduler.New(slotCount),
+		reportBacklog: reportBacklog, scheduler: scheduler.New(slotCount),
 		grants: map[*scheduler.Job]chan struct{}{}, statistics: map[string]*apiv1.TaskStatistics{},
 	}
 }
@@ -63,7 +57,7 @@ func newDispatcher(local executor.Executor, slotCount int, reportBacklog func(ti
 // trainWithRetry calls train in a slot until it succeeds, at most maxAttemptCount times. The caller removes job.
 func (a *Agent) trainWithRetry(ctx context.Context, job *scheduler.Job, kind string, train func(slot executor.Executor, attempt int) (time.Duration, error)) error {
 	for attempt := 1; ; attempt++ {
-		err := a.dispatcher.runInSlot(ctx, job, kind, func(slot executor.Executor) (time.Duration, error) { return train(slot, attempt) })
+		err := a.dispatcher.runInSlot(ctx, job, kind, func() (time.Duration, error) { return train(a.selectExecutor(job, attempt), attempt) })
 		if err == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -75,13 +69,11 @@ func (a *Agent) trainWithRetry(ctx context.Context, job *scheduler.Job, kind str
 }
 
 // runInSlot waits for a slot and calls run, which returns its CPU time.
-func (d *dispatcher) runInSlot(ctx context.Context, job *scheduler.Job, kind string, run func(executor.Executor) (time.Duration, error)) error {
+func (d *dispatcher) runInSlot(ctx context.Context, job *scheduler.Job, kind string, run func() (time.Duration, error)) error {
 	if err := d.waitForGrant(ctx, job, func(now time.Time) { d.scheduler.QueueCompute(job, now) }); err != nil {
 		return err
 	}
-	slot := <-d.freeSlots
-	cpuTime, err := run(slot)
-	d.freeSlots <- slot
+	cpuTime, err := run()
 	d.updateScheduler(func(now time.Time) {
 		d.scheduler.FinishCompute(job, err == nil, now)
 		d.recordTask(kind, cpuTime, err == nil)

@@ -111,7 +111,7 @@ func (a *Agent) adoptStoredGenerator(ctx context.Context, mix *apiv1.Mix) (bool,
 // trainGenerator trains the mix's generator and stores it durably.
 func (a *Agent) trainGenerator(ctx context.Context, kind scheduler.Kind, mix *apiv1.Mix, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult)) error {
 	number := mix.GetSpec().GetNumber()
-	job := &scheduler.Job{Kind: kind, Mix: number, Model: task.GetModel()}
+	job := &scheduler.Job{Kind: kind, Mix: number, Model: task.GetModel(), Pool: a.getPool(task.GetModel())}
 	defer a.dispatcher.removeJob(job)
 	result := &apiv1.GeneratorResult{}
 	err := a.trainWithRetry(ctx, job, taskGenerator, func(slot executor.Executor, attempt int) (time.Duration, error) {

@@ -41,6 +41,7 @@ var designerProcedures = map[string]bool{
 	apiv1connect.AgentServiceDrawProcedure:             true,
 	apiv1connect.AgentServiceListPartnersProcedure:     true,
 	apiv1connect.AgentServiceListSamplePhotosProcedure: true,
+	apiv1connect.AgentServiceListModelsProcedure:       true,
 }
 
 type accountKey struct{}
@@ -80,6 +81,8 @@ func (a *Agent) serveLocalAPI() {
 	mux := http.NewServeMux()
 	mux.Handle(path, a.requireAccount(service))
 	mux.Handle("/", web.NewHandler())
+	path, service = a.newExecutorHandler()
+	mux.Handle(path, a.requireAccount(service))
 	// Each request holds a read lock, so that the store is not closed under it.
 	var requests sync.RWMutex
 	server := &http.Server{

@@ -27,6 +27,7 @@ func (m *liveMix) getBudgetBytes() int {
 func (m *liveMix) deliverDelta(ctx context.Context, key workKey) error {
 	job := &scheduler.Job{
 		Kind: scheduler.KindRound, Mix: m.spec.GetNumber(), Model: m.spec.GetRequest().GetModel(), Phase: key.phase,
+		Pool:        m.agent.getPool(m.spec.GetRequest().GetModel()),
 		IsSkippable: !m.layout.IsPerMember(key.phase), EstimatedDeltaBytes: estimateDeltaBytes(m.layout, key.phase, m.getBudgetBytes()),
 	}
 	defer m.agent.dispatcher.removeJob(job)

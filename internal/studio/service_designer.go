@@ -81,8 +81,8 @@ func (a *Agent) findOwnMix(ctx context.Context, selector string) (uint64, error)
 func (s *agentService) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetAgentStatusRequest]) (*connect.Response[apiv1.AgentStatus], error) {
 	data := s.catalog.getData()
 	status := &apiv1.AgentStatus{Studio: s.studio, PairCount: uint32(data.pairCount), SlotCount: uint32(s.config.SlotCount), Account: getAccount(ctx)}
-	for _, enabled := range s.config.Models {
-		status.Models = append(status.Models, enabled.Definition.GetManifest().GetName())
+	for _, enabled := range s.listModels() {
+		status.Models = append(status.Models, enabled.GetManifest().GetName())
 	}
 	status.SentBytes, status.ReceivedBytes = s.client.GetByteCounts()
 	s.dispatcher.fillStatus(status)
@@ -202,7 +202,11 @@ func (s *agentService) Draw(ctx context.Context, request *connect.Request[apiv1.
 	if err != nil {
 		return nil, err
 	}
-	sketches, err := drawing.DrawSketches(ctx, spec, generator, request.Msg)
+	drawer, err := s.openDrawer(ctx, spec.GetRequest().GetModel(), generator)
+	if err != nil {
+		return nil, err
+	}
+	sketches, err := drawing.DrawSketches(ctx, drawer, spec, generator.GetInfo(), request.Msg)
 	return buildResponse(&apiv1.DrawResponse{Sketches: sketches, IsPreview: generator.GetInfo().GetDurableUnixMs() == 0}, err)
 }
 

@@ -102,6 +102,10 @@ func (a *Agent) addLiveProgress(view *apiv1.LocalMix) {
 		view.Explanation += " This studio's agent has a problem: " + problem + "."
 		return
 	}
+	if explanation := mix.explainMissingTrainer(); explanation != "" {
+		view.Explanation += explanation
+		return
+	}
 	remaining := time.Duration(float64(generatorTime) * (1 - mix.generatorFraction))
 	if !status.GetHasFinishedRounds() {
 		if mix.paceStart.IsZero() || status.GetVersion() <= mix.paceVersion {

@@ -62,6 +62,8 @@ const (
 	// AgentServiceListSamplePhotosProcedure is the fully-qualified name of the AgentService's
 	// ListSamplePhotos RPC.
 	AgentServiceListSamplePhotosProcedure = "/sketchmix.v1.AgentService/ListSamplePhotos"
+	// AgentServiceListModelsProcedure is the fully-qualified name of the AgentService's ListModels RPC.
+	AgentServiceListModelsProcedure = "/sketchmix.v1.AgentService/ListModels"
 	// AgentServiceSetSharingProcedure is the fully-qualified name of the AgentService's SetSharing RPC.
 	AgentServiceSetSharingProcedure = "/sketchmix.v1.AgentService/SetSharing"
 	// AgentServiceApproveMixProcedure is the fully-qualified name of the AgentService's ApproveMix RPC.
@@ -78,6 +80,20 @@ const (
 	// AgentServiceRemoveAccountProcedure is the fully-qualified name of the AgentService's
 	// RemoveAccount RPC.
 	AgentServiceRemoveAccountProcedure = "/sketchmix.v1.AgentService/RemoveAccount"
+	// AgentServiceEnableModelProcedure is the fully-qualified name of the AgentService's EnableModel
+	// RPC.
+	AgentServiceEnableModelProcedure = "/sketchmix.v1.AgentService/EnableModel"
+	// AgentServiceDisableModelProcedure is the fully-qualified name of the AgentService's DisableModel
+	// RPC.
+	AgentServiceDisableModelProcedure = "/sketchmix.v1.AgentService/DisableModel"
+	// AgentServiceAddWorkerProcedure is the fully-qualified name of the AgentService's AddWorker RPC.
+	AgentServiceAddWorkerProcedure = "/sketchmix.v1.AgentService/AddWorker"
+	// AgentServiceListWorkersProcedure is the fully-qualified name of the AgentService's ListWorkers
+	// RPC.
+	AgentServiceListWorkersProcedure = "/sketchmix.v1.AgentService/ListWorkers"
+	// AgentServiceRevokeWorkerProcedure is the fully-qualified name of the AgentService's RevokeWorker
+	// RPC.
+	AgentServiceRevokeWorkerProcedure = "/sketchmix.v1.AgentService/RevokeWorker"
 	// AgentServiceReadLedgerProcedure is the fully-qualified name of the AgentService's ReadLedger RPC.
 	AgentServiceReadLedgerProcedure = "/sketchmix.v1.AgentService/ReadLedger"
 	// AgentServiceCreateBackupProcedure is the fully-qualified name of the AgentService's CreateBackup
@@ -110,6 +126,7 @@ type AgentServiceClient interface {
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
 	// ListSamplePhotos returns a few photos of the studio's data set, at the default model's image size.
 	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
+	ListModels(context.Context, *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
@@ -118,6 +135,14 @@ type AgentServiceClient interface {
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
 	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
 	RemoveAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.EmptyResponse], error)
+	// EnableModel fetches an external model from the coordinator and keeps it. It is idempotent.
+	EnableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.LocalModel], error)
+	// DisableModel also makes the studio leave the model's live mixes.
+	DisableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.EmptyResponse], error)
+	AddWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.AddWorkerResponse], error)
+	ListWorkers(context.Context, *connect.Request[v1.ListWorkersRequest]) (*connect.Response[v1.ListWorkersResponse], error)
+	// RevokeWorker closes the worker's connections before it returns.
+	RevokeWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.EmptyResponse], error)
 	// ReadLedger streams the record of what has left the studio, oldest first.
 	ReadLedger(context.Context, *connect.Request[v1.ReadLedgerRequest]) (*connect.ServerStreamForClient[v1.ReadLedgerResponse], error)
 	// CreateBackup streams an unencrypted archive of the identity and the generators. The caller encrypts it.
@@ -215,6 +240,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListSamplePhotos")),
 			connect.WithClientOptions(opts...),
 		),
+		listModels: connect.NewClient[v1.ListLocalModelsRequest, v1.ListLocalModelsResponse](
+			httpClient,
+			baseURL+AgentServiceListModelsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListModels")),
+			connect.WithClientOptions(opts...),
+		),
 		setSharing: connect.NewClient[v1.SetSharingRequest, v1.SetLocalSharingResponse](
 			httpClient,
 			baseURL+AgentServiceSetSharingProcedure,
@@ -257,6 +288,36 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("RemoveAccount")),
 			connect.WithClientOptions(opts...),
 		),
+		enableModel: connect.NewClient[v1.ModelSelector, v1.LocalModel](
+			httpClient,
+			baseURL+AgentServiceEnableModelProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("EnableModel")),
+			connect.WithClientOptions(opts...),
+		),
+		disableModel: connect.NewClient[v1.ModelSelector, v1.EmptyResponse](
+			httpClient,
+			baseURL+AgentServiceDisableModelProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("DisableModel")),
+			connect.WithClientOptions(opts...),
+		),
+		addWorker: connect.NewClient[v1.WorkerSelector, v1.AddWorkerResponse](
+			httpClient,
+			baseURL+AgentServiceAddWorkerProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("AddWorker")),
+			connect.WithClientOptions(opts...),
+		),
+		listWorkers: connect.NewClient[v1.ListWorkersRequest, v1.ListWorkersResponse](
+			httpClient,
+			baseURL+AgentServiceListWorkersProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListWorkers")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeWorker: connect.NewClient[v1.WorkerSelector, v1.EmptyResponse](
+			httpClient,
+			baseURL+AgentServiceRevokeWorkerProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("RevokeWorker")),
+			connect.WithClientOptions(opts...),
+		),
 		readLedger: connect.NewClient[v1.ReadLedgerRequest, v1.ReadLedgerResponse](
 			httpClient,
 			baseURL+AgentServiceReadLedgerProcedure,
@@ -293,6 +354,7 @@ type agentServiceClient struct {
 	draw             *connect.Client[v1.DrawRequest, v1.DrawResponse]
 	listPartners     *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
 	listSamplePhotos *connect.Client[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse]
+	listModels       *connect.Client[v1.ListLocalModelsRequest, v1.ListLocalModelsResponse]
 	setSharing       *connect.Client[v1.SetSharingRequest, v1.SetLocalSharingResponse]
 	approveMix       *connect.Client[v1.MixSelector, v1.LocalMix]
 	vetoMix          *connect.Client[v1.MixSelector, v1.LocalMix]
@@ -300,6 +362,11 @@ type agentServiceClient struct {
 	addAccount       *connect.Client[v1.Account, v1.AddAccountResponse]
 	listAccounts     *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
 	removeAccount    *connect.Client[v1.Account, v1.EmptyResponse]
+	enableModel      *connect.Client[v1.ModelSelector, v1.LocalModel]
+	disableModel     *connect.Client[v1.ModelSelector, v1.EmptyResponse]
+	addWorker        *connect.Client[v1.WorkerSelector, v1.AddWorkerResponse]
+	listWorkers      *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
+	revokeWorker     *connect.Client[v1.WorkerSelector, v1.EmptyResponse]
 	readLedger       *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
 	createBackup     *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
 	setStalled       *connect.Client[v1.SetStalledRequest, v1.EmptyResponse]
@@ -370,6 +437,11 @@ func (c *agentServiceClient) ListSamplePhotos(ctx context.Context, req *connect.
 	return c.listSamplePhotos.CallUnary(ctx, req)
 }
 
+// ListModels calls sketchmix.v1.AgentService.ListModels.
+func (c *agentServiceClient) ListModels(ctx context.Context, req *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error) {
+	return c.listModels.CallUnary(ctx, req)
+}
+
 // SetSharing calls sketchmix.v1.AgentService.SetSharing.
 func (c *agentServiceClient) SetSharing(ctx context.Context, req *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error) {
 	return c.setSharing.CallUnary(ctx, req)
@@ -403,6 +475,31 @@ func (c *agentServiceClient) ListAccounts(ctx context.Context, req *connect.Requ
 // RemoveAccount calls sketchmix.v1.AgentService.RemoveAccount.
 func (c *agentServiceClient) RemoveAccount(ctx context.Context, req *connect.Request[v1.Account]) (*connect.Response[v1.EmptyResponse], error) {
 	return c.removeAccount.CallUnary(ctx, req)
+}
+
+// EnableModel calls sketchmix.v1.AgentService.EnableModel.
+func (c *agentServiceClient) EnableModel(ctx context.Context, req *connect.Request[v1.ModelSelector]) (*connect.Response[v1.LocalModel], error) {
+	return c.enableModel.CallUnary(ctx, req)
+}
+
+// DisableModel calls sketchmix.v1.AgentService.DisableModel.
+func (c *agentServiceClient) DisableModel(ctx context.Context, req *connect.Request[v1.ModelSelector]) (*connect.Response[v1.EmptyResponse], error) {
+	return c.disableModel.CallUnary(ctx, req)
+}
+
+// AddWorker calls sketchmix.v1.AgentService.AddWorker.
+func (c *agentServiceClient) AddWorker(ctx context.Context, req *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.AddWorkerResponse], error) {
+	return c.addWorker.CallUnary(ctx, req)
+}
+
+// ListWorkers calls sketchmix.v1.AgentService.ListWorkers.
+func (c *agentServiceClient) ListWorkers(ctx context.Context, req *connect.Request[v1.ListWorkersRequest]) (*connect.Response[v1.ListWorkersResponse], error) {
+	return c.listWorkers.CallUnary(ctx, req)
+}
+
+// RevokeWorker calls sketchmix.v1.AgentService.RevokeWorker.
+func (c *agentServiceClient) RevokeWorker(ctx context.Context, req *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.EmptyResponse], error) {
+	return c.revokeWorker.CallUnary(ctx, req)
 }
 
 // ReadLedger calls sketchmix.v1.AgentService.ReadLedger.
@@ -443,6 +540,7 @@ type AgentServiceHandler interface {
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
 	// ListSamplePhotos returns a few photos of the studio's data set, at the default model's image size.
 	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
+	ListModels(context.Context, *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
@@ -451,6 +549,14 @@ type AgentServiceHandler interface {
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
 	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
 	RemoveAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.EmptyResponse], error)
+	// EnableModel fetches an external model from the coordinator and keeps it. It is idempotent.
+	EnableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.LocalModel], error)
+	// DisableModel also makes the studio leave the model's live mixes.
+	DisableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.EmptyResponse], error)
+	AddWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.AddWorkerResponse], error)
+	ListWorkers(context.Context, *connect.Request[v1.ListWorkersRequest]) (*connect.Response[v1.ListWorkersResponse], error)
+	// RevokeWorker closes the worker's connections before it returns.
+	RevokeWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.EmptyResponse], error)
 	// ReadLedger streams the record of what has left the studio, oldest first.
 	ReadLedger(context.Context, *connect.Request[v1.ReadLedgerRequest], *connect.ServerStream[v1.ReadLedgerResponse]) error
 	// CreateBackup streams an unencrypted archive of the identity and the generators. The caller encrypts it.
@@ -544,6 +650,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ListSamplePhotos")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceListModelsHandler := connect.NewUnaryHandler(
+		AgentServiceListModelsProcedure,
+		svc.ListModels,
+		connect.WithSchema(agentServiceMethods.ByName("ListModels")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceSetSharingHandler := connect.NewUnaryHandler(
 		AgentServiceSetSharingProcedure,
 		svc.SetSharing,
@@ -584,6 +696,36 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceRemoveAccountProcedure,
 		svc.RemoveAccount,
 		connect.WithSchema(agentServiceMethods.ByName("RemoveAccount")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceEnableModelHandler := connect.NewUnaryHandler(
+		AgentServiceEnableModelProcedure,
+		svc.EnableModel,
+		connect.WithSchema(agentServiceMethods.ByName("EnableModel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceDisableModelHandler := connect.NewUnaryHandler(
+		AgentServiceDisableModelProcedure,
+		svc.DisableModel,
+		connect.WithSchema(agentServiceMethods.ByName("DisableModel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceAddWorkerHandler := connect.NewUnaryHandler(
+		AgentServiceAddWorkerProcedure,
+		svc.AddWorker,
+		connect.WithSchema(agentServiceMethods.ByName("AddWorker")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceListWorkersHandler := connect.NewUnaryHandler(
+		AgentServiceListWorkersProcedure,
+		svc.ListWorkers,
+		connect.WithSchema(agentServiceMethods.ByName("ListWorkers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceRevokeWorkerHandler := connect.NewUnaryHandler(
+		AgentServiceRevokeWorkerProcedure,
+		svc.RevokeWorker,
+		connect.WithSchema(agentServiceMethods.ByName("RevokeWorker")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceReadLedgerHandler := connect.NewServerStreamHandler(
@@ -632,6 +774,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceListPartnersHandler.ServeHTTP(w, r)
 		case AgentServiceListSamplePhotosProcedure:
 			agentServiceListSamplePhotosHandler.ServeHTTP(w, r)
+		case AgentServiceListModelsProcedure:
+			agentServiceListModelsHandler.ServeHTTP(w, r)
 		case AgentServiceSetSharingProcedure:
 			agentServiceSetSharingHandler.ServeHTTP(w, r)
 		case AgentServiceApproveMixProcedure:
@@ -646,6 +790,16 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceListAccountsHandler.ServeHTTP(w, r)
 		case AgentServiceRemoveAccountProcedure:
 			agentServiceRemoveAccountHandler.ServeHTTP(w, r)
+		case AgentServiceEnableModelProcedure:
+			agentServiceEnableModelHandler.ServeHTTP(w, r)
+		case AgentServiceDisableModelProcedure:
+			agentServiceDisableModelHandler.ServeHTTP(w, r)
+		case AgentServiceAddWorkerProcedure:
+			agentServiceAddWorkerHandler.ServeHTTP(w, r)
+		case AgentServiceListWorkersProcedure:
+			agentServiceListWorkersHandler.ServeHTTP(w, r)
+		case AgentServiceRevokeWorkerProcedure:
+			agentServiceRevokeWorkerHandler.ServeHTTP(w, r)
 		case AgentServiceReadLedgerProcedure:
 			agentServiceReadLedgerHandler.ServeHTTP(w, r)
 		case AgentServiceCreateBackupProcedure:
@@ -713,6 +867,10 @@ func (UnimplementedAgentServiceHandler) ListSamplePhotos(context.Context, *conne
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListSamplePhotos is not implemented"))
 }
 
+func (UnimplementedAgentServiceHandler) ListModels(context.Context, *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListModels is not implemented"))
+}
+
 func (UnimplementedAgentServiceHandler) SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SetSharing is not implemented"))
 }
@@ -739,6 +897,26 @@ func (UnimplementedAgentServiceHandler) ListAccounts(context.Context, *connect.R
 
 func (UnimplementedAgentServiceHandler) RemoveAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.EmptyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.RemoveAccount is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) EnableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.LocalModel], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.EnableModel is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) DisableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.EmptyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.DisableModel is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) AddWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.AddWorkerResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.AddWorker is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ListWorkers(context.Context, *connect.Request[v1.ListWorkersRequest]) (*connect.Response[v1.ListWorkersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListWorkers is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) RevokeWorker(context.Context, *connect.Request[v1.WorkerSelector]) (*connect.Response[v1.EmptyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.RevokeWorker is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ReadLedger(context.Context, *connect.Request[v1.ReadLedgerRequest], *connect.ServerStream[v1.ReadLedgerResponse]) error {

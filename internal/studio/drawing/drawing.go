@@ -18,8 +18,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 const (
@@ -36,24 +34,26 @@ const (
 	mixIDKey       = "sketchmix_mix_id"
 )
 
+// Drawer is a generator that can draw. gan.Generator documents the methods.
+type Drawer interface {
+	GetImageSize() int
+	Draw(photos []uint8, weights map[string]float64, seed uint64) ([]uint8, error)
+}
+
 // DrawSketches draws each photo of request. A photo that cannot be decoded gives a Sketch with an error.
-func DrawSketches(ctx context.Context, spec *apiv1.MixSpec, stored *storepb.Generator, request *apiv1.DrawRequest) ([]*apiv1.Sketch, error) {
+func DrawSketches(ctx context.Context, generator Drawer, spec *apiv1.MixSpec, info *apiv1.GeneratorInfo, request *apiv1.DrawRequest) ([]*apiv1.Sketch, error) {
 	photos := request.GetPhotos()
 	if len(photos) > MaxPhotoCount {
 		return nil, apiv1.NewInvalidRequest("the request has %d photos, expected at most %d", len(photos), MaxPhotoCount)
 	}
-	weights, err := resolveWeights(stored.GetInfo(), request.GetWeights())
-	if err != nil {
-		return nil, err
-	}
-	generator, err := loadGenerator(spec, stored)
+	weights, err := resolveWeights(info, request.GetWeights())
 	if err != nil {
 		return nil, err
 	}
 	size := generator.GetImageSize()
 	pixelCount := size * size
 	sketches, luminance, ink := make([]*apiv1.Sketch, len(photos)), make([]uint8, len(photos)*pixelCount), make([]uint8, len(photos)*pixelCount)
-	textChunks := encodeTextChunks(buildMetadata(spec, stored.GetInfo(), weights))
+	textChunks := encodeTextChunks(buildMetadata(spec, info, weights))
 	decodePhoto := func(index int) error {
 		photo, err := dataset.ReadPhoto(bytes.NewReader(photos[index]), size)
 		if copy(luminance[index*pixelCount:], photo); err != nil {
@@ -93,13 +93,6 @@ func runInParallel(ctx context.Context, count int, run func(index int) error) er
 		group.Go(func() error { return run(index) })
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
-}
-
-func loadGenerator(spec *apiv1.MixSpec, stored *storepb.Generator) (*gan.Generator, error) {
-	if _, isBuiltIn := gan.GetImageSize(spec.GetRequest().GetModel()); !isBuiltIn {
-		return nil, apiv1.NewInvalidRequest("mix %q uses model %q, whose generators this agent cannot read", spec.GetRequest().GetId(), spec.GetRequest().GetModel())
-	}
-	return gan.LoadGenerator(stored.GetGenerator())
 }
 
 // resolveWeights returns weights that sum to 1, or nil for the mix's own blend.

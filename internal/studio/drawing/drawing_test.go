@@ -10,7 +10,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
 	"github.com/sketchmix/sketchmix/internal/gan"
-	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 func BenchmarkDrawSketches(b *testing.B) {
@@ -30,7 +29,9 @@ func BenchmarkDrawSketches(b *testing.B) {
 	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Model: gan.DefaultModelName}}
 	b.ReportAllocs()
 	for b.Loop() {
-		_, err := DrawSketches(b.Context(), spec, &storepb.Generator{Generator: generator}, request)
+		drawer, err := gan.LoadGenerator(generator)
+		require.NoError(b, err)
+		_, err = DrawSketches(b.Context(), drawer, spec, nil, request)
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*photoCount), "µs/photo")

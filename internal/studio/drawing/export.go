@@ -2,15 +2,20 @@ package drawing
 
 import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 // ExportGenerator returns the generator as a safetensors file, with the same metadata as its sketches.
 func ExportGenerator(spec *apiv1.MixSpec, stored *storepb.Generator) ([]byte, error) {
-	generator, err := loadGenerator(spec, stored)
+	metadata := buildMetadata(spec, stored.GetInfo(), nil)
+	if _, isBuiltIn := gan.GetImageSize(spec.GetRequest().GetModel()); !isBuiltIn {
+		return safetensors.AddMetadata(stored.GetGenerator(), metadata)
+	}
+	generator, err := gan.LoadGenerator(stored.GetGenerator())
 	if err != nil {
 		return nil, err
 	}
-	return safetensors.EncodeTensors(generator.GetTensors(), buildMetadata(spec, stored.GetInfo(), nil))
+	return safetensors.EncodeTensors(generator.GetTensors(), metadata)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -15,6 +16,15 @@ import (
 type Executor interface {
 	// Execute returns the task's CPU time also when it fails. reportProgress may be nil.
 	Execute(ctx context.Context, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.TrainingResult, time.Duration, error)
+}
+
+// Model is a model that this process can train.
+type Model struct {
+	// Definition must equal the model that the coordinator has registered under the same name.
+	Definition *apiv1.Model
+	// ImageSize is the width and height of the pairs that NewTrainer takes.
+	ImageSize  int
+	NewTrainer func(*dataset.Pairs) (training.Trainer, error)
 }
 
 // Local runs each task on one thread of this process. It is safe for concurrent use.

@@ -33,12 +33,12 @@ func (s *Scheduler) getRank(job *Job, now time.Time) int {
 // ShouldSkip reports whether the studio should ask to be excused from job, which has not been queued yet.
 func (s *Scheduler) ShouldSkip(job *Job, now time.Time) bool {
 	duration := max(s.EstimateCompute(job), s.estimates.estimateUpload(job.EstimatedDeltaBytes))
-	return job.IsSkippable && s.EstimateBacklog(now) > max(minOverloadBacklog, overloadFactor*duration)
+	return job.IsSkippable && s.estimatePoolBacklog(job.Pool, now) > max(minOverloadBacklog, overloadFactor*duration)
 }
 
 // getLargeDeltaLimit bounds the large deltas between the start of their computation and their acknowledgement. It allows
 // just enough of them in the slots to keep the uplink busy, because a delta that waits may be outdated before it is sent.
 func (s *Scheduler) getLargeDeltaLimit(job *Job) int {
 	computingCount := 1 + int(s.EstimateCompute(job)/max(1, s.estimates.estimateUpload(job.uploadBytes)))
-	return maxLargeUploadCount + min(computingCount, s.slotCount)
+	return maxLargeUploadCount + min(computingCount, s.slotCounts[job.Pool])
 }

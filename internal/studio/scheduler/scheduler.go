@@ -42,6 +42,8 @@ type Job struct {
 	// Mix is the mix's number. A lower number is an older mix.
 	Mix   uint64
 	Model string
+	// Pool names the slots that can run the job. The slots given to New are those of the pool "".
+	Pool  string
 	Phase uint32
 	// IsSkippable is set for a round that the mix's result does not depend on this studio for.
 	IsSkippable bool
@@ -59,7 +61,8 @@ func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
 
 // Scheduler is not safe for concurrent use.
 type Scheduler struct {
-	slotCount   int
+	// slotCounts is by pool. A pool with fewer slots than running jobs starts no job.
+	slotCounts  map[string]int
 	isSuspended bool
 	// jobs holds every job whose stage is not stageIdle, in order of arrival.
 	jobs      []*Job
@@ -72,8 +75,11 @@ type Scheduler struct {
 
 // New returns a scheduler with slotCount compute slots.
 func New(slotCount int) *Scheduler {
-	return &Scheduler{slotCount: slotCount, estimates: newEstimates()}
+	return &Scheduler{slotCounts: map[string]int{"": slotCount}, estimates: newEstimates()}
 }
+
+// AddSlots changes the number of a pool's slots by count, which may be negative.
+func (s *Scheduler) AddSlots(pool string, count int) { s.slotCounts[pool] += count }
 
 // SetSuspended stops or resumes the dispatch of compute work. Uploads continue.
 func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended }
@@ -132,20 +138,30 @@ func (s *Scheduler) Dispatch(now time.Time) (computeJobs, uploadJobs []*Job) {
 }
 
 // EstimateBacklog returns the time that the slots or the uplink, whichever is busier, need for the scheduled jobs.
-func (s *Scheduler) EstimateBacklog(now time.Time) time.Duration {
+func (s *Scheduler) EstimateBacklog(now time.Time) (backlog time.Duration) {
+	for pool := range s.slotCounts {
+		backlog = max(backlog, s.estimatePoolBacklog(pool, now))
+	}
+	return backlog
+}
+
+// estimatePoolBacklog is EstimateBacklog for the slots of one pool. It omits the jobs that no slot can run.
+func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duration {
 	var computeTime time.Duration
 	uploadBytes := 0
 	for _, job := range s.jobs {
-		switch job.stage {
-		case stageComputeQueued:
+		switch {
+		case job.stage == stageComputeQueued && s.slotCounts[job.Pool] == 0:
+			continue
+		case job.Pool != pool:
+		case job.stage == stageComputeQueued:
 			computeTime += s.EstimateCompute(job)
-		case stageComputing:
+		case job.stage == stageComputing:
 			computeTime += max(0, s.EstimateCompute(job)-now.Sub(job.stageStart))
-		default:
 		}
 		uploadBytes += job.uploadBytes
 	}
-	return max(computeTime/time.Duration(s.slotCount), s.estimates.estimateUpload(uploadBytes))
+	return max(computeTime/time.Duration(max(1, s.slotCounts[pool])), s.estimates.estimateUpload(uploadBytes))
 }
 
 // EstimateCompute returns the time for which job will hold a slot.
@@ -157,12 +173,19 @@ func (s *Scheduler) selectUpload(now time.Time) *Job {
 }
 
 func (s *Scheduler) selectCompute(now time.Time) *Job {
-	if s.isSuspended || s.countJobs(func(job *Job) bool { return job.stage == stageComputing }) >= s.slotCount {
+	if s.isSuspended {
 		return nil
+	}
+	busyCounts := map[string]int{}
+	for _, job := range s.jobs {
+		if job.stage == stageComputing {
+			busyCounts[job.Pool]++
+		}
 	}
 	largeDeltaCount := s.countJobs(func(job *Job) bool { return job.stage >= stageComputing && job.isLarge() })
 	return s.selectFirst(now, func(job *Job) bool {
-		return job.stage == stageComputeQueued && (!job.isLarge() || largeDeltaCount < s.getLargeDeltaLimit(job))
+		return job.stage == stageComputeQueued && busyCounts[job.Pool] < s.slotCounts[job.Pool] &&
+			(!job.isLarge() || largeDeltaCount < s.getLargeDeltaLimit(job))
 	})
 }
 

@@ -138,7 +138,7 @@ func (d *driver) dispatchAndCheck(t *rapid.T) {
 		require.True(t, removeJob(&d.uploadQueued, job), "dispatched an upload that was not queued")
 	}
 	d.computing, d.uploading = append(d.computing, computeJobs...), append(d.uploading, uploadJobs...)
-	slotCount := d.scheduler.slotCount
+	slotCount := d.scheduler.slotCounts[""]
 	require.LessOrEqual(t, len(d.computing), slotCount)
 	require.LessOrEqual(t, countLargeJobs(d.uploading), maxLargeUploadCount)
 	require.LessOrEqual(t, countLargeJobs(slices.Concat(d.computing, d.uploadQueued, d.uploading)), maxLargeUploadCount+slotCount)

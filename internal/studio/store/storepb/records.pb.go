@@ -226,6 +226,59 @@ func (x *Generator) GetGenerator() []byte {
 	return nil
 }
 
+// ModelFile is an external model that the owner has enabled. It is a file in the identity directory.
+type ModelFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Model         *v1.Model              `protobuf:"bytes,2,opt,name=model,proto3" json:"model,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModelFile) Reset() {
+	*x = ModelFile{}
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModelFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModelFile) ProtoMessage() {}
+
+func (x *ModelFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModelFile.ProtoReflect.Descriptor instead.
+func (*ModelFile) Descriptor() ([]byte, []int) {
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ModelFile) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *ModelFile) GetModel() *v1.Model {
+	if x != nil {
+		return x.Model
+	}
+	return nil
+}
+
 // BackupRecord is one record of a backup. The first holds format_version and owner, and each later one a file or a key.
 type BackupRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -242,7 +295,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +307,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +320,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupRecord) GetFormatVersion() uint32 {
@@ -309,7 +362,7 @@ var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x12api/v1/agent.proto\x1a\x10api/v1/mix.proto\"\xe2\x01\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x12api/v1/agent.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\"\xe2\x01\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -324,7 +377,10 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\apayload\x18\x03 \x01(\fR\apayload\"Z\n" +
 	"\tGenerator\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.sketchmix.v1.GeneratorInfoR\x04info\x12\x1c\n" +
-	"\tgenerator\x18\x02 \x01(\fR\tgenerator\"\x90\x01\n" +
+	"\tgenerator\x18\x02 \x01(\fR\tgenerator\"]\n" +
+	"\tModelFile\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
+	"\x05model\x18\x02 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\"\x90\x01\n" +
 	"\fBackupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
@@ -344,24 +400,27 @@ func file_internal_studio_store_storepb_records_proto_rawDescGZIP() []byte {
 	return file_internal_studio_store_storepb_records_proto_rawDescData
 }
 
-var file_internal_studio_store_storepb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_studio_store_storepb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_studio_store_storepb_records_proto_goTypes = []any{
 	(*MixRecord)(nil),        // 0: sketchmix.studio.store.MixRecord
 	(*Delta)(nil),            // 1: sketchmix.studio.store.Delta
 	(*Generator)(nil),        // 2: sketchmix.studio.store.Generator
-	(*BackupRecord)(nil),     // 3: sketchmix.studio.store.BackupRecord
-	(*v1.Mix)(nil),           // 4: sketchmix.v1.Mix
-	(*v1.GeneratorInfo)(nil), // 5: sketchmix.v1.GeneratorInfo
+	(*ModelFile)(nil),        // 3: sketchmix.studio.store.ModelFile
+	(*BackupRecord)(nil),     // 4: sketchmix.studio.store.BackupRecord
+	(*v1.Mix)(nil),           // 5: sketchmix.v1.Mix
+	(*v1.GeneratorInfo)(nil), // 6: sketchmix.v1.GeneratorInfo
+	(*v1.Model)(nil),         // 7: sketchmix.v1.Model
 }
 var file_internal_studio_store_storepb_records_proto_depIdxs = []int32{
-	4, // 0: sketchmix.studio.store.MixRecord.mix:type_name -> sketchmix.v1.Mix
-	5, // 1: sketchmix.studio.store.MixRecord.generator:type_name -> sketchmix.v1.GeneratorInfo
-	5, // 2: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: sketchmix.studio.store.MixRecord.mix:type_name -> sketchmix.v1.Mix
+	6, // 1: sketchmix.studio.store.MixRecord.generator:type_name -> sketchmix.v1.GeneratorInfo
+	6, // 2: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
+	7, // 3: sketchmix.studio.store.ModelFile.model:type_name -> sketchmix.v1.Model
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_store_storepb_records_proto_init() }
@@ -375,7 +434,7 @@ func file_internal_studio_store_storepb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_studio_store_storepb_records_proto_rawDesc), len(file_internal_studio_store_storepb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

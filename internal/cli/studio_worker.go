@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/worker"
+)
+
+func newStudioWorkerCommand() *cobra.Command {
+	var config worker.Config
+	var token, address string
+	command := newGroupCommand("worker", "Add this workstation's cores to the studio's agent, or manage the workers",
+		"  sketchmix studio worker add desk-3            # on the agent's machine\n"+
+			"  sketchmix studio worker --worker-token TOKEN  # on the workstation",
+		newWorkerAddCommand(), newWorkerListCommand(), newWorkerRevokeCommand())
+	reportUnknownCommand := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		switch {
+		case len(arguments) > 0 && pki.ValidateName("command", arguments[0]) == nil:
+			return reportUnknownCommand(command, arguments)
+		case len(arguments) > 0 || token == "": // An argument that is no name is probably the token, which must not be printed.
+			return errors.New("pass the token in SKETCHMIX_WORKER_TOKEN or --worker-token; the studio's owner creates one with `sketchmix studio worker add NAME`")
+		}
+		if config.Token, err = pki.ParseWorkerToken(token); err != nil {
+			return err
+		}
+		if config.Addresses = config.Token.GetAddresses(); address != "" {
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				return fmt.Errorf("--agent-address is %q, expected HOST:PORT of the agent's --worker-listen", address)
+			}
+			config.Addresses = []string{address}
+		}
+		config.Models, config.Logger = studio.ListBuiltInModels(), newLogger(command)
+		return worker.Run(command.Context(), config)
+	}
+	flags := command.Flags()
+	flags.StringVar(&token, "worker-token", "", "the worker's `token`; prefer the variable SKETCHMIX_WORKER_TOKEN")
+	flags.StringVar(&address, "agent-address", "", "`HOST:PORT` of the agent's worker port (default: the addresses in the token)")
+	flags.IntVar(&config.SlotCount, "slots", max(1, runtime.GOMAXPROCS(0)/2), "training tasks that run at once, each on one thread")
+	flags.Float64Var(&config.ComputeSlowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
+	return command
+}
+
+func newWorkerAddCommand() *cobra.Command {
+	return attachAgentQuery(&cobra.Command{
+		Use:     "add NAME",
+		Short:   "Admit a worker and print its token, which is shown only once and gives access to the studio's sketches",
+		Example: "  sketchmix studio worker add desk-3",
+		Args:    cobra.ExactArgs(1),
+	}, func(call agentCall) error {
+		response, err := call.agent.AddWorker(call.ctx, connect.NewRequest(&apiv1.WorkerSelector{Name: call.arguments[0]}))
+		return printResponse(call, response, err, func(output io.Writer, response *apiv1.AddWorkerResponse) error {
+			_, err := fmt.Fprintln(output, response.GetToken())
+			return err
+		})
+	})
+}
+
+func newWorkerListCommand() *cobra.Command {
+	return attachAgentQuery(&cobra.Command{
+		Use:     "list",
+		Short:   "List the workers, with their tasks since the agent started",
+		Example: "  sketchmix studio worker list",
+		Args:    cobra.NoArgs,
+	}, func(call agentCall) error {
+		response, err := call.agent.ListWorkers(call.ctx, connect.NewRequest(&apiv1.ListWorkersRequest{}))
+		return printResponse(call, response, err, func(output io.Writer, response *apiv1.ListWorkersResponse) error {
+			var rows [][]any
+			for _, entry := range response.GetWorkers() {
+				rows = append(rows, []any{entry.GetName(), entry.GetSlotCount(), formatTaskCounts(entry.GetTasks())})
+			}
+			return writeTable(output, "NAME\tSLOTS ONLINE\tTASKS", rows)
+		})
+	})
+}
+
+func formatTaskCounts(tasks *apiv1.TaskCounts) string {
+	return fmt.Sprintf("%d completed, %d failed, %d lost", tasks.GetCompletedCount(), tasks.GetFailedCount(), tasks.GetLostCount())
+}
+
+func newWorkerRevokeCommand() *cobra.Command {
+	return attachAgentCall(&cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "Invalidate a worker's token and close its connections",
+		Example: "  sketchmix studio worker revoke desk-3",
+		Args:    cobra.ExactArgs(1),
+	}, func(call agentCall) error {
+		_, err := call.agent.RevokeWorker(call.ctx, connect.NewRequest(&apiv1.WorkerSelector{Name: call.arguments[0]}))
+		return err
+	})
+}

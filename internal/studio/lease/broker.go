@@ -1,0 +1,173 @@
+// Package lease hands tasks to executors in other processes, and notices when one dies or stalls.
+//
+// An executor's slot exists only while it waits in AcquireLease or holds a lease, so there is no session to expire. A
+// lease is lost when its executor disconnects, misses heartbeats for HeartbeatTimeout, or reports no progress for the
+// task's timeout. The broker never retries: RunTask returns ErrLost, and its caller decides where the task runs next.
+package lease
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const (
+	// PollTimeout is the longest wait of AcquireLease.
+	PollTimeout = 10 * time.Second
+	// HeartbeatInterval is the longest wait of RenewLease.
+	HeartbeatInterval = time.Second
+	// HeartbeatTimeout ends a lease that is not renewed.
+	HeartbeatTimeout = 10 * time.Second
+)
+
+// ErrLost is the result of a task whose executor died or stalled.
+var ErrLost = errors.New("the lease was lost")
+
+// Holder identifies an executor. Queue selects the tasks that it can run.
+type Holder struct{ Queue, Name string }
+
+// Activity describes one holder.
+type Activity struct {
+	SlotCount int
+	// IsAttached stays set in the moment between a holder's result and its next AcquireLease.
+	IsAttached bool
+	Tasks      *apiv1.TaskCounts
+}
+
+type holderState struct {
+	slotCount int
+	// lastRelease is when the holder last gave up a slot.
+	lastRelease time.Time
+	tasks       apiv1.TaskCounts
+}
+
+// Broker is safe for concurrent use.
+type Broker struct {
+	addSlots func(queue string, count int)
+	shutdown <-chan struct{}
+
+	mutex sync.Mutex // guards the fields below
+	// offers holds one unbuffered channel per queue, so a task goes only to a slot that is waiting.
+	offers  map[string]chan *lease
+	leases  map[string]*lease
+	holders map[Holder]*holderState
+}
+
+// NewBroker returns a broker that reports each change of a queue's slot count to addSlots. Closing shutdown ends all leases.
+func NewBroker(addSlots func(queue string, count int), shutdown <-chan struct{}) *Broker {
+	return &Broker{
+		addSlots: addSlots, shutdown: shutdown,
+		offers: map[string]chan *lease{}, leases: map[string]*lease{}, holders: map[Holder]*holderState{},
+	}
+}
+
+// AcquireLease waits for a task of the holder's queue. It returns nil after PollTimeout, or once ctx or interrupt ends.
+func (b *Broker) AcquireLease(ctx context.Context, holder Holder, interrupt <-chan struct{}) *apiv1.Lease {
+	b.changeSlotCount(holder, 1)
+	select {
+	case granted := <-b.getOffers(holder.Queue):
+		b.mutex.Lock()
+		granted.holder, b.leases[granted.task.Lease.GetId()] = holder, granted
+		b.mutex.Unlock()
+		close(granted.started)
+		return granted.task.Lease
+	case <-time.After(PollTimeout):
+	case <-interrupt:
+	case <-ctx.Done():
+	}
+	b.changeSlotCount(holder, -1)
+	return nil
+}
+
+// RenewLease records a heartbeat, and then waits so that it can report a cancellation or notice a disconnection at once.
+func (b *Broker) RenewLease(ctx context.Context, holder Holder, request *apiv1.RenewLeaseRequest) *apiv1.RenewLeaseResponse {
+	held := b.findLease(holder, request.GetLeaseId())
+	if held == nil || !sendUnlessEnded(held, held.heartbeats, request.GetProgress()) {
+		return &apiv1.RenewLeaseResponse{HasEnded: true}
+	}
+	cancelled := held.ctx.Done()
+	if held.isCancellationSent.Load() {
+		cancelled = nil
+	}
+	select {
+	case <-held.ended:
+		return &apiv1.RenewLeaseResponse{HasEnded: true}
+	case <-ctx.Done():
+		sendUnlessEnded(held, held.outcomes, outcome{err: newLossError(holder, "disconnected")})
+	case <-cancelled:
+		held.isCancellationSent.Store(true)
+	case <-time.After(HeartbeatInterval):
+	}
+	return &apiv1.RenewLeaseResponse{IsCancelled: held.ctx.Err() != nil}
+}
+
+// CompleteLease ends a lease. It returns the error of Task.CheckReport, which fails the task.
+func (b *Broker) CompleteLease(holder Holder, report *apiv1.CompleteTaskRequest) (err error) {
+	held := b.findLease(holder, report.GetLeaseId())
+	if held == nil {
+		return nil
+	}
+	result := outcome{report: report}
+	if report.GetError() != "" {
+		result.err = newFailureError(holder, report.GetError())
+	} else if held.task.CheckReport != nil {
+		if err = held.task.CheckReport(report); err != nil {
+			result.err = newFailureError(holder, err.Error())
+		}
+	}
+	sendUnlessEnded(held, held.outcomes, result)
+	return err
+}
+
+// GetActivity returns the state of a holder, which may never have connected.
+func (b *Broker) GetActivity(holder Holder) Activity {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	state := b.getHolderState(holder)
+	return Activity{
+		SlotCount: state.slotCount, Tasks: proto.CloneOf(&state.tasks),
+		IsAttached: state.slotCount > 0 || time.Since(state.lastRelease) < HeartbeatInterval,
+	}
+}
+
+// getHolderState requires the mutex.
+func (b *Broker) getHolderState(holder Holder) *holderState {
+	if b.holders[holder] == nil {
+		b.holders[holder] = &holderState{}
+	}
+	return b.holders[holder]
+}
+
+func (b *Broker) changeSlotCount(holder Holder, change int) {
+	b.mutex.Lock()
+	state := b.getHolderState(holder)
+	if state.slotCount += change; change < 0 {
+		state.lastRelease = time.Now()
+	}
+	b.mutex.Unlock()
+	b.addSlots(holder.Queue, change)
+}
+
+func (b *Broker) getOffers(queue string) chan *lease {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.offers[queue] == nil {
+		b.offers[queue] = make(chan *lease)
+	}
+	return b.offers[queue]
+}
+
+func (b *Broker) findLease(holder Holder, id string) *lease {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// A trainer names its queue only in AcquireLease, so the name alone is compared.
+	if held := b.leases[id]; held != nil && held.holder.Name == holder.Name {
+		return held
+	}
+	return nil
+}

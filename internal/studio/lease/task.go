@@ -1,0 +1,156 @@
+package lease
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// ErrNotLeased is the result of RunTask when Task.Alternative became available first.
+var ErrNotLeased = errors.New("the task was not leased")
+
+// Task is one execution of a task by a remote executor.
+type Task struct {
+	Queue string
+	// Lease is what the executor receives. RunTask sets its ID.
+	Lease *apiv1.Lease
+	// ProgressTimeout is how long the task may run without a growing completed_fraction.
+	ProgressTimeout time.Duration
+	// Alternative, if not nil, ends the wait for an executor with one receive. An executor that is waiting goes first.
+	Alternative <-chan struct{}
+	// ReportProgress, if not nil, receives the executor's progress reports.
+	ReportProgress func(*apiv1.GeneratorResult)
+	// CheckReport, if not nil, validates a successful report while its executor can still be told. It may change it.
+	CheckReport func(*apiv1.CompleteTaskRequest) error
+}
+
+type outcome struct {
+	report *apiv1.CompleteTaskRequest
+	err    error
+}
+
+// lease connects the goroutine in RunTask, which alone decides how the lease ends, with the executor's calls.
+type lease struct {
+	ctx  context.Context
+	task Task
+	// holder is set before started is closed.
+	holder             Holder
+	started, ended     chan struct{}
+	heartbeats         chan *apiv1.GeneratorResult
+	outcomes           chan outcome
+	isCancellationSent atomic.Bool
+}
+
+// RunTask waits for an executor and for its report, which is nil if there was none. When ctx ends, the executor is told
+// to stop, and RunTask returns once it has, because its slot is busy until then.
+func (b *Broker) RunTask(ctx context.Context, task Task) (*apiv1.CompleteTaskRequest, error) {
+	// An earlier lease of the same task may still be being sent, so its message is not changed.
+	task.Lease = &apiv1.Lease{
+		Id: rand.Text(), Task: task.Lease.GetTask(), Draw: task.Lease.GetDraw(),
+		Tensors: task.Lease.GetTensors(), TrainableTensors: task.Lease.GetTrainableTensors(),
+	}
+	offered := &lease{
+		ctx: ctx, task: task, started: make(chan struct{}), ended: make(chan struct{}),
+		heartbeats: make(chan *apiv1.GeneratorResult), outcomes: make(chan outcome),
+	}
+	if err := b.offerLease(offered); err != nil {
+		return nil, err
+	}
+	<-offered.started
+	result := offered.waitForOutcome(b.shutdown)
+	b.endLease(offered, result.err)
+	if ctx.Err() != nil {
+		result.err = ctx.Err()
+	}
+	return result.report, result.err
+}
+
+func (b *Broker) offerLease(offered *lease) error {
+	offers := b.getOffers(offered.task.Queue)
+	select {
+	case offers <- offered:
+		return nil
+	default:
+	}
+	select {
+	case offers <- offered:
+		return nil
+	case <-offered.task.Alternative:
+		return ErrNotLeased
+	case <-offered.ctx.Done():
+		return offered.ctx.Err()
+	}
+}
+
+func (l *lease) waitForOutcome(shutdown <-chan struct{}) outcome {
+	heartbeatTimer, progressTimer := time.NewTimer(HeartbeatTimeout), time.NewTimer(l.task.ProgressTimeout)
+	completedFraction := 0.0
+	for {
+		select {
+		case progress := <-l.heartbeats:
+			heartbeatTimer.Reset(HeartbeatTimeout)
+			if fraction := progress.GetCompletedFraction(); fraction > completedFraction && fraction <= 1 {
+				completedFraction = fraction
+				progressTimer.Reset(l.task.ProgressTimeout)
+			}
+			if progress != nil && l.task.ReportProgress != nil {
+				l.task.ReportProgress(progress)
+			}
+		case result := <-l.outcomes:
+			return result
+		case <-heartbeatTimer.C:
+			return outcome{err: newLossError(l.holder, fmt.Sprintf("sent no heartbeat for %s", HeartbeatTimeout))}
+		case <-progressTimer.C:
+			return outcome{err: newLossError(l.holder, fmt.Sprintf("reported no progress for %s", l.task.ProgressTimeout))}
+		case <-shutdown:
+			return outcome{err: context.Canceled}
+		}
+	}
+}
+
+func (b *Broker) endLease(held *lease, err error) {
+	b.mutex.Lock()
+	delete(b.leases, held.task.Lease.GetId())
+	switch tasks := &b.getHolderState(held.holder).tasks; {
+	case errors.Is(err, ErrLost):
+		tasks.LostCount++
+	case err == nil:
+		tasks.CompletedCount++
+	case held.ctx.Err() == nil:
+		tasks.FailedCount++
+	}
+	b.mutex.Unlock()
+	close(held.ended)
+	b.changeSlotCount(held.holder, -1)
+}
+
+func sendUnlessEnded[T any](held *lease, channel chan<- T, value T) (isSent bool) {
+	select {
+	case channel <- value:
+		return true
+	case <-held.ended:
+		return false
+	}
+}
+
+func newLossError(holder Holder, reason string) error {
+	return fmt.Errorf("%w: %s %s", ErrLost, holder.Name, reason)
+}
+
+func newFailureError(holder Holder, reason string) error {
+	return fmt.Errorf("%s: %.500s", holder.Name, reason)
+}
+
+// GetCPUTime returns the CPU time that a report states, or 0 if it is nil or implausible.
+func GetCPUTime(report *apiv1.CompleteTaskRequest) time.Duration {
+	const maxCPUSeconds = 1e9
+	if seconds := report.GetCpuSeconds(); seconds > 0 && seconds < maxCPUSeconds {
+		return time.Duration(seconds * float64(time.Second))
+	}
+	return 0
+}

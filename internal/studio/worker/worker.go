@@ -1,0 +1,169 @@
+// Package worker lends a workstation's cores to its studio's agent. A worker writes no file: its token is its whole
+// identity, and it holds the data set only in memory.
+package worker
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
+)
+
+const (
+	maxSlotCount = 1024
+	// retryInterval follows a failed call, and a failed task, so that a faulty worker does not take every task.
+	retryInterval = time.Second
+	dialTimeout   = 3 * time.Second
+	// pingTimeout applies twice: to the silence before a ping, and to its answer.
+	pingTimeout = 15 * time.Second
+)
+
+// Config configures Run.
+type Config struct {
+	Token pki.WorkerToken
+	// Addresses are those of the agent's worker port, in the order in which they are tried.
+	Addresses []string
+	// Models are all models that the worker can train. The agent selects among them.
+	Models    []executor.Model
+	SlotCount int
+	// ComputeSlowdown makes a task hold its slot for this multiple of its CPU time, in a simulation.
+	ComputeSlowdown float64
+	Logger          *slog.Logger
+}
+
+type worker struct {
+	config Config
+	agent  apiv1connect.ExecutorServiceClient
+	data   *dataCache
+	local  *executor.Local
+	// isFailing suppresses repeated warnings while the agent is unreachable.
+	isFailing atomic.Bool
+}
+
+// Run trains until ctx ends, and then returns nil, or until the agent refuses the worker. It reconnects by itself.
+func Run(ctx context.Context, config Config) error {
+	if config.SlotCount < 1 || config.SlotCount > maxSlotCount {
+		return fmt.Errorf("--slots is %d, expected 1 to %d", config.SlotCount, maxSlotCount)
+	}
+	transport, err := newTransport(config)
+	if err != nil {
+		return err
+	}
+	defer transport.CloseIdleConnections()
+	w := &worker{config: config, agent: apiv1connect.NewExecutorServiceClient(&http.Client{Transport: transport}, "https://agent")}
+	if w.data, err = newDataCache(w.agent, config.Models, config.Logger); err != nil {
+		return err
+	}
+	w.local = &executor.Local{FindTrainer: w.data.findTrainer, Slowdown: config.ComputeSlowdown, Shutdown: ctx.Done()}
+	group, ctx := errgroup.WithContext(ctx)
+	for range config.SlotCount {
+		group.Go(func() error { return w.runSlot(ctx) })
+	}
+	return group.Wait()
+}
+
+// newTransport returns a transport that connects to the first address at which the token's agent answers.
+func newTransport(config Config) (*http.Transport, error) {
+	tlsConfig, err := config.Token.GetClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig.NextProtos = []string{"h2"}
+	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: tlsConfig}
+	dialAgent := func(ctx context.Context, _, _ string) (_ net.Conn, failures error) {
+		for _, address := range config.Addresses {
+			connection, err := dialer.DialContext(ctx, "tcp", address)
+			if err == nil {
+				return connection, nil
+			}
+			failures = errors.Join(failures, err)
+		}
+		return nil, failures
+	}
+	return &http.Transport{
+		DialTLSContext: dialAgent, ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+	}, nil
+}
+
+func (w *worker) runSlot(ctx context.Context) error {
+	for {
+		err := w.runNextTask(ctx)
+		agentErr, _ := errors.AsType[*connect.Error](err)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err == nil:
+			w.isFailing.Store(false)
+			continue
+		case connect.CodeOf(err) == connect.CodeUnauthenticated, rpc.DecodeRefusal(err) != nil:
+			return fmt.Errorf("the agent refuses this worker: %s", agentErr.Message())
+		case !w.isFailing.Swap(true):
+			w.config.Logger.Warn("the worker retries every second", "error", err)
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (w *worker) runNextTask(ctx context.Context) error {
+	request := w.data.buildRequest()
+	response, err := w.agent.AcquireTask(ctx, connect.NewRequest(request))
+	switch {
+	case err != nil:
+		return err
+	case response.Msg.GetLease() != nil:
+		return w.runTask(ctx, response.Msg.GetLease())
+	case response.Msg.GetDataVersion() != request.GetDataVersion():
+		return w.data.replaceData(ctx, request.GetDataVersion(), response.Msg)
+	}
+	return nil
+}
+
+func (w *worker) runTask(ctx context.Context, granted *apiv1.Lease) error {
+	// The heartbeats outlive the report, because the agent takes an aborted one for the worker's death.
+	leaseCtx, endLease := context.WithCancel(ctx)
+	defer endLease()
+	taskCtx, cancelTask := context.WithCancel(leaseCtx)
+	defer cancelTask()
+	var progress atomic.Pointer[apiv1.GeneratorResult]
+	go func() {
+		defer cancelTask()
+		for {
+			request := &apiv1.RenewLeaseRequest{LeaseId: granted.GetId(), Progress: progress.Swap(nil)}
+			response, err := w.agent.RenewLease(leaseCtx, connect.NewRequest(request))
+			if err != nil || response.Msg.GetHasEnded() {
+				return
+			}
+			if response.Msg.GetIsCancelled() {
+				cancelTask()
+			}
+		}
+	}()
+	result, cpuTime, taskErr := w.local.Execute(taskCtx, granted.GetTask(), progress.Store)
+	report := &apiv1.CompleteTaskRequest{LeaseId: granted.GetId(), CpuSeconds: cpuTime.Seconds(), Result: result}
+	if taskErr != nil {
+		report.Error = strings.ToValidUTF8(taskErr.Error(), "?")
+	}
+	if taskCtx.Err() != nil {
+		taskErr = nil
+	}
+	_, err := w.agent.CompleteTask(ctx, connect.NewRequest(report))
+	return errors.Join(err, taskErr)
+}

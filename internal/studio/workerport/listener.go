@@ -1,0 +1,103 @@
+package workerport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// Listener accepts workers over mutual TLS.
+type Listener struct {
+	listener net.Listener
+	identity *pki.LANIdentity
+	// host is as the owner gave it.
+	host string
+}
+
+// Listen opens the worker port of the agent in home.
+func Listen(home, address string) (*Listener, error) {
+	identity, err := pki.OpenLANIdentity(home)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--worker-listen is %q, expected a free address such as :7461: %w", address, err)
+	}
+	host, _, _ := net.SplitHostPort(address) // Listen has parsed it.
+	return &Listener{listener: listener, identity: identity, host: host}, nil
+}
+
+// Close releases the port.
+func (l *Listener) Close() { _ = l.listener.Close() }
+
+// NewToken returns a token that holds every address under which workers may reach the listener.
+func (l *Listener) NewToken(studio string) pki.WorkerToken {
+	bound, hosts := l.listener.Addr().(*net.TCPAddr), []string{l.host}
+	if bound.IP.IsUnspecified() {
+		hosts = append(pki.ListLANHosts(), "127.0.0.1")
+	}
+	for i, host := range hosts {
+		hosts[i] = net.JoinHostPort(host, strconv.Itoa(bound.Port))
+	}
+	return l.identity.NewWorkerToken(studio, hosts)
+}
+
+type (
+	connectionKey struct{}
+	workerKey     struct{}
+)
+
+// GetWorkerName returns the worker that made a request, or "" for a request that came through another listener.
+func GetWorkerName(ctx context.Context) string {
+	name, _ := ctx.Value(workerKey{}).(string)
+	return name
+}
+
+// Serve passes the requests of the registry's workers to handler until ctx ends.
+func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.Handler, logger *slog.Logger) error {
+	// The registry closes the TCP connection, because closing a TLS connection writes to a peer that may not read.
+	getTCPConnection := func(connection net.Conn) net.Conn { return connection.(*tls.Conn).NetConn() }
+	server := &http.Server{
+		Handler: requireWorker(registry, handler), TLSConfig: l.identity.GetWorkerTLS(),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, HTTP2: &http.HTTP2Config{SendPingTimeout: 30 * time.Second},
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, getTCPConnection(connection))
+		},
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateNew || state == http.StateClosed {
+				registry.setConnectionOpen(getTCPConnection(connection), state == http.StateNew)
+			}
+		},
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	logger.Info("worker port is listening", "address", l.listener.Addr())
+	return server.ServeTLS(l.listener, "", "")
+}
+
+// requireWorker authenticates a request before its body is read. An unknown key passes the handshake, so that a revoked
+// worker learns why it is refused.
+func requireWorker(registry *Registry, next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		identity, _ := pki.GetIdentity(request.TLS) // The handshake requires a certificate.
+		name := registry.admitConnection(request.Context().Value(connectionKey{}).(net.Conn), identity.KeyFingerprint)
+		if name == "" {
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated,
+				errors.New("the token is revoked; the studio's owner creates a new one with `sketchmix studio worker add`")))
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), workerKey{}, name)))
+	})
+}

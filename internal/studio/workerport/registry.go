@@ -1,0 +1,144 @@
+// Package workerport is the agent's listener for workers, with the list of the workers that the owner has admitted.
+package workerport
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+const (
+	formatVersion  = 1
+	maxWorkerCount = 1000
+)
+
+type record struct {
+	Name           string `json:"name"`
+	KeyFingerprint []byte `json:"key_fingerprint"`
+}
+
+type file struct {
+	FormatVersion int      `json:"format_version"`
+	Workers       []record `json:"workers"`
+}
+
+// Registry is safe for concurrent use. A request that it refuses is an *apiv1.Refusal.
+type Registry struct {
+	path string
+
+	mutex   sync.Mutex // guards the fields below
+	records []record
+	// connections holds each open connection, with its worker's name once it has made a request.
+	connections map[net.Conn]string
+}
+
+// OpenRegistry reads the workers of home.
+func OpenRegistry(home string) (*Registry, error) {
+	path := filepath.Join(pki.GetIdentityDirectory(home), "workers.json")
+	var stored file
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &stored)
+	}
+	if stored.FormatVersion > formatVersion {
+		err = fmt.Errorf("format_version %d is newer than %d; install a newer sketchmix", stored.FormatVersion, formatVersion)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &Registry{path: path, records: stored.Workers, connections: map[net.Conn]string{}}, nil
+}
+
+// ListNames returns the workers in order of creation.
+func (r *Registry) ListNames() (names []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, worker := range r.records {
+		names = append(names, worker.Name)
+	}
+	return names
+}
+
+// AddWorker admits the holder of token.
+func (r *Registry) AddWorker(name string, token pki.WorkerToken) error {
+	if err := pki.ValidateName("worker name", name); err != nil {
+		return apiv1.NewInvalidRequest("%v", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.findIndex(name) >= 0:
+		return apiv1.NewInvalidRequest("worker %q exists; revoke it first to replace its token", name)
+	case len(r.records) >= maxWorkerCount:
+		return apiv1.NewInvalidRequest("the studio has %d workers, which is the limit; revoke one first", len(r.records))
+	}
+	return r.replaceRecords(append(slices.Clone(r.records), record{Name: name, KeyFingerprint: token.GetFingerprint()}))
+}
+
+// RevokeWorker invalidates a worker's token and closes its connections.
+func (r *Registry) RevokeWorker(name string) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := r.findIndex(name)
+	if index < 0 {
+		return apiv1.NewInvalidRequest("no worker is named %q; see `sketchmix studio worker list`", name)
+	}
+	if err := r.replaceRecords(slices.Delete(slices.Clone(r.records), index, index+1)); err != nil {
+		return err
+	}
+	for connection, owner := range r.connections {
+		if owner == name {
+			_ = connection.Close() // It fails only if the connection is closed already.
+		}
+	}
+	return nil
+}
+
+// admitConnection returns the worker that has the key, or "". RevokeWorker closes an admitted connection.
+func (r *Registry) admitConnection(connection net.Conn, keyFingerprint []byte) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, worker := range r.records {
+		if _, isOpen := r.connections[connection]; isOpen && bytes.Equal(worker.KeyFingerprint, keyFingerprint) {
+			r.connections[connection] = worker.Name
+			return worker.Name
+		}
+	}
+	return ""
+}
+
+func (r *Registry) setConnectionOpen(connection net.Conn, isOpen bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isOpen {
+		r.connections[connection] = ""
+	} else {
+		delete(r.connections, connection)
+	}
+}
+
+func (r *Registry) findIndex(name string) int {
+	return slices.IndexFunc(r.records, func(worker record) bool { return worker.Name == name })
+}
+
+func (r *Registry) replaceRecords(records []record) error {
+	encoded, err := json.MarshalIndent(file{FormatVersion: formatVersion, Workers: records}, "", "  ")
+	if err == nil {
+		err = atomicfile.WriteFile(r.path, encoded)
+	}
+	if err == nil {
+		r.records = records
+	}
+	return err
+}
