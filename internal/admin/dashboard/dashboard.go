@@ -10,9 +10,13 @@ import (
 	"crypto/subtle"
 	"embed"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/webpage"
@@ -21,8 +25,25 @@ import (
 //go:embed static
 var staticFiles embed.FS
 
-// NewHandler returns the dashboard's handler, and the path of the link that opens it once.
-func NewHandler(getStatus func(context.Context) *admin.ClusterStatus) (handler http.Handler, linkPath string) {
+// Serve serves the dashboard on a loopback port, or on any for 0, until ctx ends. It first calls reportLink with the
+// link that opens the dashboard once.
+func Serve(ctx context.Context, port uint16, getStatus func(context.Context) *admin.ClusterStatus, reportLink func(string)) error {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+	if err != nil {
+		return fmt.Errorf("%w; pass another --port", err)
+	}
+	handler, linkPath := newHandler(getStatus)
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	reportLink(fmt.Sprintf("http://%s%s", listener.Addr(), linkPath))
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// newHandler returns the dashboard's handler, and the path of the link that opens it once.
+func newHandler(getStatus func(context.Context) *admin.ClusterStatus) (handler http.Handler, linkPath string) {
 	linkToken, sessionToken := rand.Text(), rand.Text()
 	var isLinkUsed atomic.Bool
 	mux := webpage.NewServeMux(staticFiles)

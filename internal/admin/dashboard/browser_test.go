@@ -1,0 +1,53 @@
+package dashboard
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
+)
+
+func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
+	page := browsertest.OpenPage(t)
+	definition, err := model.NewSyntheticModel(2000)
+	require.NoError(t, err)
+	cluster := coordinatortest.StartCluster(t, 3, definition)
+	cluster.EnrollStudio("lagos")
+	_, err = cluster.EnrollStudio("paris").NewClient(t).CreateMix(coordinatortest.NewContext(t), &apiv1.MixRequest{
+		Id: "coats", Model: definition.GetManifest().GetName(), Designer: browsertest.Markup,
+		Cohort: []*apiv1.Share{{Studio: "paris", WeightPpm: 500_000}, {Studio: "lagos", WeightPpm: 500_000}},
+	})
+	require.NoError(t, err)
+	ctx, stopServer := context.WithCancel(t.Context())
+	links := make(chan string, 1)
+	var server sync.WaitGroup
+	defer server.Wait()
+	defer stopServer()
+	server.Go(func() {
+		defer close(links)
+		if err := Serve(ctx, 0, cluster.Admin.GetClusterStatus, func(link string) { links <- link }); err != nil {
+			t.Error(err)
+		}
+	})
+	link := <-links
+
+	page.Navigate(link)
+	page.WaitForText("#summary", "3 of 3 nodes healthy")
+	page.WaitForText("#mixes tr", "coats by "+browsertest.Markup)
+	page.WaitForText("#mixes tr", "lagos (offline)")
+	page.WaitForText("#studios tr", "lagosoffline1 mix: #1")
+	page.WaitForCount("img", "", 0)
+	page.CheckLayout("dashboard")
+
+	cluster.StopNode("node-3")
+	page.WaitForText("#summary", "2 of 3 nodes healthy")
+	page.WaitForText("#nodes .card", "node-3unreachable")
+	stopServer()
+	page.WaitForText("#warnings", "sketchmix cluster dashboard")
+}

@@ -1,0 +1,55 @@
+// Dialogs, toasts, and the busy and error states of a control.
+
+import { cloneTemplate, setMessage } from "../shared/dom.js";
+import { requestRefresh } from "./tasks.js";
+
+const TOAST_DURATION_MS = 7000;
+let toastTimer;
+
+export function showToast(text) {
+  const toast = document.getElementById("toast");
+  toast.textContent = text;
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => toast.replaceChildren(), TOAST_DURATION_MS);
+}
+
+/** Runs action unless button is busy. An error goes to errorElement, or to a toast without one. The button keeps the focus. */
+export async function runAction(button, action, errorElement) {
+  if (button.ariaBusy) return;
+  button.ariaBusy = "true";
+  if (errorElement) setMessage(errorElement, "");
+  try {
+    await action();
+  } catch (error) {
+    if (errorElement?.isConnected) setMessage(errorElement, error.message);
+    else showToast(error.message);
+  }
+  button.ariaBusy = null;
+  requestRefresh();
+}
+
+export function handleSubmit(form, button, errorElement, action) {
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    runAction(button, action, errorElement);
+  });
+}
+
+/** Asks before action(value) runs. The dialog has a text field if initialValue is defined, and stays open after an error. */
+export function openDialog({ title, text, confirmLabel, initialValue }, action) {
+  const dialog = cloneTemplate("dialog");
+  dialog.title.textContent = title;
+  dialog.text.textContent = text;
+  dialog.confirm.textContent = confirmLabel;
+  dialog.input.hidden = initialValue === undefined;
+  dialog.input.value = initialValue ?? "";
+  dialog.dismiss.addEventListener("click", () => dialog.element.close());
+  dialog.element.addEventListener("close", () => dialog.element.remove());
+  handleSubmit(dialog.form, dialog.confirm, dialog.error, async () => {
+    await action(dialog.input.value.trim());
+    dialog.element.close();
+  });
+  document.querySelector("main").append(dialog.element);
+  dialog.element.showModal();
+  if (!dialog.input.hidden) dialog.input.select();
+}

@@ -1,0 +1,79 @@
+// The progress of a live mix: rounds, the ETA, and whom it waits for.
+
+import { cloneTemplate, createElement, createRowUpdater, setText } from "../shared/dom.js";
+import { formatDuration, formatList } from "../shared/format.js";
+import { callAgent } from "./api.js";
+import { openDialog } from "./feedback.js";
+
+const ROLE_LABELS = {
+  MEMBER_ROLE_EXPECTED: "training", MEMBER_ROLE_DELIVERED: "done with this round", MEMBER_ROLE_SKIPPED: "busy, skips this round",
+};
+
+function describeMember(member, mix) {
+  if (member.dropReason) return "left out";
+  if (mix.hasFinishedRounds && member.index > 0) return "style received";
+  if (member.needsApproval) return "has not approved yet";
+  if (member.isOffline) return "offline";
+  if (member.isStalled) return "online, but not training";
+  return mix.hasFinishedRounds ? "training" : ROLE_LABELS[member.role] ?? "ready";
+}
+
+function describeStage(mix) {
+  if (mix.state === "queued") return "In the queue";
+  if (mix.state === "waiting") return `Waiting for ${formatList(mix.members.filter((member) => member.isAwaited).map((member) => member.studio))}`;
+  if (mix.hasFinishedRounds) return "Learning to draw your blend";
+  return mix.version < mix.plannedRoundCount ? `Round ${mix.version + 1} of ${mix.plannedRoundCount}` : "Collecting the last styles";
+}
+
+function describeEta(mix) {
+  if (mix.state !== "running") return "";
+  return mix.etaMs === undefined ? "Estimating the time…" : `About ${formatDuration(Math.max(1000, mix.etaMs))} left`;
+}
+
+/** Returns the awaited studios if a blend remains without them. */
+function listDroppableStudios(mix) {
+  const awaited = mix.activeMembers.filter((member) => member.isAwaited && member.index > 0);
+  return mix.state === "waiting" && mix.activeMembers.length - awaited.length >= 2 ? awaited.map((member) => member.studio) : [];
+}
+
+function askToFinish(mix) {
+  const studios = listDroppableStudios(mix);
+  const text = "Their style will be missing from this mix for good, and the other shares grow to fill the gap.";
+  openDialog({ title: `Finish without ${formatList(studios)}?`, text, confirmLabel: "Finish without them" },
+    () => callAgent("FinishMix", { mix: mix.selector, withoutStudios: studios }));
+}
+
+function createMemberRow({ index, studio }) {
+  const detail = createElement("span", "muted");
+  return { element: createElement("li", `member-${index}`, createElement("strong", "", studio), " ", detail), update: (member) => setText(detail, member.description) };
+}
+
+/** One step per round, and a last, wider one for the generator. */
+function renderSteps(steps, mix) {
+  if (steps.children.length !== mix.plannedRoundCount + 1) {
+    steps.replaceChildren(...Array.from({ length: mix.plannedRoundCount + 1 }, () => createElement("span", "")));
+  }
+  const currentIndex = mix.hasFinishedRounds ? mix.plannedRoundCount : Math.min(mix.version, mix.plannedRoundCount - 1);
+  [...steps.children].forEach((step, index) => (step.className = index < currentIndex ? "done" : index === currentIndex ? `current ${mix.state}` : ""));
+  steps.ariaValueNow = Math.round(100 * mix.completedFraction);
+}
+
+/** Returns a function that shows a mix's progress in container. */
+export function createProgress(container) {
+  const progress = cloneTemplate("progress");
+  const updateMembers = createRowUpdater(progress.members, (member) => member.studio, createMemberRow);
+  container.append(progress.element);
+  return (mix, canChange) => {
+    container.hidden = !mix.isLive;
+    if (!mix.isLive) return;
+    setText(progress.stage, describeStage(mix));
+    setText(progress.eta, describeEta(mix));
+    setText(progress.explanation, mix.explanation);
+    renderSteps(progress.steps, mix);
+    updateMembers(mix.members.map((member) => ({ ...member, description: describeMember(member, mix) })));
+    const studios = listDroppableStudios(mix);
+    progress.finishHint.hidden = !canChange || studios.length === 0;
+    setText(progress.finish, `Finish without ${formatList(studios)}`);
+    progress.finish.onclick = () => askToFinish(mix);
+  };
+}
