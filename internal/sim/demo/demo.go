@@ -34,6 +34,8 @@ type Config struct {
 	OutputDirectory string
 	// Output receives the progress and the summary.
 	Output io.Writer
+	// ServesPages keeps the consortium running until the context ends. The demo then writes no report and no history.
+	ServesPages bool
 }
 
 func newScenario() *scenario.Scenario {
@@ -65,13 +67,21 @@ func Run(ctx context.Context, config Config) error {
 	if _, err := io.WriteString(config.Output, introduction); err != nil {
 		return err
 	}
+	isServing := false
 	report, err := sim.Run(ctx, sim.Config{
 		Scenario: consortium, Executable: config.Executable, OutputDirectory: config.OutputDirectory, Timeout: timeout,
 		Progress: config.Output, ProgressInterval: 400 * time.Millisecond, FormatProgress: formatProgressBars,
 		BeforeStop: func(ctx context.Context, simulation *sim.Simulation) error {
-			return writeSheet(ctx, simulation, consortium, sheetPath)
+			if err := writeSheet(ctx, simulation, consortium, sheetPath); err != nil || !config.ServesPages {
+				return err
+			}
+			isServing = true
+			return servePages(ctx, config, simulation)
 		},
 	})
+	if isServing && ctx.Err() != nil {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
