@@ -41,6 +41,12 @@ Fault runs, each with every mix complete, no violation and no refused round:
 With one studio killed for good, its 8 unfinished mixes ended `partial` (6) or `failed` (2, which it had requested) and
 named it, 5 minutes later.
 
+## What failed
+
+The children first shared the simulator's process group. A background run with a permanent `pause` then lost its processes to
+SIGHUP when its shell exited: the kernel hangs up an orphaned group that has a stopped member. On Linux each child now has
+its own group, and the parent-death signal ends it.
+
 ## Known limits
 
 - `max_ack_delay_ms` includes an upload's transmission, which is 3 s for 390,000 bytes. It measures failover only with small deltas.

@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	runCtx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	if err := simulation.runProcesses(runCtx, stateDirectory, fail); err != nil {
-		// An interrupt from the terminal also reaches the children, so it takes precedence over their exits.
+		// Except on Linux, a terminal's interrupt also reaches the children, so it takes precedence over their exits.
 		for _, cause := range []error{context.Cause(ctx), context.Cause(runCtx)} {
 			if cause != nil {
 				return nil, cause

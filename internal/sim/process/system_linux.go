@@ -15,9 +15,10 @@ import (
 // stopTimeout bounds the wait for a thread that is in an uninterruptible system call, such as fsync.
 const stopTimeout = time.Minute
 
-// newProcessAttributes makes the kernel kill the child when the simulator dies.
+// newProcessAttributes makes the kernel kill the child when the simulator dies. The child gets its own process
+// group, because the kernel sends SIGHUP to a whole group that has a paused member when its shell exits.
 func newProcessAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
 func getPeakRSSBytes(state *os.ProcessState) int64 {
