@@ -231,3 +231,27 @@ func TestBackupRestoresIntoNewClusterWithFirstCommand(t *testing.T) {
 	cluster.requireKeyCount(11, cluster.nodes...)
 	require.Equal(t, "restored", cluster.nodes[0].GetStatus().ClusterID)
 }
+
+func TestCorruptionFoundWhileRunningMakesNodeRejoin(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	node := cluster.nodes[0]
+	cluster.writeKeys(node, 0, 10)
+	require.NoError(t, cluster.stopNode(node))
+	paths, err := filepath.Glob(filepath.Join(node.directory, "replica", "state-*", "*.blob"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	data, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	data[100] ^= 1
+	require.NoError(t, os.WriteFile(paths[0], data, 0o600))
+
+	cluster.startNode(node)
+	require.ErrorIs(t, (*node.machine.store.Load()).Scan(nil, nil, func(_, _ []byte) bool { return true }), storage.ErrCorrupt)
+	cluster.waitUntil("the data is moved aside", func() bool {
+		_, err := os.Stat(filepath.Join(node.directory, "replica-discarded-1"))
+		return err == nil
+	})
+	cluster.waitUntilServing(node)
+	cluster.requireKeyCount(10, node)
+}

@@ -143,7 +143,7 @@ func (s *simulation) requireProgress() {
 	}
 	s.workload.isFinishing = true
 	if !s.runUntil(healTimeout, func() bool { return s.workload.isFinalMixComplete }) {
-		s.failRun("no progress: the final mix did not complete")
+		s.failRun("no progress: the final mix did not complete; the live mixes are %v", s.listActiveNodes()[0].process.machine.machine.ListLiveMixes(""))
 	}
 }
 

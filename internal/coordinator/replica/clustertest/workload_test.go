@@ -34,7 +34,7 @@ type deltaSlot struct {
 // workload plays studios that create mixes, read them linearizably from any node and upload deltas, with replays and conflicts.
 type workload struct {
 	layout *model.Layout
-	// setup holds the commands that must succeed, in order, before mixes can be created.
+	// setup holds the commands that must all succeed before mixes can be created.
 	setup                                      []*statepb.Command
 	proposalCount                              uint64
 	acknowledgedDeltas                         map[deltaSlot][]byte
@@ -131,7 +131,8 @@ func (s *simulation) startRead(p *process) {
 // advanceMixes proposes the next step for the state that a read returned.
 func (s *simulation) advanceMixes(p *process) {
 	machine := p.machine.machine
-	if last := machine.GetStudio(studioIDs[len(studioIDs)-1]); last == nil || len(last.GetKeyFingerprint()) == 0 {
+	isUnenrolled := func(studio string) bool { return len(machine.GetStudio(studio).GetKeyFingerprint()) == 0 }
+	if len(machine.ListManifests()) == 0 || slices.ContainsFunc(studioIDs, isUnenrolled) {
 		for _, command := range s.workload.setup {
 			s.proposeCommand(p, command, nil)
 		}

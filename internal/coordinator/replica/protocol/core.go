@@ -97,6 +97,7 @@ func NewCore(config Config) *Core {
 		config:      config,
 		incarnation: config.Random.Uint64()>>2 | 1<<62,
 		recovery:    recoveryState{reports: map[string]RecoveryReport{}},
+		proposals:   proposalState{proposedAfter: map[string]Position{}},
 		members:     memberState{healthyUntilTick: map[string]uint64{}},
 	}
 }
@@ -172,7 +173,7 @@ func (c *Core) HandleMessage(message Message) {
 	case message.Ping != nil:
 		c.handlePing(message.From, *message.Ping)
 	case message.Membership != nil:
-		c.learnMembership(*message.Membership)
+		c.learnMembership(message.Membership.Membership)
 	case message.Query != nil:
 		c.handleRecoveryQuery(message.From, *message.Query)
 	case message.Report != nil:
@@ -209,7 +210,7 @@ func (c *Core) handleRaftMessage(envelope Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgProp:
-		c.appendProposal(message)
+		c.appendProposal(envelope.From, message)
 		return
 	case raftpb.MsgHeartbeat:
 		c.limitHeartbeatCommit(message)

@@ -55,9 +55,13 @@ func (c *Core) sendPings() {
 		c.sendMessage(Message{To: peer.Name, Ping: ping})
 		// A peer with an old membership may know none of the nodes that could answer its pings.
 		if ping.MembershipIndex > 0 && !c.isHealthy(peer.Name) {
-			c.sendMessage(Message{To: peer.Name, Membership: new(c.latestMembership)})
+			c.announceMembership(peer.Name, c.latestMembership)
 		}
 	}
+}
+
+func (c *Core) announceMembership(to string, membership Membership) {
+	c.sendMessage(Message{To: to, Membership: &Announcement{Membership: membership, Last: c.last}})
 }
 
 func (c *Core) handlePing(from string, ping Ping) {
@@ -67,7 +71,7 @@ func (c *Core) handlePing(from string, ping Ping) {
 		delete(c.members.healthyUntilTick, from)
 	}
 	if ping.MembershipIndex < c.latestMembership.Position.Index {
-		c.sendMessage(Message{To: from, Membership: new(c.latestMembership)})
+		c.announceMembership(from, c.latestMembership)
 	}
 }
 
@@ -99,7 +103,7 @@ func (c *Core) handleMessageWithoutData(message Message) {
 	if message.Membership == nil || c.effects.Admission != nil {
 		return
 	}
-	membership := *message.Membership
+	membership := message.Membership.Membership
 	self, isMember := membership.FindByName(c.config.Name)
 	if self.ID == c.incarnation || membership.Position.Index > c.latestMembership.Position.Index {
 		c.latestMembership = membership
@@ -114,7 +118,7 @@ func (c *Core) handleMessageWithoutData(message Message) {
 	default:
 		c.logThrottledWarning("the data directory is empty; asking the leader to readmit this node")
 		c.sendMessage(Message{To: message.From, ClusterID: message.ClusterID, Change: &MemberChange{
-			BaseIndex: membership.Position.Index, Member: Member{Peer: self.Peer, ID: c.incarnation},
+			BaseIndex: membership.Position.Index, Member: Member{Peer: self.Peer, ID: c.incarnation}, RequestedAfter: message.Membership.Last,
 		}})
 	}
 }
@@ -149,7 +153,7 @@ func (c *Core) applyMembership(membership Membership) {
 			c.changeRaftConfig(raftpb.ConfChangeRemoveNode, member.ID)
 		}
 		if _, isKept := membership.FindByName(member.Name); !isKept {
-			c.sendMessage(Message{To: member.Name, Membership: &membership})
+			c.announceMembership(member.Name, membership)
 		}
 	}
 	for _, member := range membership.Members {
@@ -199,8 +203,21 @@ func (c *Core) proposeMemberChange(change MemberChange) {
 		}
 		return
 	}
+	if c.isStaleJoin(change) {
+		return
+	}
 	c.members.changeTick = c.tick + changeRetryTicks
 	_ = c.raft.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encodeJSON(change)})
+}
+
+// isStaleJoin reports a request to join that may predate a proposal under the member's current ID. The node may then
+// have recovered under that ID from a copy of its disk, and replacing it would discard a healthy voter.
+func (c *Core) isStaleJoin(change MemberChange) bool {
+	current, _ := c.membership.FindByName(change.Member.Name)
+	if change.Member.ID == 0 || change.Member.ID == current.ID {
+		return false
+	}
+	return change.RequestedAfter.Term != c.hardState.Term || !c.proposals.proposedAfter[current.Name].IsBefore(change.RequestedAfter)
 }
 
 func (c *Core) tickMembers() {

@@ -37,6 +37,8 @@ type MemberChange struct {
 	BaseIndex uint64
 	Member    Member
 	IsRemoval bool
+	// RequestedAfter is, in a request to join, a position that the log had reached before the request was made.
+	RequestedAfter Position `json:",omitzero"`
 }
 
 // FindByName returns the named member.

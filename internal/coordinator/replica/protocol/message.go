@@ -30,7 +30,7 @@ type Message struct {
 	ClusterID  string
 	Raft       *raftpb.Message `json:"-"`
 	Ping       *Ping           `json:",omitempty"`
-	Membership *Membership     `json:",omitempty"`
+	Membership *Announcement   `json:",omitempty"`
 	Query      *RecoveryQuery  `json:",omitempty"`
 	Report     *RecoveryReport `json:",omitempty"`
 	Change     *MemberChange   `json:",omitempty"`
@@ -42,6 +42,13 @@ type Message struct {
 type Ping struct {
 	MembershipIndex uint64
 	CanServe        bool
+}
+
+// Announcement tells a peer the sender's latest membership.
+type Announcement struct {
+	Membership
+	// Last is the end of the sender's log. A request to join repeats it as MemberChange.RequestedAfter.
+	Last Position
 }
 
 // RecoveryQuery asks a peer for its term and last log position.

@@ -22,6 +22,8 @@ type proposalState struct {
 	// appendedSequences holds, on the leader of appendedTerm, each proposer's last appended sequence number.
 	appendedSequences map[uint64]uint64
 	appendedTerm      uint64
+	// proposedAfter holds, by node name, the end of this node's log when it last appended a batch of that node.
+	proposedAfter map[string]Position
 }
 
 type sentBatch struct {
@@ -70,13 +72,13 @@ func (c *Core) sendBatch(commands [][]byte) {
 		Entries: []*raftpb.Entry{{Data: data}},
 	}
 	if c.isLeader() {
-		c.appendProposal(message)
+		c.appendProposal(c.config.Name, message)
 	} else {
 		c.sendRaftMessage(message)
 	}
 }
 
-func (c *Core) appendProposal(message *raftpb.Message) {
+func (c *Core) appendProposal(from string, message *raftpb.Message) {
 	status, proposals := c.raft.BasicStatus(), &c.proposals
 	if status.RaftState != raft.StateLeader || message.GetTerm() != status.GetTerm() || len(message.GetEntries()) != 1 {
 		return
@@ -87,6 +89,7 @@ func (c *Core) appendProposal(message *raftpb.Message) {
 	data := message.GetEntries()[0].GetData()
 	if batch, err := DecodeBatch(data); err == nil && batch.Sequence > proposals.appendedSequences[batch.Proposer] {
 		proposals.appendedSequences[batch.Proposer] = batch.Sequence
+		proposals.proposedAfter[from] = c.last
 		_ = c.raft.Propose(data) // A dropped batch is detected like a lost one.
 	}
 }

@@ -36,6 +36,8 @@ type store struct {
 	// referenceCount is one for the owner plus one for each running operation. At zero the database closes.
 	referenceCount atomic.Int64
 	onClosed       func(error)
+	// onCorruption exists because Pebble's DataCorruption event misses reads of blob files.
+	onCorruption func(error)
 }
 
 func openStore(options Options, path string, shouldCreate bool) (*store, error) {
@@ -52,7 +54,12 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		Logger:                      pebbleLogger{options.Logger},
 		EventListener: &pebble.EventListener{
-			BackgroundError: options.OnBackgroundError,
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) {
+					err = classifyError(err)
+				}
+				options.OnBackgroundError(err)
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				options.OnBackgroundError(classifyError(fmt.Errorf("%s: %w", info.Path, info.Details)))
 			},
@@ -69,7 +76,7 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 	if err != nil {
 		return nil, fmt.Errorf("open the state store %s: %w", path, err)
 	}
-	opened := &store{db: db}
+	opened := &store{db: db, onCorruption: options.OnBackgroundError}
 	opened.referenceCount.Store(1)
 	return opened, nil
 }
@@ -83,7 +90,11 @@ func (s *store) useDatabase(use func(*pebble.DB) error) error {
 		}
 		if s.referenceCount.CompareAndSwap(count, count+1) {
 			defer s.releaseReference()
-			return use(s.db)
+			err := use(s.db)
+			if errors.Is(err, ErrCorrupt) {
+				s.onCorruption(err)
+			}
+			return err
 		}
 	}
 }

@@ -1,0 +1,137 @@
+package protocol
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// These tests pin the rules of one Core. Package clustertest checks their interplay.
+
+type memoryLog struct{ *raft.MemoryStorage }
+
+func (memoryLog) FindTruncationIndex(LogSize) uint64 { return 0 }
+func (memoryLog) EvictCache(uint64)                  {}
+
+// restartedNode is member "a", with ID 1, whose log ends at index 2 of term 2.
+type restartedNode struct {
+	*Core
+	log memoryLog
+}
+
+func newRestartedNode(t *testing.T, memberNames string) restartedNode {
+	membership := Membership{Position: Position{Term: 1, Index: 1}}
+	for i, name := range memberNames {
+		membership.Members = append(membership.Members, Member{Peer: Peer{Name: string(name)}, ID: uint64(i + 1), IsVoter: true})
+	}
+	checkpoint, log := Checkpoint{Applied: membership.Position, Membership: membership}, memoryLog{raft.NewMemoryStorage()}
+	require.NoError(t, log.ApplySnapshot(buildRaftSnapshot(checkpoint)))
+	require.NoError(t, log.Append([]*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2))}}))
+	core := NewCore(Config{Name: "a", Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, core.Start(DiskState{
+		Identity: Identity{ClusterID: "test", Name: "a", ID: 1}, Log: log, HardState: HardState{Term: 2},
+		Last: Position{Term: 2, Index: 2}, Checkpoint: checkpoint,
+	}))
+	return restartedNode{Core: core, log: log}
+}
+
+// takeMessages completes all log writes and returns what the node sends.
+func (n restartedNode) takeMessages() (messages []Message) {
+	for {
+		effects := n.TakeEffects()
+		if messages = append(messages, effects.Messages...); effects.Append == nil {
+			return messages
+		}
+		_ = n.log.Append(effects.Append.Entries)
+		n.HandleAppended()
+	}
+}
+
+func getMemberID(name string) uint64 { return uint64(name[0]-'a') + 1 }
+
+func (n restartedNode) receiveReport(from string, term uint64, last Position, isVerified bool) {
+	n.HandleMessage(Message{From: from, ClusterID: "test", Report: &RecoveryReport{
+		Incarnation: n.incarnation, ID: getMemberID(from), Term: term, Last: last, IsVerified: isVerified,
+	}})
+}
+
+func (n restartedNode) receiveRaft(clusterID string, messageType raftpb.MessageType, term uint64, last Position, commit uint64) {
+	n.HandleMessage(Message{From: "b", ClusterID: clusterID, Raft: &raftpb.Message{
+		Type: &messageType, From: new(getMemberID("b")), To: new(uint64(1)), Term: &term, LogTerm: &last.Term, Index: &last.Index, Commit: &commit,
+	}})
+}
+
+func (n restartedNode) isVoteGranted(clusterID string, term uint64, last Position) bool {
+	n.receiveRaft(clusterID, raftpb.MsgVote, term, last, 0)
+	for _, message := range n.takeMessages() {
+		if message.Raft.GetType() == raftpb.MsgVoteResp && !message.Raft.GetReject() {
+			return true
+		}
+	}
+	return false
+}
+
+func (n restartedNode) advanceClock(tickCount uint64) {
+	for range tickCount {
+		n.Tick()
+		n.takeMessages()
+	}
+}
+
+func TestRestartedNodeVotesOnlyAboveReportedTermAndLog(t *testing.T) {
+	node, best := newRestartedNode(t, "abc"), Position{Term: 3, Index: 9}
+	node.receiveReport("b", 3, Position{Term: 2, Index: 2}, true)
+	node.advanceClock(10 * ticksPerSecond)
+	require.False(t, node.isVoteGranted("test", 9, best), "before the last report")
+	require.Equal(t, []string{"c"}, node.GetStatus().WaitingFor)
+
+	node.receiveReport("c", 5, best, true)
+	require.False(t, node.isVoteGranted("test", 5, best), "in a reported term")
+	require.False(t, node.isVoteGranted("test", 6, Position{Term: 3, Index: 8}), "for a shorter log")
+	require.False(t, node.isVoteGranted("other", 6, best), "for another cluster")
+	require.True(t, node.isVoteGranted("test", 6, best))
+}
+
+func TestOneSilentPeerOfFourRequiresVerifiedAndFencedReports(t *testing.T) {
+	node, last := newRestartedNode(t, "abcde"), Position{Term: 2, Index: 2}
+	node.receiveReport("b", 4, last, true)
+	node.receiveReport("c", 4, last, true)
+	node.receiveReport("d", 4, last, false)
+	node.advanceClock(2 * fenceDelayTicks)
+	require.Zero(t, node.recovery.fenceTerm, "d may have been rolled back too")
+
+	node.receiveReport("d", 4, last, true)
+	require.EqualValues(t, 5, node.recovery.fenceTerm)
+	node.receiveReport("b", 5, last, true)
+	node.receiveReport("c", 5, last, true)
+	require.False(t, node.isVoteGranted("test", 6, last), "d may still acknowledge entries of e in term 4")
+	node.receiveReport("d", 5, last, true)
+	require.False(t, node.isVoteGranted("test", 5, last), "e may hold a forgotten vote in term 5")
+	require.True(t, node.isVoteGranted("test", 6, last))
+}
+
+func TestHeartbeatDoesNotCommitEntriesOfAnotherLeader(t *testing.T) {
+	node := newRestartedNode(t, "abc")
+	node.receiveReport("b", 3, Position{Term: 3, Index: 9}, true)
+	node.receiveReport("c", 3, Position{Term: 3, Index: 9}, true)
+	node.receiveRaft("test", raftpb.MsgHeartbeat, 3, Position{}, 2)
+	node.takeMessages()
+	require.Equal(t, "b", node.GetStatus().LeaderName)
+	require.EqualValues(t, 1, node.GetStatus().CommitIndex)
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	f.Add(EncodeBatch(Batch{Proposer: 1, Sequence: 2, Commands: [][]byte{{}, []byte("command")}}))
+	f.Add(append(make([]byte, batchHeaderBytes), 0xff, 0x7f))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if batch, err := DecodeBatch(data); err == nil {
+			again, err := DecodeBatch(EncodeBatch(batch))
+			require.NoError(t, err)
+			require.Equal(t, batch, again)
+		}
+	})
+}
