@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/http/pprof"
 	"slices"
 	"time"
 
@@ -75,6 +76,8 @@ func (s *Server) Register(mux *http.ServeMux) {
 	} {
 		mux.Handle(pattern, requireRole(handler, pki.RoleAdmin, pki.RoleMonitor))
 	}
+	mux.Handle("GET /debug/pprof/", requireRole(http.HandlerFunc(pprof.Index), pki.RoleAdmin))
+	mux.Handle("GET /debug/pprof/profile", requireRole(http.HandlerFunc(pprof.Profile), pki.RoleAdmin))
 }
 
 type identityKey struct{}
