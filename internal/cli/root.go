@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One line per command.
 		newAdminCommand(),
+		newBenchCommand(),
 		newClusterCommand(),
 		newCoordinatorCommand(),
 		newDatasetCommand(),
