@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -109,25 +110,62 @@ func (s *Scenario) FindStudio(id string) int {
 	return slices.IndexFunc(s.Studios, func(studio Studio) bool { return studio.ID == id })
 }
 
-// ReadFile reads and validates a scenario. It ignores unknown fields and a UTF-8 byte order mark.
+// ReadFile reads and validates a scenario. It ignores unknown fields and a UTF-8 byte order mark. If the field
+// "extends" names another scenario file, relative to this one, that file supplies the fields that this one lacks.
 func ReadFile(path string) (*Scenario, error) {
-	content, err := os.ReadFile(path)
+	fields, err := readFields(path)
 	if err != nil {
-		return nil, fmt.Errorf("read the scenario: %w", err)
+		return nil, err
 	}
-	scenario, err := parseScenario(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf")))
+	var baseName string
+	if json.Unmarshal(fields["extends"], &baseName) == nil && baseName != "" {
+		baseFields, err := readFields(filepath.Join(filepath.Dir(path), baseName))
+		if err != nil {
+			return nil, err
+		}
+		if baseFields["extends"] != nil {
+			return nil, fmt.Errorf("scenario %s: extends is %q, expected a scenario that extends no other", path, baseName)
+		}
+		maps.Copy(baseFields, fields)
+		fields = baseFields
+	}
+	content, err := json.Marshal(fields)
+	if err != nil {
+		return nil, err
+	}
+	scenario, err := parseScenario(content)
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
 	return scenario, nil
 }
 
+func readFields(path string) (map[string]json.RawMessage, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the scenario: %w", err)
+	}
+	var fields map[string]json.RawMessage
+	if err := decodeJSON(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf")), &fields); err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	if fields == nil {
+		return nil, fmt.Errorf("scenario %s is null, expected an object", path)
+	}
+	return fields, nil
+}
+
+func decodeJSON(content []byte, value any) error {
+	err := json.Unmarshal(content, value)
+	if syntaxErr, isSyntaxErr := errors.AsType[*json.SyntaxError](err); isSyntaxErr {
+		return fmt.Errorf("line %d: %w", bytes.Count(content[:syntaxErr.Offset], []byte("\n"))+1, err)
+	}
+	return err
+}
+
 func parseScenario(content []byte) (*Scenario, error) {
 	scenario := &Scenario{CoordinatorNodes: 3}
-	if err := json.Unmarshal(content, scenario); err != nil {
-		if syntaxErr, isSyntaxErr := errors.AsType[*json.SyntaxError](err); isSyntaxErr {
-			return nil, fmt.Errorf("line %d: %w", bytes.Count(content[:syntaxErr.Offset], []byte("\n"))+1, err)
-		}
+	if err := decodeJSON(content, scenario); err != nil {
 		return nil, err
 	}
 	for i := range scenario.Studios {

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,6 +25,21 @@ func TestReadFileAppliesDefaultsAndIgnoresUnknownFields(t *testing.T) {
 	require.Equal(t, Studio{ID: "a", ComputeSlots: 1, ComputeSlowdown: 1}, scenario.Studios[1])
 	require.Equal(t, []string{"a", "Atelier B"}, scenario.Mixes[0].ListCohort())
 	require.Nil(t, scenario.Faults[0].DurationSeconds)
+}
+
+func TestScenarioTakesAbsentFieldsFromTheOneItExtends(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
+		"base.json":    {Data: []byte(validScenario)},
+		"derived.json": {Data: []byte(`{"extends": "base.json", "faults": [{"action": "pause", "target": "a"}]}`)},
+		"cycle.json":   {Data: []byte(`{"extends": "cycle.json"}`)},
+	}))
+	scenario, err := ReadFile(filepath.Join(directory, "derived.json"))
+	require.NoError(t, err)
+	require.Len(t, scenario.Mixes, 1)
+	require.Equal(t, []Fault{{Action: ActionPause, Target: "a"}}, scenario.Faults)
+	_, err = ReadFile(filepath.Join(directory, "cycle.json"))
+	require.ErrorContains(t, err, `extends is "cycle.json"`)
 }
 
 func TestErrorsNameTheFieldAndValue(t *testing.T) {
