@@ -90,6 +90,7 @@ func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
 	close(resumed)
 	page.WaitForText(".mix-view .notice", "Complete without seoul")
 	page.WaitForText(".mix-row", "Ready, in part")
+	page.WaitForText(".mix-row", "paris\u00a067% · lagos\u00a033%")
 
 	drawPhotos(t, page, paris)
 

@@ -44,13 +44,15 @@ export function createBoard(container, signal, ownStudio) {
   // The generator key of the latest request, or undefined after a failure, so that the next update draws again.
   let drawnKey;
   const updateTiles = createTileUpdater(board.tiles, (photo) => changePhotos(() => removePhotos([photo])));
-  const listTiles = () => listPhotos().map((photo) => ({ photo, png: sketches.get(photo), placeholder: canDraw(mix) ? "Drawing…" : "The first sketch appears after the last round" }));
+  const listTiles = () => listPhotos().map((photo) => ({ photo, png: sketches.get(photo) }));
 
   function renderTiles() {
     updateTiles(listTiles());
     setText(board.heading, mix.hasGenerator ? "Sketches" : "Preview");
     setText(board.hint, hasAddedPhotos() ? "Drop or paste more photos anywhere on this page."
       : `${listPhotos().length ? "These are samples of your studio’s photos. " : ""}Drop or paste your own garment photos anywhere on this page.`);
+    board.pendingNote.hidden = canDraw(mix);
+    board.tiles.classList.toggle("drawing", canDraw(mix));
     board.clear.hidden = !hasAddedPhotos();
     board.downloadAll.hidden = !listTiles().some((tile) => tile.png);
   }
@@ -61,13 +63,14 @@ export function createBoard(container, signal, ownStudio) {
     const request = { mix: mix.selector, photos: photos.map((photo) => getReducedPhoto(photo, mix.model)), weights: listWeights(), seed, allowsPreview: true };
     const response = await callAgent("Draw", request);
     sketches = new Map(photos.map((photo, index) => [photo, response.sketches[index].png]));
+    setMessage(board.drawError, "");
     if (response.isPreview) appendPreview(board, response.sketches[0].png);
   }
 
   const reportFailure = (error) => {
     drawnKey = undefined;
     // A preview can be withdrawn between two polls.
-    if (mix.hasGenerator && error.code !== "unreachable") setMessage(board.error, error.message);
+    if (mix.hasGenerator && error.code !== "unreachable") setMessage(board.drawError, error.message);
   };
 
   const drawSketches = createCoalescedTask(async () => {

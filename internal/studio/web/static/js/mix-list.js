@@ -65,7 +65,7 @@ export function createMixSidebar(signal) {
     row.link.href = `#/mixes/${number}`;
     function update(mix) {
       setText(row.name, mix.title);
-      setText(row.detail, formatShares(mix.members));
+      setText(row.detail, formatShares(mix));
       renderState(row.state, mix);
       renderBlendBar(row.bar, mix.activeMembers);
       row.link.ariaCurrent = number === selectedNumber ? "page" : null;

@@ -8,7 +8,7 @@ import { openDialog, runAction, showToast } from "./feedback.js";
 import { decodeBase64, saveFile } from "./files.js";
 import { parseMix, renderState, validateName } from "./mix.js";
 import { createProgress } from "./progress.js";
-import { startPolling } from "./tasks.js";
+import { requestRefresh, startPolling } from "./tasks.js";
 
 const RUNNING_INTERVAL_MS = 250;
 const IDLE_INTERVAL_MS = 2000;
@@ -58,7 +58,8 @@ export function createMixView(session, signal, number) {
     setText(view.name, mix.title);
     renderState(view.state, mix);
     if (isFirstLoad) view.detail.append(createElement("bdi", "", mix.designer), ` · ${formatTime(mix.createdUnixMs)} · ${mix.id}`);
-    else if (previousState === "running" && mix.hasGenerator && !mix.isLive) showToast(`“${mix.title}” is ready.`);
+    else if (previousState !== mix.state) requestRefresh();
+    if (previousState === "running" && mix.hasGenerator && !mix.isLive) showToast(`“${mix.title}” is ready.`);
     view.rename.hidden = !canChange;
     view.cancel.hidden = !canChange || !mix.isLive;
     view.remove.hidden = !canChange || mix.isLive;

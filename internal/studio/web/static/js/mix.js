@@ -43,7 +43,12 @@ export function renderState(element, mix) {
   setText(element, STATE_LABELS[mix.state]);
 }
 
-export const formatShares = (members) => members.map((member) => `${member.studio}\u00a0${formatPercent(member.weight)}`).join(" · ");
+/** Lists the actual shares, which grow when a member is dropped. A failed mix keeps the requested ones. */
+export function formatShares(mix) {
+  const members = mix.state === "failed" ? mix.members : mix.activeMembers;
+  const totalWeight = members.reduce((sum, member) => sum + member.weight, 0);
+  return members.map((member) => `${member.studio}\u00a0${formatPercent(member.weight / totalWeight)}`).join(" · ");
+}
 
 /** Throws the designer's version of the agent's refusal, which counts bytes. */
 export function validateName(name) {

@@ -1,6 +1,6 @@
 // For owners: the studio's consent, and every mix that uses its style.
 
-import { cloneTemplate, createElement, setMessage } from "../shared/dom.js";
+import { cloneTemplate, createElement, setMessage, setText } from "../shared/dom.js";
 import { formatTime } from "../shared/format.js";
 import { callAgent } from "./api.js";
 import { renderBlendBar } from "./blend.js";
@@ -12,7 +12,6 @@ function createStyleUseRow(ownStudio, { selector, members, designer, createdUnix
   const row = cloneTemplate("style-use");
   const requester = members[0].studio;
   row.name.append(`${selector} · ${requester}, `, createElement("bdi", "", designer));
-  row.detail.textContent = `${formatShares(members)} · ${formatTime(createdUnixMs)}`;
   row.approve.addEventListener("click", () => runAction(row.approve, () => callAgent("ApproveMix", { mix: selector })));
   row.veto.addEventListener("click", () => {
     const text = `Your studio leaves this mix for good and sends nothing more for it. What ${requester} has already received cannot be taken back.`;
@@ -21,6 +20,7 @@ function createStyleUseRow(ownStudio, { selector, members, designer, createdUnix
   function update(mix) {
     const ownMember = mix.activeMembers.find((member) => member.studio === ownStudio);
     renderState(row.state, mix);
+    setText(row.detail, `${formatShares(mix)} · ${formatTime(createdUnixMs)}`);
     renderBlendBar(row.bar, mix.activeMembers);
     setMessage(row.explanation, mix.state === "complete" ? "" : mix.explanation);
     row.actions.hidden = !mix.isLive || !ownMember || requester === ownStudio;

@@ -19,7 +19,7 @@ export function createCoalescedTask(task) {
   };
 }
 
-/** Receives the event "change" after this page has changed a mix, which makes every poll run at once. */
+/** Receives the event "change" after a known change, which makes every poll run at once. */
 const refreshEvents = new EventTarget();
 export const requestRefresh = () => refreshEvents.dispatchEvent(new Event("change"));
 

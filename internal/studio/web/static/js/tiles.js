@@ -4,7 +4,7 @@ import { cloneTemplate, createRowUpdater, setMessage } from "../shared/dom.js";
 import { decodeBase64, formatPngUrl, sanitizeFileName, saveFile } from "./files.js";
 import { encodeZip } from "./zip.js";
 
-// A tile is { photo, png, placeholder }. `png` is the agent's file, whose text chunks hold the mix, version and weights.
+// A tile is { photo, png }. `png` is the agent's file, whose text chunks hold the mix, version and weights.
 
 const getSketchStem = (photo) => `${sanitizeFileName(photo.name.replace(/\.[^.]+$/, ""))}-sketch`;
 
@@ -26,22 +26,25 @@ export function createTileUpdater(container, removePhoto) {
     const row = cloneTemplate("tile");
     let shownPng;
     row.name.textContent = row.name.title = photo.name;
-    row.photo.src = photo.url;
-    row.photo.classList.toggle("pixelated", !photo.file);
-    // The agent reads formats that the browser cannot show.
-    row.photo.addEventListener("error", () => (row.photo.hidden = true));
+    for (const image of [row.photo, row.pendingPhoto]) {
+      image.src = photo.url;
+      image.classList.toggle("pixelated", !photo.file);
+      // The agent reads formats that the browser cannot show.
+      image.addEventListener("error", () => image.remove());
+    }
     row.sketch.alt = `Sketch of ${photo.name}`;
     row.download.ariaLabel = row.download.title = `Download the sketch of ${photo.name}`;
     row.download.addEventListener("click", () => saveFile(`${getSketchStem(photo)}.png`, new Blob([decodeBase64(shownPng)], { type: "image/png" })));
     row.remove.ariaLabel = row.remove.title = `Remove ${photo.name}`;
     row.remove.hidden = !photo.file;
     row.remove.addEventListener("click", () => removePhoto(photo));
-    function update({ png, placeholder }) {
+    function update({ png }) {
       if (png && png !== shownPng) row.sketch.src = formatPngUrl(png);
       shownPng = png;
       row.sketch.hidden = row.download.hidden = !png;
       row.element.classList.toggle("unreadable", Boolean(photo.error));
-      setMessage(row.message, png ? "" : photo.error || placeholder);
+      row.pendingPhoto.hidden = Boolean(png || photo.error);
+      setMessage(row.message, photo.error ?? "");
     }
     return { element: row.element, update };
   });
