@@ -18,11 +18,27 @@ func dialDirect(ctx context.Context, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-// NewDialer returns a dialer that connects through the HTTP CONNECT proxy at proxyURL, or directly if it is empty.
-// The URL has the form http[s]://[USER:PASSWORD@]HOST[:PORT].
+// dialFromEnvironment uses the proxy of HTTPS_PROXY, unless NO_PROXY covers address or it is a loopback address.
+func dialFromEnvironment(ctx context.Context, address string) (net.Conn, error) {
+	proxy, err := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: address}})
+	if err != nil {
+		return nil, err
+	}
+	if proxy == nil {
+		return dialDirect(ctx, address)
+	}
+	dial, err := NewDialer(proxy.String())
+	if err != nil {
+		return nil, fmt.Errorf("HTTPS_PROXY: %w", err)
+	}
+	return dial(ctx, address)
+}
+
+// NewDialer returns a dialer that connects through the HTTP CONNECT proxy at proxyURL, which has the form
+// http[s]://[USER:PASSWORD@]HOST[:PORT]. If it is empty, the variables HTTPS_PROXY and NO_PROXY select the proxy.
 func NewDialer(proxyURL string) (DialFunc, error) {
 	if proxyURL == "" {
-		return dialDirect, nil
+		return dialFromEnvironment, nil
 	}
 	proxy, err := url.Parse(proxyURL)
 	if err != nil || defaultProxyPorts[proxy.Scheme] == "" || proxy.Hostname() == "" {

@@ -11,7 +11,7 @@ import (
 )
 
 func addProxyFlag(command *cobra.Command) {
-	command.Flags().String("proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the coordinator nodes")
+	command.Flags().String("proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the coordinator nodes (default: HTTPS_PROXY and NO_PROXY)")
 }
 
 // getDialer returns the dialer that --proxy selects.

@@ -16,7 +16,7 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		Example: "  sketchmix coordinator run --home consortium/node-1",
 		Args:    cobra.NoArgs,
 	}
-	addProxyFlag(command)
+	proxyURL := command.Flags().String("proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the other nodes; HTTPS_PROXY is not used")
 	// Off by default, because it gives up promise 1 if this node's disk is older than it appears. See journal/identity.md.
 	skipRecoveryQuorum := command.Flags().Bool("skip-recovery-quorum", false,
 		"trust this node's disk instead of waiting for a peer that is lost for good; an older copy of the disk then loses acknowledged rounds")
@@ -24,6 +24,9 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		dial, err := getDialer(command)
 		if err != nil {
 			return err
+		}
+		if *proxyURL == "" {
+			dial = nil // A server's HTTPS_PROXY is meant for the Internet, and replication must not depend on it.
 		}
 		return coordinator.Run(command.Context(), coordinator.Config{
 			Home: getHome(command), Models: gan.GetModels(), Dial: dial, Logger: newLogger(command),
