@@ -3,7 +3,6 @@ package cli
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -50,15 +49,6 @@ func TestInvalidSettingsNameTheirSource(t *testing.T) {
 	t.Setenv("SKETCHMIX_WAIT", "forever")
 	_, err = parseSettings(t, "", "cluster", "status")
 	require.ErrorContains(t, err, "SKETCHMIX_WAIT")
-}
-
-func TestEveryCommandHasAnExampleAndReadsTheSettings(t *testing.T) {
-	for commands := newRootCommand().Commands(); len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
-		command := commands[0]
-		require.NotEmpty(t, command.Short, command.CommandPath())
-		require.True(t, strings.Contains(command.Example, command.CommandPath()), "%s has no example", command.CommandPath())
-		require.Nil(t, command.PersistentPreRunE, "%s hides applySettings", command.CommandPath())
-	}
 }
 
 func TestDayDuration(t *testing.T) {

@@ -50,6 +50,11 @@ func TestMixCompletesWithEveryMembersRow(t *testing.T) {
 	deltas, totalBytes := requester.readLedger()
 	require.Len(t, deltas, int(last.GetMix().GetStatus().GetMembers()[0].GetContributionCount()))
 	require.Equal(t, []string{"head"}, deltas[len(deltas)-1].GetTensors())
+	for _, delta := range deltas {
+		require.Equal(t, last.GetMix().GetSpec().GetNumber(), delta.GetMix())
+		require.Positive(t, delta.GetRound())
+		require.Positive(t, delta.GetSizeBytes())
+	}
 	require.GreaterOrEqual(t, totalBytes, sentBefore)
 	require.LessOrEqual(t, totalBytes, requester.getStatus().GetSentBytes())
 	for _, studio := range studios {

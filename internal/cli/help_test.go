@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+)
+
+func listCommands() (commands []*cobra.Command) {
+	commands = []*cobra.Command{newRootCommand()}
+	for i := 0; i < len(commands); i++ {
+		commands = append(commands, commands[i].Commands()...)
+	}
+	return commands
+}
+
+var (
+	// exampleCall matches the arguments of one call, up to a comment, a redirection, a pipe or the end of the line.
+	exampleCall  = regexp.MustCompile(`(?m)(?:^|\s)sketchmix((?: +(?:"[^"]*"|'[^']*'|[^\s#<>|&;"']+))+)`)
+	exampleToken = regexp.MustCompile(`"[^"]*"|'[^']*'|\S+`)
+)
+
+func TestEveryCommandHasHelpWithAValidExample(t *testing.T) {
+	for _, command := range listCommands() {
+		path := command.CommandPath()
+		var help strings.Builder
+		root := newRootCommand()
+		root.SetArgs(append(strings.Fields(path)[1:], "--help"))
+		root.SetOut(&help)
+		require.NoError(t, root.Execute(), path)
+		require.NotEmpty(t, command.Short, path)
+		require.Contains(t, command.Example, path, "%s has no example", path)
+		require.Contains(t, help.String(), command.Example)
+		require.True(t, command.PersistentPreRunE == nil || !command.HasParent(), "%s hides applySettings", path)
+
+		calls := exampleCall.FindAllStringSubmatch(strings.ReplaceAll(command.Example, "\\\n", ""), -1)
+		require.NotEmpty(t, calls, path)
+		for _, call := range calls {
+			arguments := exampleToken.FindAllString(call[1], -1)
+			for i, argument := range arguments {
+				arguments[i] = strings.Trim(argument, `"'`)
+			}
+			called, remaining, err := newRootCommand().Find(arguments)
+			require.NoError(t, err, call[0])
+			require.NoError(t, called.ParseFlags(remaining), call[0])
+			require.NoError(t, called.ValidateArgs(called.Flags().Args()), call[0])
+			require.NoError(t, called.ValidateRequiredFlags(), call[0])
+			require.False(t, called.HasSubCommands() && called.Flags().NArg() > 0, "unknown subcommand in %s", call[0])
+		}
+	}
+}
+
+// commandsWithoutData run a service, write files, or print only a confirmation. `scenario generate` prints nothing but JSON.
+var commandsWithoutData = []string{
+	"admin model register", "admin studio revoke",
+	"cluster add", "cluster backup", "cluster dashboard", "cluster init", "cluster monitor", "cluster remove", "cluster renew",
+	"cluster replace", "cluster restore", "coordinator run",
+	"dataset generate", "demo", "draw", "mix delete", "mix export", "scenario generate",
+	"studio account remove", "studio backup", "studio join", "studio model disable", "studio restore", "studio run", "studio share",
+	"studio worker revoke",
+}
+
+func TestEveryCommandThatPrintsDataHasJSON(t *testing.T) {
+	for _, command := range listCommands() {
+		name := strings.TrimPrefix(command.CommandPath(), "sketchmix ")
+		if !command.HasSubCommands() {
+			require.Equal(t, !slices.Contains(commandsWithoutData, name), command.Flag("json") != nil,
+				"command %q must either have --json or be in commandsWithoutData", name)
+		}
+	}
+}
