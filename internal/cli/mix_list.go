@@ -16,7 +16,7 @@ func newMixListCommand() *cobra.Command {
 	request := &apiv1.ListLocalMixesRequest{}
 	command := attachAgentQuery(&cobra.Command{
 		Use:     "list [TEXT]",
-		Short:   "List this studio's mixes, newest first; TEXT filters by ID, name or member",
+		Short:   "List this studio's mixes, newest first; TEXT filters by ID, name, designer or member",
 		Example: "  sketchmix mix list\n  sketchmix mix list coats --limit 10",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(call agentCall) error {

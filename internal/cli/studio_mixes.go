@@ -15,7 +15,7 @@ func newStudioMixesCommand() *cobra.Command {
 	request := &apiv1.ListLocalMixesRequest{IncludesForeign: true}
 	command := attachAgentQuery(&cobra.Command{
 		Use:     "mixes [TEXT]",
-		Short:   "List every mix that uses this studio's style, newest first; TEXT filters by ID, name or member",
+		Short:   "List every mix that uses this studio's style, newest first; TEXT filters by ID, name, designer or member",
 		Example: "  sketchmix studio mixes\n  sketchmix studio mixes studio-07 --limit 20",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(call agentCall) error {

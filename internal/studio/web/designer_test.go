@@ -132,7 +132,7 @@ func signInWithKey(page *browsertest.Page, host *testStudio) {
 func requestMix(page *browsertest.Page) {
 	page.Click("a", "New mix")
 	page.WaitForText(".partner:has(:disabled)", "Does not share with you")
-	page.PressKeys(kb.Tab + " " + kb.Tab + " " + kb.Tab + strings.Repeat(kb.PageUp, 2) + strings.Repeat(kb.ArrowLeft, 3))
+	page.PressKeys(kb.Tab + " " + kb.Tab + " " + kb.Tab + strings.Repeat(kb.PageUp, 2) + strings.Repeat(kb.ArrowLeft, 4))
 	page.WaitForText(".slider", "50%")
 	page.WaitForCount(".slider", "25%", 2)
 	page.PressKeys(strings.Repeat(kb.Tab, 3) + markup)

@@ -1,7 +1,7 @@
 // The blend: a bar of shares, and one slider per studio.
 
 import { cloneTemplate, createElement } from "../shared/dom.js";
-import { formatPercent } from "../shared/format.js";
+import { computePercentages } from "../shared/format.js";
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 
@@ -41,9 +41,10 @@ export function createBlendControl(container, members, { ownStudio, minShare = 0
   }
 
   function renderShares() {
-    sliders.forEach((slider, position) => {
-      slider.input.value = Math.round(100 * getShare(position));
-      slider.input.ariaValueText = slider.share.textContent = formatPercent(getShare(position));
+    computePercentages(members.map((_, position) => getShare(position))).forEach((percentage, position) => {
+      const slider = sliders[position];
+      slider.input.value = percentage;
+      slider.input.ariaValueText = slider.share.textContent = `${percentage}%`;
     });
     renderBlendBar(bar, members.map((member, position) => ({ index: member.index, weight: getShare(position) })));
   }

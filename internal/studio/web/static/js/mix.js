@@ -1,7 +1,7 @@
 // The page's view of a LocalMix.
 
 import { setText } from "../shared/dom.js";
-import { formatList, formatPercent } from "../shared/format.js";
+import { computePercentages, formatList } from "../shared/format.js";
 
 const STATE_LABELS = {
   queued: "Queued", running: "Learning", waiting: "Waiting", complete: "Ready", partial: "Ready, in part", failed: "Failed", cancelled: "Cancelled",
@@ -46,8 +46,8 @@ export function renderState(element, mix) {
 /** Lists the actual shares, which grow when a member is dropped. A failed mix keeps the requested ones. */
 export function formatShares(mix) {
   const members = mix.state === "failed" ? mix.members : mix.activeMembers;
-  const totalWeight = members.reduce((sum, member) => sum + member.weight, 0);
-  return members.map((member) => `${member.studio}\u00a0${formatPercent(member.weight / totalWeight)}`).join(" · ");
+  const percentages = computePercentages(members.map((member) => member.weight));
+  return members.map((member, position) => `${member.studio}\u00a0${percentages[position]}%`).join(" · ");
 }
 
 /** Throws the designer's version of the agent's refusal, which counts bytes. */
