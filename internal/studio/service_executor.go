@@ -74,7 +74,7 @@ func (s executorService) acquireWorkerTask(ctx context.Context, request *apiv1.A
 	}
 	var dataChanged <-chan struct{}
 	if response.DataVersion, dataChanged = s.catalog.watchDataVersion(); response.GetDataVersion() == request.GetDataVersion() {
-		response.Lease = s.broker.AcquireLease(ctx, getHolder(ctx), dataChanged)
+		response.Lease = s.broker.AcquireLease(ctx, getHolder(ctx), dataChanged, workerport.GetDisconnectSignal(ctx))
 	}
 	return response, nil
 }

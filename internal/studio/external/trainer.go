@@ -44,7 +44,7 @@ func (t *Trainer) getHolder() lease.Holder {
 // AcquireLease waits for a task on behalf of a process that draws photos of imageSize×imageSize pixels.
 func (t *Trainer) AcquireLease(ctx context.Context, imageSize uint32) *apiv1.Lease {
 	t.imageSize.Store(imageSize)
-	return t.broker.AcquireLease(ctx, t.getHolder(), nil)
+	return t.broker.AcquireLease(ctx, t.getHolder(), nil, nil)
 }
 
 // DescribeModel returns the model with the state of its trainer.

@@ -67,12 +67,13 @@ func NewBroker(addSlots func(queue string, count int), shutdown <-chan struct{})
 }
 
 // AcquireLease waits for a task of the holder's queue. It returns nil after PollTimeout, or once ctx or interrupt ends.
-func (b *Broker) AcquireLease(ctx context.Context, holder Holder, interrupt <-chan struct{}) *apiv1.Lease {
+// If disconnected is not nil, closing it loses the lease, also before the first heartbeat.
+func (b *Broker) AcquireLease(ctx context.Context, holder Holder, interrupt, disconnected <-chan struct{}) *apiv1.Lease {
 	b.changeSlotCount(holder, 1)
 	select {
 	case granted := <-b.getOffers(holder.Queue):
 		b.mutex.Lock()
-		granted.holder, b.leases[granted.task.Lease.GetId()] = holder, granted
+		granted.holder, granted.disconnected, b.leases[granted.task.Lease.GetId()] = holder, disconnected, granted
 		b.mutex.Unlock()
 		close(granted.started)
 		return granted.task.Lease

@@ -38,8 +38,9 @@ type outcome struct {
 type lease struct {
 	ctx  context.Context
 	task Task
-	// holder is set before started is closed.
+	// holder and disconnected are set before started is closed.
 	holder             Holder
+	disconnected       <-chan struct{}
 	started, ended     chan struct{}
 	heartbeats         chan *apiv1.GeneratorResult
 	outcomes           chan outcome
@@ -103,6 +104,8 @@ func (l *lease) waitForOutcome(shutdown <-chan struct{}) outcome {
 			}
 		case result := <-l.outcomes:
 			return result
+		case <-l.disconnected:
+			return outcome{err: newLossError(l.holder, "disconnected")}
 		case <-heartbeatTimer.C:
 			return outcome{err: newLossError(l.holder, fmt.Sprintf("sent no heartbeat for %s", HeartbeatTimeout))}
 		case <-progressTimer.C:

@@ -217,3 +217,14 @@ func TestAnySequenceKeepsLimitsWastesNoResourceAndDrains(t *testing.T) {
 		require.Zero(t, state.scheduler.EstimateBacklog(state.now))
 	})
 }
+
+func TestJobWaitsForASlotOfItsOwnPool(t *testing.T) {
+	scheduler := New(1)
+	external, builtIn := &Job{Kind: KindRound, Mix: 1, Pool: "external", EstimatedDeltaBytes: largeBytes}, &Job{Kind: KindRound, Mix: 2}
+	queueJobs(scheduler, external, builtIn)
+	require.Same(t, builtIn, runNextJob(t, scheduler, startTime, 0))
+	require.Zero(t, scheduler.EstimateBacklog(startTime))
+	scheduler.AddSlots("external", 1)
+	require.Positive(t, scheduler.EstimateBacklog(startTime))
+	require.Same(t, external, runNextJob(t, scheduler, startTime, 0))
+}

@@ -53,15 +53,19 @@ func (l *Listener) NewToken(studio string) pki.WorkerToken {
 	return l.identity.NewWorkerToken(studio, hosts)
 }
 
-type (
-	connectionKey struct{}
-	workerKey     struct{}
-)
+type connectionKey struct{}
 
 // GetWorkerName returns the worker that made a request, or "" for a request that came through another listener.
 func GetWorkerName(ctx context.Context) string {
-	name, _ := ctx.Value(workerKey{}).(string)
-	return name
+	if connection, isWorker := ctx.Value(connectionKey{}).(*connectionState); isWorker {
+		return connection.workerName
+	}
+	return ""
+}
+
+// GetDisconnectSignal returns a channel that is closed with the connection of a worker's request.
+func GetDisconnectSignal(ctx context.Context) <-chan struct{} {
+	return ctx.Value(connectionKey{}).(*connectionState).closed
 }
 
 // Serve passes the requests of the registry's workers to handler until ctx ends.
@@ -70,14 +74,16 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 	getTCPConnection := func(connection net.Conn) net.Conn { return connection.(*tls.Conn).NetConn() }
 	server := &http.Server{
 		Handler: requireWorker(registry, handler), TLSConfig: l.identity.GetWorkerTLS(),
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, HTTP2: &http.HTTP2Config{SendPingTimeout: 30 * time.Second},
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
+		// One connection carries all calls of a worker, at most 2 for each of its 1,024 slots.
+		HTTP2:    &http.HTTP2Config{SendPingTimeout: 30 * time.Second, MaxConcurrentStreams: 4096},
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, getTCPConnection(connection))
+			return context.WithValue(ctx, connectionKey{}, registry.addConnection(getTCPConnection(connection)))
 		},
 		ConnState: func(connection net.Conn, state http.ConnState) {
-			if state == http.StateNew || state == http.StateClosed {
-				registry.setConnectionOpen(getTCPConnection(connection), state == http.StateNew)
+			if state == http.StateClosed {
+				registry.removeConnection(getTCPConnection(connection))
 			}
 		},
 	}
@@ -92,12 +98,11 @@ func requireWorker(registry *Registry, next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		identity, _ := pki.GetIdentity(request.TLS) // The handshake requires a certificate.
-		name := registry.admitConnection(request.Context().Value(connectionKey{}).(net.Conn), identity.KeyFingerprint)
-		if name == "" {
+		if !registry.admitConnection(request.Context().Value(connectionKey{}).(*connectionState), identity.KeyFingerprint) {
 			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated,
 				errors.New("the token is revoked; the studio's owner creates a new one with `sketchmix studio worker add`")))
 			return
 		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), workerKey{}, name)))
+		next.ServeHTTP(writer, request)
 	})
 }

@@ -39,8 +39,14 @@ type Registry struct {
 
 	mutex   sync.Mutex // guards the fields below
 	records []record
-	// connections holds each open connection, with its worker's name once it has made a request.
-	connections map[net.Conn]string
+	// connections holds each open TCP connection.
+	connections map[net.Conn]*connectionState
+}
+
+type connectionState struct {
+	// workerName is set by the first admitted request, and does not change afterwards.
+	workerName string
+	closed     chan struct{}
 }
 
 // OpenRegistry reads the workers of home.
@@ -57,7 +63,7 @@ func OpenRegistry(home string) (*Registry, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &Registry{path: path, records: stored.Workers, connections: map[net.Conn]string{}}, nil
+	return &Registry{path: path, records: stored.Workers, connections: map[net.Conn]*connectionState{}}, nil
 }
 
 // ListNames returns the workers in order of creation.
@@ -97,35 +103,37 @@ func (r *Registry) RevokeWorker(name string) error {
 	if err := r.replaceRecords(slices.Delete(slices.Clone(r.records), index, index+1)); err != nil {
 		return err
 	}
-	for connection, owner := range r.connections {
-		if owner == name {
+	for connection, state := range r.connections {
+		if state.workerName == name {
 			_ = connection.Close() // It fails only if the connection is closed already.
 		}
 	}
 	return nil
 }
 
-// admitConnection returns the worker that has the key, or "". RevokeWorker closes an admitted connection.
-func (r *Registry) admitConnection(connection net.Conn, keyFingerprint []byte) string {
+// admitConnection reports whether a worker has the key. If so, it names the connection, and RevokeWorker will close it.
+func (r *Registry) admitConnection(connection *connectionState, keyFingerprint []byte) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, worker := range r.records {
-		if _, isOpen := r.connections[connection]; isOpen && bytes.Equal(worker.KeyFingerprint, keyFingerprint) {
-			r.connections[connection] = worker.Name
-			return worker.Name
-		}
+	index := slices.IndexFunc(r.records, func(worker record) bool { return bytes.Equal(worker.KeyFingerprint, keyFingerprint) })
+	if index >= 0 && connection.workerName == "" {
+		connection.workerName = r.records[index].Name
 	}
-	return ""
+	return index >= 0
 }
 
-func (r *Registry) setConnectionOpen(connection net.Conn, isOpen bool) {
+func (r *Registry) addConnection(connection net.Conn) *connectionState {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isOpen {
-		r.connections[connection] = ""
-	} else {
-		delete(r.connections, connection)
-	}
+	r.connections[connection] = &connectionState{closed: make(chan struct{})}
+	return r.connections[connection]
+}
+
+func (r *Registry) removeConnection(connection net.Conn) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	close(r.connections[connection].closed)
+	delete(r.connections, connection)
 }
 
 func (r *Registry) findIndex(name string) int {

@@ -1,0 +1,120 @@
+package studio
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/safetensors"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+)
+
+const externalModelName = "external-model"
+
+// startExternalMix returns two studios that have enabled the external model, and no trainer. The first requested "coats".
+func startExternalMix(t *testing.T) (requester, member *testStudio) {
+	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
+	startAgents(studios...)
+	request := newCreateRequest("coats", "b")
+	request.Model = externalModelName
+	_, err := studios[0].api.CreateMix(studios[0].ctx, connect.NewRequest(request))
+	require.ErrorContains(t, err, "studio model enable")
+	for _, studio := range studios {
+		callAgent(studio, studio.api.EnableModel, &apiv1.ModelSelector{Name: externalModelName})
+	}
+	callAgent(studios[0], studios[0].api.CreateMix, request)
+	return studios[0], studios[1]
+}
+
+func (s *testStudio) openExecutorClient(token string) apiv1connect.ExecutorServiceClient {
+	addToken := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			request.Header().Set("Authorization", "Bearer "+strings.TrimSpace(token))
+			return next(ctx, request)
+		}
+	})
+	return apiv1connect.NewExecutorServiceClient(http.DefaultClient, s.agent.GetURL(), connect.WithInterceptors(addToken))
+}
+
+// completeExternalTask waits for a task and completes it. A round sets its tensor to the studio's row value, and a
+// generator holds the task's tensors. A non-empty failure fails the task instead.
+func (s *testStudio) completeExternalTask(failure string) {
+	token, err := os.ReadFile(agentclient.GetOwnerTokenPath(s.config.Home))
+	require.NoError(s.t, err)
+	executors := s.openExecutorClient(string(token))
+	var granted *apiv1.Lease
+	for granted == nil {
+		granted = callAgent(s, executors.AcquireTask, &apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}).GetLease()
+	}
+	report := &apiv1.CompleteTaskRequest{LeaseId: granted.GetId(), Error: failure}
+	if granted.GetTask().GetRound() != nil {
+		trained := model.NamedTensor{Name: granted.GetTrainableTensors()[0], Shape: []int{8}, Values: slices.Repeat([]float32{s.trainer.rowValue}, 8)}
+		report.Tensors, err = safetensors.EncodeTensors([]model.NamedTensor{trained}, nil)
+		require.NoError(s.t, err)
+	} else {
+		report.Result = &apiv1.TrainingResult{Generator: &apiv1.GeneratorResult{Generator: granted.GetTensors(), Styles: []*apiv1.StyleResult{{}, {}}}}
+	}
+	callAgent(s, executors.CompleteTask, report)
+}
+
+func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
+	requester, member := startExternalMix(t)
+	requester.stopAgent()
+	requester.startAgent()
+	requester.waitForMix("coats", "names the missing trainer", func(mix *apiv1.LocalMix) bool {
+		return strings.Contains(mix.GetExplanation(), "No trainer of model external-model is attached at a")
+	})
+	requester.createMix("built-in", "b")
+	requester.requireFinalState("built-in", stateComplete)
+
+	for range testRoundCount {
+		requester.completeExternalTask("")
+		member.completeExternalTask("")
+	}
+	requester.completeExternalTask("")
+	requester.requireFinalState("coats", stateComplete)
+	exported := callAgent(requester, requester.api.ExportGenerator, &apiv1.MixSelector{Mix: "coats"}).GetSafetensors()
+	require.Contains(t, string(exported), `"sketchmix_mix_id":"coats"`)
+	tensors, err := safetensors.DecodeTensors(exported)
+	require.NoError(t, err)
+	require.InDelta(t, 1.5, tensors[0].Values[0], 0.05)
+	require.InDeltaSlice(t, []float32{1, 2}, tensors[1].Values[7:9], 0.05)
+}
+
+func TestDisablingAModelLeavesItsMixes(t *testing.T) {
+	requester, member := startExternalMix(t)
+	member.completeExternalTask("")
+	callAgent(member, member.api.DisableModel, &apiv1.ModelSelector{Name: externalModelName})
+	status := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus()
+	require.Contains(t, status.GetMembers()[1].GetDropReason(), "disabled")
+	member.stopAgent()
+	member.startAgent()
+	require.Equal(t, []string{testModelName}, member.getStatus().GetModels())
+}
+
+func TestTrainerErrorTextStaysInTheStudio(t *testing.T) {
+	requester, member := startExternalMix(t)
+	for range maxAttemptCount {
+		member.completeExternalTask("cannot read unreleased-collection.png")
+	}
+	reason := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus().GetMembers()[1].GetDropReason()
+	require.Contains(t, reason, "the external trainer failed")
+	require.NotContains(t, reason, "unreleased")
+}
+
+func TestDesignerCannotActAsATrainer(t *testing.T) {
+	studio, _ := startExternalMix(t)
+	executors := studio.openExecutorClient(callAgent(studio, studio.api.AddAccount, &apiv1.Account{Name: "maria"}).GetToken())
+	_, err := executors.AcquireTask(studio.ctx, connect.NewRequest(&apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}))
+	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
+}

@@ -1,0 +1,200 @@
+package studio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/sim/process"
+	"github.com/sketchmix/sketchmix/internal/studio/worker"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// testWorker is a worker of one slot that trains as its studio's own trainer would.
+type testWorker struct {
+	name    string
+	studio  *testStudio
+	config  worker.Config
+	trainer *fakeTrainer
+	pairs   atomic.Pointer[dataset.Pairs]
+	stop    context.CancelFunc
+	result  chan error
+}
+
+// startStudiosWithWorkerPort starts two agents, and returns the first, which prefers its workers unless configure changes that.
+func startStudiosWithWorkerPort(t *testing.T, configure func(*testStudio)) *testStudio {
+	_, studios := enrollStudios(t, 2)
+	ports, err := process.ReservePortBlock()
+	require.NoError(t, err)
+	t.Cleanup(ports.Release)
+	studios[0].config.WorkerListenAddress, studios[0].config.SharesSlots = process.FormatLoopbackAddress(ports.Ports[0]), true
+	if configure != nil {
+		configure(studios[0])
+	}
+	startAgents(studios...)
+	return studios[0]
+}
+
+func (s *testStudio) addWorker(name string) *testWorker {
+	token, err := pki.ParseWorkerToken(callAgent(s, s.api.AddWorker, &apiv1.WorkerSelector{Name: name}).GetToken())
+	require.NoError(s.t, err)
+	added := &testWorker{name: name, studio: s, trainer: &fakeTrainer{rowValue: s.trainer.rowValue}}
+	trained := s.config.Models[0]
+	trained.NewTrainer = func(pairs *dataset.Pairs) (training.Trainer, error) {
+		added.pairs.Store(pairs)
+		return added.trainer, nil
+	}
+	added.config = worker.Config{Token: token, Addresses: token.GetAddresses(), Models: []Model{trained}, SlotCount: 1, Logger: s.config.Logger}
+	return added
+}
+
+func (w *testWorker) startWorker() {
+	var ctx context.Context
+	ctx, w.stop = context.WithCancel(w.studio.ctx)
+	w.result = make(chan error, 1)
+	go func() {
+		w.result <- worker.Run(ctx, w.config)
+		close(w.result)
+	}()
+	w.studio.t.Cleanup(func() {
+		w.stop()
+		require.NoError(w.studio.t, <-w.result)
+	})
+}
+
+func (w *testWorker) getStatus() *apiv1.Worker {
+	for _, status := range callAgent(w.studio, w.studio.api.ListWorkers, &apiv1.ListWorkersRequest{}).GetWorkers() {
+		if status.GetName() == w.name {
+			return status
+		}
+	}
+	return nil
+}
+
+func (w *testWorker) waitUntilOnline() {
+	waitUntil(w.studio.t, w.name+" is online", func() bool { return w.getStatus().GetSlotCount() == 1 })
+}
+
+// holdTask makes the worker take a round of a new mix and never finish it.
+func (w *testWorker) holdTask(mixID string) {
+	blocker := newBarrier()
+	w.trainer.roundHook = func(ctx context.Context, _ *apiv1.RoundTask, _ *apiv1.RoundResult) error {
+		return blocker.waitUntilOpen(ctx)
+	}
+	w.startWorker()
+	w.waitUntilOnline()
+	w.studio.createMix(mixID, "b")
+	blocker.waitUntilReached(w.studio.t)
+}
+
+func TestWorkerAddsASlot(t *testing.T) {
+	var blocker *barrier
+	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) { studio.config.SharesSlots, blocker = false, studio.blockRounds(0) })
+	studio.createMix("blocked", "b")
+	blocker.waitUntilReached(t)
+	studio.createMix("next", "b")
+	desk := studio.addWorker("desk")
+	desk.startWorker()
+	studio.requireGenerator("next", "a", "b")
+	require.EqualValues(t, testRoundCount+1, desk.getStatus().GetTasks().GetCompletedCount())
+}
+
+func TestStoppedWorkerCostsOnlyItsTask(t *testing.T) {
+	studio := startStudiosWithWorkerPort(t, nil)
+	desk := studio.addWorker("desk")
+	desk.holdTask("coats")
+	desk.stop()
+	require.Zero(t, studio.requireFinalState("coats", stateComplete).GetMix().GetStatus().GetRefusedRoundCount())
+	require.EqualValues(t, 1, desk.getStatus().GetTasks().GetLostCount())
+	tasks, _ := studio.trainer.getTasks()
+	require.Len(t, tasks, testRoundCount)
+}
+
+func TestRevocationCutsOnlyThatWorker(t *testing.T) {
+	studio := startStudiosWithWorkerPort(t, nil)
+	revoked, other := studio.addWorker("revoked"), studio.addWorker("other")
+	revoked.holdTask("coats")
+	other.startWorker()
+	other.waitUntilOnline()
+	callAgent(studio, studio.api.RevokeWorker, &apiv1.WorkerSelector{Name: "revoked"})
+	require.ErrorContains(t, <-revoked.result, "the token is revoked")
+	studio.requireGenerator("coats", "a", "b")
+	require.NotZero(t, other.getStatus().GetTasks().GetCompletedCount())
+
+	studio.stopAgent()
+	studio.startAgent()
+	other.waitUntilOnline()
+	revoked.pairs.Store(nil)
+	revoked.startWorker()
+	require.ErrorContains(t, <-revoked.result, "the token is revoked")
+	require.Nil(t, revoked.pairs.Load())
+}
+
+func TestFaultyWorkersChangeNoResult(t *testing.T) {
+	studio := startStudiosWithWorkerPort(t, nil)
+	var workers []*testWorker
+	for i, corruptResult := range []func(*apiv1.RoundResult) error{
+		func(*apiv1.RoundResult) error { return errors.New("out of memory") },
+		func(result *apiv1.RoundResult) error { result.Weights[0] = float32(math.NaN()); return nil },
+		func(result *apiv1.RoundResult) error { result.Weights = result.Weights[1:]; return nil },
+	} {
+		faulty := studio.addWorker(fmt.Sprint("desk-", i))
+		faulty.trainer.roundHook = func(_ context.Context, _ *apiv1.RoundTask, result *apiv1.RoundResult) error {
+			return corruptResult(result)
+		}
+		faulty.trainer.generatorHook = func(_ context.Context, _ *apiv1.GeneratorTask, result *apiv1.GeneratorResult) error {
+			result.Generator = nil
+			return nil
+		}
+		faulty.startWorker()
+		faulty.waitUntilOnline()
+		workers = append(workers, faulty)
+	}
+	studio.createMix("coats", "b")
+	studio.requireFinalState("coats", stateComplete)
+	studio.requireGenerator("coats", "a", "b")
+	for _, faulty := range workers {
+		tasks, _ := faulty.trainer.getTasks()
+		require.NotEmpty(t, tasks, faulty.name)
+	}
+}
+
+func TestWorkerFollowsTheDataSet(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "pairs")
+	writePairs := func(pairCount int) {
+		require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(pairCount, testImageSize)))
+	}
+	writePairs(dataset.MinPairCount)
+	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) { studio.config.DrawnData, studio.config.DataDirectory = nil, directory })
+	desk := studio.addWorker("desk")
+	desk.config.Models[0].ImageSize = 128 // The data set then takes two pages.
+	desk.startWorker()
+	desk.waitUntilOnline()
+	writePairs(dataset.MinPairCount + 1)
+	waitUntil(t, "the worker has the new pair", func() bool { return desk.pairs.Load().GetCount() == dataset.MinPairCount+1 })
+	expected, _, err := dataset.Load(studio.ctx, directory, 128)
+	require.NoError(t, err)
+	require.Equal(t, expected, desk.pairs.Load())
+}
+
+func TestWorkerOfAnotherReleaseIsRefused(t *testing.T) {
+	studio := startStudiosWithWorkerPort(t, nil)
+	desk := studio.addWorker("desk")
+	desk.config.Models[0].Definition = newTestModel(t, testModelName, time.Minute)
+	desk.startWorker()
+	require.ErrorContains(t, <-desk.result, "install the agent's release")
+	_, err := studio.api.AddWorker(studio.ctx, connect.NewRequest(&apiv1.WorkerSelector{Name: "desk"}))
+	require.ErrorContains(t, err, "revoke it first")
+}
