@@ -92,6 +92,21 @@ adversarial rounds, and Go also runs the delta codec and the held-out measure.
 NEON passes the same comparisons with the Go reference under `GOARCH=arm64 go test -exec qemu-aarch64 ./internal/nn/...`.
 Its speed is unmeasured. The Go reference, which an x86 processor without AVX2 would run, takes 73 ms per style step.
 
+## Pooling over many regions
+
+A revision of the method pools the whole batch over 48 regions in the first trunk layer and 16 in the second. Dense pooling
+then took 47% of a style step, at half of the FMA peak. Strip lengths from 8 to 136 pixels and a wider tile changed nothing.
+
+A pixel of one image lies in 7.7 of the 48 regions on average, but a vector of 16 images is nonzero in 43% of them, and a run
+of 4 vectors in 57%. So skipping zero vectors could at best have halved the work. `nn.MomentPool` instead transposes one row
+at a time so that 16 channels are in the lanes, and visits a list of the nonzero weights. The list is built once per batch.
+
+| Sparse against dense pooling, on a draft of that revision | AVX-512 | AVX2 |
+|---|---|---|
+| Style steps of 3 members on one batch | 0.701 | 0.631 |
+| Style step of 1 member | 0.780 | |
+| Head step, which uses the list only once | 0.882 | 0.937 |
+
 ## What remains
 
 | Part of a 16-to-16 convolution, tensors in L2 | Best time | Floor |

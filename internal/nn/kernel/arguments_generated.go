@@ -90,3 +90,23 @@ type transposeArguments struct {
 	scale       unsafe.Pointer
 	offsetBytes int
 }
+
+type sparseArguments struct {
+	samples     unsafe.Pointer
+	gradients   unsafe.Pointer
+	groupCounts unsafe.Pointer
+	offsets     unsafe.Pointer
+	weights     unsafe.Pointer
+	moments     unsafe.Pointer
+	slope       unsafe.Pointer
+	regionCount int
+}
+
+type compressArguments struct {
+	vectors     unsafe.Pointer
+	laneOffsets unsafe.Pointer
+	offsets     unsafe.Pointer
+	weights     unsafe.Pointer
+	vectorCount int
+	entryCount  int
+}

@@ -113,6 +113,8 @@ type instructionSet struct {
 	transformInput, transformGradient, transformOutput routine
 	multiplyPoints, correlatePoints                    routine
 	gatherBytes, gatherFloats, scatterAdd              routine
+	sumSparse, spreadSparse, compress                  routine
+	hasCompress                                        bool
 	elementwise                                        [elementwiseKindCount]routine
 }
 

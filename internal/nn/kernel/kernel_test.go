@@ -104,6 +104,20 @@ var kernelCalls = map[string]func(c *testCase){
 		results, leftStride, rightStride := c.createMatrix(len(lefts), len(rights))
 		Correlate(results, leftStride, rightStride, lefts, rights, c.shape)
 	},
+	"SparseMasks": func(c *testCase) {
+		masks := c.createOperands(1 + c.random.IntN(6))
+		for _, mask := range masks {
+			threshold := 2*c.random.Float32() - 0.8
+			for i, value := range Flatten(mask) {
+				Flatten(mask)[i] = max(value-threshold, 0) * []float32{1, -1}[i%2]
+			}
+		}
+		var sparse SparseMasks
+		sparse.SetMasks(masks, c.shape)
+		row, sampleCount, momentCount := c.random.IntN(c.shape.RowCount), c.shape.ColumnCount*LaneCount, 2*(1+c.random.IntN(len(masks)))
+		sparse.AddMoments(c.createVectors(momentCount + 1)[:momentCount], c.createVectors(sampleCount), row, -0.5)
+		sparse.AddGradients(c.createVectors(sampleCount+1), c.createVectors(momentCount), c.createVectors(sampleCount), row, -0.5)
+	},
 	"GatherBytes": func(c *testCase) {
 		var images [LaneCount][]uint8
 		for i, image := range c.createImages() {

@@ -12,53 +12,59 @@ var instructionSetAVX512 = instructionSet{
 	correlateTiles:    []tile{{4, 4, 8}, {1, 8, 9}, {8, 1, 10}, {1, 1, 11}},
 	addLaneSums:       12,
 	poolBackward:      13,
-	gatherBytes:       14,
-	gatherFloats:      15,
-	scatterAdd:        16,
-	transformInput:    17,
-	transformGradient: 18,
-	transformOutput:   19,
-	multiplyPoints:    20,
-	correlatePoints:   21,
+	sumSparse:         14,
+	spreadSparse:      15,
+	compress:          16,
+	hasCompress:       true,
+	gatherBytes:       17,
+	gatherFloats:      18,
+	scatterAdd:        19,
+	transformInput:    20,
+	transformGradient: 21,
+	transformOutput:   22,
+	multiplyPoints:    23,
+	correlatePoints:   24,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           22,
-		rampKind:              23,
-		productKind:           24,
-		momentsKind:           25,
-		activateKind:          26,
-		activateBackwardKind:  27,
-		deviationKind:         28,
-		deviationBackwardKind: 29,
-		adamKind:              30,
+		combineKind:           25,
+		rampKind:              26,
+		productKind:           27,
+		momentsKind:           28,
+		activateKind:          29,
+		activateBackwardKind:  30,
+		deviationKind:         31,
+		deviationBackwardKind: 32,
+		adamKind:              33,
 	},
 }
 
 var instructionSetAVX2 = instructionSet{
 	name:              "AVX2",
 	laneCount:         8,
-	multiplyTiles:     []tile{{3, 4, 31}, {2, 4, 32}, {1, 8, 33}, {4, 1, 34}, {1, 1, 35}},
-	poolTiles:         []tile{{4, 1, 36}, {1, 1, 37}},
-	correlateTiles:    []tile{{3, 4, 38}, {2, 4, 39}, {1, 8, 40}, {8, 1, 41}, {1, 1, 42}},
-	addLaneSums:       43,
-	poolBackward:      44,
-	gatherBytes:       45,
-	gatherFloats:      46,
-	scatterAdd:        47,
-	transformInput:    48,
-	transformGradient: 49,
-	transformOutput:   50,
-	multiplyPoints:    51,
-	correlatePoints:   52,
+	multiplyTiles:     []tile{{3, 4, 34}, {2, 4, 35}, {1, 8, 36}, {4, 1, 37}, {1, 1, 38}},
+	poolTiles:         []tile{{4, 1, 39}, {1, 1, 40}},
+	correlateTiles:    []tile{{3, 4, 41}, {2, 4, 42}, {1, 8, 43}, {8, 1, 44}, {1, 1, 45}},
+	addLaneSums:       46,
+	poolBackward:      47,
+	sumSparse:         48,
+	spreadSparse:      49,
+	gatherBytes:       50,
+	gatherFloats:      51,
+	scatterAdd:        52,
+	transformInput:    53,
+	transformGradient: 54,
+	transformOutput:   55,
+	multiplyPoints:    56,
+	correlatePoints:   57,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           53,
-		rampKind:              54,
-		productKind:           55,
-		momentsKind:           56,
-		activateKind:          57,
-		activateBackwardKind:  58,
-		deviationKind:         59,
-		deviationBackwardKind: 60,
-		adamKind:              61,
+		combineKind:           58,
+		rampKind:              59,
+		productKind:           60,
+		momentsKind:           61,
+		activateKind:          62,
+		activateBackwardKind:  63,
+		deviationKind:         64,
+		deviationBackwardKind: 65,
+		adamKind:              66,
 	},
 }
 
@@ -93,100 +99,110 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 13:
 		poolBackwardAVX512(arguments)
 	case 14:
-		gatherBytesAVX512(arguments)
+		sumSparseAVX512(arguments)
 	case 15:
-		gatherFloatsAVX512(arguments)
+		spreadSparseAVX512(arguments)
 	case 16:
-		scatterAddAVX512(arguments)
+		compressAVX512(arguments)
 	case 17:
-		transformInputAVX512(arguments)
+		gatherBytesAVX512(arguments)
 	case 18:
-		transformGradientAVX512(arguments)
+		gatherFloatsAVX512(arguments)
 	case 19:
-		transformOutputAVX512(arguments)
+		scatterAddAVX512(arguments)
 	case 20:
-		multiplyPointsAVX512(arguments)
+		transformInputAVX512(arguments)
 	case 21:
-		correlatePointsAVX512(arguments)
+		transformGradientAVX512(arguments)
 	case 22:
-		combineAVX512(arguments)
+		transformOutputAVX512(arguments)
 	case 23:
-		rampAVX512(arguments)
+		multiplyPointsAVX512(arguments)
 	case 24:
-		productAVX512(arguments)
+		correlatePointsAVX512(arguments)
 	case 25:
-		momentsAVX512(arguments)
+		combineAVX512(arguments)
 	case 26:
-		activateAVX512(arguments)
+		rampAVX512(arguments)
 	case 27:
-		activateBackwardAVX512(arguments)
+		productAVX512(arguments)
 	case 28:
-		deviationAVX512(arguments)
+		momentsAVX512(arguments)
 	case 29:
-		deviationBackwardAVX512(arguments)
+		activateAVX512(arguments)
 	case 30:
-		adamAVX512(arguments)
+		activateBackwardAVX512(arguments)
 	case 31:
-		multiply3x4AVX2(arguments)
+		deviationAVX512(arguments)
 	case 32:
-		multiply2x4AVX2(arguments)
+		deviationBackwardAVX512(arguments)
 	case 33:
-		multiply1x8AVX2(arguments)
+		adamAVX512(arguments)
 	case 34:
-		multiply4x1AVX2(arguments)
+		multiply3x4AVX2(arguments)
 	case 35:
-		multiply1x1AVX2(arguments)
+		multiply2x4AVX2(arguments)
 	case 36:
-		pool4x1AVX2(arguments)
+		multiply1x8AVX2(arguments)
 	case 37:
-		pool1x1AVX2(arguments)
+		multiply4x1AVX2(arguments)
 	case 38:
-		correlate3x4AVX2(arguments)
+		multiply1x1AVX2(arguments)
 	case 39:
-		correlate2x4AVX2(arguments)
+		pool4x1AVX2(arguments)
 	case 40:
-		correlate1x8AVX2(arguments)
+		pool1x1AVX2(arguments)
 	case 41:
-		correlate8x1AVX2(arguments)
+		correlate3x4AVX2(arguments)
 	case 42:
-		correlate1x1AVX2(arguments)
+		correlate2x4AVX2(arguments)
 	case 43:
-		addLaneSumsAVX2(arguments)
+		correlate1x8AVX2(arguments)
 	case 44:
-		poolBackwardAVX2(arguments)
+		correlate8x1AVX2(arguments)
 	case 45:
-		gatherBytesAVX2(arguments)
+		correlate1x1AVX2(arguments)
 	case 46:
-		gatherFloatsAVX2(arguments)
+		addLaneSumsAVX2(arguments)
 	case 47:
-		scatterAddAVX2(arguments)
+		poolBackwardAVX2(arguments)
 	case 48:
-		transformInputAVX2(arguments)
+		sumSparseAVX2(arguments)
 	case 49:
-		transformGradientAVX2(arguments)
+		spreadSparseAVX2(arguments)
 	case 50:
-		transformOutputAVX2(arguments)
+		gatherBytesAVX2(arguments)
 	case 51:
-		multiplyPointsAVX2(arguments)
+		gatherFloatsAVX2(arguments)
 	case 52:
-		correlatePointsAVX2(arguments)
+		scatterAddAVX2(arguments)
 	case 53:
-		combineAVX2(arguments)
+		transformInputAVX2(arguments)
 	case 54:
-		rampAVX2(arguments)
+		transformGradientAVX2(arguments)
 	case 55:
-		productAVX2(arguments)
+		transformOutputAVX2(arguments)
 	case 56:
-		momentsAVX2(arguments)
+		multiplyPointsAVX2(arguments)
 	case 57:
-		activateAVX2(arguments)
+		correlatePointsAVX2(arguments)
 	case 58:
-		activateBackwardAVX2(arguments)
+		combineAVX2(arguments)
 	case 59:
-		deviationAVX2(arguments)
+		rampAVX2(arguments)
 	case 60:
-		deviationBackwardAVX2(arguments)
+		productAVX2(arguments)
 	case 61:
+		momentsAVX2(arguments)
+	case 62:
+		activateAVX2(arguments)
+	case 63:
+		activateBackwardAVX2(arguments)
+	case 64:
+		deviationAVX2(arguments)
+	case 65:
+		deviationBackwardAVX2(arguments)
+	case 66:
 		adamAVX2(arguments)
 	}
 }
@@ -232,6 +248,15 @@ func addLaneSumsAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func poolBackwardAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func sumSparseAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func spreadSparseAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func compressAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func gatherBytesAVX512(arguments unsafe.Pointer)
@@ -325,6 +350,12 @@ func addLaneSumsAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func poolBackwardAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func sumSparseAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func spreadSparseAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func gatherBytesAVX2(arguments unsafe.Pointer)

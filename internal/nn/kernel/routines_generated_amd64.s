@@ -1224,6 +1224,189 @@ label2:
 	VZEROUPPER
 	RET
 
+// func sumSparseAVX512(arguments *byte)
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·sumSparseAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), BX
+	MOVQ         16(AX), CX
+	MOVQ         24(AX), DX
+	MOVQ         32(AX), SI
+	MOVQ         40(AX), DI
+	MOVQ         48(AX), R8
+	VBROADCASTSS (R8), Z0
+	MOVQ         56(AX), R9
+
+label1:
+	MOVL   (CX), R10
+	CMPQ   R10, $+1
+	JL     label3
+	VXORPS Z4, Z4, Z4
+	VXORPS Z5, Z5, Z5
+	VXORPS Z6, Z6, Z6
+	VXORPS Z7, Z7, Z7
+
+label2:
+	MOVL         (DX), R8
+	VBROADCASTSS (SI), Z1
+	VMOVUPS      (BX)(R8*1), Z2
+	VMULPS       Z0, Z2, Z3
+	VMAXPS       Z2, Z3, Z3
+	VMULPS       Z3, Z1, Z1
+	VADDPS       Z1, Z4, Z4
+	VFMADD231PS  Z3, Z1, Z5
+	MOVL         4(DX), R8
+	VBROADCASTSS 4(SI), Z1
+	VMOVUPS      (BX)(R8*1), Z2
+	VMULPS       Z0, Z2, Z3
+	VMAXPS       Z2, Z3, Z3
+	VMULPS       Z3, Z1, Z1
+	VADDPS       Z1, Z6, Z6
+	VFMADD231PS  Z3, Z1, Z7
+	MOVL         8(DX), R8
+	VBROADCASTSS 8(SI), Z1
+	VMOVUPS      (BX)(R8*1), Z2
+	VMULPS       Z0, Z2, Z3
+	VMAXPS       Z2, Z3, Z3
+	VMULPS       Z3, Z1, Z1
+	VADDPS       Z1, Z4, Z4
+	VFMADD231PS  Z3, Z1, Z5
+	MOVL         12(DX), R8
+	VBROADCASTSS 12(SI), Z1
+	VMOVUPS      (BX)(R8*1), Z2
+	VMULPS       Z0, Z2, Z3
+	VMAXPS       Z2, Z3, Z3
+	VMULPS       Z3, Z1, Z1
+	VADDPS       Z1, Z6, Z6
+	VFMADD231PS  Z3, Z1, Z7
+	ADDQ         $+16, DX
+	ADDQ         $+16, SI
+	DECQ         R10
+	JNZ          label2
+	VMOVUPS      (DI), Z2
+	VADDPS       Z6, Z4, Z4
+	VADDPS       Z4, Z2, Z2
+	VMOVUPS      Z2, (DI)
+	VMOVUPS      64(DI), Z2
+	VADDPS       Z7, Z5, Z5
+	VADDPS       Z5, Z2, Z2
+	VMOVUPS      Z2, 64(DI)
+
+label3:
+	ADDQ $+4, CX
+	ADDQ $+128, DI
+	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func spreadSparseAVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·spreadSparseAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), BX
+	MOVQ         16(AX), CX
+	MOVQ         24(AX), DX
+	MOVQ         32(AX), SI
+	MOVQ         40(AX), DI
+	MOVQ         48(AX), R8
+	VBROADCASTSS (R8), Z0
+	MOVQ         8(AX), R9
+	MOVQ         56(AX), R10
+
+label1:
+	MOVL    (CX), R11
+	CMPQ    R11, $+1
+	JL      label3
+	VMOVUPS (DI), Z4
+	VMOVUPS 64(DI), Z5
+
+label2:
+	MOVL         (DX), R8
+	VBROADCASTSS (SI), Z1
+	VMOVUPS      (BX)(R8*1), Z2
+	VMULPS       Z0, Z2, Z3
+	VMAXPS       Z2, Z3, Z3
+	VMOVAPS      Z4, Z2
+	VFMADD231PS  Z5, Z3, Z2
+	VMOVUPS      (R9)(R8*1), Z3
+	VFMADD231PS  Z1, Z2, Z3
+	VMOVUPS      Z3, (R9)(R8*1)
+	MOVL         4(DX), R8
+	VBROADCASTSS 4(SI), Z1
+	VMOVUPS      (BX)(R8*1), Z2
+	VMULPS       Z0, Z2, Z3
+	VMAXPS       Z2, Z3, Z3
+	VMOVAPS      Z4, Z2
+	VFMADD231PS  Z5, Z3, Z2
+	VMOVUPS      (R9)(R8*1), Z3
+	VFMADD231PS  Z1, Z2, Z3
+	VMOVUPS      Z3, (R9)(R8*1)
+	MOVL         8(DX), R8
+	VBROADCASTSS 8(SI), Z1
+	VMOVUPS      (BX)(R8*1), Z2
+	VMULPS       Z0, Z2, Z3
+	VMAXPS       Z2, Z3, Z3
+	VMOVAPS      Z4, Z2
+	VFMADD231PS  Z5, Z3, Z2
+	VMOVUPS      (R9)(R8*1), Z3
+	VFMADD231PS  Z1, Z2, Z3
+	VMOVUPS      Z3, (R9)(R8*1)
+	MOVL         12(DX), R8
+	VBROADCASTSS 12(SI), Z1
+	VMOVUPS      (BX)(R8*1), Z2
+	VMULPS       Z0, Z2, Z3
+	VMAXPS       Z2, Z3, Z3
+	VMOVAPS      Z4, Z2
+	VFMADD231PS  Z5, Z3, Z2
+	VMOVUPS      (R9)(R8*1), Z3
+	VFMADD231PS  Z1, Z2, Z3
+	VMOVUPS      Z3, (R9)(R8*1)
+	ADDQ         $+16, DX
+	ADDQ         $+16, SI
+	DECQ         R11
+	JNZ          label2
+
+label3:
+	ADDQ $+4, CX
+	ADDQ $+128, DI
+	DECQ R10
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func compressAVX512(arguments *byte)
+// Requires: AVX, AVX512DQ, AVX512F, POPCNT
+TEXT ·compressAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), BX
+	MOVQ         16(AX), CX
+	MOVQ         24(AX), DX
+	MOVQ         40(AX), SI
+	MOVQ         8(AX), DI
+	VMOVUPS      (DI), Z0
+	VBROADCASTSS 64(DI), Z1
+	VXORPS       Z2, Z2, Z2
+	MOVQ         32(AX), R8
+
+label1:
+	VMOVUPS       (BX), Z3
+	VCMPPS        $0x04, Z2, Z3, K1
+	VCOMPRESSPS.Z Z3, K1, Z31
+	VMOVUPS       Z31, (DX)(SI*4)
+	VCOMPRESSPS.Z Z0, K1, Z31
+	VMOVUPS       Z31, (CX)(SI*4)
+	KMOVW         K1, DI
+	POPCNTQ       DI, DI
+	ADDQ          DI, SI
+	VPADDD        Z1, Z0, Z0
+	ADDQ          $+64, BX
+	DECQ          R8
+	JNZ           label1
+	MOVQ          SI, 40(AX)
+	VZEROUPPER
+	RET
+
 // func gatherBytesAVX512(arguments *byte)
 // Requires: AVX, AVX512F
 TEXT ·gatherBytesAVX512(SB), NOSPLIT, $0-8
@@ -4766,6 +4949,157 @@ label4:
 	JMP         label1
 
 label2:
+	VZEROUPPER
+	RET
+
+// func sumSparseAVX2(arguments *byte)
+// Requires: AVX, FMA3
+TEXT ·sumSparseAVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), BX
+	MOVQ         16(AX), CX
+	MOVQ         24(AX), DX
+	MOVQ         32(AX), SI
+	MOVQ         40(AX), DI
+	MOVQ         48(AX), R8
+	VBROADCASTSS (R8), Y0
+	MOVQ         56(AX), R9
+
+label1:
+	MOVL   (CX), R10
+	CMPQ   R10, $+1
+	JL     label3
+	VXORPS Y4, Y4, Y4
+	VXORPS Y5, Y5, Y5
+	VXORPS Y6, Y6, Y6
+	VXORPS Y7, Y7, Y7
+
+label2:
+	MOVL         (DX), R8
+	VBROADCASTSS (SI), Y1
+	VMOVUPS      (BX)(R8*1), Y2
+	VMULPS       Y0, Y2, Y3
+	VMAXPS       Y2, Y3, Y3
+	VMULPS       Y3, Y1, Y1
+	VADDPS       Y1, Y4, Y4
+	VFMADD231PS  Y3, Y1, Y5
+	MOVL         4(DX), R8
+	VBROADCASTSS 4(SI), Y1
+	VMOVUPS      (BX)(R8*1), Y2
+	VMULPS       Y0, Y2, Y3
+	VMAXPS       Y2, Y3, Y3
+	VMULPS       Y3, Y1, Y1
+	VADDPS       Y1, Y6, Y6
+	VFMADD231PS  Y3, Y1, Y7
+	MOVL         8(DX), R8
+	VBROADCASTSS 8(SI), Y1
+	VMOVUPS      (BX)(R8*1), Y2
+	VMULPS       Y0, Y2, Y3
+	VMAXPS       Y2, Y3, Y3
+	VMULPS       Y3, Y1, Y1
+	VADDPS       Y1, Y4, Y4
+	VFMADD231PS  Y3, Y1, Y5
+	MOVL         12(DX), R8
+	VBROADCASTSS 12(SI), Y1
+	VMOVUPS      (BX)(R8*1), Y2
+	VMULPS       Y0, Y2, Y3
+	VMAXPS       Y2, Y3, Y3
+	VMULPS       Y3, Y1, Y1
+	VADDPS       Y1, Y6, Y6
+	VFMADD231PS  Y3, Y1, Y7
+	ADDQ         $+16, DX
+	ADDQ         $+16, SI
+	DECQ         R10
+	JNZ          label2
+	VMOVUPS      (DI), Y2
+	VADDPS       Y6, Y4, Y4
+	VADDPS       Y4, Y2, Y2
+	VMOVUPS      Y2, (DI)
+	VMOVUPS      64(DI), Y2
+	VADDPS       Y7, Y5, Y5
+	VADDPS       Y5, Y2, Y2
+	VMOVUPS      Y2, 64(DI)
+
+label3:
+	ADDQ $+4, CX
+	ADDQ $+128, DI
+	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func spreadSparseAVX2(arguments *byte)
+// Requires: AVX, FMA3
+TEXT ·spreadSparseAVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), BX
+	MOVQ         16(AX), CX
+	MOVQ         24(AX), DX
+	MOVQ         32(AX), SI
+	MOVQ         40(AX), DI
+	MOVQ         48(AX), R8
+	VBROADCASTSS (R8), Y0
+	MOVQ         8(AX), R9
+	MOVQ         56(AX), R10
+
+label1:
+	MOVL    (CX), R11
+	CMPQ    R11, $+1
+	JL      label3
+	VMOVUPS (DI), Y4
+	VMOVUPS 64(DI), Y5
+
+label2:
+	MOVL         (DX), R8
+	VBROADCASTSS (SI), Y1
+	VMOVUPS      (BX)(R8*1), Y2
+	VMULPS       Y0, Y2, Y3
+	VMAXPS       Y2, Y3, Y3
+	VMOVAPS      Y4, Y2
+	VFMADD231PS  Y5, Y3, Y2
+	VMOVUPS      (R9)(R8*1), Y3
+	VFMADD231PS  Y1, Y2, Y3
+	VMOVUPS      Y3, (R9)(R8*1)
+	MOVL         4(DX), R8
+	VBROADCASTSS 4(SI), Y1
+	VMOVUPS      (BX)(R8*1), Y2
+	VMULPS       Y0, Y2, Y3
+	VMAXPS       Y2, Y3, Y3
+	VMOVAPS      Y4, Y2
+	VFMADD231PS  Y5, Y3, Y2
+	VMOVUPS      (R9)(R8*1), Y3
+	VFMADD231PS  Y1, Y2, Y3
+	VMOVUPS      Y3, (R9)(R8*1)
+	MOVL         8(DX), R8
+	VBROADCASTSS 8(SI), Y1
+	VMOVUPS      (BX)(R8*1), Y2
+	VMULPS       Y0, Y2, Y3
+	VMAXPS       Y2, Y3, Y3
+	VMOVAPS      Y4, Y2
+	VFMADD231PS  Y5, Y3, Y2
+	VMOVUPS      (R9)(R8*1), Y3
+	VFMADD231PS  Y1, Y2, Y3
+	VMOVUPS      Y3, (R9)(R8*1)
+	MOVL         12(DX), R8
+	VBROADCASTSS 12(SI), Y1
+	VMOVUPS      (BX)(R8*1), Y2
+	VMULPS       Y0, Y2, Y3
+	VMAXPS       Y2, Y3, Y3
+	VMOVAPS      Y4, Y2
+	VFMADD231PS  Y5, Y3, Y2
+	VMOVUPS      (R9)(R8*1), Y3
+	VFMADD231PS  Y1, Y2, Y3
+	VMOVUPS      Y3, (R9)(R8*1)
+	ADDQ         $+16, DX
+	ADDQ         $+16, SI
+	DECQ         R11
+	JNZ          label2
+
+label3:
+	ADDQ $+4, CX
+	ADDQ $+128, DI
+	DECQ R10
+	JNZ  label1
 	VZEROUPPER
 	RET
 

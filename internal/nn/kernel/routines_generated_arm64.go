@@ -12,24 +12,26 @@ var instructionSetNEON = instructionSet{
 	correlateTiles:    []tile{{4, 4, 8}, {1, 8, 9}, {8, 1, 10}, {1, 1, 11}},
 	addLaneSums:       12,
 	poolBackward:      13,
-	gatherBytes:       14,
-	gatherFloats:      15,
-	scatterAdd:        16,
-	transformInput:    17,
-	transformGradient: 18,
-	transformOutput:   19,
-	multiplyPoints:    20,
-	correlatePoints:   21,
+	sumSparse:         14,
+	spreadSparse:      15,
+	gatherBytes:       16,
+	gatherFloats:      17,
+	scatterAdd:        18,
+	transformInput:    19,
+	transformGradient: 20,
+	transformOutput:   21,
+	multiplyPoints:    22,
+	correlatePoints:   23,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           22,
-		rampKind:              23,
-		productKind:           24,
-		momentsKind:           25,
-		activateKind:          26,
-		activateBackwardKind:  27,
-		deviationKind:         28,
-		deviationBackwardKind: 29,
-		adamKind:              30,
+		combineKind:           24,
+		rampKind:              25,
+		productKind:           26,
+		momentsKind:           27,
+		activateKind:          28,
+		activateBackwardKind:  29,
+		deviationKind:         30,
+		deviationBackwardKind: 31,
+		adamKind:              32,
 	},
 }
 
@@ -64,38 +66,42 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 13:
 		poolBackwardNEON(arguments)
 	case 14:
-		gatherBytesNEON(arguments)
+		sumSparseNEON(arguments)
 	case 15:
-		gatherFloatsNEON(arguments)
+		spreadSparseNEON(arguments)
 	case 16:
-		scatterAddNEON(arguments)
+		gatherBytesNEON(arguments)
 	case 17:
-		transformInputNEON(arguments)
+		gatherFloatsNEON(arguments)
 	case 18:
-		transformGradientNEON(arguments)
+		scatterAddNEON(arguments)
 	case 19:
-		transformOutputNEON(arguments)
+		transformInputNEON(arguments)
 	case 20:
-		multiplyPointsNEON(arguments)
+		transformGradientNEON(arguments)
 	case 21:
-		correlatePointsNEON(arguments)
+		transformOutputNEON(arguments)
 	case 22:
-		combineNEON(arguments)
+		multiplyPointsNEON(arguments)
 	case 23:
-		rampNEON(arguments)
+		correlatePointsNEON(arguments)
 	case 24:
-		productNEON(arguments)
+		combineNEON(arguments)
 	case 25:
-		momentsNEON(arguments)
+		rampNEON(arguments)
 	case 26:
-		activateNEON(arguments)
+		productNEON(arguments)
 	case 27:
-		activateBackwardNEON(arguments)
+		momentsNEON(arguments)
 	case 28:
-		deviationNEON(arguments)
+		activateNEON(arguments)
 	case 29:
-		deviationBackwardNEON(arguments)
+		activateBackwardNEON(arguments)
 	case 30:
+		deviationNEON(arguments)
+	case 31:
+		deviationBackwardNEON(arguments)
+	case 32:
 		adamNEON(arguments)
 	}
 }
@@ -141,6 +147,12 @@ func addLaneSumsNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func poolBackwardNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func sumSparseNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func spreadSparseNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func gatherBytesNEON(arguments unsafe.Pointer)

@@ -47,6 +47,7 @@ type backend interface {
 	endRoutine()
 
 	loadInteger(destination register, source address)
+	loadUint32(destination register, source address)
 	addInteger(destination register, source address)
 	moveRegister(destination, source register)
 	addRegister(destination, source register)

@@ -69,7 +69,7 @@ func printAvo(context *build.Context) ([]byte, error) {
 
 func declareArguments() []byte {
 	source := []byte("package kernel\n\nimport \"unsafe\"\n")
-	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments, poolArguments, transposeArguments} {
+	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments, poolArguments, transposeArguments, sparseArguments, compressArguments} {
 		source = fmt.Appendf(source, "\ntype %s struct {\n", arguments.name)
 		for _, name := range arguments.pointers {
 			source = fmt.Appendf(source, "%s unsafe.Pointer\n", name)
@@ -112,6 +112,12 @@ func emitArchitecture(backends ...backend) []byte {
 		}
 		defineField("addLaneSums", laneSumArguments, emitAddLaneSums)
 		defineField("poolBackward", poolArguments, emitPoolBackward)
+		defineField("sumSparse", sparseArguments, emitSumSparse)
+		defineField("spreadSparse", sparseArguments, emitSpreadSparse)
+		if x, isAVX512 := emitter.(avx512); isAVX512 {
+			defineField("compress", compressArguments, x.emitCompress)
+			source = append(source, "hasCompress: true,\n"...)
+		}
 		defineField("gatherBytes", transposeArguments, func(r *routine) { emitGather(r, r.loadBytes) })
 		defineField("gatherFloats", transposeArguments, func(r *routine) { emitGather(r, r.load) })
 		defineField("scatterAdd", transposeArguments, emitScatterAdd)

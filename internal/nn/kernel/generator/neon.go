@@ -76,6 +76,10 @@ func (n *neon) loadInteger(destination register, source address) {
 	n.emit("MOVD %s, R%d", n.resolveAddress(source), destination)
 }
 
+func (n *neon) loadUint32(destination register, source address) {
+	n.emit("MOVWU %s, R%d", n.resolveAddress(source), destination)
+}
+
 func (n *neon) addInteger(destination register, source address) {
 	n.emit("MOVD %s, %s", n.resolveAddress(source), neonScratchRegister)
 	n.emit("ADD %s, R%d", neonScratchRegister, destination)

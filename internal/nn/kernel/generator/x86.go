@@ -52,6 +52,10 @@ func (x x86) loadInteger(destination register, source address) {
 	x.MOVQ(getMemory(source), x86Registers[destination])
 }
 
+func (x x86) loadUint32(destination register, source address) {
+	x.MOVL(getMemory(source), x86Registers[destination].(reg.GP).As32())
+}
+
 func (x x86) addInteger(destination register, source address) {
 	x.ADDQ(getMemory(source), x86Registers[destination])
 }
