@@ -6,16 +6,21 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/history/checker"
+	"github.com/sketchmix/sketchmix/internal/sim/clock"
 )
 
 // maxReceiptViolations bounds the size of the report of a broken run.
 const maxReceiptViolations = 1000
+
+// resumeRoundTripCount is the number of its own round trips that a studio may take to resume, beyond a fixed time.
+const resumeRoundTripCount = 4
 
 // coordinatorRecord is what the coordinator holds after the timed part.
 type coordinatorRecord struct {
@@ -150,8 +155,14 @@ func (s *Simulation) reportUploads(result *checker.Result) {
 }
 
 func (s *Simulation) reportFaults(observed *traffic) {
+	allowances := map[string]time.Duration{}
+	for i, studio := range s.Consortium.Studios {
+		allowances[studio.Name] = clock.ConvertSeconds(resumeRoundTripCount * s.config.Scenario.Studios[i].RoundTripMs / 1000)
+	}
 	for _, fault := range s.faults {
-		if uploadCount, maxDelay := observed.measureAckDelay(fault.startTime, s.faults); fault.studio == nil && uploadCount > 0 {
+		if uploadCount, maxDelay := observed.measureAckDelay(fault.startTime, s.faults, nil); fault.studio == nil && uploadCount > 0 {
+			_, maxResume := observed.measureAckDelay(fault.startTime, s.faults, allowances)
+			fault.MaxResumeMs = new(maxResume.Seconds() * 1000)
 			fault.InflightUploadCount, fault.MaxAckDelayMs = uploadCount, new(maxDelay.Seconds()*1000)
 		}
 		s.report.Faults = append(s.report.Faults, fault.FaultReport)

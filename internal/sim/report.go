@@ -98,9 +98,11 @@ type FaultReport struct {
 	Action         scenario.Action `json:"action"`
 	Target         string          `json:"target"`
 	OpenRoundCount int             `json:"open_rounds"`
-	// InflightUploadCount and MaxAckDelayMs are set for a fault of the coordinator.
+	// InflightUploadCount, MaxAckDelayMs and MaxResumeMs are set for a fault of the coordinator.
 	InflightUploadCount int      `json:"inflight_uploads,omitempty"`
 	MaxAckDelayMs       *float64 `json:"max_ack_delay_ms,omitempty"`
+	// MaxResumeMs is MaxAckDelayMs with 4 round trips of its own studio subtracted from each upload.
+	MaxResumeMs *float64 `json:"max_resume_ms,omitempty"`
 }
 
 // computePercentiles sorts values. A value of +Inf stands for a sample that never finished.

@@ -63,7 +63,9 @@ func TestAckDelayCountsUploadsInFlightOfHealthyStudios(t *testing.T) {
 		{studio: "after"}: newTimes(1600, 9000), {studio: "paused"}: newTimes(900, 9000), {studio: "refused"}: {startTime: time.UnixMilli(900)},
 	}}
 	pause := &faultRecord{startTime: time.UnixMilli(950), studio: &consortium.Studio{Member: consortium.Member{Name: "paused"}}}
-	uploadCount, maxDelay := observed.measureAckDelay(time.UnixMilli(1000), []*faultRecord{pause})
+	uploadCount, maxDelay := observed.measureAckDelay(time.UnixMilli(1000), []*faultRecord{pause}, nil)
 	require.Equal(t, 2, uploadCount)
 	require.Equal(t, 700*time.Millisecond, maxDelay)
+	_, maxDelay = observed.measureAckDelay(time.UnixMilli(1000), []*faultRecord{pause}, map[string]time.Duration{"across": time.Second})
+	require.Equal(t, 600*time.Millisecond, maxDelay)
 }
