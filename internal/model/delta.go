@@ -27,7 +27,7 @@ func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes 
 		norm := subtractClipped(tensor.sliceValues(vector), base[tensor.start:], trained[tensor.start:], tensor.Tensor)
 		if norm > 0 {
 			step := norm / math.Sqrt(float64(tensor.size)) * float64(tensor.GetQuantizerStepPermille()) / 1000
-			preferredCodes[i] = findStepCode(uint64(step * halfStepRatio))
+			preferredCodes[i] = limitStepCode(tensor.sliceValues(vector), norm, findStepCode(uint64(step*halfStepRatio)))
 		}
 	}
 	payload, stepCodes := set.encodeUnderBudget(vector, roundToNearest, preferredCodes, budgetBytes)
@@ -40,6 +40,27 @@ func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes 
 
 // halfStepRatio is half of the mean ratio between consecutive steps. findStepCode rounds down.
 const halfStepRatio = 1.022
+
+// minRetainedEnergy is what a step of 5.4 RMS leaves of normally distributed values.
+const minRetainedEnergy = 1.0 / 16
+
+// limitStepCode returns the largest code, up to stepCode, at which the values that do not round to 0 hold
+// minRetainedEnergy of the squared norm. A scalar, or the delta of a few Adam steps, has no value far above its RMS, so a
+// coarse step would discard it in every round. See journal/external-trainers.md.
+func limitStepCode(values []int32, norm float64, stepCode int) int {
+	for ; stepCode > 1; stepCode-- {
+		threshold, squareSum := float64(decodeStep(stepCode))/2, 0.0
+		for _, value := range values {
+			if magnitude := math.Abs(float64(value)); magnitude > threshold {
+				squareSum += magnitude * magnitude
+			}
+		}
+		if squareSum >= minRetainedEnergy*norm*norm {
+			break
+		}
+	}
+	return stepCode
+}
 
 // CheckTrainedWeights returns the error that EncodeDelta would return for these vectors. phase must exist.
 func (l *Layout) CheckTrainedWeights(phase uint32, base, trained []float32) error {

@@ -241,3 +241,13 @@ func FuzzValidateDelta(f *testing.F) {
 		decodeValues(t, layout, 0, update)
 	})
 }
+
+func TestCoarseStepDoesNotDiscardADeltaOfEqualMagnitudes(t *testing.T) {
+	for _, size := range []int{1, 1000} {
+		for _, stepPermille := range []uint32{2000, 4000, maxStepPermille} {
+			layout := newFlatLayout(t, size, stepPermille)
+			payload := encodeValues(t, layout, 0, slices.Repeat([]float32{0.01}, size), apiv1.MaxBudgetBytes)
+			require.Positive(t, slices.Min(decodeValues(t, layout, 0, payload)), "size %d, step %d", size, stepPermille)
+		}
+	}
+}
