@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"image"
-	"image/draw"
 	"image/png"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"strconv"
 
 	"connectrpc.com/connect"
+	"golang.org/x/image/draw"
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -170,8 +170,9 @@ func (s *Simulation) DrawPixels(ctx context.Context, mixIndex int, photos []uint
 		if err != nil {
 			return nil, fmt.Errorf("decode a sketch with error text %q: %w", sketch.GetError(), err)
 		}
-		gray := image.NewGray(decoded.Bounds())
-		draw.Draw(gray, gray.Bounds(), decoded, decoded.Bounds().Min, draw.Src)
+		// An external model may draw larger sketches. At ImageSize, scaling changes no pixel.
+		gray := image.NewGray(image.Rect(0, 0, ImageSize, ImageSize))
+		draw.BiLinear.Scale(gray, gray.Bounds(), decoded, decoded.Bounds(), draw.Src, nil)
 		for _, luminance := range gray.Pix {
 			ink = append(ink, 255-luminance)
 		}

@@ -40,6 +40,7 @@ type Report struct {
 	Violations          []checker.Violation `json:"violations"`
 	Errors              []string            `json:"errors"`
 	Faults              []FaultReport       `json:"faults"`
+	Workers             WorkerReport        `json:"workers,omitzero"`
 	Coordinators        []NodeReport        `json:"coordinators"`
 	Studios             []StudioReport      `json:"studios"`
 	Mixes               []MixReport         `json:"mixes"`
@@ -173,6 +174,10 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 			fmt.Fprintf(&text, "fault        %s %s at %.1f s: %d uploads in flight, acknowledged within %.0f ms\n",
 				fault.Action, fault.Target, fault.StartedSeconds, fault.InflightUploadCount, *fault.MaxAckDelayMs)
 		}
+	}
+	if workers := r.Workers; workers.ProcessCount > 0 {
+		fmt.Fprintf(&text, "workers      %d processes, %d killed; %d tasks completed, %d failed, %d lost\n",
+			workers.ProcessCount, workers.KilledCount, workers.CompletedTaskCount, workers.FailedTaskCount, workers.LostTaskCount)
 	}
 	if r.MedianBlendError != nil {
 		fmt.Fprintf(&text, "blend        median error %.3f, median retrieval %.3f\n", *r.MedianBlendError, *r.MedianRetrieval)

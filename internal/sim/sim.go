@@ -41,6 +41,9 @@ type Config struct {
 	PhotosDirectory string
 	// SyntheticDeltaBytes, if positive, replaces training with synthetic deltas of that size.
 	SyntheticDeltaBytes int
+	Executors           consortium.Executors
+	// KilledWorkerFraction of the worker processes are killed during the timed part, and never return.
+	KilledWorkerFraction float64
 	// Timeout bounds the setup and the timed part together.
 	Timeout time.Duration
 	// KeepsState keeps the homes of all processes in the output directory.
@@ -155,6 +158,7 @@ func (s *Simulation) runProcesses(ctx context.Context, stateDirectory string, fa
 		Scenario: s.config.Scenario, Executable: s.config.Executable,
 		StateDirectory: stateDirectory, LogDirectory: filepath.Join(s.config.OutputDirectory, "logs"),
 		DataDirectory: s.config.DataDirectory, SyntheticDeltaBytes: s.config.SyntheticDeltaBytes, OnFailure: fail,
+		Executors: s.config.Executors,
 	})
 	if err != nil {
 		return fmt.Errorf("setup: %w", err)
@@ -203,6 +207,7 @@ func (s *Simulation) runTimedPart(ctx, timedCtx context.Context, fail context.Ca
 		})
 	}
 	backgroundGroup.Go(func() { repeatUntilDone(activeCtx, diskInterval, s.sampleDiskUsage) })
+	backgroundGroup.Go(func() { s.killWorkers(activeCtx) })
 	var previousLine string
 	printProgress := func() {
 		if line := s.config.FormatProgress(s.listProgress()); line != previousLine {
@@ -218,6 +223,7 @@ func (s *Simulation) runTimedPart(ctx, timedCtx context.Context, fail context.Ca
 	backgroundGroup.Wait()
 	s.report.ElectionCount = max(s.Consortium.GetTerm(ctx), firstTerm) - firstTerm
 	s.reportTasks(ctx)
+	s.reportWorkerTasks(ctx)
 }
 
 // repeatUntilDone calls action after each interval, and once more when ctx ends.

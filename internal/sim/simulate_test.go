@@ -38,7 +38,7 @@ var studioIDs = []string{"Atelier É", "studio-01", "c"}
 // runSimulation runs two equal mixes of three studios in directory, with relative paths and an existing output
 // directory. It returns the report, the command's output and its error.
 func runSimulation(t *testing.T, directory, faults string, flags ...string) (*sim.Report, string, error) {
-	const link = `"compute_slots": 2, "uplink_kbps": 1000, "downlink_kbps": 4000, "rtt_ms": 40`
+	const link = `"workstations": 2, "compute_slots": 2, "uplink_kbps": 1000, "downlink_kbps": 4000, "rtt_ms": 40`
 	const mix = `{"at_s": 0, "requester": "Atelier É", "weights": {"Atelier É": 0.5, "studio-01": 0.3, "c": 0.2}}`
 	content := fmt.Sprintf(`{"coordinator_nodes": 3, "mixes": [%[1]s, %[1]s], "faults": [%[2]s],
 		"studios": [{"id": "Atelier É", %[3]s}, {"id": "studio-01", %[3]s}, {"id": "c", %[3]s}]}`, mix, faults, link)
@@ -150,4 +150,16 @@ func TestPhotosThatSketchesWouldReplaceAreRefused(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "choose another --output")
 	require.FileExists(t, filepath.Join(directory, "results", "mixes", "0", "photos", "000000.png"))
+}
+
+func TestMixesCompleteWhileWorkersAreKilled(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeDataSets(t, directory, 2*dataset.MinPairCount)
+	report, output, err := runSimulation(t, directory, "", "--data", "data", "--workstation-processes", "--kill-workers", "0.5")
+	require.NoError(t, err, output)
+	require.Equal(t, 6, report.Workers.ProcessCount)
+	require.Equal(t, 3, report.Workers.KilledCount)
+	require.NotZero(t, report.Workers.CompletedTaskCount)
+	require.Zero(t, report.Workers.FailedTaskCount)
 }

@@ -43,6 +43,7 @@ type Config struct {
 	DataDirectory string
 	// SyntheticDeltaBytes, if positive, replaces training with synthetic deltas of that size.
 	SyntheticDeltaBytes int
+	Executors           Executors
 	// OnFailure is called when a process exits unexpectedly.
 	OnFailure func(error)
 }
@@ -61,6 +62,9 @@ type Consortium struct {
 	ports       *process.PortBlock
 	network     *shaper.Network
 	stopNetwork context.CancelFunc
+	// workerPorts is by studio index, and empty without workers.
+	workerPorts      []int
+	workerPortBlocks []*process.PortBlock
 }
 
 // Start returns once every node serves and every agent is ready. After an error, no process is left running.
@@ -73,6 +77,9 @@ func Start(ctx context.Context, config Config) (*Consortium, error) {
 	c := &Consortium{config: config, ports: ports, network: shaper.NewNetwork(), stopNetwork: stopNetwork}
 	if err = c.startNodes(ctx, networkCtx); err == nil {
 		err = c.startStudios(ctx, networkCtx)
+	}
+	if err == nil {
+		err = c.startExecutors(ctx)
 	}
 	if err != nil {
 		c.Stop()
@@ -89,13 +96,20 @@ func (c *Consortium) Stop() {
 			group.Go(member.process.Kill)
 		}
 	}
+	for _, studio := range c.Studios {
+		for _, executor := range slices.Concat(studio.Workers, studio.trainers) {
+			group.Go(executor.Kill)
+		}
+	}
 	group.Wait()
 	if c.Admin != nil {
 		c.Admin.Close()
 	}
 	c.stopNetwork()
 	c.network.WaitUntilStopped()
-	c.ports.Release()
+	for _, block := range append(c.workerPortBlocks, c.ports) {
+		block.Release()
+	}
 }
 
 // FindStudio returns the studio with the given scenario ID, or nil.
@@ -134,6 +148,9 @@ func (c *Consortium) configureCluster(ctx context.Context) error {
 }
 
 func (c *Consortium) startStudios(ctx, networkCtx context.Context) error {
+	if err := c.reserveWorkerPorts(); err != nil {
+		return err
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentEnrollments)
 	for i, name := range assignStudioNames(c.config.Scenario.Studios) {
@@ -198,21 +215,28 @@ func (c *Consortium) startProcess(networkCtx context.Context, member *Member, lo
 	if err != nil {
 		return err
 	}
-	logPath := filepath.Join(c.config.LogDirectory, logName+".log")
-	if err := os.MkdirAll(filepath.Dir(logPath), 0o755); err != nil {
+	command := slices.Concat([]string{c.config.Executable}, arguments, []string{"--home", member.Home, "--proxy", proxyURL})
+	if member.process, err = c.newProcess(member.Target, logName, command, variables...); err != nil {
 		return err
 	}
+	return member.process.Start()
+}
+
+// newProcess returns a process that is not running, and empties its log.
+func (c *Consortium) newProcess(name, logName string, command []string, variables ...string) (*process.Process, error) {
+	logPath := filepath.Join(c.config.LogDirectory, logName+".log")
+	if err := os.MkdirAll(filepath.Dir(logPath), 0o755); err != nil {
+		return nil, err
+	}
 	if err := os.WriteFile(logPath, nil, 0o644); err != nil {
-		return err
+		return nil, err
 	}
 	// The settings of the user's own installation must not reach a simulated process.
 	environment := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "SKETCHMIX_") && !strings.HasPrefix(variable, "SKETCHMIX_LOG_")
 	})
-	member.process = process.New(process.Config{
-		Name: member.Target, Executable: c.config.Executable, LogPath: logPath, OnUnexpectedExit: c.config.OnFailure,
-		Arguments:   append(arguments, "--home", member.Home, "--proxy", proxyURL),
+	return process.New(process.Config{
+		Name: name, Executable: command[0], Arguments: command[1:], LogPath: logPath, OnUnexpectedExit: c.config.OnFailure,
 		Environment: append(environment, variables...),
-	})
-	return member.process.Start()
+	}), nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/sim/clock"
+	"github.com/sketchmix/sketchmix/internal/sim/process"
 	"github.com/sketchmix/sketchmix/internal/sim/shaper"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
@@ -26,6 +27,8 @@ type Studio struct {
 	Member
 	// HistoryPath is the file in which the agent records what it sends and receives. No fault changes it.
 	HistoryPath string
+	// Workers and trainers do not change after Start.
+	Workers, trainers []*process.Process
 
 	statusMutex sync.Mutex // guards the fields below
 	// statuses holds the latest status of each start of the agent. The last element is that of the current start.
@@ -66,6 +69,9 @@ func (c *Consortium) startStudio(ctx, networkCtx context.Context, studio *Studio
 		arguments = append(arguments, "--data", filepath.Join(c.config.DataDirectory, description.ID))
 	default:
 		arguments = append(arguments, "--drawn-data", fmt.Sprintf("%d:%d:%d", uint64(c.config.Scenario.Seed), studioIndex, description.Pairs))
+	}
+	if c.config.Executors.HasWorkers {
+		arguments = append(arguments, "--shared-slots", "--worker-listen", process.FormatLoopbackAddress(c.workerPorts[studioIndex]))
 	}
 	// One thread per slot, and one for the network and the local API.
 	threadCount := min(description.ComputeSlots, runtime.NumCPU()) + 1
