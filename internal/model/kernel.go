@@ -27,8 +27,8 @@ var plainKernels = kernelSet{
 	sumSquaresPlain, addScaledPlain, divideRoundedPlain, copyShiftedPlain, encodeGapsPlain, decodeGapsPlain,
 }
 
-// kernels is the fastest set that this CPU supports.
-var kernels = plainKernels
+// kernels is the fastest of the sets that this CPU supports.
+var kernels, supportedKernels = plainKernels, []kernelSet{plainKernels}
 
 // maxSquareSum is the value at which sumSquares saturates. It is above the square of every norm bound.
 const maxSquareSum = 1 << 60

@@ -49,7 +49,7 @@ func traceKernels(set kernelSet, source []int32, by divisor) (trace kernelTrace)
 	return trace
 }
 
-func TestSelectedKernelsMatchThePlainOnes(t *testing.T) {
+func TestSupportedKernelsMatchThePlainOnes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		source := make([]int32, rapid.OneOf(rapid.IntRange(0, 200), rapid.IntRange(blockSize-20, blockSize)).Draw(t, "size"))
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
@@ -58,7 +58,9 @@ func TestSelectedKernelsMatchThePlainOnes(t *testing.T) {
 			source[i] = int32(random.Int64N(2<<magnitudeBits-1)-(1<<magnitudeBits-1)) * random.Int32N(2)
 		}
 		by := drawDivisor(t)
-		require.Equal(t, traceKernels(plainKernels, source, by), traceKernels(kernels, source, by))
+		for _, set := range supportedKernels {
+			require.Equal(t, traceKernels(plainKernels, source, by), traceKernels(set, source, by))
+		}
 	})
 }
 
@@ -73,12 +75,13 @@ func TestGapKernelsMatchThePlainOnes(t *testing.T) {
 		for _, index := range rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)).Perm(span)[:rareCount] {
 			plane[(start+index)/64] |= 1 << ((start + index) % 64)
 		}
+		set := supportedKernels[rapid.IntRange(0, len(supportedKernels)-1).Draw(t, "kernel set")]
 		expected := &gapCode{riceBits: findRiceBits(bitCount, rareCount)}
 		actual := &gapCode{riceBits: expected.riceBits}
 		actual.lowBits.invertBits(blockSize)
 		actual.unary.invertBits(blockSize)
 		encodeGapsPlain(expected, plane[:countWords(bitCount)])
-		kernels.encodeGaps(actual, plane[:countWords(bitCount)])
+		set.encodeGaps(actual, plane[:countWords(bitCount)])
 		require.Equal(t, expected.unary[:countWords(expected.unaryCount)], actual.unary[:countWords(actual.unaryCount)])
 		require.Equal(t, expected.unaryCount, actual.unaryCount)
 		lowWordCount := countWords(rareCount * expected.riceBits)
@@ -88,7 +91,7 @@ func TestGapKernelsMatchThePlainOnes(t *testing.T) {
 			var plainDecoded, decoded bitmap
 			isValid := decodeGapsPlain(expected, &plainDecoded, limit)
 			require.Equal(t, limit == blockSize || plane[limit/64]>>(limit%64) == 0, isValid)
-			require.Equal(t, isValid, kernels.decodeGaps(actual, &decoded, limit))
+			require.Equal(t, isValid, set.decodeGaps(actual, &decoded, limit))
 			require.True(t, !isValid || plainDecoded == plane && decoded == plane)
 		}
 	})
@@ -107,7 +110,7 @@ func TestDivisionByMultiplicationIsExact(t *testing.T) {
 		addend := int64(by.firstDither) * value >> 32
 		boundary := rapid.Int64Range(0, maxSum/value).Draw(t, "multiple")*value - addend
 		for _, magnitude := range []int64{max(0, boundary-1), max(0, boundary), maxSum} {
-			for _, set := range []kernelSet{plainKernels, kernels} {
+			for _, set := range supportedKernels {
 				var level [1]int32
 				set.divideRounded(level[:], []int32{int32(-magnitude)}, by)
 				require.EqualValues(t, -(magnitude+addend)/value, level[0])
