@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
 // BenchmarkPropose writes through all three nodes, closed loop. As with deltas, a value is deleted soon after it was
@@ -47,19 +49,36 @@ func BenchmarkPropose(b *testing.B) {
 	}
 }
 
-// BenchmarkFailover measures the time from the abrupt end of the leader until a follower's proposal returns.
+// BenchmarkFailover measures the time from the leader's failure until a follower's proposal returns.
 func BenchmarkFailover(b *testing.B) {
+	b.Run("kill", func(b *testing.B) {
+		measureFailover(b, func(cluster *testCluster, leader *testNode) func() {
+			cluster.killNode(leader)
+			return func() { cluster.startNode(leader) }
+		})
+	})
+	b.Run("pause", func(b *testing.B) {
+		measureFailover(b, func(_ *testCluster, leader *testNode) func() {
+			paused, resumed := make(chan struct{}), make(chan struct{})
+			leader.driver.Load().postInput(func(*protocol.Core) { close(paused); <-resumed })
+			<-paused
+			return func() { close(resumed) }
+		})
+	})
+}
+
+func measureFailover(b *testing.B, startFault func(*testCluster, *testNode) (endFault func())) {
 	cluster := startTestCluster(b, 3)
 	var durations []time.Duration
 	for b.Loop() {
+		time.Sleep(500 * time.Millisecond) // The cluster settles after the previous fault.
 		leader, followers := cluster.findRoles()
-		time.Sleep(300 * time.Millisecond) // A connection younger than this is redialed after a delay.
 		startTime := time.Now()
-		cluster.killNode(leader)
+		endFault := startFault(cluster, leader)
 		_, err := followers[len(durations)%2].Propose(cluster.ctx, buildCommand(0, 1))
 		require.NoError(b, err)
 		durations = append(durations, time.Since(startTime))
-		cluster.startNode(leader)
+		endFault()
 	}
 	slices.Sort(durations)
 	b.ReportMetric(durations[len(durations)/2].Seconds()*1000, "median-ms")

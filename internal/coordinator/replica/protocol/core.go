@@ -43,6 +43,7 @@ type Retention struct {
 	// Minimum is kept on every node, so that a new leader can serve a follower that lags a little.
 	Minimum LogSize
 	// Maximum is kept by a leader for a follower that needs it. Beyond it the follower gets a snapshot.
+	// It also bounds the entries that wait to be applied.
 	Maximum LogSize
 }
 
@@ -210,14 +211,16 @@ func (c *Core) handleRaftMessage(envelope Message) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgProp:
-		c.appendProposal(envelope.From, message)
+		if !c.isBacklogged() {
+			c.appendProposal(envelope.From, message)
+		}
 		return
 	case raftpb.MsgHeartbeat:
 		c.limitHeartbeatCommit(message)
 		c.recordLeaderContact(message)
 	case raftpb.MsgApp, raftpb.MsgSnap:
 		c.recordLeaderContact(message)
-		if c.isStalled() {
+		if c.isStalled() || c.isBacklogged() {
 			return
 		}
 	case raftpb.MsgAppResp:

@@ -211,6 +211,12 @@ func (c *Core) isStalled() bool {
 	return c.getAppendAgeTicks() > stallTicks || c.applies.isRunning && c.tick-c.applies.startedTick > stallTicks
 }
 
+// isBacklogged reports that the unapplied log has reached its bound. The node then takes no entries until it has applied more.
+func (c *Core) isBacklogged() bool {
+	return c.applied.Index < c.hardState.Commit && !c.applies.isInstalling &&
+		c.applied.Index < c.log.FindTruncationIndex(c.config.Retention.Maximum)
+}
+
 // tickRetention flushes the store, truncates the log behind it and evicts cached entries that nobody needs.
 func (c *Core) tickRetention() {
 	retention, flushes := c.config.Retention, &c.flushes
