@@ -29,9 +29,10 @@ const (
 
 const (
 	// stepTimeout only ends a test that would otherwise hang.
-	stepTimeout  = 2 * time.Minute
-	pollInterval = 20 * time.Millisecond
-	height       = 800
+	stepTimeout          = 2 * time.Minute
+	pollInterval         = 20 * time.Millisecond
+	height               = 800
+	maxClickAttemptCount = 10
 )
 
 // Page is a tab of its own browser. Each method fails the test on an error.
@@ -151,17 +152,28 @@ func (p *Page) WaitForCount(selector, text string, count int) {
 	p.WaitUntil(fmt.Sprintf("%s.length === %d", formatQuery(selector, text), count))
 }
 
-// Click waits until the first element as in WaitForText is enabled and not covered, and clicks it with the mouse.
+// Click waits until the first element as in WaitForText is enabled and not covered, and clicks it with the mouse. If a
+// response moves the element before the click arrives, that click is suppressed and repeated at the new position.
 func (p *Page) Click(selector, text string) {
 	p.t.Helper()
-	p.WaitUntil(fmt.Sprintf(`((element) => {
-		element.scrollIntoView({ block: "center", inline: "center" });
-		const box = element.getBoundingClientRect();
-		globalThis.clickPoint = [box.x + box.width / 2, box.y + box.height / 2];
-		return !element.disabled && !element.ariaBusy && element.contains(document.elementFromPoint(...clickPoint));
-	})(%s[0])`, formatQuery(selector, text)))
-	point := Evaluate[[2]float64](p, "clickPoint")
-	p.runSteps(chromedp.MouseClickXY(point[0], point[1]))
+	for range maxClickAttemptCount {
+		p.WaitUntil(fmt.Sprintf(`((element) => {
+			element.scrollIntoView({ block: "center", inline: "center" });
+			const box = element.getBoundingClientRect();
+			globalThis.plannedClick = { element, point: [box.x + box.width / 2, box.y + box.height / 2], hasMissed: true };
+			return !element.disabled && !element.ariaBusy && element.contains(document.elementFromPoint(...plannedClick.point));
+		})(%s[0])`, formatQuery(selector, text)))
+		point := Evaluate[[2]float64](p, `addEventListener("click", (event) => {
+			plannedClick.hasMissed &&= !plannedClick.element.contains(event.target);
+			if (plannedClick.hasMissed) event.preventDefault(), event.stopImmediatePropagation();
+		}, { capture: true, once: true }), plannedClick.point`)
+		p.runSteps(chromedp.MouseClickXY(point[0], point[1]))
+		// An error means that the click has replaced the document.
+		if hasMissed, _ := runAction(p, chromedp.Evaluate[bool]("plannedClick.hasMissed")); !hasMissed {
+			return
+		}
+	}
+	p.t.Fatalf("%d clicks missed %s with text %q", maxClickAttemptCount, selector, text)
 }
 
 // PressKeys sends keys to the focused element. Package kb names the special keys.
