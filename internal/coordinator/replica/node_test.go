@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -111,6 +112,25 @@ func TestLaggingFollowerCatchesUpFromSnapshot(t *testing.T) {
 		_, err := os.Stat(filepath.Join(followers[0].directory, "replica", "state-1"))
 		return errors.Is(err, os.ErrNotExist)
 	})
+}
+
+func TestLaggingFollowerNeedsNoSnapshotAfterLeaderChange(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3)
+	cluster.retention.Maximum.Entries = 10_000
+	cluster.bootstrapNodes()
+	leader, followers := cluster.findRoles()
+	lagging, successor := followers[0], followers[1]
+	cluster.killNode(lagging)
+	cluster.writeKeys(leader, 0, 80)
+	// The log is truncated every 200 ms.
+	time.Sleep(time.Second)
+	require.NoError(t, cluster.stopNode(leader))
+	cluster.startNode(leader)
+	cluster.startNode(lagging)
+	cluster.requireKeyCount(80, lagging)
+	require.DirExists(t, filepath.Join(lagging.directory, "replica", "state-1"), "a snapshot replaces this store")
+	cluster.waitUntil("the log is truncated once no peer needs it", func() bool { return successor.GetStatus().FirstIndex > 20 })
 }
 
 func TestNodeWithDamagedDiskRejoinsByItself(t *testing.T) {

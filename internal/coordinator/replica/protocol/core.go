@@ -42,7 +42,7 @@ type Retention struct {
 	FlushInterval LogSize
 	// Minimum is kept on every node, so that a new leader can serve a follower that lags a little.
 	Minimum LogSize
-	// Maximum is kept by a leader for a follower that needs it. Beyond it the follower gets a snapshot.
+	// Maximum is kept on every node for a peer that needs it. Beyond it the peer gets a snapshot.
 	// It also bounds the entries that wait to be applied.
 	Maximum LogSize
 }
@@ -99,7 +99,7 @@ func NewCore(config Config) *Core {
 		incarnation: config.Random.Uint64()>>2 | 1<<62,
 		recovery:    recoveryState{reports: map[string]RecoveryReport{}},
 		proposals:   proposalState{proposedAfter: map[string]Position{}},
-		members:     memberState{healthyUntilTick: map[string]uint64{}},
+		members:     memberState{healthyUntilTick: map[string]uint64{}, peerCommits: map[string]peerCommit{}},
 	}
 }
 

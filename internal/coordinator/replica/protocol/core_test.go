@@ -124,6 +124,18 @@ func TestHeartbeatDoesNotCommitEntriesOfAnotherLeader(t *testing.T) {
 	require.EqualValues(t, 1, node.GetStatus().CommitIndex)
 }
 
+func TestSnapshotOfAFormerLeaderIsInstalled(t *testing.T) {
+	node := newRestartedNode(t, "abc")
+	node.receiveReport("b", 4, Position{Term: 4, Index: 90}, true)
+	node.receiveReport("c", 4, Position{Term: 4, Index: 90}, true)
+	node.receiveRaft("test", raftpb.MsgHeartbeat, 4, Position{}, 0)
+	snapshot := Snapshot{Generation: 2, Checkpoint: Checkpoint{Applied: Position{Term: 3, Index: 50}, Membership: node.membership}}
+	node.HandleSnapshot(Message{From: "c", ClusterID: "test", Raft: &raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(getMemberID("c")), To: new(uint64(1)), Term: new(uint64(3)),
+	}}, snapshot)
+	require.Equal(t, &snapshot, node.TakeEffects().Append.Snapshot)
+}
+
 func FuzzDecodeBatch(f *testing.F) {
 	f.Add(EncodeBatch(Batch{Proposer: 1, Sequence: 2, Commands: [][]byte{{}, []byte("command")}}))
 	f.Add(append(make([]byte, batchHeaderBytes), 0xff, 0x7f))

@@ -17,6 +17,7 @@ const (
 
 type memberState struct {
 	healthyUntilTick map[string]uint64
+	peerCommits      map[string]peerCommit
 	operations       []operation
 	// lastChangeIndex is at least the index of every member change in the log.
 	lastChangeIndex uint64
@@ -28,6 +29,27 @@ type memberState struct {
 	learnerAppends []Message
 	// warningTick is the earliest time for another warning about a peer's message.
 	warningTick uint64
+}
+
+// peerCommit is the commit index in a peer's latest ping.
+type peerCommit struct{ index, activeUntilTick uint64 }
+
+// findNeededIndex returns the index after which some peer may need this node's log. Followers keep that part too, so
+// that a change of leader does not turn a short lag into a snapshot.
+func (c *Core) findNeededIndex(firstIndex uint64) uint64 {
+	neededIndex := c.applied.Index
+	for _, peer := range c.ListPeers() {
+		commit, isKnown := c.members.peerCommits[peer.Name]
+		if !isKnown {
+			commit = peerCommit{index: firstIndex - 1}
+			c.members.peerCommits[peer.Name] = commit
+		}
+		// An active peer that is behind the log is receiving a snapshot, and then needs the entries that follow it.
+		if commit.index+1 >= firstIndex || c.tick < commit.activeUntilTick {
+			neededIndex = min(neededIndex, commit.index)
+		}
+	}
+	return neededIndex
 }
 
 // ListPeers returns the other nodes with which this node communicates.
@@ -47,7 +69,7 @@ func (c *Core) ListPeers() []Peer {
 }
 
 func (c *Core) sendPings() {
-	ping := &Ping{CanServe: c.canServe()}
+	ping := &Ping{CanServe: c.canServe(), CommitIndex: c.hardState.Commit}
 	if c.raft != nil {
 		ping.MembershipIndex = c.latestMembership.Position.Index
 	}
@@ -65,6 +87,7 @@ func (c *Core) announceMembership(to string, membership Membership) {
 }
 
 func (c *Core) handlePing(from string, ping Ping) {
+	c.members.peerCommits[from] = peerCommit{index: ping.CommitIndex, activeUntilTick: c.tick + healthTicks}
 	if ping.CanServe {
 		c.members.healthyUntilTick[from] = c.tick + healthTicks
 	} else {

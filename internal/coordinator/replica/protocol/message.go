@@ -42,6 +42,8 @@ type Message struct {
 type Ping struct {
 	MembershipIndex uint64
 	CanServe        bool
+	// CommitIndex is the index after which the sender may need entries from the log of a future leader.
+	CommitIndex uint64
 }
 
 // Announcement tells a peer the sender's latest membership.

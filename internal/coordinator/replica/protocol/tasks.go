@@ -180,6 +180,11 @@ func (c *Core) HandleSnapshot(message Message, snapshot Snapshot) {
 		c.collectReady()
 		c.appends.offeredSnapshot = &snapshot
 		message.Raft.Snapshot = buildRaftSnapshot(snapshot.Checkpoint)
+		if message.Raft.GetTerm() < c.hardState.Term && c.leaderID != raft.None && !c.isLeader() {
+			// A snapshot holds only committed entries, which every later leader has. Raft would drop it for its
+			// sender's term, and then a transfer that takes longer than a leader's tenure would never succeed.
+			message.From, message.Raft.From, message.Raft.Term = c.getLeaderName(), new(c.leaderID), new(c.hardState.Term)
+		}
 		c.handleRaftMessage(message)
 		c.collectReady()
 		if c.appends.offeredSnapshot == nil {
@@ -227,22 +232,17 @@ func (c *Core) tickRetention() {
 		c.effects.ShouldFlush = true
 	}
 	firstIndex, _ := c.log.FirstIndex()
-	neededIndex, cachedIndex := c.applied.Index, c.applied.Index
+	cachedIndex := c.applied.Index
 	c.visitFollowers(func(_ Member, progress tracker.Progress) {
-		index := progress.Next - 1
 		if progress.State == tracker.StateReplicate {
-			index = progress.Match
 			cachedIndex = min(cachedIndex, progress.Next-1)
-		}
-		if index+1 >= firstIndex {
-			neededIndex = min(neededIndex, index)
 		}
 	})
 	c.log.EvictCache(cachedIndex)
 	if c.tick%retryTicks != 0 || c.applies.isInstalling {
 		return
 	}
-	neededIndex = max(neededIndex, c.log.FindTruncationIndex(retention.Maximum))
+	neededIndex := max(c.findNeededIndex(firstIndex), c.log.FindTruncationIndex(retention.Maximum))
 	index := min(flushes.flushedIndex, neededIndex, c.log.FindTruncationIndex(retention.Minimum))
 	if index >= firstIndex {
 		c.getNextAppend().task.TruncateIndex = index
