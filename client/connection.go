@@ -27,8 +27,11 @@ const (
 	silenceRecheckDelay = 100 * time.Millisecond
 	// maxRoundTripTime caps the estimate, which one slow handshake would otherwise inflate.
 	maxRoundTripTime = 400 * time.Millisecond
-	// receiveWindowBytes bounds the downloaded data that a reply can queue behind.
-	receiveWindowBytes = 192 << 10
+	// streamWindowBytes bounds the data of one download that a reply can queue behind.
+	streamWindowBytes = 192 << 10
+	// connectionWindowBytes exceeds the windows of all downloads. Window updates wait behind a body on the uplink, and
+	// meanwhile the downloads must not block the node's heartbeats.
+	connectionWindowBytes = (maxDownloadCount + 2) * streamWindowBytes
 	// maxResponseBytes allows for a checkpoint with six rows of the largest model.
 	maxResponseBytes = 256 << 20
 )
@@ -83,7 +86,7 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 	transport := &http.Transport{
 		Protocols:          new(http.Protocols),
 		DisableCompression: true,
-		HTTP2:              &http.HTTP2Config{MaxReceiveBufferPerConnection: receiveWindowBytes},
+		HTTP2:              &http.HTTP2Config{MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: streamWindowBytes},
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			return &securedSocket{Conn: secured, connection: c}, nil
 		},

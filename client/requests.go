@@ -16,7 +16,9 @@ const (
 	maxPendingBytes = 1 << 20
 	// requestOverheadBytes is the cost of a request beyond its payload.
 	requestOverheadBytes = 512
-	maxBatchBytes        = 128 << 10
+	// maxBatchBytes is small because a node acts only on a whole message. On a slow uplink, a long one would exceed the
+	// timeout for the Hello that it carries, and would make the studio appear offline.
+	maxBatchBytes = 8 << 10
 )
 
 // request is a small upload or a skip. Exactly one of the two is set.

@@ -1,11 +1,15 @@
 package server_test
 
 import (
+	"context"
+	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -90,6 +94,55 @@ func TestSilentlyDroppedIdleConnectionIsReplaced(t *testing.T) {
 	cluster.waitUntil(func() bool { return mix.cohort[0].getSynchronizationCount() > 1 })
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
+}
+
+func TestBacklogOnSlowUplinkDoesNotExceedTheHelloTimeout(t *testing.T) {
+	t.Parallel()
+	const deltaBytes, uploadCount, uplinkBytesPerSecond = 2000, 50, 50_000
+	cluster := startCluster(t, 1, func(cluster *testCluster) { cluster.bodyTimeout = time.Second })
+	mix := cluster.createMix(cluster.registerModel(deltaBytes), 0, cluster.startStudios(2)...)
+	var started, uploads sync.WaitGroup
+	started.Add(uploadCount)
+	slow := cluster.newClient(client.Config{
+		TLS: mix.cohort[0].tls, MaxUplinkBytesPerSecond: uplinkBytesPerSecond,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			started.Wait()
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+	header, payload := mix.newDelta(1, 0)
+	for range uploadCount {
+		uploads.Go(func() {
+			started.Done()
+			assert.NoError(t, slow.UploadDelta(cluster.ctx, header, payload))
+		})
+	}
+	uploads.Wait()
+}
+
+func TestDownloadsDoNotBlockEventsWhileTheUplinkIsCongested(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 1, 3, 300_000)
+	other := cluster.createMix(mix.layout, 0, mix.cohort[0], mix.cohort[2])
+	congested := mix.cohort[2]
+	require.NoError(t, mix.uploadDelta(2, 1))
+	require.NoError(t, mix.uploadDelta(1, 1))
+	// Once the download of version 1 has begun, nothing leaves the studio, not even a window update.
+	var receivedBytes atomic.Int64
+	release := make(chan struct{})
+	defer close(release)
+	congested.link.onTransfer.Store(new(func(_ *faultyConn, isWrite bool, sizeBytes int) {
+		if !isWrite {
+			receivedBytes.Add(int64(sizeBytes))
+		} else if receivedBytes.Load() > 8000 {
+			<-release
+		}
+	}))
+	require.NoError(t, mix.uploadDelta(0, 1))
+	cluster.waitUntil(func() bool { return receivedBytes.Load() > 190<<10 })
+	_, err := mix.cohort[0].CancelMix(cluster.ctx, other.number)
+	require.NoError(t, err)
+	cluster.waitUntil(func() bool { return congested.getView(other).status.GetState().IsFinal() })
 }
 
 func TestStudioOfflineAndBackOnline(t *testing.T) {
