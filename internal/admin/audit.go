@@ -6,11 +6,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
@@ -63,19 +66,39 @@ func (c *Client) VisitAuditRecords(ctx context.Context, afterMix uint64, request
 		if err != nil || len(mixes) == 0 {
 			return err
 		}
-		for _, mix := range mixes {
-			afterMix = mix.GetSpec().GetNumber()
-			requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-			receipts, err := c.ListReceipts(requestCtx, afterMix)
-			cancel()
-			if err == nil {
-				err = visit(newAuditRecord(mix, receipts))
-			}
+		for group := range slices.Chunk(mixes, maxConcurrentAuditRequests) {
+			records, err := c.readAuditRecords(ctx, group, requestTimeout)
 			if err != nil {
-				return fmt.Errorf("mix %d: %w", afterMix, err)
+				return err
+			}
+			for _, record := range records {
+				if afterMix, err = record.Mix, visit(record); err != nil {
+					return fmt.Errorf("mix %d: %w", afterMix, err)
+				}
 			}
 		}
 	}
+}
+
+// maxConcurrentAuditRequests keeps an export from costing one round trip per mix.
+const maxConcurrentAuditRequests = 32
+
+func (c *Client) readAuditRecords(ctx context.Context, mixes []*apiv1.Mix, timeout time.Duration) ([]AuditRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	records := make([]AuditRecord, len(mixes))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, mix := range mixes {
+		group.Go(func() error {
+			receipts, err := c.ListReceipts(ctx, mix.GetSpec().GetNumber())
+			if err != nil {
+				return fmt.Errorf("mix %d: %w", mix.GetSpec().GetNumber(), err)
+			}
+			records[i] = newAuditRecord(mix, receipts)
+			return nil
+		})
+	}
+	return records, group.Wait()
 }
 
 func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
