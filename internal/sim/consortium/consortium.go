@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,6 +63,8 @@ type Consortium struct {
 	ports       *process.PortBlock
 	network     *shaper.Network
 	stopNetwork context.CancelFunc
+	// nextNodeIndex is where findHealthyNode begins its search.
+	nextNodeIndex atomic.Int64
 	// workerPorts is by studio index, and empty without workers.
 	workerPorts      []int
 	workerPortBlocks []*process.PortBlock

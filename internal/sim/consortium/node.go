@@ -102,13 +102,17 @@ func (c *Consortium) GetTerm(ctx context.Context) uint64 {
 	return term
 }
 
-// findHealthyNode returns the serving node with the given role and the highest term.
+// findHealthyNode returns the serving node with the given role and the highest term. Among followers it takes turns,
+// because a node that has just had a fault has no studios, and another fault on it would test nothing.
 func (c *Consortium) findHealthyNode(ctx context.Context, role string) (*Node, error) {
 	var found *Node
 	var term uint64
-	for i, status := range c.getNodeStatuses(ctx) {
-		if status.GetCanServe() && status.GetRole() == role && status.GetTerm() > term {
+	statuses, firstIndex := c.getNodeStatuses(ctx), int(c.nextNodeIndex.Load())
+	for offset := range statuses {
+		i := (firstIndex + offset) % len(statuses)
+		if status := statuses[i]; status.GetCanServe() && status.GetRole() == role && status.GetTerm() > term {
 			found, term = c.Nodes[i], status.GetTerm()
+			c.nextNodeIndex.Store(int64(i + 1))
 		}
 	}
 	if found == nil {

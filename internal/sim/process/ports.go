@@ -6,12 +6,12 @@ import (
 	"net"
 )
 
-// Port blocks lie below the default ephemeral range of every platform, so that the kernel does not assign the port of
-// a killed node to another socket.
+// Port blocks lie below 16,384, where the ephemeral range of some virtual machines begins, so that the kernel does not
+// assign the port of a killed node to another socket.
 const (
-	firstBlockPort  = 20_000
+	firstBlockPort  = 10_000
 	blockPortCount  = 16
-	blockCount      = 750
+	blockCount      = 399
 	maxAttemptCount = 100
 )
 
