@@ -59,3 +59,13 @@ func (x *Sharing) FindForbiddenStudio(owner string, cohort []*Share) string {
 func (x MixState) GetName() string {
 	return strings.ToLower(strings.TrimPrefix(x.String(), "MIX_STATE_"))
 }
+
+// CountActiveMembers returns the number of members that have not been dropped.
+func (x *MixStatus) CountActiveMembers() (count int) {
+	for _, member := range x.GetMembers() {
+		if member.IsActive() {
+			count++
+		}
+	}
+	return count
+}

@@ -31,7 +31,7 @@ func newEstimates() estimates {
 func getCostClass(job *Job) costClass { return costClass{job.Kind, job.Model, job.Phase} }
 
 func (e *estimates) recordCompute(job *Job, duration time.Duration) {
-	class := getCostClass(job)
+	class, duration := getCostClass(job), duration/time.Duration(job.countUnits())
 	if average, isMeasured := e.computeDurations[class]; isMeasured {
 		duration = average + (duration-average)/smoothingDivisor
 	}
@@ -39,11 +39,18 @@ func (e *estimates) recordCompute(job *Job, duration time.Duration) {
 }
 
 func (e *estimates) estimateCompute(job *Job) time.Duration {
-	if average, isMeasured := e.computeDurations[getCostClass(job)]; isMeasured {
+	return e.estimateUnit(getCostClass(job)) * time.Duration(job.countUnits())
+}
+
+func (e *estimates) estimateUnit(class costClass) time.Duration {
+	if average, isMeasured := e.computeDurations[class]; isMeasured {
 		return average
 	}
-	if job.Kind == KindRound {
+	if class.kind == KindRound {
 		return initialRoundDuration
+	}
+	if k := Knobs["genfactor"]; k > 0 {
+		return time.Duration(k * float64(e.estimateUnit(costClass{KindRound, class.model, 0})))
 	}
 	return initialTaskDuration
 }

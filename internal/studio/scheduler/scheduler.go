@@ -45,6 +45,14 @@ type Job struct {
 	// Pool names the slots that can run the job. The slots given to New are those of the pool "".
 	Pool  string
 	Phase uint32
+	// RequestTime is when the mix was created.
+	RequestTime time.Time
+	// LaterRoundCount is the number of rounds that follow a round in the plan.
+	LaterRoundCount int
+	// PartnerCount is the number of other members whose styles a generator learns.
+	PartnerCount  int
+	IsSpeculative bool
+	CohortBacklog time.Duration
 	// IsSkippable is set for a round that the mix's result does not depend on this studio for.
 	IsSkippable bool
 	// EstimatedDeltaBytes is 0 for a job that uploads nothing.
@@ -54,7 +62,13 @@ type Job struct {
 	uploadBytes int
 	stage       stage
 	stageStart  time.Time
+	// heldDuration is the time for which the job held a slot before it was last preempted.
+	heldDuration time.Duration
+	isPreempted  bool
 }
+
+// countUnits returns the size of the job, relative to the others of its cost class.
+func (j *Job) countUnits() int { return max(1, j.PartnerCount) }
 
 // isLarge reports whether the job's upload occupies the uplink for long enough to need ordering.
 func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
@@ -67,6 +81,10 @@ type Scheduler struct {
 	// jobs holds every job whose stage is not stageIdle, in order of arrival.
 	jobs      []*Job
 	estimates estimates
+	// forecasts is by mix, and futureTotals is their sum.
+	forecasts     map[uint64]Forecast
+	futureTotals  map[futureClass]futureTotals
+	participation float64
 	// lastGeneratorEnd is when a generator job last released its slot.
 	lastGeneratorEnd time.Time
 	// lastUploadEnd is when a large upload last ended. Large uploads are sent one after another.
@@ -75,7 +93,8 @@ type Scheduler struct {
 
 // New returns a scheduler with slotCount compute slots.
 func New(slotCount int) *Scheduler {
-	return &Scheduler{slotCounts: map[string]int{"": slotCount}, estimates: newEstimates()}
+	return &Scheduler{slotCounts: map[string]int{"": slotCount}, estimates: newEstimates(),
+		forecasts: map[uint64]Forecast{}, futureTotals: map[futureClass]futureTotals{}, participation: 0.5}
 }
 
 // AddSlots changes the number of a pool's slots by count, which may be negative.
@@ -86,14 +105,32 @@ func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended
 
 // QueueCompute makes job wait for a slot.
 func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
-	job.uploadBytes = job.EstimatedDeltaBytes
+	job.uploadBytes, job.heldDuration, job.isPreempted = job.EstimatedDeltaBytes, 0, false
 	s.setStage(job, stageComputeQueued, now)
+}
+
+// Preempt moves a computing job back to the queue if a more urgent round waits for its slot, and reports whether it did.
+func (s *Scheduler) Preempt(job *Job, now time.Time) bool {
+	isWaiting := func(other *Job) bool {
+		return other.stage == stageComputeQueued && other.Kind == KindRound && other.Pool == job.Pool && s.compareJobs(other, job, now) < 0
+	}
+	if !slices.ContainsFunc(s.jobs, isWaiting) {
+		return false
+	}
+	job.heldDuration, job.isPreempted = job.heldDuration+now.Sub(job.stageStart), true
+	s.setStage(job, stageComputeQueued, now)
+	return true
+}
+
+// RecordParticipation is experimental.
+func (s *Scheduler) RecordParticipation(value float64) {
+	s.participation += (value - s.participation) / 32
 }
 
 // FinishCompute releases job's slot. The time for which a completed task held it updates the estimates.
 func (s *Scheduler) FinishCompute(job *Job, isCompleted bool, now time.Time) {
 	if isCompleted {
-		s.estimates.recordCompute(job, now.Sub(job.stageStart))
+		s.estimates.recordCompute(job, job.heldDuration+now.Sub(job.stageStart))
 	}
 	if job.Kind == KindGenerator {
 		s.lastGeneratorEnd = now
@@ -140,13 +177,13 @@ func (s *Scheduler) Dispatch(now time.Time) (computeJobs, uploadJobs []*Job) {
 // EstimateBacklog returns the time that the slots or the uplink, whichever is busier, need for the scheduled jobs.
 func (s *Scheduler) EstimateBacklog(now time.Time) (backlog time.Duration) {
 	for pool := range s.slotCounts {
-		backlog = max(backlog, s.estimatePoolBacklog(pool, now))
+		backlog = max(backlog, s.estimatePoolBacklog(pool, now, Knobs["future"] > 0))
 	}
 	return backlog
 }
 
 // estimatePoolBacklog is EstimateBacklog for the slots of one pool. It omits the jobs that no slot can run.
-func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duration {
+func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time, hasFuture bool) time.Duration {
 	var computeTime time.Duration
 	uploadBytes := 0
 	for _, job := range s.jobs {
@@ -155,11 +192,27 @@ func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duratio
 			continue
 		case job.Pool != pool:
 		case job.stage == stageComputeQueued:
-			computeTime += s.EstimateCompute(job)
+			computeTime += max(0, s.EstimateCompute(job)-job.heldDuration)
 		case job.stage == stageComputing:
-			computeTime += max(0, s.EstimateCompute(job)-now.Sub(job.stageStart))
+			computeTime += max(0, s.EstimateCompute(job)-job.heldDuration-now.Sub(job.stageStart))
 		}
 		uploadBytes += job.uploadBytes
+	}
+	for class, totals := range s.futureTotals {
+		if !hasFuture {
+			break
+		}
+		share := 1.0
+		if class.isSkippable {
+			share = Knobs["share"]
+			if share < 0 {
+				share = -share * s.participation
+			}
+		}
+		if class.pool == pool {
+			computeTime += time.Duration(share * float64(totals.unitCount) * float64(s.estimates.estimateUnit(class.costClass)))
+		}
+		uploadBytes += int(share * float64(totals.uploadBytes))
 	}
 	return max(computeTime/time.Duration(max(1, s.slotCounts[pool])), s.estimates.estimateUpload(uploadBytes))
 }

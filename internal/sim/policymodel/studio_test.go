@@ -1,0 +1,204 @@
+package policymodel
+
+import (
+	"fmt"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/sim/clock"
+	"github.com/sketchmix/sketchmix/internal/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+)
+
+// link is one direction of a studio's link, a FIFO queue.
+type link struct{ idleTime time.Time }
+
+// studio models an agent.
+type studio struct {
+	*consortium
+	scenario.Studio
+	scheduler        *scheduler.Scheduler
+	uplink, downlink link
+	mixes            map[uint64]*liveMix
+	requestTimes     map[string]time.Time
+	backlog          time.Duration
+}
+
+type liveMix struct {
+	scheduler.Membership
+	status *apiv1.MixStatus
+	// sentVersion is the last version that the coordinator has put on the downlink, and weightsTime is when it arrives.
+	sentVersion uint32
+	weightsTime time.Time
+	// job is the work on top of jobVersion, or nil.
+	job        *scheduler.Job
+	jobVersion uint32
+	skipRound  uint32
+	// remainingDuration is the slot time that job still needs.
+	remainingDuration time.Duration
+}
+
+// computeArrival queues a message. A small one is multiplexed with the large ones, so it delays them but does not wait for them.
+func (s *studio) computeArrival(queue *link, rateKbps float64, sizeBytes int) time.Time {
+	if queue.idleTime.Before(s.now) {
+		queue.idleTime = s.now
+	}
+	queue.idleTime = queue.idleTime.Add(clock.ConvertSeconds(float64(sizeBytes) * 8 / 1000 / rateKbps))
+	end := queue.idleTime
+	if limit := s.now.Add(300 * time.Millisecond); sizeBytes <= apiv1.MaxInlineBytes && end.After(limit) {
+		end = limit
+	}
+	return end.Add(clock.ConvertSeconds(s.RoundTripMs / 2000))
+}
+
+func (s *studio) sendCommand(command *statepb.Command, sizeBytes int, handleReply func(isAccepted bool)) {
+	command.Studio = s.ID
+	s.scheduleEvent(s.computeArrival(&s.uplink, s.UplinkKbps, messageBytes+sizeBytes).Add(commitDuration), func() {
+		isAccepted := s.applyCommand(command).Refusal == nil
+		s.scheduleEvent(s.computeArrival(&s.downlink, s.DownlinkKbps, messageBytes), func() {
+			handleReply(isAccepted)
+			s.dispatchJobs()
+		})
+	})
+}
+
+func (s *studio) requestMix(mixIndex int, cohort []string) {
+	request := &apiv1.MixRequest{Id: fmt.Sprint("mix-", mixIndex), Model: "model"}
+	for _, id := range cohort {
+		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: id, WeightPpm: 1000})
+	}
+	s.requestTimes[request.GetId()] = s.now
+	s.sendCommand(&statepb.Command{Operation: &statepb.Command_CreateMix{CreateMix: request}}, messageBytes, func(bool) {})
+}
+
+// receiveEvent is called at the time at which the coordinator sends the event.
+func (s *studio) receiveEvent(snapshot *apiv1.Mix) {
+	spec := snapshot.GetSpec()
+	mix := s.mixes[spec.GetNumber()]
+	if mix == nil {
+		mix = &liveMix{Membership: scheduler.Membership{Spec: spec, Layout: s.layout, MemberIndex: spec.FindMember(s.ID)}}
+		s.mixes[spec.GetNumber()] = mix
+	}
+	s.scheduleEvent(s.computeArrival(&s.downlink, s.DownlinkKbps, eventBytes), func() {
+		mix.status = snapshot.GetStatus()
+		s.reconcileMix(mix)
+	})
+	for ; mix.sentVersion < snapshot.GetStatus().GetVersion(); mix.sentVersion++ {
+		phase, copyCount := s.layout.FindPhase(mix.sentVersion), 1
+		if s.layout.IsPerMember(phase) && mix.MemberIndex == 0 {
+			copyCount = len(spec.GetRequest().GetCohort())
+		}
+		mix.weightsTime = s.computeArrival(&s.downlink, s.DownlinkKbps, copyCount*s.deltaBytes[phase])
+	}
+}
+
+func (s *studio) reconcileMix(mix *liveMix) {
+	defer s.dispatchJobs()
+	status := mix.status
+	s.scheduler.SetForecast(mix.Spec.GetNumber(), mix.BuildForecast(status))
+	role := status.GetMembers()[mix.MemberIndex].GetRole()
+	isNeeded := role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || role == apiv1.MemberRole_MEMBER_ROLE_OPTIONAL || status.GetHasFinishedRounds() && mix.MemberIndex == 0 && !status.GetState().IsFinal()
+	if mix.job != nil && isNeeded && mix.jobVersion == status.GetVersion() {
+		return
+	}
+	if mix.job != nil {
+		s.scheduler.Remove(mix.job)
+	}
+	if mix.job = nil; !isNeeded {
+		return
+	}
+	job, cpuSeconds := mix.NewRoundJob(status, status.GetVersion()), s.roundCPUSeconds[status.GetPhase()]
+	if status.GetHasFinishedRounds() {
+		job = scheduler.NewGeneratorJob(&apiv1.Mix{Spec: mix.Spec, Status: status}, "")
+		cpuSeconds = float64(job.PartnerCount) * s.partnerCPUSeconds
+	}
+	for _, share := range mix.Spec.GetRequest().GetCohort() {
+		if share.GetStudio() != s.ID && job.Kind == scheduler.KindRound {
+			job.CohortBacklog = max(job.CohortBacklog, s.studios[share.GetStudio()].backlog)
+		}
+	}
+	mix.job, mix.jobVersion, mix.remainingDuration = job, status.GetVersion(), clock.ConvertSeconds(cpuSeconds*s.ComputeSlowdown)
+	queueJob := func() {
+		s.scheduleEvent(later(s.now, mix.weightsTime), func() {
+			if mix.job == job {
+				s.scheduler.QueueCompute(job, s.now)
+				s.dispatchJobs()
+			}
+		})
+	}
+	if mix.skipRound == status.GetRound() || !s.scheduler.ShouldSkip(job, s.now) {
+		if job.IsSkippable {
+			s.scheduler.RecordParticipation(1)
+		}
+		queueJob()
+		return
+	}
+	mix.skipRound = status.GetRound()
+	overlaps := scheduler.Knobs["overlap"] == 1 || scheduler.Knobs["overlap"] == 2 && job.EstimatedDeltaBytes <= apiv1.MaxInlineBytes
+	if scheduler.Knobs["overlap"] == 3 && job.EstimatedDeltaBytes <= apiv1.MaxInlineBytes {
+		overlaps, job.IsSpeculative = true, true
+	}
+	if overlaps {
+		queueJob()
+	}
+	s.sendCommand(&statepb.Command{Operation: &statepb.Command_Skip{Skip: &apiv1.Skip{Mix: job.Mix, Round: status.GetRound()}}}, 0, func(isGranted bool) {
+		job.IsSpeculative = false
+		if isGranted {
+			s.scheduler.RecordParticipation(0)
+		} else if s.scheduler.RecordParticipation(1); !overlaps {
+			queueJob()
+		}
+	})
+}
+
+func later(first, second time.Time) time.Time {
+	if first.After(second) {
+		return first
+	}
+	return second
+}
+
+func (s *studio) dispatchJobs() {
+	computeJobs, uploadJobs := s.scheduler.Dispatch(s.now)
+	for _, job := range computeJobs {
+		s.runTask(s.mixes[job.Mix], job)
+	}
+	for _, job := range uploadJobs {
+		mix := s.mixes[job.Mix]
+		header := &apiv1.DeltaHeader{Mix: job.Mix, Round: mix.status.GetRound(), BaseVersion: mix.jobVersion, Phase: job.Phase}
+		upload := &statepb.Upload{Header: header, Payload: s.payloads[job.Phase], Digest: model.Digest(s.payloads[job.Phase])}
+		s.sendCommand(&statepb.Command{Operation: &statepb.Command_Upload{Upload: upload}}, job.EstimatedDeltaBytes, func(isAccepted bool) {
+			s.scheduler.FinishUpload(job, isAccepted, s.now)
+		})
+	}
+}
+
+func (s *studio) runTask(mix *liveMix, job *scheduler.Job) {
+	duration := mix.remainingDuration
+	if job.Kind == scheduler.KindGenerator && scheduler.Knobs["preempt"] > 0 {
+		duration = min(duration, preemptionInterval)
+	}
+	s.scheduleEvent(s.now.Add(duration), func() {
+		if mix.job != job {
+			return
+		}
+		defer s.dispatchJobs()
+		if mix.remainingDuration -= duration; mix.remainingDuration > 0 {
+			if !s.scheduler.Preempt(job, s.now) {
+				s.runTask(mix, job)
+			}
+			return
+		}
+		s.scheduler.FinishCompute(job, true, s.now)
+		if job.Kind == scheduler.KindRound {
+			s.scheduler.QueueUpload(job, job.EstimatedDeltaBytes, s.now)
+			return
+		}
+		s.scheduler.Remove(job)
+		s.durations = append(s.durations, s.now.Sub(s.requestTimes[mix.Spec.GetRequest().GetId()]).Seconds())
+		request := &apiv1.CompleteMixRequest{Mix: job.Mix, Version: mix.jobVersion, MemberCount: uint32(job.PartnerCount + 1)}
+		s.sendCommand(&statepb.Command{Operation: &statepb.Command_CompleteMix{CompleteMix: request}}, 0, func(bool) {})
+	})
+}

@@ -1,0 +1,112 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+// weightsPerByte assumes 2 bits for each weight of a delta.
+const weightsPerByte = 4
+
+// Membership is a studio's part in one mix. It derives the studio's jobs from the mix's status.
+type Membership struct {
+	Spec        *apiv1.MixSpec
+	Layout      *model.Layout
+	MemberIndex int
+	Pool        string
+}
+
+// NewRoundJob returns the job for the round on top of baseVersion.
+func (m Membership) NewRoundJob(status *apiv1.MixStatus, baseVersion uint32) *Job {
+	phase := m.Layout.FindPhase(baseVersion)
+	return &Job{
+		Kind: KindRound, Mix: m.Spec.GetNumber(), Model: m.Spec.GetRequest().GetModel(), Pool: m.Pool, Phase: phase,
+		RequestTime:         time.UnixMilli(m.Spec.GetCreatedUnixMs()),
+		LaterRoundCount:     max(0, int(m.Layout.GetRoundCount())-int(baseVersion)-1),
+		IsSkippable:         !m.Layout.IsPerMember(phase) && status.CountActiveMembers() > int(status.GetQuorum()),
+		EstimatedDeltaBytes: min(m.countWeights(phase)/weightsPerByte, int(m.Spec.GetRequest().GetBudgetBytes())),
+	}
+}
+
+// NewGeneratorJob returns the requester's job after the last round.
+func NewGeneratorJob(mix *apiv1.Mix, pool string) *Job {
+	spec := mix.GetSpec()
+	return &Job{
+		Kind: KindGenerator, Mix: spec.GetNumber(), Model: spec.GetRequest().GetModel(), Pool: pool,
+		RequestTime: time.UnixMilli(spec.GetCreatedUnixMs()), PartnerCount: mix.GetStatus().CountActiveMembers() - 1,
+	}
+}
+
+func (m Membership) countWeights(phase uint32) (weightCount int) {
+	manifest := m.Layout.GetManifest()
+	for _, tensor := range manifest.GetTensors() {
+		if slices.Contains(manifest.GetPhases()[phase].GetTensors(), tensor.GetName()) {
+			size := 1
+			for _, extent := range tensor.GetShape() {
+				size *= int(extent)
+			}
+			weightCount += size
+		}
+	}
+	return weightCount
+}
+
+// Forecast is the work that a mix will ask of the studio after its open round.
+type Forecast []futureJobs
+
+type futureJobs struct {
+	job   *Job
+	count int
+}
+
+// BuildForecast returns nil for a mix that is not running.
+func (m Membership) BuildForecast(status *apiv1.MixStatus) (forecast Forecast) {
+	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() || !status.GetMembers()[m.MemberIndex].IsActive() {
+		return nil
+	}
+	var phaseEnd uint32
+	for _, phase := range m.Layout.GetManifest().GetPhases() {
+		firstVersion := max(phaseEnd, status.GetVersion()+1)
+		if phaseEnd += phase.GetRoundCount(); firstVersion < phaseEnd {
+			forecast = append(forecast, futureJobs{m.NewRoundJob(status, firstVersion), int(phaseEnd - firstVersion)})
+		}
+	}
+	if m.MemberIndex == 0 {
+		forecast = append(forecast, futureJobs{NewGeneratorJob(&apiv1.Mix{Spec: m.Spec, Status: status}, m.Pool), 1})
+	}
+	return forecast
+}
+
+// SetForecast replaces the forecast of a mix. A nil forecast removes it.
+func (s *Scheduler) SetForecast(mix uint64, forecast Forecast) {
+	s.addForecast(s.forecasts[mix], -1)
+	s.addForecast(forecast, 1)
+	if s.forecasts[mix] = forecast; forecast == nil {
+		delete(s.forecasts, mix)
+	}
+}
+
+// futureClass groups the future jobs that count alike in the backlog.
+type futureClass struct {
+	costClass
+	pool        string
+	isSkippable bool
+}
+
+// futureTotals sums the future jobs of a class.
+type futureTotals struct{ unitCount, uploadBytes int }
+
+func (s *Scheduler) addForecast(forecast Forecast, sign int) {
+	for _, entry := range forecast {
+		class := futureClass{getCostClass(entry.job), entry.job.Pool, entry.job.IsSkippable}
+		totals := s.futureTotals[class]
+		totals.unitCount += sign * entry.count * entry.job.countUnits()
+		totals.uploadBytes += sign * entry.count * entry.job.EstimatedDeltaBytes
+		if s.futureTotals[class] = totals; totals.unitCount == 0 {
+			delete(s.futureTotals, class)
+		}
+	}
+}
