@@ -54,7 +54,7 @@ func (t *trainer) Pretrain(ctx context.Context, seed uint64) ([]byte, error) {
 // runSteps calls runStep for each step in [firstStep, endStep), until ctx is done.
 func runSteps(ctx context.Context, firstStep, endStep int, runStep func(step int)) error {
 	for step := firstStep; step < endStep; step++ {
-		if err := ctx.Err(); err != nil {
+		if err := training.Yield(ctx); err != nil {
 			return err
 		}
 		runStep(step)

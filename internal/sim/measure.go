@@ -130,10 +130,9 @@ func (m *mixTracker) describeOutcome(mix *apiv1.Mix) MixReport {
 
 // reportLowerBound uses the mean cost of each kind of task and payload in this run.
 func (s *Simulation) reportLowerBound(observed *traffic) {
-	workload := bound.Workload{Scenario: s.config.Scenario, HostCoreCount: s.report.HostCoreCount}
+	workload := bound.Workload{Scenario: s.config.Scenario, HostCoreCount: s.report.HostCoreCount, GeneratorCPUSeconds: s.estimateGeneratorCosts()}
 	totals := map[string]TaskReport{}
 	for _, studio := range s.report.Studios {
-		workload.GeneratorCPUSeconds = append(workload.GeneratorCPUSeconds, studio.Tasks[taskGenerator].computeMeanCPUSeconds())
 		for kind, tasks := range studio.Tasks {
 			totals[kind] = totals[kind].addTasks(tasks)
 		}
@@ -150,6 +149,20 @@ func (s *Simulation) reportLowerBound(observed *traffic) {
 		})
 	}
 	s.report.LowerBound = bound.ComputeLowerBound(workload)
+}
+
+// estimateGeneratorCosts divides each studio's generator CPU time among its mixes, in proportion to their cohort sizes.
+func (s *Simulation) estimateGeneratorCosts() (cpuSeconds []float64) {
+	description := s.config.Scenario
+	cohortSizes := map[string][]int{}
+	for _, mix := range description.Mixes {
+		cohortSizes[mix.Requester] = append(cohortSizes[mix.Requester], len(mix.Weights))
+	}
+	for _, mix := range description.Mixes {
+		meanSeconds := s.report.Studios[description.FindStudio(mix.Requester)].Tasks[taskGenerator].computeMeanCPUSeconds()
+		cpuSeconds = append(cpuSeconds, meanSeconds*float64(len(mix.Weights))/computeMean(cohortSizes[mix.Requester]))
+	}
+	return cpuSeconds
 }
 
 func isPerMemberPhase(manifest *apiv1.Manifest, phase *apiv1.Phase) bool {

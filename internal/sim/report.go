@@ -185,6 +185,7 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	limit := r.LowerBound
 	fmt.Fprintf(&text, "lower bound  %.2f s (compute %.2f, uplink %.2f, downlink %.2f, round trips %.2f, host %.2f)\n", limit.Seconds,
 		limit.BusiestComputeSeconds, limit.BusiestUplinkSeconds, limit.BusiestDownlinkSeconds, limit.RoundTripSeconds, limit.HostComputeSeconds)
+	fmt.Fprintf(&text, "p99 bound    %.2f s (critical path %.2f, queueing %.2f)\n", limit.P99Seconds, limit.P99CriticalPathSeconds, limit.P99QueueingSeconds)
 	fmt.Fprintf(&text, "mix duration %s\n", r.MixDurationSeconds.formatValues("%.2f s"))
 	_, err := io.WriteString(writer, text.String())
 	return err

@@ -177,21 +177,6 @@ func (c *catalog) findTrainer(name string) (training.Trainer, error) {
 	return nil, fmt.Errorf("model %q has no trainer, because no usable data set is loaded", name)
 }
 
-// estimateDeltaBytes assumes 2 bits for each weight of the phase.
-func estimateDeltaBytes(layout *model.Layout, phase uint32, budgetBytes int) int {
-	weightCount := 0
-	for _, tensor := range layout.GetManifest().GetTensors() {
-		if slices.Contains(getPhaseTensors(layout, phase), tensor.GetName()) {
-			size := 1
-			for _, extent := range tensor.GetShape() {
-				size *= int(extent)
-			}
-			weightCount += size
-		}
-	}
-	return min(weightCount/4, budgetBytes)
-}
-
 func getPhaseTensors(layout *model.Layout, phase uint32) []string {
 	return layout.GetManifest().GetPhases()[phase].GetTensors()
 }

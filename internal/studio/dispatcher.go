@@ -70,7 +70,7 @@ func (a *Agent) trainWithRetry(ctx context.Context, job *scheduler.Job, kind str
 
 // runInSlot waits for a slot and calls run, which returns its CPU time.
 func (d *dispatcher) runInSlot(ctx context.Context, job *scheduler.Job, kind string, run func() (time.Duration, error)) error {
-	if err := d.waitForGrant(ctx, job, func(now time.Time) { d.scheduler.QueueCompute(job, now) }); err != nil {
+	if err := d.queueAndWait(ctx, job, func(now time.Time) { d.scheduler.QueueCompute(job, now) }); err != nil {
 		return err
 	}
 	cpuTime, err := run()
@@ -83,7 +83,7 @@ func (d *dispatcher) runInSlot(ctx context.Context, job *scheduler.Job, kind str
 
 // runOnUplink waits until job may upload, and calls upload.
 func (d *dispatcher) runOnUplink(ctx context.Context, job *scheduler.Job, sizeBytes int, upload func() error) error {
-	if err := d.waitForGrant(ctx, job, func(now time.Time) { d.scheduler.QueueUpload(job, sizeBytes, now) }); err != nil {
+	if err := d.queueAndWait(ctx, job, func(now time.Time) { d.scheduler.QueueUpload(job, sizeBytes, now) }); err != nil {
 		return err
 	}
 	err := upload()
@@ -91,12 +91,16 @@ func (d *dispatcher) runOnUplink(ctx context.Context, job *scheduler.Job, sizeBy
 	return err
 }
 
-func (d *dispatcher) waitForGrant(ctx context.Context, job *scheduler.Job, queue func(now time.Time)) error {
+func (d *dispatcher) queueAndWait(ctx context.Context, job *scheduler.Job, queue func(now time.Time)) error {
 	grant := make(chan struct{})
 	d.updateScheduler(func(now time.Time) {
 		d.grants[job] = grant
 		queue(now)
 	})
+	return d.waitForGrant(ctx, job, grant)
+}
+
+func (d *dispatcher) waitForGrant(ctx context.Context, job *scheduler.Job, grant <-chan struct{}) error {
 	select {
 	case <-grant:
 	case <-ctx.Done():
@@ -106,6 +110,34 @@ func (d *dispatcher) waitForGrant(ctx context.Context, job *scheduler.Job, queue
 		return ctx.Err()
 	}
 	return nil
+}
+
+// allowPreemption returns the context for the task of job, which holds a slot.
+func (d *dispatcher) allowPreemption(ctx context.Context, job *scheduler.Job) context.Context {
+	var grant chan struct{}
+	return executor.WithPreemption(ctx, executor.Preemption{
+		Release: func() bool {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			now := time.Now()
+			if !d.scheduler.Preempt(job, now) {
+				return false
+			}
+			grant = make(chan struct{})
+			d.grants[job] = grant
+			d.dispatchJobs(now)
+			return true
+		},
+		Resume: func() error { return d.waitForGrant(ctx, job, grant) },
+	})
+}
+
+func (d *dispatcher) setSpeculative(job *scheduler.Job, isSpeculative bool) {
+	d.updateScheduler(func(time.Time) { d.scheduler.SetSpeculative(job, isSpeculative) })
+}
+
+func (d *dispatcher) setForecast(mix uint64, forecast scheduler.Forecast) {
+	d.updateScheduler(func(time.Time) { d.scheduler.SetForecast(mix, forecast) })
 }
 
 func (d *dispatcher) removeJob(job *scheduler.Job) {
@@ -130,6 +162,11 @@ func (d *dispatcher) updateScheduler(update func(now time.Time)) {
 	defer d.mutex.Unlock()
 	now := time.Now()
 	update(now)
+	d.dispatchJobs(now)
+}
+
+// dispatchJobs requires the mutex.
+func (d *dispatcher) dispatchJobs(now time.Time) {
 	for _, job := range slices.Concat(d.scheduler.Dispatch(now)) {
 		close(d.grants[job])
 		delete(d.grants, job)

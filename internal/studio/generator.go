@@ -96,7 +96,7 @@ func buildGeneratorTask(mix *apiv1.Mix, weights *model.Weights) *apiv1.Generator
 
 // isGeneratorCurrent reports whether a generator was trained for this version and these members.
 func isGeneratorCurrent(info *apiv1.GeneratorInfo, status *apiv1.MixStatus) bool {
-	return info != nil && info.GetVersion() == status.GetVersion() && len(info.GetStyles()) == countActiveMembers(status)
+	return info != nil && info.GetVersion() == status.GetVersion() && len(info.GetStyles()) == status.CountActiveMembers()
 }
 
 // adoptStoredGenerator reports whether the store holds the mix's current generator, and makes the mix's record show it.
@@ -111,7 +111,8 @@ func (a *Agent) adoptStoredGenerator(ctx context.Context, mix *apiv1.Mix) (bool,
 // trainGenerator trains the mix's generator and stores it durably.
 func (a *Agent) trainGenerator(ctx context.Context, kind scheduler.Kind, mix *apiv1.Mix, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult)) error {
 	number := mix.GetSpec().GetNumber()
-	job := &scheduler.Job{Kind: kind, Mix: number, Model: task.GetModel(), Pool: a.getPool(task.GetModel())}
+	job := scheduler.NewGeneratorJob(mix, a.getPool(task.GetModel()))
+	job.Kind = kind
 	defer a.dispatcher.removeJob(job)
 	result := &apiv1.GeneratorResult{}
 	err := a.trainWithRetry(ctx, job, taskGenerator, func(slot executor.Executor, attempt int) (time.Duration, error) {
@@ -121,7 +122,7 @@ func (a *Agent) trainGenerator(ctx context.Context, kind scheduler.Kind, mix *ap
 		if err := a.checkStoreError(a.prepareGeneratorAttempt(task, attempt)); err != nil {
 			return 0, err
 		}
-		output, cpuTime, err := slot.Execute(ctx, &apiv1.TrainingTask{Model: task.GetModel(), Generator: task}, reportProgress)
+		output, cpuTime, err := slot.Execute(a.dispatcher.allowPreemption(ctx, job), &apiv1.TrainingTask{Model: task.GetModel(), Generator: task}, reportProgress)
 		if result = output.GetGenerator(); err == nil {
 			err = validateGeneratorResult(task, result)
 		}

@@ -12,6 +12,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -87,6 +88,11 @@ func (m *liveMix) getStatus() *apiv1.MixStatus { return m.record.GetMix().GetSta
 
 func (m *liveMix) getMember() *apiv1.MemberStatus { return m.getStatus().GetMembers()[m.memberIndex] }
 
+// getMembership requires a layout.
+func (m *liveMix) getMembership() scheduler.Membership {
+	return scheduler.Membership{Spec: m.spec, Layout: m.layout, MemberIndex: m.memberIndex, Pool: m.agent.getPool(m.spec.GetRequest().GetModel())}
+}
+
 func (m *liveMix) applyEvent(event client.Event) error {
 	latest := &apiv1.Mix{Spec: m.spec, Status: event.Status}
 	if err := m.agent.validateMix(latest); err != nil {
@@ -135,6 +141,9 @@ func (m *liveMix) updatePace() {
 func (m *liveMix) reconcile() {
 	key, reason := m.selectWork()
 	m.reconcileUpload(key)
+	if m.layout != nil {
+		m.agent.dispatcher.setForecast(m.spec.GetNumber(), m.getMembership().BuildForecast(m.getStatus()))
+	}
 	close(m.changed)
 	m.changed = make(chan struct{})
 	if key == m.workKey {
@@ -145,7 +154,8 @@ func (m *liveMix) reconcile() {
 	m.workKey, m.cancelWork = key, cancel
 	switch key.kind {
 	case workDelta:
-		m.startWork(ctx, func() error { return m.deliverDelta(ctx, key) })
+		job := m.getMembership().NewRoundJob(m.getStatus(), m.getStatus().GetVersion())
+		m.startWork(ctx, func() error { return m.deliverDelta(ctx, key, job) })
 	case workGenerator:
 		m.startWork(ctx, func() error { return m.deliverGenerator(ctx) })
 	case workWithdrawal:
@@ -166,7 +176,7 @@ func (m *liveMix) selectWork() (workKey, string) {
 	role := member.GetRole()
 	switch {
 	case status.GetHasFinishedRounds() && isRequester:
-		return workKey{kind: workGenerator, base: status.GetVersion(), activeCount: countActiveMembers(status)}, ""
+		return workKey{kind: workGenerator, base: status.GetVersion(), activeCount: status.CountActiveMembers()}, ""
 	case role != apiv1.MemberRole_MEMBER_ROLE_EXPECTED && role != apiv1.MemberRole_MEMBER_ROLE_OPTIONAL:
 		return workKey{}, ""
 	case !isRequester && (member.GetNeedsApproval() || m.agent.consent.isApprovalPending()):
@@ -193,16 +203,6 @@ func (m *liveMix) findWithdrawalReason() string {
 		return cmp.Or(data.problem, "its base generator is not pretrained yet")
 	}
 	return m.failure
-}
-
-func countActiveMembers(status *apiv1.MixStatus) int {
-	count := 0
-	for _, member := range status.GetMembers() {
-		if member.IsActive() {
-			count++
-		}
-	}
-	return count
 }
 
 // startWork runs work in a goroutine. If it fails while it is still needed, the studio leaves the mix.

@@ -52,6 +52,7 @@ func (a *Agent) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		record = proto.CloneOf(mix.record)
 		mix.cancel()
 		delete(a.liveMixes, number)
+		a.dispatcher.setForecast(number, nil)
 	} else if stored, err := a.store.GetMix(number); stored != nil || err != nil {
 		return nil, err
 	}

@@ -24,12 +24,7 @@ func (m *liveMix) getBudgetBytes() int {
 }
 
 // deliverDelta computes the delta that key identifies, unless it is stored, and uploads it to every round that asks for it.
-func (m *liveMix) deliverDelta(ctx context.Context, key workKey) error {
-	job := &scheduler.Job{
-		Kind: scheduler.KindRound, Mix: m.spec.GetNumber(), Model: m.spec.GetRequest().GetModel(), Phase: key.phase,
-		Pool:        m.agent.getPool(m.spec.GetRequest().GetModel()),
-		IsSkippable: !m.layout.IsPerMember(key.phase), EstimatedDeltaBytes: estimateDeltaBytes(m.layout, key.phase, m.getBudgetBytes()),
-	}
+func (m *liveMix) deliverDelta(ctx context.Context, key workKey, job *scheduler.Job) error {
 	defer m.agent.dispatcher.removeJob(job)
 	delta, err := m.agent.store.GetDelta(m.spec.GetNumber())
 	if err != nil {
@@ -56,11 +51,27 @@ func (m *liveMix) requestSkip(ctx context.Context, job *scheduler.Job) {
 		m.skipRound = round
 	}
 	m.agent.mutex.Unlock()
-	// The event that confirms the skip may cancel ctx before the reply arrives, so the call uses the mix's context.
-	if isRequested && m.agent.client.Skip(m.ctx, m.spec.GetNumber(), round) == nil {
-		m.agent.dispatcher.recordGrantedSkip()
-		_ = sleepFor(ctx, skipEventTimeout)
+	if !isRequested {
+		return
 	}
+	waitForAnswer := func() {
+		// The event that confirms the skip may cancel ctx before the reply arrives, so the call uses the mix's context.
+		if m.agent.client.Skip(m.ctx, m.spec.GetNumber(), round) == nil {
+			m.agent.dispatcher.recordGrantedSkip()
+			_ = sleepFor(ctx, skipEventTimeout)
+		}
+	}
+	if !job.CanSpeculate() {
+		waitForAnswer()
+		return
+	}
+	m.agent.dispatcher.setSpeculative(job, true)
+	m.agent.goroutines.Go(func() {
+		waitForAnswer()
+		if ctx.Err() == nil {
+			m.agent.dispatcher.setSpeculative(job, false)
+		}
+	})
 }
 
 // computeDelta trains one round and stores the delta.

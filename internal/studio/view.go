@@ -89,7 +89,7 @@ func getCurrentGenerator(record *storepb.MixRecord) *apiv1.GeneratorInfo {
 // addLiveProgress estimates the remaining time from the mix's own pace and the measured time of a generator.
 func (a *Agent) addLiveProgress(view *apiv1.LocalMix) {
 	spec, status := view.GetMix().GetSpec(), view.GetMix().GetStatus()
-	generatorTime := a.dispatcher.estimateCompute(&scheduler.Job{Kind: scheduler.KindGenerator, Model: spec.GetRequest().GetModel()})
+	generatorTime := a.dispatcher.estimateCompute(scheduler.NewGeneratorJob(view.GetMix(), ""))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	mix := a.liveMixes[spec.GetNumber()]

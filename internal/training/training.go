@@ -9,7 +9,7 @@ import (
 )
 
 // Trainer trains one model on one studio's data. Calls may run concurrently. Each uses one thread, leaves its task
-// unchanged, and returns promptly when ctx is done.
+// unchanged, and returns promptly when ctx is done. A long task calls Yield between its steps.
 type Trainer interface {
 	// Pretrain returns the studio's base generator, which later tasks carry in their base field.
 	Pretrain(ctx context.Context, seed uint64) ([]byte, error)

@@ -1,20 +1,15 @@
-// Package bound computes a lower bound on the time that a scenario's mixes need on its hardware and links.
+// Package bound computes lower bounds on the time that a scenario's mixes need on its hardware and links.
 //
 // Only required work counts: each round needs deltas from a quorum, each member contributes to the per-member phase at
 // least once, and the requester trains one generator. Which members deliver the remaining deltas is free, and the
-// bound holds for the best such assignment.
+// bounds hold for the best such assignment.
 package bound
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/sim/scenario"
 )
-
-// iterationCount brings the assignment bound within about 1% of the optimum of its linear program.
-const iterationCount = 400
 
 // Phase holds the plan and the measured cost of one phase of the model.
 type Phase struct {
@@ -30,59 +25,75 @@ type Phase struct {
 type Workload struct {
 	Scenario *scenario.Scenario
 	Phases   []Phase
-	// GeneratorCPUSeconds is the cost of one generator, by the index of its requester.
+	// GeneratorCPUSeconds is the cost of each mix's generator, by the index of the mix.
 	GeneratorCPUSeconds []float64
 	HostCoreCount       int
 }
 
-// LowerBound holds the bound, which is the largest of its components.
+// LowerBound holds two bounds and their components.
 type LowerBound struct {
+	// Seconds bounds the time from second 0 to the end of all mixes. It is the largest of the next five fields.
 	Seconds                float64 `json:"total_s"`
 	BusiestComputeSeconds  float64 `json:"busiest_compute_s"`
 	BusiestUplinkSeconds   float64 `json:"busiest_uplink_s"`
 	BusiestDownlinkSeconds float64 `json:"busiest_downlink_s"`
 	RoundTripSeconds       float64 `json:"round_trips_s"`
 	HostComputeSeconds     float64 `json:"host_compute_s"`
+	// P99Seconds bounds the 99th percentile of the mixes' durations. It is the larger of the next two fields.
+	P99Seconds             float64 `json:"p99_s"`
+	P99CriticalPathSeconds float64 `json:"p99_critical_path_s"`
+	P99QueueingSeconds     float64 `json:"p99_queueing_s"`
 }
 
-// ComputeLowerBound returns the bound of a workload.
+// ComputeLowerBound returns the bounds of a workload.
 func ComputeLowerBound(workload Workload) LowerBound {
-	studios := workload.Scenario.Studios
+	studios, mixes := workload.Scenario.Studios, workload.Scenario.Mixes
 	studioIndices := map[string]int{}
+	compute, uplink, downlink := &resource{}, &resource{}, &resource{}
 	for i, studio := range studios {
 		studioIndices[studio.ID] = i
-	}
-	compute, uplink := newResource(len(studios)), newResource(len(studios))
-	for i, studio := range studios {
-		compute.secondsPerUnit[i] = studio.ComputeSlowdown / float64(studio.ComputeSlots)
-		uplink.secondsPerUnit[i] = computeSecondsPerByte(studio.UplinkKbps)
+		compute.secondsPerUnit = append(compute.secondsPerUnit, studio.ComputeSlowdown/float64(studio.ComputeSlots))
+		uplink.secondsPerUnit = append(uplink.secondsPerUnit, computeSecondsPerByte(studio.UplinkKbps))
+		downlink.secondsPerUnit = append(downlink.secondsPerUnit, computeSecondsPerByte(studio.DownlinkKbps))
 	}
 	var result LowerBound
-	downlinkSeconds := make([]float64, len(studios))
-	for _, mix := range workload.Scenario.Mixes {
+	pathSeconds := make([]float64, len(mixes))
+	for mixIndex, mix := range mixes {
 		var cohort []int
+		var members []scenario.Studio
 		for _, id := range mix.ListCohort() {
-			cohort = append(cohort, studioIndices[id])
+			cohort, members = append(cohort, studioIndices[id]), append(members, studios[studioIndices[id]])
 		}
-		compute.addFixedWork(cohort[0], workload.GeneratorCPUSeconds[cohort[0]])
+		compute.addFixedWork(mixIndex, cohort[0], workload.GeneratorCPUSeconds[mixIndex])
 		roundCount := 0
 		for _, phase := range workload.Phases {
-			compute.addPhase(cohort, phase, phase.TaskCPUSeconds)
-			uplink.addPhase(cohort, phase, phase.DeltaBytes)
+			compute.addPhase(mixIndex, cohort, phase, phase.TaskCPUSeconds)
+			uplink.addPhase(mixIndex, cohort, phase, phase.DeltaBytes)
 			roundCount += phase.RoundCount
 			for memberIndex, studioIndex := range cohort {
-				sizeBytes := computeDownloadBytes(phase, memberIndex, len(cohort))
-				downlinkSeconds[studioIndex] += sizeBytes * computeSecondsPerByte(studios[studioIndex].DownlinkKbps)
+				downlink.addFixedWork(mixIndex, studioIndex, computeDownloadBytes(phase, memberIndex, len(cohort)))
 			}
 		}
-		result.RoundTripSeconds = max(result.RoundTripSeconds, float64(roundCount)*findQuorumRoundTripSeconds(studios, cohort))
+		quorumRoundTripSeconds := listTaskSeconds(members, Phase{})[computeQuorum(len(members))-1]
+		result.RoundTripSeconds = max(result.RoundTripSeconds, float64(roundCount)*quorumRoundTripSeconds)
+		pathSeconds[mixIndex] = computeCriticalPathSeconds(members, workload.Phases, workload.GeneratorCPUSeconds[mixIndex])
 	}
-	result.BusiestComputeSeconds = compute.computeBusiestSeconds()
-	result.BusiestUplinkSeconds = uplink.computeBusiestSeconds()
-	result.BusiestDownlinkSeconds = slices.Max(downlinkSeconds)
-	result.HostComputeSeconds = compute.totalUnits / float64(workload.HostCoreCount)
-	result.Seconds = max(result.BusiestComputeSeconds, result.BusiestUplinkSeconds, result.BusiestDownlinkSeconds,
-		result.RoundTripSeconds, result.HostComputeSeconds)
+	// The nearest rank of p99 omits this many mixes.
+	omittedCount := len(mixes) / 100
+	for total, mixSeconds := range map[*float64][]float64{
+		&result.BusiestComputeSeconds:  compute.computeBottleneckShares(len(mixes)),
+		&result.BusiestUplinkSeconds:   uplink.computeBottleneckShares(len(mixes)),
+		&result.BusiestDownlinkSeconds: downlink.computeBottleneckShares(len(mixes)),
+		&result.HostComputeSeconds:     compute.computePooledShares(len(mixes), workload.HostCoreCount),
+	} {
+		*total = computeSum(mixSeconds)
+		result.Seconds = max(result.Seconds, *total, result.RoundTripSeconds)
+		result.P99QueueingSeconds = max(result.P99QueueingSeconds, computeQueueingSeconds(mixes, mixSeconds, omittedCount))
+	}
+	if slices.Sort(pathSeconds); len(mixes) > 0 {
+		result.P99CriticalPathSeconds = pathSeconds[len(mixes)-1-omittedCount]
+	}
+	result.P99Seconds = max(result.P99CriticalPathSeconds, result.P99QueueingSeconds)
 	return result
 }
 
@@ -97,6 +108,13 @@ func computeSecondsPerByte(rateKbps float64) float64 {
 	return 8 / (rateKbps * 1000)
 }
 
+func computeSum(values []float64) (sum float64) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
+}
+
 // computeDownloadBytes counts every averaged update for each member, and one row of each partner for the requester.
 func computeDownloadBytes(phase Phase, memberIndex, cohortSize int) float64 {
 	switch {
@@ -108,94 +126,56 @@ func computeDownloadBytes(phase Phase, memberIndex, cohortSize int) float64 {
 	return 0
 }
 
-// findQuorumRoundTripSeconds returns the largest round trip among the nearest members that form a quorum.
-func findQuorumRoundTripSeconds(studios []scenario.Studio, cohort []int) float64 {
-	roundTripsMs := make([]float64, len(cohort))
-	for i, studioIndex := range cohort {
-		roundTripsMs[i] = studios[studioIndex].RoundTripMs
+// listTaskSeconds returns, in ascending order, the time from the opening of a round to the arrival of each member's delta.
+func listTaskSeconds(members []scenario.Studio, phase Phase) []float64 {
+	seconds := make([]float64, len(members))
+	for i, member := range members {
+		seconds[i] = member.RoundTripMs/1000 + phase.TaskCPUSeconds*member.ComputeSlowdown + phase.DeltaBytes*computeSecondsPerByte(member.UplinkKbps)
 	}
-	slices.Sort(roundTripsMs)
-	return roundTripsMs[computeQuorum(len(cohort))-1] / 1000
+	slices.Sort(seconds)
+	return seconds
 }
 
-// resource is the compute or the uplink of all studios. Work is in CPU seconds or in bytes.
-type resource struct {
-	secondsPerUnit []float64
-	fixedUnits     []float64
-	demands        []demand
-	totalUnits     float64
-}
-
-// demand is taskCount equal tasks that any members of a cohort may run, each at most maxTasksPerMember of them.
-type demand struct {
-	cohort                       []int
-	taskCount, maxTasksPerMember int
-	unitsPerTask                 float64
-}
-
-func newResource(studioCount int) *resource {
-	return &resource{secondsPerUnit: make([]float64, studioCount), fixedUnits: make([]float64, studioCount)}
-}
-
-func (r *resource) addFixedWork(studioIndex int, units float64) {
-	r.fixedUnits[studioIndex] += units
-	r.totalUnits += units
-}
-
-func (r *resource) addPhase(cohort []int, phase Phase, unitsPerTask float64) {
-	taskCount, maxTasksPerMember := phase.RoundCount*computeQuorum(len(cohort)), phase.RoundCount
-	if phase.IsPerMember {
-		for _, studioIndex := range cohort {
-			r.addFixedWork(studioIndex, unitsPerTask)
+// computeCriticalPathSeconds bounds the duration of a mix that is alone. The request and the final version each take
+// half of the requester's round trip.
+func computeCriticalPathSeconds(members []scenario.Studio, phases []Phase, generatorCPUSeconds float64) float64 {
+	seconds := members[0].RoundTripMs/1000 + generatorCPUSeconds*members[0].ComputeSlowdown
+	for _, phase := range phases {
+		taskSeconds := listTaskSeconds(members, phase)
+		phaseSeconds := float64(phase.RoundCount) * taskSeconds[computeQuorum(len(members))-1]
+		if phase.IsPerMember {
+			phaseSeconds = max(phaseSeconds, taskSeconds[len(members)-1])
 		}
-		taskCount, maxTasksPerMember = max(0, taskCount-len(cohort)), maxTasksPerMember-1
-	}
-	r.demands = append(r.demands, demand{slices.Clone(cohort), taskCount, maxTasksPerMember, unitsPerTask})
-	r.totalUnits += float64(taskCount) * unitsPerTask
-}
-
-// computeBusiestSeconds bounds the busiest studio's time under any assignment, by linear programming duality. For
-// any studio weights that sum to 1, the largest time is at least the weighted mean time, which the assignment of each
-// task to its cheapest member minimizes. Multiplicative updates move the weights to the bottleneck studios; every
-// iteration gives a valid bound.
-func (r *resource) computeBusiestSeconds() float64 {
-	weights := slices.Repeat([]float64{1 / float64(len(r.fixedUnits))}, len(r.fixedUnits))
-	bestSeconds := 0.0
-	for iteration := range iterationCount {
-		seconds := r.assignToCheapestMembers(weights)
-		largestSeconds := slices.Max(seconds)
-		if largestSeconds == 0 {
-			return 0
-		}
-		meanSeconds, weightSum := 0.0, 0.0
-		for i := range weights {
-			meanSeconds += weights[i] * seconds[i]
-			weights[i] *= math.Exp(2 / math.Sqrt(float64(iteration+1)) * seconds[i] / largestSeconds)
-			weightSum += weights[i]
-		}
-		for i := range weights {
-			weights[i] /= weightSum
-		}
-		bestSeconds = max(bestSeconds, meanSeconds)
-	}
-	return bestSeconds
-}
-
-// assignToCheapestMembers returns each studio's time under the assignment with the least weighted sum of times.
-func (r *resource) assignToCheapestMembers(weights []float64) []float64 {
-	seconds := slices.Clone(r.fixedUnits)
-	for _, next := range r.demands {
-		slices.SortFunc(next.cohort, func(first, second int) int {
-			return cmp.Compare(weights[first]*r.secondsPerUnit[first], weights[second]*r.secondsPerUnit[second])
-		})
-		for _, studioIndex := range next.cohort {
-			assignedCount := min(next.taskCount, next.maxTasksPerMember)
-			seconds[studioIndex] += float64(assignedCount) * next.unitsPerTask
-			next.taskCount -= assignedCount
-		}
-	}
-	for i := range seconds {
-		seconds[i] *= r.secondsPerUnit[i]
+		seconds += phaseSeconds
 	}
 	return seconds
+}
+
+// windowStepCount is the number of parts into which computeQueueingSeconds divides the requests.
+const windowStepCount = 20
+
+// computeQueueingSeconds bounds the longest duration, omittedCount mixes aside, given each mix's time on one resource.
+// The mixes requested within a window are served between its start and its end plus that duration.
+func computeQueueingSeconds(mixes []scenario.Mix, mixSeconds []float64, omittedCount int) (bound float64) {
+	var requestTimes, edges []float64
+	for _, mix := range mixes {
+		requestTimes = append(requestTimes, mix.AtSeconds)
+	}
+	slices.Sort(requestTimes)
+	for step := 0; step <= windowStepCount && len(mixes) > 0; step++ {
+		edges = append(edges, requestTimes[step*(len(mixes)-1)/windowStepCount])
+	}
+	for i, start := range edges {
+		for _, end := range edges[i:] {
+			var seconds []float64
+			for mixIndex, mix := range mixes {
+				if mix.AtSeconds >= start && mix.AtSeconds <= end {
+					seconds = append(seconds, mixSeconds[mixIndex])
+				}
+			}
+			slices.Sort(seconds)
+			bound = max(bound, computeSum(seconds[:max(0, len(seconds)-omittedCount)])-(end-start))
+		}
+	}
+	return bound
 }

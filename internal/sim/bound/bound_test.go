@@ -23,7 +23,7 @@ func computeThreeStudioBound(slowdownOfC, generatorCPUSeconds float64) LowerBoun
 			{RoundCount: 9, TaskCPUSeconds: 1, DeltaBytes: 500, UpdateBytes: 1000},
 			{RoundCount: 3, IsPerMember: true, TaskCPUSeconds: 1, DeltaBytes: 500},
 		},
-		GeneratorCPUSeconds: []float64{generatorCPUSeconds, 0, 0},
+		GeneratorCPUSeconds: []float64{generatorCPUSeconds},
 		HostCoreCount:       4,
 	})
 }
@@ -48,4 +48,17 @@ func TestRequesterWithGeneratorTakesFewerRounds(t *testing.T) {
 	result := computeThreeStudioBound(1, 6)
 	require.InDelta(t, 10, result.BusiestComputeSeconds, 0.1)
 	require.LessOrEqual(t, result.BusiestComputeSeconds, 10.000001)
+}
+
+func TestCriticalPathWaitsForQuorumAndForEveryRow(t *testing.T) {
+	// A task takes its member 1.5 s plus the round trip. With a slowdown of 100, c takes 100.5 s plus its round trip.
+	require.InDelta(t, 0.02+12*1.54+6, computeThreeStudioBound(1, 6).P99CriticalPathSeconds, 1e-9)
+	require.InDelta(t, 0.02+9*1.7+100.54, computeThreeStudioBound(100, 0).P99CriticalPathSeconds, 1e-9)
+}
+
+func TestQueueingBoundUsesBusiestWindowAndOmitsLargestMixes(t *testing.T) {
+	mixes := []scenario.Mix{{AtSeconds: 0}, {AtSeconds: 100}, {AtSeconds: 101}, {AtSeconds: 102}}
+	mixSeconds := []float64{1, 5, 9, 5}
+	require.InDelta(t, 19-2, computeQueueingSeconds(mixes, mixSeconds, 0), 1e-9)
+	require.InDelta(t, 10-2, computeQueueingSeconds(mixes, mixSeconds, 1), 1e-9)
 }

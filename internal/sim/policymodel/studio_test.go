@@ -23,7 +23,6 @@ type studio struct {
 	uplink, downlink link
 	mixes            map[uint64]*liveMix
 	requestTimes     map[string]time.Time
-	backlog          time.Duration
 }
 
 type liveMix struct {
@@ -114,14 +113,9 @@ func (s *studio) reconcileMix(mix *liveMix) {
 		job = scheduler.NewGeneratorJob(&apiv1.Mix{Spec: mix.Spec, Status: status}, "")
 		cpuSeconds = float64(job.PartnerCount) * s.partnerCPUSeconds
 	}
-	for _, share := range mix.Spec.GetRequest().GetCohort() {
-		if share.GetStudio() != s.ID && job.Kind == scheduler.KindRound {
-			job.CohortBacklog = max(job.CohortBacklog, s.studios[share.GetStudio()].backlog)
-		}
-	}
 	mix.job, mix.jobVersion, mix.remainingDuration = job, status.GetVersion(), clock.ConvertSeconds(cpuSeconds*s.ComputeSlowdown)
 	queueJob := func() {
-		s.scheduleEvent(later(s.now, mix.weightsTime), func() {
+		s.scheduleEvent(findLater(s.now, mix.weightsTime), func() {
 			if mix.job == job {
 				s.scheduler.QueueCompute(job, s.now)
 				s.dispatchJobs()
@@ -129,31 +123,22 @@ func (s *studio) reconcileMix(mix *liveMix) {
 		})
 	}
 	if mix.skipRound == status.GetRound() || !s.scheduler.ShouldSkip(job, s.now) {
-		if job.IsSkippable {
-			s.scheduler.RecordParticipation(1)
-		}
 		queueJob()
 		return
 	}
 	mix.skipRound = status.GetRound()
-	overlaps := scheduler.Knobs["overlap"] == 1 || scheduler.Knobs["overlap"] == 2 && job.EstimatedDeltaBytes <= apiv1.MaxInlineBytes
-	if scheduler.Knobs["overlap"] == 3 && job.EstimatedDeltaBytes <= apiv1.MaxInlineBytes {
-		overlaps, job.IsSpeculative = true, true
-	}
-	if overlaps {
+	if job.CanSpeculate() {
+		s.scheduler.SetSpeculative(job, true)
 		queueJob()
 	}
 	s.sendCommand(&statepb.Command{Operation: &statepb.Command_Skip{Skip: &apiv1.Skip{Mix: job.Mix, Round: status.GetRound()}}}, 0, func(isGranted bool) {
-		job.IsSpeculative = false
-		if isGranted {
-			s.scheduler.RecordParticipation(0)
-		} else if s.scheduler.RecordParticipation(1); !overlaps {
+		if s.scheduler.SetSpeculative(job, isGranted); !isGranted && !job.CanSpeculate() {
 			queueJob()
 		}
 	})
 }
 
-func later(first, second time.Time) time.Time {
+func findLater(first, second time.Time) time.Time {
 	if first.After(second) {
 		return first
 	}
@@ -177,7 +162,7 @@ func (s *studio) dispatchJobs() {
 
 func (s *studio) runTask(mix *liveMix, job *scheduler.Job) {
 	duration := mix.remainingDuration
-	if job.Kind == scheduler.KindGenerator && scheduler.Knobs["preempt"] > 0 {
+	if job.Kind == scheduler.KindGenerator {
 		duration = min(duration, preemptionInterval)
 	}
 	s.scheduleEvent(s.now.Add(duration), func() {

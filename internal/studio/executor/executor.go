@@ -2,6 +2,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -11,6 +12,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
+
+// slowdownYieldInterval stands for one training step while a slowed task sleeps.
+const slowdownYieldInterval = 4 * time.Millisecond
 
 // Executor runs a task. Tasks and results are protobuf messages, so an executor may be in another process.
 type Executor interface {
@@ -31,8 +35,8 @@ type Model struct {
 type Local struct {
 	// FindTrainer returns the current trainer of a model.
 	FindTrainer func(model string) (training.Trainer, error)
-	// Slowdown simulates a slower machine: Execute returns no earlier than this multiple of the task's CPU time after it
-	// was called. An aborted task is charged too.
+	// Slowdown simulates a slower machine: a task holds its slot for at least this multiple of its CPU time.
+	// An aborted task is charged too.
 	Slowdown float64
 	// Shutdown ends the sleep of a slowed task.
 	Shutdown <-chan struct{}
@@ -44,19 +48,37 @@ func (l *Local) Execute(ctx context.Context, task *apiv1.TrainingTask, reportPro
 	if err != nil {
 		return nil, 0, err
 	}
+	// start is postponed by the time for which the task holds no slot.
 	start := time.Now()
+	if preemption, isPreemptible := findPreemption(ctx); isPreemptible {
+		ctx = training.WithYield(ctx, func() error {
+			if !preemption.Release() {
+				return nil
+			}
+			releaseTime := time.Now()
+			defer func() { start = start.Add(time.Since(releaseTime)) }()
+			return preemption.Resume()
+		})
+	}
 	runtime.LockOSThread()
 	startCPUTime := readThreadCPUTime()
 	result, err := runTask(ctx, trainer, task, reportProgress)
 	cpuTime := readThreadCPUTime() - startCPUTime
 	runtime.UnlockOSThread()
-	if remaining := time.Duration(l.Slowdown*float64(cpuTime)) - time.Since(start); remaining > 0 {
+	for {
+		remaining := time.Duration(l.Slowdown*float64(cpuTime)) - time.Since(start)
+		if remaining <= 0 {
+			return result, cpuTime, err
+		}
 		select {
-		case <-time.After(remaining):
+		case <-time.After(min(remaining, slowdownYieldInterval)):
 		case <-l.Shutdown:
+			return result, cpuTime, err
+		}
+		if remaining > slowdownYieldInterval {
+			err = cmp.Or(err, training.Yield(ctx))
 		}
 	}
-	return result, cpuTime, err
 }
 
 // runTask turns a trainer's panic into an error, because one mix's weights must not stop the studio's other mixes.

@@ -42,7 +42,29 @@ func (s *Slots) Execute(ctx context.Context, task *apiv1.TrainingTask, reportPro
 }
 
 func (s *Slots) executeAndRelease(ctx context.Context, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.TrainingResult, time.Duration, error) {
-	defer func() { s.free <- struct{}{} }()
+	isHeld := true
+	releaseSlot := func() {
+		if isHeld {
+			isHeld = false
+			s.free <- struct{}{}
+		}
+	}
+	defer releaseSlot()
+	if preemption, isPreemptible := findPreemption(ctx); isPreemptible {
+		ctx = WithPreemption(ctx, Preemption{Release: preemption.Release, Resume: func() error {
+			releaseSlot()
+			if err := preemption.Resume(); err != nil {
+				return err
+			}
+			select {
+			case <-s.free:
+				isHeld = true
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}})
+	}
 	return s.executor.Execute(ctx, task, reportProgress)
 }
 

@@ -7,7 +7,7 @@ const (
 	smoothingDivisor = 4
 	// Assumptions that the first measurement replaces.
 	initialRoundDuration   = 20 * time.Millisecond
-	initialTaskDuration    = time.Second
+	initialRoundsPerTask   = 10
 	initialDurationPerByte = 8 * time.Microsecond // 1 Mbit/s
 )
 
@@ -20,6 +20,7 @@ type costClass struct {
 
 // estimates holds moving averages of measured durations.
 type estimates struct {
+	// computeDurations is per unit of a job.
 	computeDurations map[costClass]time.Duration
 	secondsPerByte   float64
 }
@@ -49,10 +50,7 @@ func (e *estimates) estimateUnit(class costClass) time.Duration {
 	if class.kind == KindRound {
 		return initialRoundDuration
 	}
-	if k := Knobs["genfactor"]; k > 0 {
-		return time.Duration(k * float64(e.estimateUnit(costClass{KindRound, class.model, 0})))
-	}
-	return initialTaskDuration
+	return initialRoundsPerTask * e.estimateUnit(costClass{kind: KindRound, model: class.model})
 }
 
 func (e *estimates) recordUpload(sizeBytes int, duration time.Duration) {

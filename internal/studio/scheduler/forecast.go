@@ -54,7 +54,7 @@ func (m Membership) countWeights(phase uint32) (weightCount int) {
 	return weightCount
 }
 
-// Forecast is the work that a mix will ask of the studio after its open round.
+// Forecast is the work that a mix will ask of the studio after its open round, and that no other member can do.
 type Forecast []futureJobs
 
 type futureJobs struct {
@@ -70,8 +70,11 @@ func (m Membership) BuildForecast(status *apiv1.MixStatus) (forecast Forecast) {
 	var phaseEnd uint32
 	for _, phase := range m.Layout.GetManifest().GetPhases() {
 		firstVersion := max(phaseEnd, status.GetVersion()+1)
-		if phaseEnd += phase.GetRoundCount(); firstVersion < phaseEnd {
-			forecast = append(forecast, futureJobs{m.NewRoundJob(status, firstVersion), int(phaseEnd - firstVersion)})
+		if phaseEnd += phase.GetRoundCount(); firstVersion >= phaseEnd {
+			continue
+		}
+		if job := m.NewRoundJob(status, firstVersion); !job.IsSkippable {
+			forecast = append(forecast, futureJobs{job, int(phaseEnd - firstVersion)})
 		}
 	}
 	if m.MemberIndex == 0 {
@@ -84,7 +87,7 @@ func (m Membership) BuildForecast(status *apiv1.MixStatus) (forecast Forecast) {
 func (s *Scheduler) SetForecast(mix uint64, forecast Forecast) {
 	s.addForecast(s.forecasts[mix], -1)
 	s.addForecast(forecast, 1)
-	if s.forecasts[mix] = forecast; forecast == nil {
+	if s.forecasts[mix] = forecast; len(forecast) == 0 {
 		delete(s.forecasts, mix)
 	}
 }
@@ -92,8 +95,7 @@ func (s *Scheduler) SetForecast(mix uint64, forecast Forecast) {
 // futureClass groups the future jobs that count alike in the backlog.
 type futureClass struct {
 	costClass
-	pool        string
-	isSkippable bool
+	pool string
 }
 
 // futureTotals sums the future jobs of a class.
@@ -101,7 +103,7 @@ type futureTotals struct{ unitCount, uploadBytes int }
 
 func (s *Scheduler) addForecast(forecast Forecast, sign int) {
 	for _, entry := range forecast {
-		class := futureClass{getCostClass(entry.job), entry.job.Pool, entry.job.IsSkippable}
+		class := futureClass{getCostClass(entry.job), entry.job.Pool}
 		totals := s.futureTotals[class]
 		totals.unitCount += sign * entry.count * entry.job.countUnits()
 		totals.uploadBytes += sign * entry.count * entry.job.EstimatedDeltaBytes

@@ -5,71 +5,70 @@ import (
 	"time"
 )
 
+// journal/scheduling.md compares these values with their alternatives, on the model in internal/sim/policymodel.
 const (
-	// maxLargeUploadCount keeps one upload on the link and one negotiating its offer. The rest wait here, where an older
-	// mix can still pass them.
+	// maxLargeUploadCount keeps one upload on the link and one negotiating its offer. The rest wait here, where a more
+	// urgent mix can still pass them.
 	maxLargeUploadCount = 2
-	// maxGeneratorWait is how long rounds may keep every waiting generator from a slot.
-	maxGeneratorWait = 20 * time.Second
+	// maxPreemptedCount bounds the memory of tasks that have started and hold no slot.
+	maxPreemptedCount = 8
+	// roundLatency is the time that the policy allows for each remaining round of a mix: a slow link's round trip.
+	roundLatency = 200 * time.Millisecond
+	// generatorDelayFactor postpones a generator's deadline by this multiple of its duration. It serves one mix, while
+	// other studios wait for the many rounds that fit into the same time.
+	generatorDelayFactor = 2
 	// A studio is overloaded when its backlog exceeds both minOverloadBacklog and overloadFactor times the new job's own
 	// duration.
 	minOverloadBacklog = 250 * time.Millisecond
 	overloadFactor     = 2
 )
 
-// compareJobs orders jobs for both the slots and the uplink: by rank, then oldest mix first.
-func (s *Scheduler) compareJobs(first, second *Job, now time.Time) int {
-	if first.IsSpeculative != second.IsSpeculative {
-		if first.IsSpeculative {
-			return 1
-		}
-		return -1
-	}
-	switch Knobs["order"] {
-	case 5: // shortest generator first
-		return cmp.Or(cmp.Compare(first.Kind, second.Kind), cmp.Compare(first.PartnerCount, second.PartnerCount), cmp.Compare(first.Mix, second.Mix))
-	case 6: // fewest rounds left
-		return cmp.Or(cmp.Compare(first.Kind, second.Kind), cmp.Compare(first.LaterRoundCount, second.LaterRoundCount), cmp.Compare(first.Mix, second.Mix))
-	case 1: // oldest mix first
-		return cmp.Compare(first.Mix, second.Mix)
-	case 2: // earliest deadline
-		return cmp.Or(s.getDeadline(first).Compare(s.getDeadline(second)), cmp.Compare(first.Mix, second.Mix))
-	case 3: // first in, first out: the earliest round deadline
-		return first.stageStart.Compare(second.stageStart)
-	case 4: // most rounds left
-		return cmp.Or(cmp.Compare(first.Kind, second.Kind), cmp.Compare(second.LaterRoundCount, first.LaterRoundCount), cmp.Compare(first.Mix, second.Mix))
-	}
-	return cmp.Or(cmp.Compare(s.getRank(first, now), s.getRank(second, now)), cmp.Compare(first.Mix, second.Mix))
+// compareJobs orders jobs for both the slots and the uplink: by rank, then earliest deadline first.
+func (s *Scheduler) compareJobs(first, second *Job) int {
+	return cmp.Or(
+		cmp.Compare(getRank(first), getRank(second)),
+		s.computeDeadline(first).Compare(s.computeDeadline(second)),
+		cmp.Compare(first.Mix, second.Mix),
+	)
 }
 
-// Knobs selects the policy variants under comparison.
-var Knobs = map[string]float64{}
-
-func (s *Scheduler) getDeadline(job *Job) time.Time {
-	tail := time.Duration(Knobs["cohortms"] * float64(job.CohortBacklog))
-	if job.Kind == KindGenerator {
-		tail = -time.Duration(Knobs["genx"] * float64(s.EstimateCompute(job)))
+func getRank(job *Job) int {
+	switch {
+	case job.Kind == KindPretrain:
+		return 0
+	case job.Kind == KindRecovery:
+		return 3
+	case job.isSpeculative:
+		return 2
+	default:
+		return 1
 	}
+}
+
+// computeDeadline aims at the same duration for every mix. Only differences between deadlines matter, so that duration
+// is omitted. A deadline is fixed relative to the request, so newer mixes cannot starve a job.
+func (s *Scheduler) computeDeadline(job *Job) time.Time {
 	if job.Kind == KindRound {
-		round := time.Duration(Knobs["roundms"])*time.Millisecond + time.Duration(Knobs["roundx"]*float64(max(s.EstimateCompute(job), s.estimates.estimateUpload(job.EstimatedDeltaBytes))))
-		tail += time.Duration(job.LaterRoundCount+1)*round + time.Duration(Knobs["tailms"])*time.Millisecond
+		return job.RequestTime.Add(-time.Duration(job.LaterRoundCount+1) * roundLatency)
 	}
-	return job.RequestTime.Add(-tail)
+	return job.RequestTime.Add(generatorDelayFactor * s.EstimateCompute(job))
 }
 
-// getRank puts rounds before generators, because other studios wait for a round. A starved generator goes first.
-func (s *Scheduler) getRank(job *Job, now time.Time) int {
-	if job.Kind == KindGenerator && now.Sub(findLater(job.stageStart, s.lastGeneratorEnd)) >= maxGeneratorWait {
-		return int(KindPretrain)
-	}
-	return int(job.Kind)
-}
-
-// ShouldSkip reports whether the studio should ask to be excused from job, which has not been queued yet.
+// ShouldSkip reports whether the studio should ask to be excused from job, which has not been queued yet. The later work
+// of job's own mix is no reason, so a studio with one mix joins every round.
 func (s *Scheduler) ShouldSkip(job *Job, now time.Time) bool {
+	if !job.IsSkippable {
+		return false
+	}
+	s.addForecast(s.forecasts[job.Mix], -1)
+	defer s.addForecast(s.forecasts[job.Mix], 1)
 	duration := max(s.EstimateCompute(job), s.estimates.estimateUpload(job.EstimatedDeltaBytes))
-	return job.IsSkippable && s.estimatePoolBacklog(job.Pool, now, Knobs["future"] > 1) > max(time.Duration(Knobs["minms"])*time.Millisecond, overloadFactor*duration)
+	return s.estimatePoolBacklog(job.Pool, now) > max(minOverloadBacklog, overloadFactor*duration)
 }
+
+// CanSpeculate reports whether job may be queued before the answer to its skip request has arrived. A denied skip then
+// costs no round trip. A large delta waits for the answer, because the uplink's time would be lost with a granted skip.
+func (j *Job) CanSpeculate() bool { return !isLargeUpload(j.EstimatedDeltaBytes) }
 
 // getLargeDeltaLimit bounds the large deltas between the start of their computation and their acknowledgement. It allows
 // just enough of them in the slots to keep the uplink busy, because a delta that waits may be outdated before it is sent.

@@ -4,6 +4,8 @@
 // A job moves through these stages, and Remove takes it out of any of them:
 //
 //	QueueCompute -> Dispatch -> FinishCompute -> QueueUpload -> Dispatch -> FinishUpload
+//
+// Preempt returns a computing job to the queue.
 package scheduler
 
 import (
@@ -50,9 +52,7 @@ type Job struct {
 	// LaterRoundCount is the number of rounds that follow a round in the plan.
 	LaterRoundCount int
 	// PartnerCount is the number of other members whose styles a generator learns.
-	PartnerCount  int
-	IsSpeculative bool
-	CohortBacklog time.Duration
+	PartnerCount int
 	// IsSkippable is set for a round that the mix's result does not depend on this studio for.
 	IsSkippable bool
 	// EstimatedDeltaBytes is 0 for a job that uploads nothing.
@@ -63,15 +63,18 @@ type Job struct {
 	stage       stage
 	stageStart  time.Time
 	// heldDuration is the time for which the job held a slot before it was last preempted.
-	heldDuration time.Duration
-	isPreempted  bool
+	heldDuration     time.Duration
+	hasBeenPreempted bool
+	isSpeculative    bool
 }
 
 // countUnits returns the size of the job, relative to the others of its cost class.
 func (j *Job) countUnits() int { return max(1, j.PartnerCount) }
 
 // isLarge reports whether the job's upload occupies the uplink for long enough to need ordering.
-func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
+func (j *Job) isLarge() bool { return isLargeUpload(j.uploadBytes) }
+
+func isLargeUpload(sizeBytes int) bool { return sizeBytes > apiv1.MaxInlineBytes }
 
 // Scheduler is not safe for concurrent use.
 type Scheduler struct {
@@ -82,19 +85,18 @@ type Scheduler struct {
 	jobs      []*Job
 	estimates estimates
 	// forecasts is by mix, and futureTotals is their sum.
-	forecasts     map[uint64]Forecast
-	futureTotals  map[futureClass]futureTotals
-	participation float64
-	// lastGeneratorEnd is when a generator job last released its slot.
-	lastGeneratorEnd time.Time
+	forecasts    map[uint64]Forecast
+	futureTotals map[futureClass]futureTotals
 	// lastUploadEnd is when a large upload last ended. Large uploads are sent one after another.
 	lastUploadEnd time.Time
 }
 
 // New returns a scheduler with slotCount compute slots.
 func New(slotCount int) *Scheduler {
-	return &Scheduler{slotCounts: map[string]int{"": slotCount}, estimates: newEstimates(),
-		forecasts: map[uint64]Forecast{}, futureTotals: map[futureClass]futureTotals{}, participation: 0.5}
+	return &Scheduler{
+		slotCounts: map[string]int{"": slotCount}, estimates: newEstimates(),
+		forecasts: map[uint64]Forecast{}, futureTotals: map[futureClass]futureTotals{},
+	}
 }
 
 // AddSlots changes the number of a pool's slots by count, which may be negative.
@@ -105,35 +107,31 @@ func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended
 
 // QueueCompute makes job wait for a slot.
 func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
-	job.uploadBytes, job.heldDuration, job.isPreempted = job.EstimatedDeltaBytes, 0, false
+	job.uploadBytes, job.heldDuration, job.hasBeenPreempted = job.EstimatedDeltaBytes, 0, false
 	s.setStage(job, stageComputeQueued, now)
 }
+
+// SetSpeculative marks a job whose skip request is unanswered. It gets only a slot that no live mix needs.
+func (s *Scheduler) SetSpeculative(job *Job, isSpeculative bool) { job.isSpeculative = isSpeculative }
 
 // Preempt moves a computing job back to the queue if a more urgent round waits for its slot, and reports whether it did.
 func (s *Scheduler) Preempt(job *Job, now time.Time) bool {
-	isWaiting := func(other *Job) bool {
-		return other.stage == stageComputeQueued && other.Kind == KindRound && other.Pool == job.Pool && s.compareJobs(other, job, now) < 0
+	isMoreUrgent := func(other *Job) bool {
+		return other.stage == stageComputeQueued && other.Kind == KindRound && other.Pool == job.Pool && s.compareJobs(other, job) < 0
 	}
-	if !slices.ContainsFunc(s.jobs, isWaiting) {
+	isPreempted := func(other *Job) bool { return other.stage == stageComputeQueued && other.hasBeenPreempted }
+	if !slices.ContainsFunc(s.jobs, isMoreUrgent) || s.countJobs(isPreempted) >= maxPreemptedCount {
 		return false
 	}
-	job.heldDuration, job.isPreempted = job.heldDuration+now.Sub(job.stageStart), true
+	job.heldDuration, job.hasBeenPreempted = job.heldDuration+now.Sub(job.stageStart), true
 	s.setStage(job, stageComputeQueued, now)
 	return true
-}
-
-// RecordParticipation is experimental.
-func (s *Scheduler) RecordParticipation(value float64) {
-	s.participation += (value - s.participation) / 32
 }
 
 // FinishCompute releases job's slot. The time for which a completed task held it updates the estimates.
 func (s *Scheduler) FinishCompute(job *Job, isCompleted bool, now time.Time) {
 	if isCompleted {
 		s.estimates.recordCompute(job, job.heldDuration+now.Sub(job.stageStart))
-	}
-	if job.Kind == KindGenerator {
-		s.lastGeneratorEnd = now
 	}
 	s.setStage(job, stageComputed, now)
 }
@@ -163,27 +161,28 @@ func (s *Scheduler) Remove(job *Job) {
 
 // Dispatch returns the jobs that now hold a slot and those that may now upload. Call it after every other change.
 func (s *Scheduler) Dispatch(now time.Time) (computeJobs, uploadJobs []*Job) {
-	for job := s.selectUpload(now); job != nil; job = s.selectUpload(now) {
+	for job := s.selectUpload(); job != nil; job = s.selectUpload() {
 		s.setStage(job, stageUploading, now)
 		uploadJobs = append(uploadJobs, job)
 	}
-	for job := s.selectCompute(now); job != nil; job = s.selectCompute(now) {
+	for job := s.selectCompute(); job != nil; job = s.selectCompute() {
 		s.setStage(job, stageComputing, now)
 		computeJobs = append(computeJobs, job)
 	}
 	return computeJobs, uploadJobs
 }
 
-// EstimateBacklog returns the time that the slots or the uplink, whichever is busier, need for the scheduled jobs.
+// EstimateBacklog returns the time that the slots or the uplink, whichever is busier, need for the scheduled jobs
+// and the forecasts.
 func (s *Scheduler) EstimateBacklog(now time.Time) (backlog time.Duration) {
 	for pool := range s.slotCounts {
-		backlog = max(backlog, s.estimatePoolBacklog(pool, now, Knobs["future"] > 0))
+		backlog = max(backlog, s.estimatePoolBacklog(pool, now))
 	}
 	return backlog
 }
 
 // estimatePoolBacklog is EstimateBacklog for the slots of one pool. It omits the jobs that no slot can run.
-func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time, hasFuture bool) time.Duration {
+func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duration {
 	var computeTime time.Duration
 	uploadBytes := 0
 	for _, job := range s.jobs {
@@ -199,20 +198,10 @@ func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time, hasFuture bo
 		uploadBytes += job.uploadBytes
 	}
 	for class, totals := range s.futureTotals {
-		if !hasFuture {
-			break
-		}
-		share := 1.0
-		if class.isSkippable {
-			share = Knobs["share"]
-			if share < 0 {
-				share = -share * s.participation
-			}
-		}
 		if class.pool == pool {
-			computeTime += time.Duration(share * float64(totals.unitCount) * float64(s.estimates.estimateUnit(class.costClass)))
+			computeTime += time.Duration(totals.unitCount) * s.estimates.estimateUnit(class.costClass)
 		}
-		uploadBytes += int(share * float64(totals.uploadBytes))
+		uploadBytes += totals.uploadBytes
 	}
 	return max(computeTime/time.Duration(max(1, s.slotCounts[pool])), s.estimates.estimateUpload(uploadBytes))
 }
@@ -220,12 +209,12 @@ func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time, hasFuture bo
 // EstimateCompute returns the time for which job will hold a slot.
 func (s *Scheduler) EstimateCompute(job *Job) time.Duration { return s.estimates.estimateCompute(job) }
 
-func (s *Scheduler) selectUpload(now time.Time) *Job {
+func (s *Scheduler) selectUpload() *Job {
 	isFull := s.countJobs(func(job *Job) bool { return job.stage == stageUploading && job.isLarge() }) >= maxLargeUploadCount
-	return s.selectFirst(now, func(job *Job) bool { return job.stage == stageUploadQueued && (!isFull || !job.isLarge()) })
+	return s.selectFirst(func(job *Job) bool { return job.stage == stageUploadQueued && (!isFull || !job.isLarge()) })
 }
 
-func (s *Scheduler) selectCompute(now time.Time) *Job {
+func (s *Scheduler) selectCompute() *Job {
 	if s.isSuspended {
 		return nil
 	}
@@ -236,16 +225,16 @@ func (s *Scheduler) selectCompute(now time.Time) *Job {
 		}
 	}
 	largeDeltaCount := s.countJobs(func(job *Job) bool { return job.stage >= stageComputing && job.isLarge() })
-	return s.selectFirst(now, func(job *Job) bool {
+	return s.selectFirst(func(job *Job) bool {
 		return job.stage == stageComputeQueued && busyCounts[job.Pool] < s.slotCounts[job.Pool] &&
 			(!job.isLarge() || largeDeltaCount < s.getLargeDeltaLimit(job))
 	})
 }
 
-func (s *Scheduler) selectFirst(now time.Time, isEligible func(*Job) bool) *Job {
+func (s *Scheduler) selectFirst(isEligible func(*Job) bool) *Job {
 	var first *Job
 	for _, job := range s.jobs {
-		if isEligible(job) && (first == nil || s.compareJobs(job, first, now) < 0) {
+		if isEligible(job) && (first == nil || s.compareJobs(job, first) < 0) {
 			first = job
 		}
 	}

@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
 )
 
 const largeBytes = 390_000
@@ -28,8 +31,17 @@ func runNextJob(t *testing.T, scheduler *Scheduler, now time.Time, duration time
 	return jobs[0]
 }
 
-func TestJobsRunByKindAndThenOldestMixFirst(t *testing.T) {
-	expected := []*Job{{Kind: KindPretrain}, {Kind: KindRound, Mix: 5}, {Kind: KindRound, Mix: 9}, {Kind: KindGenerator, Mix: 2}, {Kind: KindGenerator, Mix: 3}, {Kind: KindRecovery, Mix: 1}}
+func TestJobsRunByRankAndThenEarliestDeadline(t *testing.T) {
+	expected := []*Job{
+		{Kind: KindPretrain, RequestTime: startTime.Add(time.Hour)},
+		{Kind: KindRound, RequestTime: startTime.Add(roundLatency), LaterRoundCount: 3},
+		{Kind: KindRound, RequestTime: startTime, Mix: 5},
+		{Kind: KindRound, RequestTime: startTime, Mix: 9},
+		{Kind: KindGenerator, RequestTime: startTime.Add(time.Second)},
+		{Kind: KindRound, RequestTime: startTime.Add(time.Minute)},
+		{Kind: KindRound, RequestTime: startTime, isSpeculative: true},
+		{Kind: KindRecovery, RequestTime: startTime.Add(-time.Hour)},
+	}
 	rapid.Check(t, func(property *rapid.T) {
 		scheduler := New(1)
 		queueJobs(scheduler, rapid.Permutation(expected).Draw(property, "arrivals")...)
@@ -41,17 +53,56 @@ func TestJobsRunByKindAndThenOldestMixFirst(t *testing.T) {
 
 func TestGeneratorsAndRoundsDoNotStarveEachOther(t *testing.T) {
 	scheduler := New(1)
-	queueJobs(scheduler, &Job{Kind: KindGenerator, Mix: 1}, &Job{Kind: KindGenerator, Mix: 2}, &Job{Kind: KindRound, Mix: 3})
+	queueJobs(scheduler, &Job{Kind: KindGenerator, Mix: 1})
+	runNextJob(t, scheduler, startTime, 10*time.Second)
+	queueJobs(scheduler, &Job{Kind: KindGenerator, Mix: 2, RequestTime: startTime}, &Job{Kind: KindGenerator, Mix: 3, RequestTime: startTime.Add(20 * time.Second)})
 	var generatorStarts []time.Duration
-	for elapsed := time.Duration(0); elapsed < 3*maxGeneratorWait; elapsed += time.Second {
-		job := runNextJob(t, scheduler, startTime.Add(elapsed), time.Second)
-		if job.Kind == KindGenerator {
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += time.Second {
+		now := startTime.Add(elapsed)
+		scheduler.QueueCompute(&Job{Kind: KindRound, RequestTime: now}, now)
+		for runNextJob(t, scheduler, now, 10*time.Second).Kind == KindGenerator {
 			generatorStarts = append(generatorStarts, elapsed)
-		} else {
-			scheduler.QueueCompute(job, startTime.Add(elapsed))
 		}
 	}
-	require.Equal(t, []time.Duration{maxGeneratorWait, 2*maxGeneratorWait + time.Second}, generatorStarts)
+	require.Equal(t, []time.Duration{21 * time.Second, 41 * time.Second}, generatorStarts)
+}
+
+func TestUrgentRoundPreemptsGeneratorWhoseEstimateOmitsTheWait(t *testing.T) {
+	scheduler := New(1)
+	generator := &Job{Kind: KindGenerator, RequestTime: startTime, PartnerCount: 2}
+	queueJobs(scheduler, generator)
+	scheduler.Dispatch(startTime)
+	queueJobs(scheduler, &Job{Kind: KindRound, RequestTime: startTime.Add(time.Hour)}, &Job{Kind: KindRound, RequestTime: startTime, isSpeculative: true})
+	require.False(t, scheduler.Preempt(generator, startTime))
+
+	urgent := &Job{Kind: KindRound, RequestTime: startTime}
+	queueJobs(scheduler, urgent)
+	require.True(t, scheduler.Preempt(generator, startTime.Add(time.Second)))
+	require.Same(t, urgent, runNextJob(t, scheduler, startTime.Add(time.Second), time.Second))
+	require.Same(t, generator, runNextJob(t, scheduler, startTime.Add(time.Minute), 3*time.Second))
+	require.Equal(t, 2*time.Second, scheduler.EstimateCompute(&Job{Kind: KindGenerator, PartnerCount: 1}))
+}
+
+func TestForecastCountsOnlyWorkThatNoOtherMemberCanDo(t *testing.T) {
+	definition, err := model.NewSyntheticModel(125_000)
+	require.NoError(t, err)
+	layout, err := model.NewLayout(definition)
+	require.NoError(t, err)
+	membership := Membership{Spec: &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{BudgetBytes: apiv1.MaxBudgetBytes}}, Layout: layout, MemberIndex: 1}
+	status := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, Version: 2, Quorum: 2, Members: []*apiv1.MemberStatus{{}, {}, {}}}
+	scheduler := New(1)
+	requireBacklog := func(expectedSeconds float64) {
+		scheduler.SetForecast(1, membership.BuildForecast(status))
+		require.InDelta(t, expectedSeconds, scheduler.EstimateBacklog(startTime).Seconds(), 0.001)
+	}
+	requireBacklog(1) // Each delta takes 1 s, and the other two members can deliver all but the row.
+	status.Members[2].DropReason = "left"
+	requireBacklog(9)
+	require.False(t, scheduler.ShouldSkip(&Job{Kind: KindRound, Mix: 1, IsSkippable: true}, startTime))
+	require.True(t, scheduler.ShouldSkip(&Job{Kind: KindRound, Mix: 2, IsSkippable: true}, startTime))
+	status.State = apiv1.MixState_MIX_STATE_WAITING
+	requireBacklog(0)
+	require.Empty(t, scheduler.forecasts)
 }
 
 func TestBacklogFollowsMeasuredTimesAndDecidesSkips(t *testing.T) {
@@ -191,7 +242,13 @@ func TestAnySequenceKeepsLimitsWastesNoResourceAndDrains(t *testing.T) {
 				}
 			},
 			"finishCompute": func(t *rapid.T) { state.finishCompute(drawJob(t, state.computing)) },
-			"finishUpload":  func(t *rapid.T) { state.finishUpload(drawJob(t, state.uploading)) },
+			"preempt": func(t *rapid.T) {
+				if job := drawJob(t, state.computing); job.Kind != KindRound && state.scheduler.Preempt(job, state.now) {
+					removeJob(&state.computing, job)
+					state.computeQueued = append(state.computeQueued, job)
+				}
+			},
+			"finishUpload": func(t *rapid.T) { state.finishUpload(drawJob(t, state.uploading)) },
 			"remove": func(t *rapid.T) {
 				job := drawJob(t, slices.Concat(state.computeQueued, state.computing, state.uploadQueued, state.uploading))
 				state.scheduler.Remove(job)
