@@ -78,3 +78,6 @@ func computeDotProduct(left, right []float64) (sum float64) {
 	}
 	return sum
 }
+
+// Flatten returns the memory of vectors as a slice of floats.
+func Flatten(vectors []Vector) []float32 { return kernel.Flatten(vectors) }
