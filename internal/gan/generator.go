@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/sketchmix/sketchmix/internal/gan/outline"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
@@ -21,46 +22,45 @@ type member struct {
 	Weight float64 `json:"weight"`
 }
 
-// generatorHeader is the metadata of a stored generator. A pretrained base has no members.
+// generatorHeader is the metadata of a stored generator. A pretrained base and a warm start have one member without a name.
 type generatorHeader struct {
 	Model   string   `json:"model"`
 	Members []member `json:"members"`
+	// CorpusChecksum identifies the pairs to which a base was fitted.
+	CorpusChecksum uint32 `json:"corpus_checksum,omitempty"`
+	// HeldOutError is that of a warm start in the mix that trained it.
+	HeldOutError float64 `json:"held_out_error,omitempty"`
 }
 
 // Generator draws sketches of photos in any blend of its members' styles. It is immutable and safe for concurrent use.
 type Generator struct {
-	config  *Config
-	members []member
-	// networkTensors is in the order of network.listTensors, and styles in that of members.
-	networkTensors []model.NamedTensor
-	styles         []*nn.Parameter
-	// blend is the refined style of the requested weights.
-	blend *nn.Parameter
+	header    generatorHeader
+	imageSize int
+	styles    []*style // In the order of header.Members.
 }
 
-func encodeGenerator(n *network, members []member, styles []*nn.Parameter, blend *nn.Parameter) ([]byte, error) {
-	generator := &Generator{config: n.config, members: members, networkTensors: n.listTensors(), styles: styles, blend: blend}
-	header := generatorHeader{Model: n.config.Name, Members: members}
-	return encodeRecord(generatorMagic, header, gatherValues(listValues(generator.GetTensors())))
+func encodeGenerator(header generatorHeader, styles ...*style) ([]byte, error) {
+	generator := &Generator{header: header, styles: styles}
+	return encodeRecord(header, gatherValues(listValues(generator.GetTensors())))
 }
 
 // LoadGenerator decodes the result of pretraining or of generator training.
 func LoadGenerator(encoded []byte) (*Generator, error) {
 	var header generatorHeader
-	values, err := decodeRecord(encoded, generatorMagic, &header)
+	values, err := decodeRecord(encoded, &header)
 	if err != nil {
 		return nil, fmt.Errorf("load generator: %w", err)
 	}
-	config, isFound := findConfig(header.Model)
+	imageSize, isFound := GetImageSize(header.Model)
 	if !isFound {
 		return nil, fmt.Errorf("load generator: model %q is not built in; install a newer sketchmix", header.Model)
 	}
-	if len(header.Members) > maxMemberCount {
-		return nil, fmt.Errorf("load generator: it has %d members, and the limit is %d", len(header.Members), maxMemberCount)
+	if len(header.Members) < 1 || len(header.Members) > maxMemberCount {
+		return nil, fmt.Errorf("load generator: it has %d members, expected 1 to %d", len(header.Members), maxMemberCount)
 	}
-	generator := &Generator{config: config, members: header.Members, networkTensors: newNetwork(config).listTensors(), blend: newStyle(config)}
+	generator := &Generator{header: header, imageSize: imageSize}
 	for range header.Members {
-		generator.styles = append(generator.styles, newStyle(config))
+		generator.styles = append(generator.styles, newStyle(imageSize))
 	}
 	if err := scatterValues(listValues(generator.GetTensors()), values); err != nil {
 		return nil, fmt.Errorf("load generator of model %s: %w", header.Model, err)
@@ -69,77 +69,72 @@ func LoadGenerator(encoded []byte) (*Generator, error) {
 }
 
 // GetImageSize returns the width and height of photos and sketches in pixels.
-func (g *Generator) GetImageSize() int { return g.config.ImageSize }
+func (g *Generator) GetImageSize() int { return g.imageSize }
 
 // GetMembers returns the studios whose styles the generator draws, the requester first.
 func (g *Generator) GetMembers() []string {
-	studios := make([]string, len(g.members))
-	for i, member := range g.members {
+	studios := make([]string, len(g.header.Members))
+	for i, member := range g.header.Members {
 		studios[i] = member.Studio
 	}
 	return studios
 }
 
-// GetTensors returns all weights. The caller must not change their values.
-// A convolution's weight has the shape [input channel][3][3][output channel].
-func (g *Generator) GetTensors() []model.NamedTensor {
-	tensors := append(slices.Clone(g.networkTensors), createFlatTensor("blend", g.blend.Values))
-	for i, style := range g.styles {
-		tensors = append(tensors, createFlatTensor("style."+g.members[i].Studio, style.Values))
+// GetTensors returns the weights of each member's style. The caller must not change their values.
+func (g *Generator) GetTensors() (tensors []model.NamedTensor) {
+	for i, s := range g.styles {
+		tensors = append(tensors, s.listTensors("style."+g.header.Members[i].Studio)...)
 	}
 	return tensors
 }
 
 // Draw returns one sketch (ink) per photo (luminance). Both are concatenated square images of GetImageSize pixels.
+// A sketch is the weighted mean of the members' styles, drawn with the same noise and the same shift of their waves.
 //
 // Nil weights select the requested blend. Other weights are by studio, need not sum to 1, and count as 0 where absent.
 // A sketch depends only on its own photo, the weights and seed.
 func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64) ([]uint8, error) {
-	pixelCount := g.config.ImageSize * g.config.ImageSize
+	size := g.imageSize
+	pixelCount := size * size
 	if len(photos)%pixelCount != 0 {
 		return nil, fmt.Errorf("photos has %d bytes, expected a multiple of %d", len(photos), pixelCount)
 	}
-	style, err := g.createStyle(weights)
+	members, err := g.selectWeights(weights)
 	if err != nil {
 		return nil, err
 	}
-	n, b, sketches := g.createNetwork(), newBatch(g.config.ImageSize), make([]uint8, len(photos))
-	n.setFrozen(true)
-	n.setStyle(style)
+	detector := detectorPool.Get().(*outline.Detector)
+	defer detectorPool.Put(detector)
+	r, analysis, blend, sketches := newRenderer(size), newGeometry(size), nn.NewPlane(size), make([]uint8, len(photos))
+	styles := make([]*style, len(g.styles))
+	for i, s := range g.styles {
+		styles[i] = s.createCopy(size)
+	}
 	for first, count := 0, len(photos)/pixelCount; first < count; first += nn.BatchSize {
 		var images [nn.BatchSize][]uint8
+		var seeds [nn.BatchSize]uint64
 		for image := range images { // The last photo pads the last batch.
 			images[image] = photos[min(first+image, count-1)*pixelCount:][:pixelCount]
-			b.seeds[image] = rand.NewPCG(seed, uint64(crc32.ChecksumIEEE(images[image]))).Uint64()
+			seeds[image] = rand.NewPCG(seed, uint64(crc32.ChecksumIEEE(images[image]))).Uint64()
 		}
-		b.setPhotos(&images)
-		n.runForward(b)
+		analysis.setPhotos(&images, detector)
+		r.setBatch(analysis, &seeds)
+		blend.Clear()
+		for i, s := range styles {
+			r.runForward(s)
+			blend.SetWeightedSum(blend, 1, r.output, float32(members[i].Weight))
+		}
 		for image := range min(nn.BatchSize, count-first) {
-			n.output[0].ReadImage(sketches[(first+image)*pixelCount:], image)
+			blend.ReadImage(sketches[(first+image)*pixelCount:], image)
 		}
 	}
 	return sketches, nil
 }
 
-func (g *Generator) createNetwork() *network {
-	n := newNetwork(g.config)
-	for i, tensor := range n.listTensors() {
-		copy(tensor.Values, g.networkTensors[i].Values)
-	}
-	return n
-}
-
-func (g *Generator) createRequestedStyle() *nn.Parameter {
-	style := newStyle(g.config)
-	copy(style.Values, g.blend.Values)
-	return style
-}
-
-// createStyle writes weights as the largest possible share of the refined blend plus a remainder of pure styles. So the
-// requested weights give the refined blend, a single member gives its pure style, and the result is continuous between.
-func (g *Generator) createStyle(weights map[string]float64) (*nn.Parameter, error) {
+// selectWeights returns the members with the given weights, normalized.
+func (g *Generator) selectWeights(weights map[string]float64) ([]member, error) {
 	if weights == nil {
-		return g.createRequestedStyle(), nil
+		return g.header.Members, nil
 	}
 	studios := g.GetMembers()
 	for _, studio := range slices.Sorted(maps.Keys(weights)) {
@@ -147,26 +142,11 @@ func (g *Generator) createStyle(weights map[string]float64) (*nn.Parameter, erro
 			return nil, fmt.Errorf("weights name studio %q, and the generator has the styles of %q", studio, studios)
 		}
 	}
-	members := slices.Clone(g.members)
+	members := slices.Clone(g.header.Members)
 	for i := range members {
 		members[i].Weight = weights[members[i].Studio]
 	}
-	members, err := normalizeWeights(members)
-	if err != nil {
-		return nil, err
-	}
-	blendShare := 1.0
-	for i, requested := range g.members {
-		if requested.Weight > 0 {
-			blendShare = min(blendShare, members[i].Weight/requested.Weight)
-		}
-	}
-	style := newStyle(g.config)
-	addScaled(style.Values, g.blend.Values, float32(blendShare))
-	for i, requested := range g.members {
-		addScaled(style.Values, g.styles[i].Values, float32(members[i].Weight-blendShare*requested.Weight))
-	}
-	return style, nil
+	return normalizeWeights(members)
 }
 
 // normalizeWeights scales the weights of members, in place, to a sum of 1.

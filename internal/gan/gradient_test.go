@@ -12,20 +12,19 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
-func newTestTrainer() *trainer {
-	return &trainer{config: builtInConfigs[0], pairs: synthetic.NewStudio(1, 0).RenderPairs(256, builtInConfigs[0].ImageSize)}
+// newTestTrainer returns the trainer of a synthetic studio, with a short pretraining.
+func newTestTrainer(studioIndex, imageSize int) *trainer {
+	config := newBuiltInConfig(DefaultModelName, imageSize, 1)
+	config.PretrainStepCount = 96
+	pairs := synthetic.NewStudio(1, studioIndex).RenderPairs(128, imageSize)
+	return &trainer{config: &config, corpus: newCorpus(pairs, config.CorpusBatchCount), idleWorkspaces: make(chan *workspace, 1)}
 }
 
-// newTestAdversary returns an adversary with a random trunk and probe, and the real statistics of one batch.
-func newTestAdversary() *adversary {
-	w := newTestTrainer().newWorkspace(1)
-	w.trunk = newTrunk(w.config, 1)
-	w.trunk.initializeWeights(w.random)
-	w.pass = w.trunk.newPass()
-	a := newAdversary(w)
-	a.sampleBatch()
-	a.computeRealStatistics()
-	return a
+// newTestAdversary returns an adversary with the initial trunk, a new probe, and the real statistics of one batch.
+func newTestAdversary(imageSize int) *adversary {
+	w := newTestTrainer(hatchStudio, imageSize).acquireWorkspace(1, 1)
+	w.trunk.initializeWeights()
+	return newAdversary(w, newStyle(imageSize))
 }
 
 // requireGradients compares the gradient of each parameter with a central difference of computeLoss, which also adds
@@ -54,29 +53,36 @@ func requireGradients(t *testing.T, parameters []*nn.Parameter, computeLoss func
 	}
 }
 
-func TestGeneratorLossGradients(t *testing.T) {
-	for _, isFrozen := range []bool{false, true} {
-		a := newTestAdversary()
-		styles, heads := []*nn.Parameter{a.probeStyle, newStyle(a.config)}, [][]float32{a.realMean, make([]float32, len(a.realMean))}
-		styles[1].FillUniform(a.random, 0.1)
-		var headIndices [nn.BatchSize]int
-		for image := range headIndices {
-			headIndices[image] = image % 3 / 2
-			a.network.styles[image] = styles[headIndices[image]]
+func TestStyleGradients(t *testing.T) {
+	for _, imageSize := range []int{16, 32} {
+		a := newTestAdversary(imageSize)
+		s := a.probe.style
+		// The clamps leak on purpose, so the style stays clear of them.
+		for band := range bandCount {
+			s.regionWeights.Values[band*layerCount] = 0.45
 		}
-		parameters := a.network.listParameters(styles...)
-		if a.network.setFrozen(isFrozen); isFrozen {
-			parameters = styles
+		s.waves.weights.FillUniform(a.random, 0.1)
+		s.shading.Weights.FillUniform(a.random, 0.005)
+		parameters := []*nn.Parameter{
+			s.regionWeights, s.shading.Weights, s.noiseFilters.Weights, s.noiseFilters.Biases, s.waves.weights, s.waves.frequencies, s.waves.bias,
 		}
-		requireGradients(t, parameters, func() float32 { return a.computeGeneratorGradients(heads, &headIndices, 0.5) })
+		requireGradients(t, parameters, func() float32 {
+			a.drawFakeBatch(s)
+			energy := a.computeSketchGradient(a.realHead)
+			a.renderer.runBackward(s, nil)
+			return energy
+		})
 	}
 }
 
 func TestTrunkLossGradients(t *testing.T) {
-	a := newTestAdversary()
-	requireGradients(t, listParameters(a.trunk.convolutions), func() float32 {
-		a.computeRealStatistics()
-		a.computeFakeStatistics()
-		return a.computeTrunkGradients()
-	})
+	for _, imageSize := range []int{16, 32} {
+		a := newTestAdversary(imageSize)
+		a.loadNextBatch()
+		requireGradients(t, listParameters(a.trunk.convolutions), func() float32 {
+			a.computeRealHead()
+			a.drawFakeBatch(a.probe.style)
+			return a.computeTrunkGradients()
+		})
+	}
 }

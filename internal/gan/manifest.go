@@ -3,7 +3,6 @@ package gan
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -18,16 +17,18 @@ const (
 const (
 	fractionBits      = 20
 	trunkStepPermille = 2000
-	headStepPermille  = 100
-	maxHeadDeltaRMS   = 4 // A statistic of ink in [0, 1] under filters of norm 1 to 1.4 has an RMS below 1.
-	roundTimeoutMs    = 30_000
+	headStepPermille  = 10
+	// A statistic of ink in [0, 1] under filters of norm 1 to 1.4 has an RMS below 2.
+	maxHeadDeltaRMS = 3
+	// A round moves a trunk weight by at most about the sum of its learning rates, which leaves room for quantization.
+	maxTrunkDeltaRMS = 0.1
 )
 
 // GetModels returns the built-in models with their initial weights, which are the same on every architecture.
 func GetModels() []*apiv1.Model {
 	var models []*apiv1.Model
 	for _, config := range builtInConfigs {
-		built, err := createModel(config)
+		built, err := config.CreateModel()
 		if err != nil {
 			panic(fmt.Sprintf("gan: built-in model %s is invalid: %v", config.Name, err))
 		}
@@ -36,12 +37,13 @@ func GetModels() []*apiv1.Model {
 	return models
 }
 
-func createModel(config *Config) (*apiv1.Model, error) {
-	initial := newTrunk(config, 0)
-	initial.initializeWeights(rand.New(rand.NewPCG(0, 0)))
-	manifest := &apiv1.Manifest{Name: config.Name, RoundTimeoutMs: roundTimeoutMs, Phases: []*apiv1.Phase{
-		trunkPhase: {RoundCount: uint32(config.TrunkRoundCount)},
-		headPhase:  {RoundCount: uint32(config.HeadRoundCount)},
+// CreateModel returns the manifest and the initial weights.
+func (c *Config) CreateModel() (*apiv1.Model, error) {
+	initial := newTrunk(c)
+	initial.initializeWeights()
+	manifest := &apiv1.Manifest{Name: c.Name, RoundTimeoutMs: c.RoundTimeoutMs, Phases: []*apiv1.Phase{
+		trunkPhase: {RoundCount: uint32(c.TrunkRoundCount)},
+		headPhase:  {RoundCount: 1},
 	}}
 	addTensor := func(phase int, tensor model.NamedTensor, kind apiv1.TensorKind, maxDeltaRMS float64, stepPermille uint32) {
 		entry := &apiv1.Tensor{
@@ -54,12 +56,10 @@ func createModel(config *Config) (*apiv1.Model, error) {
 		manifest.Tensors = append(manifest.Tensors, entry)
 		manifest.Phases[phase].Tensors = append(manifest.Phases[phase].Tensors, tensor.Name)
 	}
-	// An Adam step moves a weight by about the learning rate; the factor leaves room for outliers and quantization.
-	maxTrunkDeltaRMS := 4 * float64(config.TrunkRate) * float64(config.TrunkStepCount)
 	for _, tensor := range initial.listTensors() {
 		addTensor(trunkPhase, tensor, apiv1.TensorKind_TENSOR_KIND_AVERAGED, maxTrunkDeltaRMS, trunkStepPermille)
 	}
-	head := model.NamedTensor{Name: "head", Shape: []int{config.ProjectionSize, regionCount}, Values: make([]float32, config.getHeadLength())}
+	head := model.NamedTensor{Name: "head", Shape: []int{c.getHeadLength()}, Values: make([]float32, c.getHeadLength())}
 	addTensor(headPhase, head, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, maxHeadDeltaRMS, headStepPermille)
 	return model.NewModel(manifest, initial.getWeights(), head.Values)
 }

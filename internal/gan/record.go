@@ -8,23 +8,22 @@ import (
 	"math"
 )
 
-// A record stores a generator or a probe. Integers and floats are little-endian.
+// A record stores a generator. Integers and floats are little-endian.
 //
-//	magic           4 bytes   the kind of record
+//	magic           4 bytes   "SMGN"
 //	format version  uint32    a reader refuses a newer one
 //	header length   uint32
 //	header          JSON      determines the number and meaning of the values
 //	values          float32s
 //	checksum        uint32    CRC-32 (IEEE) of all preceding bytes
 const (
-	generatorMagic    = "SMGN"
-	probeMagic        = "SMPR"
+	recordMagic       = "SMGN"
 	recordVersion     = 1
 	recordPrefixBytes = 12
 )
 
 // encodeRecord refuses non-finite values, so that diverged training is never stored.
-func encodeRecord(magic string, header any, values []float32) ([]byte, error) {
+func encodeRecord(header any, values []float32) ([]byte, error) {
 	if err := checkValues(values, len(values)); err != nil {
 		return nil, fmt.Errorf("training diverged: %w", err)
 	}
@@ -32,7 +31,7 @@ func encodeRecord(magic string, header any, values []float32) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	record := append(make([]byte, 0, recordPrefixBytes+len(encodedHeader)+4*len(values)+crc32.Size), magic...)
+	record := append(make([]byte, 0, recordPrefixBytes+len(encodedHeader)+4*len(values)+crc32.Size), recordMagic...)
 	record = binary.LittleEndian.AppendUint32(record, recordVersion)
 	record = binary.LittleEndian.AppendUint32(record, uint32(len(encodedHeader)))
 	record = append(record, encodedHeader...)
@@ -43,9 +42,9 @@ func encodeRecord(magic string, header any, values []float32) ([]byte, error) {
 }
 
 // decodeRecord fills header and returns the values.
-func decodeRecord(record []byte, magic string, header any) ([]float32, error) {
-	if len(record) < recordPrefixBytes+crc32.Size || string(record[:len(magic)]) != magic {
-		return nil, fmt.Errorf("the %d bytes are not a record of kind %s", len(record), magic)
+func decodeRecord(record []byte, header any) ([]float32, error) {
+	if len(record) < recordPrefixBytes+crc32.Size || string(record[:len(recordMagic)]) != recordMagic {
+		return nil, fmt.Errorf("the %d bytes are not a generator record", len(record))
 	}
 	if version := binary.LittleEndian.Uint32(record[4:]); version != recordVersion {
 		return nil, fmt.Errorf("the format version is %d, and this release reads version %d; install a newer sketchmix", version, recordVersion)

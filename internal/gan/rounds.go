@@ -3,132 +3,146 @@ package gan
 import (
 	"context"
 	"fmt"
-	"slices"
+	"math"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
-// TrainRound returns the trunk in the first phase, and the studio's head in the second.
+const (
+	// probeRateFactor scales the learning rates of the probe, which starts from a fitted style.
+	probeRateFactor = 0.25
+	// variationWeight is that of the variation between real batches, relative to the gap between real and fake.
+	variationWeight = 3
+	// minSquaredGap bounds the gradient of a channel that responds to nothing.
+	minSquaredGap = 1e-3
+)
+
+// TrainRound returns the trunk in the first phase, and the studio's head in the second. It keeps no local state.
 func (t *trainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {
-	if err := t.checkModelName(task.GetModel()); err != nil {
-		return nil, err
-	}
-	w := t.newWorkspace(task.GetSeed())
-	if err := w.loadTrunk(task.GetMixSeed(), task.GetShared()); err != nil {
+	w := t.acquireWorkspace(task.GetSeed(), task.GetMixSeed())
+	defer t.releaseWorkspace(w)
+	if err := w.loadTrunk(task.GetModel(), task.GetShared()); err != nil {
 		return nil, err
 	}
 	switch task.GetPhase() {
 	case trunkPhase:
-		return w.trainTrunk(ctx, task.GetLocalState())
+		return w.trainTrunk(ctx, task.GetBase())
 	case headPhase:
-		return w.trainHead(ctx, task.GetRow(), task.GetRowCount())
+		return w.trainHead(ctx)
 	default:
 		return nil, fmt.Errorf("phase is %d, and model %s has phases 0 and 1", task.GetPhase(), t.config.Name)
 	}
 }
 
-// trainHead returns the running mean of the studio's statistics, of which head holds previousRoundCount rounds.
-func (w *workspace) trainHead(ctx context.Context, head []float32, previousRoundCount uint32) (*apiv1.RoundResult, error) {
-	if err := checkValues(head, w.config.getHeadLength()); err != nil {
-		return nil, fmt.Errorf("row of model %s: %w", w.config.Name, err)
-	}
-	if err := runSteps(ctx, 0, w.config.HeadBatchCount, func(int) { w.runHeadStep() }); err != nil {
+// trainHead returns the projected statistics of the studio's sketches.
+func (w *workspace) trainHead(ctx context.Context) (*apiv1.RoundResult, error) {
+	w.real.clearStatistics()
+	if err := runSteps(ctx, 0, min(w.config.HeadBatchCount, len(w.corpus.training)), func(int) { w.runHeadStep() }); err != nil {
 		return nil, err
 	}
-	updated := make([]float32, len(head))
-	w.mean.takeMean(updated)
-	for i, previous := range head {
-		updated[i] = previous + (updated[i]-previous)/(float32(previousRoundCount)+1)
-	}
-	return &apiv1.RoundResult{Weights: updated}, nil
+	head := make([]float32, w.config.getHeadLength())
+	w.projector.computeHead(head, w.real)
+	return &apiv1.RoundResult{Weights: head}, nil
 }
 
 func (w *workspace) runHeadStep() {
-	w.sampleBatch()
-	w.trunk.runForward(w.pass, w.batch.sketch, w.batch.regions)
-	w.mean.addBatch(w.pass.statistics, w.batch)
+	w.loadNextBatch()
+	w.real.addBatch(w.batch.sketch)
 }
 
-// adversary trains the trunk against a probe: a generator that sees the studio's sketches only through the statistics.
+// adversary trains the trunk against a probe: a style that learns to match the statistics of the studio's sketches.
 type adversary struct {
 	*workspace
-	probeStyle                     *nn.Parameter
-	probeOptimizer, trunkOptimizer *nn.Adam
-	realPass                       *trunkPass
-	realMean, fakeMean             []float32
+	probe          *styleOptimizer
+	trunkOptimizer *nn.Adam
+	// previousMoments are those of the previous batch of real sketches, by layer.
+	previousMoments [][]float32
 }
 
-// newAdversary returns an adversary with a random probe.
-func newAdversary(w *workspace) *adversary {
-	w.network = newNetwork(w.config)
-	style := w.network.initializeWeights(w.random)
-	w.network.setStyle(style)
-	return &adversary{
-		workspace: w, probeStyle: style, realPass: w.trunk.newPass(),
-		probeOptimizer: nn.NewAdam(w.network.listParameters(style), adamMeanDecay, adamSquareDecay),
-		trunkOptimizer: nn.NewAdam(listParameters(w.trunk.convolutions), adamMeanDecay, adamSquareDecay),
-		realMean:       make([]float32, w.config.getHeadLength()), fakeMean: make([]float32, w.config.getHeadLength()),
+func newAdversary(w *workspace, probe *style) *adversary {
+	a := &adversary{workspace: w, probe: newStyleOptimizer(probe), trunkOptimizer: newAdam(listParameters(w.trunk.convolutions)...)}
+	w.loadNextBatch()
+	w.computeRealHead()
+	for _, layer := range w.real.layers {
+		a.previousMoments = append(a.previousMoments, append([]float32(nil), nn.Flatten(layer.moments)...))
 	}
+	return a
 }
 
-// listState returns views of the arrays that persist between the rounds of a mix.
-func (a *adversary) listState() [][]float32 {
-	return slices.Concat(listValues(a.network.listTensors()), [][]float32{a.probeStyle.Values},
-		a.probeOptimizer.Means, a.probeOptimizer.Squares, a.trunkOptimizer.Means, a.trunkOptimizer.Squares)
-}
-
-// probeHeader is the metadata of RoundResult.local_state.
-type probeHeader struct {
-	StepCount int `json:"step_count"`
-}
-
-func (w *workspace) trainTrunk(ctx context.Context, localState []byte) (*apiv1.RoundResult, error) {
-	a := newAdversary(w)
-	if len(localState) > 0 {
-		var header probeHeader
-		values, err := decodeRecord(localState, probeMagic, &header)
-		if err == nil {
-			err = scatterValues(a.listState(), values)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("local_state: %w", err)
-		}
-		a.probeOptimizer.StepCount, a.trunkOptimizer.StepCount = header.StepCount, header.StepCount
-	}
-	if err := runSteps(ctx, 0, w.config.TrunkStepCount, func(int) { a.runStep() }); err != nil {
-		return nil, err
-	}
-	localState, err := encodeRecord(probeMagic, probeHeader{StepCount: a.probeOptimizer.StepCount}, gatherValues(a.listState()))
+// trainTrunk starts the probe as the studio's pretrained style, so that the trunk learns from the first step what a
+// fitted style still gets wrong.
+func (w *workspace) trainTrunk(ctx context.Context, base []byte) (*apiv1.RoundResult, error) {
+	own, err := w.loadBase(base)
 	if err != nil {
 		return nil, err
 	}
-	return &apiv1.RoundResult{Weights: w.trunk.getWeights(), LocalState: localState}, nil
+	a := newAdversary(w, own.styles[0])
+	if err := runSteps(ctx, 0, w.config.TrunkStepCount, func(step int) { a.runStep(step < w.config.TrunkStepCount-1) }); err != nil {
+		return nil, err
+	}
+	return &apiv1.RoundResult{Weights: w.trunk.getWeights()}, nil
 }
 
 // runStep takes simultaneous steps: the probe narrows the gap between the statistics, and the trunk widens it.
-func (a *adversary) runStep() {
-	a.sampleBatch()
-	a.computeRealStatistics()
-	a.computeGeneratorGradients([][]float32{a.realMean}, &[nn.BatchSize]int{}, 0)
+func (a *adversary) runStep(trainsProbe bool) {
+	a.loadNextBatch()
+	a.computeRealHead()
+	a.drawFakeBatch(a.probe.style)
+	if trainsProbe {
+		a.computeSketchGradient(a.realHead)
+		a.renderer.runBackward(a.probe.style, nil)
+		a.probe.runStep(probeRateFactor, true)
+	}
 	a.computeTrunkGradients()
-	a.probeOptimizer.Step(a.config.ProbeRate)
+	for index, layer := range a.real.layers {
+		copy(a.previousMoments[index], nn.Flatten(layer.moments))
+	}
 	a.trunkOptimizer.Step(a.config.TrunkRate)
 	a.trunk.normalizeFilters()
 }
 
-func (a *adversary) computeRealStatistics() {
-	a.trunk.runForward(a.realPass, a.batch.sketch, a.batch.regions)
-	a.mean.addBatch(a.realPass.statistics, a.batch)
-	a.mean.takeMean(a.realMean)
+// computeTrunkGradients adds the gradients of the trunk's loss on the current real and fake passes, and returns that loss.
+// Each channel seeks a large gap between real and fake sketches of the same photos, and a small one between real sketches
+// of different photos. Without the second term, all channels turn into the same measure of ink.
+func (a *adversary) computeTrunkGradients() (loss float32) {
+	for index, realLayer := range a.real.layers {
+		fakeLayer := a.fake.layers[index]
+		fakeLayer.computeMoments()
+		clear(realLayer.gradients)
+		loss += addLogGapLoss(realLayer.statistics, nn.Flatten(fakeLayer.moments), -1)
+		fakeGradients := nn.Flatten(fakeLayer.gradients)
+		for i, gradient := range nn.Flatten(realLayer.gradients) {
+			fakeGradients[i] = -gradient
+		}
+		loss += addLogGapLoss(realLayer.statistics, a.previousMoments[index], variationWeight)
+	}
+	a.fake.runBackward(nil)
+	a.real.runBackward(nil)
+	return loss
 }
 
-// computeTrunkGradients adds the gradients of the trunk's loss on the current real and fake passes, and returns that loss.
-func (a *adversary) computeTrunkGradients() float32 {
-	a.mean.addBatch(a.pass.statistics, a.batch)
-	a.mean.takeMean(a.fakeMean)
-	loss := computeFisherLoss(a.realPass, a.pass, a.realMean, a.fakeMean, a.batch)
-	a.trunk.runBackward(nil, a.pass, a.batch.regions)
-	a.trunk.runBackward(nil, a.realPass, a.batch.regions)
+// addLogGapLoss returns weight times the sum over channels of the logarithm of the squared gap between the moments of s
+// and otherMoments. It adds to the gradients of s.
+func addLogGapLoss(s *statistics, otherMoments []float32, weight float32) (loss float32) {
+	var squaredGaps [trunkWidth]float32
+	moments, gradients, count := nn.Flatten(s.moments), nn.Flatten(s.gradients), len(s.areas)
+	for region := range count {
+		evidence := s.getEvidence(region)
+		for moment := range momentCount {
+			gap := moments[moment*count+region] - otherMoments[moment*count+region]
+			squaredGaps[moment%trunkWidth] += evidence * gap * gap
+		}
+	}
+	for region := range count {
+		scale := 2 * weight * s.getEvidence(region)
+		for moment := range momentCount {
+			i := moment*count + region
+			gradients[i] += scale * (moments[i] - otherMoments[i]) / (squaredGaps[moment%trunkWidth] + minSquaredGap)
+		}
+	}
+	for _, squaredGap := range squaredGaps {
+		loss += weight * float32(math.Log(float64(squaredGap+minSquaredGap)))
+	}
 	return loss
 }

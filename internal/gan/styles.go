@@ -2,172 +2,177 @@ package gan
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
 const (
-	stageCount        = 4 // Style training measures the held-out errors after each of this many equal stages.
-	heldOutBatchCount = 2
-	// convergedImprovement bounds the fall of a converged style's held-out error in the last stage.
-	convergedImprovement = 0.03
+	// stageStepCount is the number of steps between two measurements of the held-out errors.
+	stageStepCount = 16
+	// extraRateFactor scales the learning rates after the schedule.
+	extraRateFactor = 0.2
+	// convergedRatio is the lowest ratio of a converged style's held-out error to that of one stage before.
+	convergedRatio = 0.88
+	// maxWarmStartRatio bounds a warm start's held-out error, relative to that in its own mix. Above it, the member's
+	// style is taken to have changed.
+	maxWarmStartRatio = 1.5
 )
 
-// styleTrainer trains the requester's generator, with one style per member.
-type styleTrainer struct {
-	*workspace
-	members   []member
-	heads     [][]float32
-	styles    []*nn.Parameter
-	optimizer *nn.Adam
+// styleFit is the training state of one member's style.
+type styleFit struct {
+	*styleOptimizer
+	head []float32
+	// isNew is set for a style that needs the whole schedule.
+	isNew, isConverged bool
+	heldOutError       float64
 }
 
-// TrainGenerator trains a style per member against that member's head, and then refines the blend.
+// styleTrainer trains the requester's generator. All styles take their steps on the same batches.
+type styleTrainer struct {
+	*workspace
+	members []member
+	fits    []*styleFit
+}
+
+// TrainGenerator fits a style to each other member's head. The requester's own style is the pretrained one.
 func (t *trainer) TrainGenerator(ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error) {
-	s, err := t.newStyleTrainer(task)
-	if err != nil {
+	s := &styleTrainer{workspace: t.acquireWorkspace(task.GetSeed(), task.GetMixSeed())}
+	defer t.releaseWorkspace(s.workspace)
+	if err := s.prepareStyles(ctx, task); err != nil {
 		return nil, err
 	}
 	stepCount := t.config.StyleStepCount
-	var previousErrors, heldOutErrors []float64
-	for stage := range stageCount {
-		endStep := (stage + 1) * stepCount / stageCount
-		if err := runSteps(ctx, stage*stepCount/stageCount, endStep, s.runStyleStep); err != nil {
+	firstStep, endStep := 0, max(stepCount-stageStepCount, 0)
+	for {
+		if err := runSteps(ctx, firstStep, endStep, s.runStep); err != nil {
 			return nil, err
 		}
-		previousErrors, heldOutErrors = heldOutErrors, s.measureHeldOutErrors()
+		s.updateHeldOutErrors(s.listActiveFits(firstStep))
+		isConverged := len(s.listActiveFits(stepCount)) == 0
+		if isConverged || endStep >= stepCount+t.config.MaxExtraStageCount*stageStepCount {
+			return s.createResult(1, isConverged)
+		}
 		if reportProgress != nil {
-			progress, err := s.createResult(s.createMeanStyle(), heldOutErrors, float64(endStep)/float64(stepCount+t.config.BlendStepCount))
+			progress, err := s.createResult(float64(endStep)/float64(endStep+stageStepCount), false)
 			if err != nil {
 				return nil, err
 			}
 			reportProgress(progress)
 		}
+		firstStep, endStep = endStep, endStep+stageStepCount
 	}
-	blend, runBlendStep := s.prepareBlend()
-	if err := runSteps(ctx, 0, t.config.BlendStepCount, runBlendStep); err != nil {
-		return nil, err
-	}
-	result, err := s.createResult(blend, heldOutErrors, 1)
-	if err != nil {
-		return nil, err
-	}
-	result.IsConverged = true
-	for i, heldOutError := range heldOutErrors {
-		result.IsConverged = result.IsConverged && previousErrors[i]-heldOutError < convergedImprovement
-	}
-	return result, nil
 }
 
-func (t *trainer) newStyleTrainer(task *apiv1.GeneratorTask) (*styleTrainer, error) {
-	if err := t.checkModelName(task.GetModel()); err != nil {
-		return nil, err
+// prepareStyles validates the task and selects each style's starting point.
+func (s *styleTrainer) prepareStyles(ctx context.Context, task *apiv1.GeneratorTask) (err error) {
+	if err := s.loadTrunk(task.GetModel(), task.GetShared()); err != nil {
+		return err
 	}
-	s := &styleTrainer{workspace: t.newWorkspace(task.GetSeed())}
-	base, err := LoadGenerator(task.GetBase())
-	if err != nil {
-		return nil, fmt.Errorf("base: %w", err)
-	}
-	if err := errors.Join(t.checkModelName(base.config.Name), s.loadTrunk(task.GetMixSeed(), task.GetShared())); err != nil {
-		return nil, err
-	}
-	for _, style := range task.GetMembers() {
-		if err := checkValues(style.GetRow(), t.config.getHeadLength()); err != nil {
-			return nil, fmt.Errorf("row of %s: %w", style.GetStudio(), err)
+	for _, entry := range task.GetMembers() {
+		if err := checkValues(entry.GetRow(), s.config.getHeadLength()); err != nil {
+			return fmt.Errorf("row of %s: %w", entry.GetStudio(), err)
 		}
-		s.members, s.heads = append(s.members, member{Studio: style.GetStudio(), Weight: style.GetWeight()}), append(s.heads, style.GetRow())
-		s.styles = append(s.styles, base.createRequestedStyle())
+		s.members = append(s.members, member{Studio: entry.GetStudio(), Weight: entry.GetWeight()})
 	}
 	if s.members, err = normalizeWeights(s.members); err != nil {
-		return nil, err
+		return err
 	}
-	s.network = base.createNetwork()
-	s.optimizer = nn.NewAdam(s.network.listParameters(s.styles...), adamMeanDecay, adamSquareDecay)
-	return s, nil
+	own, err := s.getOwnStyle(ctx, task.GetBase())
+	if err != nil {
+		return err
+	}
+	s.fits = []*styleFit{{styleOptimizer: newStyleOptimizer(own), head: task.GetMembers()[0].GetRow(), isConverged: true}}
+	s.fits[0].heldOutError = s.measureHeldOutError(own, s.fits[0].head)
+	for _, entry := range task.GetMembers()[1:] {
+		s.fits = append(s.fits, s.createFit(entry))
+	}
+	return nil
 }
 
-// getDecayedRate is constant over the first half of the steps and then falls linearly towards 0.
-func getDecayedRate(rate float32, step, stepCount int) float32 {
-	return rate * min(1, 2*(1-float32(step)/float32(stepCount)))
-}
-
-// runStyleStep gives the images of one batch to the styles in rotation.
-func (s *styleTrainer) runStyleStep(step int) {
-	var headIndices [nn.BatchSize]int
-	for image := range headIndices {
-		headIndices[image] = (step*nn.BatchSize + image) % len(s.styles)
-		s.network.styles[image] = s.styles[headIndices[image]]
-	}
-	s.sampleBatch()
-	s.computeGeneratorGradients(s.heads, &headIndices, s.config.PixelWeight)
-	s.optimizer.Step(getDecayedRate(s.config.StyleRate, step, s.config.StyleStepCount))
-}
-
-func (s *styleTrainer) createMeanStyle() *nn.Parameter {
-	blend := newStyle(s.config)
-	for i, style := range s.styles {
-		addScaled(blend.Values, style.Values, float32(s.members[i].Weight))
-	}
-	return blend
-}
-
-// prepareBlend freezes the network. It returns the weighted mean of the styles, and a step that trains that style alone
-// against the weighted mean of the heads.
-func (s *styleTrainer) prepareBlend() (blend *nn.Parameter, runStep func(step int)) {
-	blend = s.createMeanStyle()
-	target := [][]float32{make([]float32, s.config.getHeadLength())}
-	for i, head := range s.heads {
-		addScaled(target[0], head, float32(s.members[i].Weight))
-	}
-	s.network.setFrozen(true)
-	s.network.setStyle(blend)
-	optimizer := nn.NewAdam([]*nn.Parameter{blend}, adamMeanDecay, adamSquareDecay)
-	return blend, func(step int) {
-		s.sampleBatch()
-		s.computeGeneratorGradients(target, &[nn.BatchSize]int{}, s.config.PixelWeight)
-		optimizer.Step(getDecayedRate(s.config.BlendRate, step, s.config.BlendStepCount))
-	}
-}
-
-// measureHeldOutErrors returns, per style, the region-weighted distance between the head and the mean statistics of the
-// style's sketches of held-out photos, relative to the norm of the head. Every call uses the same photos.
-func (s *styleTrainer) measureHeldOutErrors() []float64 {
-	s.network.setFrozen(true)
-	defer s.network.setFrozen(false)
-	heldOutErrors, actual := make([]float64, len(s.styles)), make([]float32, s.config.getHeadLength())
-	for index, style := range s.styles {
-		s.network.setStyle(style)
-		random := rand.New(rand.NewPCG(0, 0))
-		for range heldOutBatchCount {
-			s.batch.samplePairs(s.pairs, random, sampleHeldOutIndex)
-			s.computeFakeStatistics()
-			s.mean.addBatch(s.pass.statistics, s.batch)
-		}
-		regionWeights := s.mean.weights
-		s.mean.takeMean(actual)
-		var squaredDistance, squaredNorm float32
-		for i, expected := range s.heads[index] {
-			squaredDistance += regionWeights[i%regionCount] * (actual[i] - expected) * (actual[i] - expected)
-			squaredNorm += regionWeights[i%regionCount] * expected * expected
-		}
-		heldOutErrors[index] = math.Sqrt(float64(squaredDistance / max(squaredNorm, minWeight)))
-	}
-	return heldOutErrors
-}
-
-func (s *styleTrainer) createResult(blend *nn.Parameter, heldOutErrors []float64, completedFraction float64) (*apiv1.GeneratorResult, error) {
-	encoded, err := encodeGenerator(s.network, s.members, s.styles, blend)
+// getOwnStyle returns the pretrained style, or a new one if the studio's pairs have changed since pretraining.
+func (s *styleTrainer) getOwnStyle(ctx context.Context, base []byte) (*style, error) {
+	generator, err := s.loadBase(base)
 	if err != nil {
 		return nil, err
 	}
-	result := &apiv1.GeneratorResult{Generator: encoded, CompletedFraction: completedFraction}
-	for i, member := range s.members {
-		result.Styles = append(result.Styles, &apiv1.StyleResult{Studio: member.Studio, HeldOutError: heldOutErrors[i]})
+	if generator.header.CorpusChecksum != s.corpus.checksum {
+		return s.fitOwnStyle(ctx)
 	}
-	return result, nil
+	return generator.styles[0], nil
+}
+
+// createFit starts from the member's warm start if that still fits its head. An unreadable one only costs time.
+func (s *styleTrainer) createFit(entry *apiv1.MemberStyle) *styleFit {
+	if warm, err := s.loadBase(entry.GetWarmStart()); err == nil {
+		heldOutError := s.measureHeldOutError(warm.styles[0], entry.GetRow())
+		if heldOutError <= maxWarmStartRatio*warm.header.HeldOutError {
+			return &styleFit{styleOptimizer: newStyleOptimizer(warm.styles[0]), head: entry.GetRow(), heldOutError: heldOutError}
+		}
+	}
+	return &styleFit{styleOptimizer: newStyleOptimizer(newStyle(s.config.ImageSize)), head: entry.GetRow(), isNew: true, heldOutError: math.Inf(1)}
+}
+
+// listActiveFits returns the styles that train at a step. A warm start joins for the last stage of the schedule.
+func (s *styleTrainer) listActiveFits(step int) []*styleFit {
+	return slices.DeleteFunc(slices.Clone(s.fits), func(fit *styleFit) bool {
+		return fit.isConverged || (!fit.isNew && step < s.config.StyleStepCount-stageStepCount)
+	})
+}
+
+func (s *styleTrainer) runStep(step int) {
+	for index, fit := range s.listActiveFits(step) {
+		if index == 0 {
+			s.loadNextBatch()
+		}
+		s.drawFakeBatch(fit.style)
+		s.computeSketchGradient(fit.head)
+		s.renderer.runBackward(fit.style, nil)
+		if step < s.config.StyleStepCount {
+			fit.runScheduledStep(step, s.config.StyleStepCount)
+		} else {
+			fit.runStep(extraRateFactor, true)
+		}
+	}
+}
+
+func (s *styleTrainer) updateHeldOutErrors(fits []*styleFit) {
+	for _, fit := range fits {
+		heldOutError := s.measureHeldOutError(fit.style, fit.head)
+		fit.isConverged, fit.heldOutError = heldOutError >= convergedRatio*fit.heldOutError, heldOutError
+	}
+}
+
+// measureHeldOutError returns the distance between head and the statistics of a style's sketches of held-out photos,
+// relative to the norm of head. Every call uses the same photos and noise.
+func (w *workspace) measureHeldOutError(s *style, head []float32) float64 {
+	random := rand.New(rand.NewPCG(0, 0))
+	w.fake.clearStatistics()
+	for _, getBatch := range w.corpus.heldOut {
+		w.loadBatch(getBatch(), random)
+		w.renderer.runForward(s)
+		w.fake.addBatch(w.renderer.output)
+	}
+	energy, squaredNorm := w.projector.computeEnergy(w.fake, head)
+	return math.Sqrt(float64(energy / (squaredNorm + varianceFloor)))
+}
+
+func (s *styleTrainer) createResult(completedFraction float64, isConverged bool) (result *apiv1.GeneratorResult, err error) {
+	result = &apiv1.GeneratorResult{CompletedFraction: completedFraction, IsConverged: isConverged}
+	var styles []*style
+	for i, fit := range s.fits {
+		entry := &apiv1.StyleResult{Studio: s.members[i].Studio, HeldOutError: fit.heldOutError}
+		if i > 0 && isConverged {
+			header := generatorHeader{Model: s.config.Name, Members: []member{{Weight: 1}}, HeldOutError: fit.heldOutError}
+			if entry.WarmStart, err = encodeGenerator(header, fit.style); err != nil {
+				return nil, err
+			}
+		}
+		styles, result.Styles = append(styles, fit.style), append(result.Styles, entry)
+	}
+	result.Generator, err = encodeGenerator(generatorHeader{Model: s.config.Name, Members: s.members}, styles...)
+	return result, err
 }

@@ -3,32 +3,44 @@ package gan
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/nn"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// trainer is immutable. Each call has its own workspace.
+const (
+	// maxIdleWorkspaceCount bounds the memory that a trainer keeps between tasks: about 4 MB each at 16 pixels.
+	maxIdleWorkspaceCount = 8
+	// pixelWeight is that of the squared error per pixel in the fit of a studio's own style.
+	pixelWeight = 5
+)
+
+// trainer is safe for concurrent use. Each call has its own workspace.
 type trainer struct {
-	config *Config
-	pairs  *dataset.Pairs
+	config         *Config
+	corpus         *corpus
+	idleWorkspaces chan *workspace
 }
 
 // NewTrainer returns the trainer of a built-in model. It keeps pairs, which must not change afterwards.
 func NewTrainer(modelName string, pairs *dataset.Pairs) (training.Trainer, error) {
-	config, isFound := findConfig(modelName)
+	config, isFound := GetConfig(modelName)
 	if !isFound {
 		return nil, fmt.Errorf("model %q is not built in; use %q or an external trainer", modelName, DefaultModelName)
 	}
-	if pairs.GetCount() < heldOutPeriod {
-		return nil, fmt.Errorf("the data set has %d pairs, and training needs at least %d", pairs.GetCount(), heldOutPeriod)
+	return config.NewTrainer(pairs)
+}
+
+// NewTrainer is like the function NewTrainer, for a configuration whose plan may differ from the built-in one.
+func (c *Config) NewTrainer(pairs *dataset.Pairs) (training.Trainer, error) {
+	if pairs.GetCount() < minPairCount {
+		return nil, fmt.Errorf("the data set has %d pairs, and training needs at least %d", pairs.GetCount(), minPairCount)
 	}
-	if pairs.Size != config.ImageSize {
-		return nil, fmt.Errorf("the pairs have size %d, and model %s needs size %d", pairs.Size, modelName, config.ImageSize)
+	if pairs.Size != c.ImageSize {
+		return nil, fmt.Errorf("the pairs have size %d, and model %s needs size %d", pairs.Size, c.Name, c.ImageSize)
 	}
-	return &trainer{config: config, pairs: pairs}, nil
+	return &trainer{config: c, corpus: newCorpus(pairs, c.CorpusBatchCount), idleWorkspaces: make(chan *workspace, maxIdleWorkspaceCount)}, nil
 }
 
 func (t *trainer) checkModelName(modelName string) error {
@@ -38,82 +50,43 @@ func (t *trainer) checkModelName(modelName string) error {
 	return nil
 }
 
-// Pretrain fits the convolutions of a generator to the studio's own pairs. Its style keeps the initial values.
+// Pretrain returns a generator of the studio's own style.
 func (t *trainer) Pretrain(ctx context.Context, seed uint64) ([]byte, error) {
-	w := t.newWorkspace(seed)
-	w.network = newNetwork(t.config)
-	style := w.network.initializeWeights(w.random)
-	w.network.setStyle(style)
-	optimizer := nn.NewAdam(w.network.listParameters(), 0.9, 0.999)
-	if err := runSteps(ctx, 0, t.config.PretrainStepCount, func(int) { w.runPretrainStep(optimizer) }); err != nil {
+	w := t.acquireWorkspace(seed, seed)
+	defer t.releaseWorkspace(w)
+	w.trunk.initializeWeights()
+	own, err := w.fitOwnStyle(ctx)
+	if err != nil {
 		return nil, err
 	}
-	return encodeGenerator(w.network, nil, nil, style)
+	return encodeGenerator(generatorHeader{Model: t.config.Name, Members: []member{{Weight: 1}}, CorpusChecksum: t.corpus.checksum}, own)
 }
 
-// runSteps calls runStep for each step in [firstStep, endStep), until ctx is done.
-func runSteps(ctx context.Context, firstStep, endStep int, runStep func(step int)) error {
-	for step := firstStep; step < endStep; step++ {
-		if err := training.Yield(ctx); err != nil {
-			return err
-		}
-		runStep(step)
+// loadBase decodes the result of Pretrain.
+func (t *trainer) loadBase(base []byte) (*Generator, error) {
+	generator, err := LoadGenerator(base)
+	if err == nil {
+		err = t.checkModelName(generator.header.Model)
 	}
-	return nil
-}
-
-// workspace holds the state of one training call. A call sets only the networks that it uses.
-type workspace struct {
-	*trainer
-	random  *rand.Rand
-	batch   *batch
-	mean    *statisticsMean
-	network *network
-	trunk   *trunk
-	pass    *trunkPass
-	scratch nn.Plane
-}
-
-func (t *trainer) newWorkspace(seed uint64) *workspace {
-	return &workspace{
-		trainer: t, random: rand.New(rand.NewPCG(seed, 1)),
-		batch: newBatch(t.config.ImageSize), mean: newStatisticsMean(t.config), scratch: nn.NewPlane(t.config.ImageSize),
+	if err != nil {
+		return nil, fmt.Errorf("base: %w", err)
 	}
+	return generator, nil
 }
 
-func (w *workspace) loadTrunk(mixSeed uint64, weights []float32) (err error) {
-	if w.trunk, err = loadTrunk(w.config, mixSeed, weights); err == nil {
-		w.pass = w.trunk.newPass()
-	}
-	return err
+// fitOwnStyle fits a new style to the studio's pairs: to their statistics, and its base also to their pixels.
+func (w *workspace) fitOwnStyle(ctx context.Context) (*style, error) {
+	optimizer := newStyleOptimizer(newStyle(w.config.ImageSize))
+	return optimizer.style, runSteps(ctx, 0, w.config.PretrainStepCount, func(step int) { w.runOwnStyleStep(optimizer, step) })
 }
 
-func (w *workspace) sampleBatch() { w.batch.samplePairs(w.pairs, w.random, sampleTrainingIndex) }
-
-func (w *workspace) runPretrainStep(optimizer *nn.Adam) {
-	w.sampleBatch()
-	w.network.runForward(w.batch)
-	w.network.outputGradient.Clear()
-	addSquaredErrorLoss(w.network.outputGradient[0], w.scratch, w.network.output[0], w.batch.sketch, 1)
-	w.network.runBackward()
-	optimizer.Step(w.config.PretrainRate)
-}
-
-// computeFakeStatistics draws the batch and sets w.pass to the trunk's pass over the result.
-func (w *workspace) computeFakeStatistics() {
-	w.network.runForward(w.batch)
-	w.trunk.runForward(w.pass, w.network.output[0], w.batch.regions)
-}
-
-// computeGeneratorGradients draws the batch, adds the gradients of the generator's loss and returns that loss.
-func (w *workspace) computeGeneratorGradients(heads [][]float32, headIndices *[nn.BatchSize]int, pixelWeight float32) float32 {
-	w.computeFakeStatistics()
-	loss := computeEnergyLoss(w.config, w.pass, w.batch, heads, headIndices)
-	w.trunk.runBackward(w.network.outputGradient, w.pass, w.batch.regions)
-	fake, gradient := w.network.output[0], w.network.outputGradient[0]
-	w.scratch.SetRamp(fake, 0, 1)
-	loss += addSquaredErrorLoss(gradient, w.scratch, fake, w.scratch, w.config.RangeWeight)
-	loss += addSquaredErrorLoss(gradient, w.scratch, fake, w.batch.sketch, pixelWeight)
-	w.network.runBackward()
-	return loss
+func (w *workspace) runOwnStyleStep(optimizer *styleOptimizer, step int) {
+	w.loadNextBatch()
+	w.computeRealHead()
+	w.drawFakeBatch(optimizer.style)
+	w.computeSketchGradient(w.realHead)
+	scale := 2 * pixelWeight / float32(nn.BatchSize*w.config.ImageSize*w.config.ImageSize)
+	w.pixelGradient.SetWeightedSum(w.renderer.output, scale, w.batch.sketch, -scale)
+	w.renderer.runBackward(optimizer.style, &w.pixelGradient)
+	optimizer.runScheduledStep(step, w.config.PretrainStepCount)
 }

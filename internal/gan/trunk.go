@@ -10,62 +10,43 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
+const (
+	trunkWidth = 16
+	// trunkSlope is that of the leaky ReLU. A negative slope makes a channel's mean respond to texture amplitude.
+	trunkSlope = -0.5
+)
+
+// trunkLayer describes one convolution of the trunk.
+type trunkLayer struct {
+	// size is that of the layer's planes. A layer with one input reads the sketch, and any other the layer before it.
+	size, inputCount int
+	// regionCount is the number of leading regions in which the layer is pooled.
+	regionCount int
+	filterNorm  float64
+}
+
+// listTrunkLayers returns two layers at one pixel per frame unit and, for a larger model, one at its full resolution.
+func (c *Config) listTrunkLayers() []trunkLayer {
+	layers := []trunkLayer{{frameUnits, 1, regionCount, 1}, {frameUnits, trunkWidth, coarseRegionCount, 1.4}}
+	if c.ImageSize > frameUnits {
+		layers = append(layers, trunkLayer{c.ImageSize, 1, coarseRegionCount, 1})
+	}
+	return layers
+}
+
 // trunk is the shared part of the discriminator. It sees the sketch only and has no normalization layer.
 type trunk struct {
-	config       *Config
+	layers       []trunkLayer
 	convolutions []*nn.Convolution
-	pool         *nn.RegionPool
-	projection   *nn.Projection
-
-	// Scratch memory of the backward pass.
-	gradients       [2]nn.Tensor
-	momentGradients []nn.Vector
 }
 
-// trunkPass holds the activations of one forward pass.
-type trunkPass struct {
-	// inputs and preactivations are by layer. The input after the last layer is nil, since nothing reads it.
-	inputs, preactivations []nn.Tensor
-	// moments has the shape [layer][mean, deviation][channel][region].
-	moments []nn.Vector
-	// statistics has the shape of a head. A loss sets statisticGradients before a backward pass.
-	statistics, statisticGradients []nn.Vector
-}
-
-// newTrunk returns a trunk with zero weights and the projection of a mix.
-func newTrunk(config *Config, mixSeed uint64) *trunk {
-	size, width, momentCount := config.ImageSize, config.TrunkWidth, 2*config.TrunkWidth*config.TrunkDepth
-	matrix := nn.CreateOrthonormalRows(rand.New(rand.NewPCG(mixSeed, 0)), config.ProjectionSize, momentCount)
-	t := &trunk{
-		config: config, pool: nn.NewRegionPool(width, regionCount, size, config.TrunkSlope), projection: nn.NewProjection(matrix, momentCount),
-		gradients: [2]nn.Tensor{nn.NewTensor(width, size), nn.NewTensor(width, size)}, momentGradients: make([]nn.Vector, momentCount*regionCount),
-	}
-	for inputCount := 1; len(t.convolutions) < config.TrunkDepth; inputCount = config.TrunkWidth {
-		t.convolutions = append(t.convolutions, nn.NewConvolution(inputCount, config.TrunkWidth, true))
+// newTrunk returns a trunk with zero weights.
+func newTrunk(config *Config) *trunk {
+	t := &trunk{layers: config.listTrunkLayers()}
+	for _, layer := range t.layers {
+		t.convolutions = append(t.convolutions, nn.NewConvolution(layer.inputCount, trunkWidth, true))
 	}
 	return t
-}
-
-// loadTrunk returns the trunk of a version, whose weights are in manifest order.
-func loadTrunk(config *Config, mixSeed uint64, weights []float32) (*trunk, error) {
-	t := newTrunk(config, mixSeed)
-	if err := scatterValues(listValues(t.listTensors()), weights); err != nil {
-		return nil, fmt.Errorf("shared weights of model %s: %w", config.Name, err)
-	}
-	return t, nil
-}
-
-func (t *trunk) newPass() *trunkPass {
-	headLength := t.config.getHeadLength()
-	pass := &trunkPass{
-		inputs: make([]nn.Tensor, len(t.convolutions)+1), moments: make([]nn.Vector, len(t.momentGradients)),
-		statistics: make([]nn.Vector, headLength), statisticGradients: make([]nn.Vector, headLength),
-	}
-	for layer, convolution := range t.convolutions {
-		pass.inputs[layer] = nn.NewTensor(convolution.InputCount, t.config.ImageSize)
-		pass.preactivations = append(pass.preactivations, nn.NewTensor(convolution.OutputCount, t.config.ImageSize))
-	}
-	return pass
 }
 
 // listTensors returns views of the weights in manifest order.
@@ -79,65 +60,115 @@ func (t *trunk) listTensors() (tensors []model.NamedTensor) {
 func (t *trunk) getWeights() []float32 { return gatherValues(listValues(t.listTensors())) }
 
 // initializeWeights draws orthogonal filters, or a tight frame where filters outnumber their weights.
-func (t *trunk) initializeWeights(random *rand.Rand) {
+func (t *trunk) initializeWeights() {
+	random := rand.New(rand.NewPCG(0, 0))
 	for _, convolution := range t.convolutions {
-		filterLength, filterCount, weights := convolution.InputCount*nn.TapCount, convolution.OutputCount, convolution.Weights.Values
-		if filterLength <= filterCount {
-			copy(weights, nn.CreateOrthonormalRows(random, filterLength, filterCount))
+		filterLength, weights := convolution.InputCount*nn.TapCount, convolution.Weights.Values
+		if filterLength <= trunkWidth {
+			copy(weights, nn.CreateOrthonormalRows(random, filterLength, trunkWidth))
 		} else {
-			for i, value := range nn.CreateOrthonormalRows(random, filterCount, filterLength) {
-				weights[i%filterLength*filterCount+i/filterLength] = value
+			for i, value := range nn.CreateOrthonormalRows(random, trunkWidth, filterLength) {
+				weights[i%filterLength*trunkWidth+i/filterLength] = value
 			}
 		}
-		convolution.Biases.FillUniform(random, getInitialBound(convolution))
+		convolution.Biases.FillUniform(random, float32(1/math.Sqrt(float64(filterLength))))
 	}
 	t.normalizeFilters()
 }
 
-// normalizeFilters rescales each filter to an L2 norm of 1 in the first layer and 1.4 in later ones.
+// normalizeFilters rescales each filter to its layer's L2 norm.
 func (t *trunk) normalizeFilters() {
-	norm := 1.0
-	for _, convolution := range t.convolutions {
-		weights, filterCount := convolution.Weights.Values, convolution.OutputCount
-		for filter := range filterCount {
+	for layer, convolution := range t.convolutions {
+		weights := convolution.Weights.Values
+		for filter := range trunkWidth {
 			var squareSum float32
-			for i := filter; i < len(weights); i += filterCount {
+			for i := filter; i < len(weights); i += trunkWidth {
 				squareSum += float32(weights[i] * weights[i]) // Not fused, so that the initial weights are portable.
 			}
-			scale := float32(norm / math.Sqrt(float64(squareSum)+1e-20))
-			for i := filter; i < len(weights); i += filterCount {
+			scale := float32(t.layers[layer].filterNorm / math.Sqrt(float64(squareSum)+1e-20))
+			for i := filter; i < len(weights); i += trunkWidth {
 				weights[i] *= scale
 			}
 		}
-		norm = 1.4
 	}
 }
 
-// runForward sets pass.statistics.
-func (t *trunk) runForward(pass *trunkPass, sketch nn.Plane, regions nn.Tensor) {
-	pass.inputs[0][0].Set(sketch)
-	for layer, convolution := range t.convolutions {
-		convolution.Forward(pass.preactivations[layer], pass.inputs[layer])
-		t.pool.Forward(pass.moments[layer*t.pool.GetStatisticCount():], pass.inputs[layer+1], pass.preactivations[layer], regions)
-	}
-	t.projection.Forward(pass.statistics, pass.moments)
+// trunkPass applies a trunk to sketches, and accumulates their statistics over one or more batches.
+type trunkPass struct {
+	trunk  *trunk
+	layers []*layerPass
+	// sketchGradient is scratch memory of the model's size.
+	sketchGradient nn.Plane
 }
 
-// runBackward propagates pass.statisticGradients. It sets sketchGradient or, if that is nil, adds to the gradients of the weights.
-func (t *trunk) runBackward(sketchGradient nn.Tensor, pass *trunkPass, regions nn.Tensor) {
-	t.projection.Backward(t.momentGradients, pass.statisticGradients)
-	var outputGradient nn.Tensor
-	for layer, convolution := range slices.Backward(t.convolutions) {
-		gradient, first := t.gradients[layer%2], layer*t.pool.GetStatisticCount()
-		t.pool.Backward(gradient, outputGradient, t.momentGradients[first:], pass.moments[first:], pass.preactivations[layer], regions)
-		if sketchGradient == nil {
-			convolution.BackwardParameters(pass.inputs[layer], gradient)
+// layerPass holds one layer's activations for the last batch.
+type layerPass struct {
+	*statistics
+	pool    *nn.MomentPool
+	regions *regions
+	// output is the input of the next layer, or nil if that layer reads the sketch.
+	input, preactivation, output nn.Tensor
+	inputGradient, gradient      nn.Tensor
+}
+
+// newPass returns a pass that pools within the regions of each layer's size.
+func (t *trunk) newPass(imageSize int, regionsBySize map[int]*regions) *trunkPass {
+	pass := &trunkPass{trunk: t, sketchGradient: nn.NewPlane(imageSize)}
+	for index, layer := range t.layers {
+		current := &layerPass{
+			statistics: newStatistics(layer), pool: nn.NewMomentPool(trunkWidth, layer.regionCount, layer.size, trunkSlope), regions: regionsBySize[layer.size],
+			input: nn.NewTensor(layer.inputCount, layer.size), preactivation: nn.NewTensor(trunkWidth, layer.size), gradient: nn.NewTensor(trunkWidth, layer.size),
 		}
-		if layer > 0 {
-			outputGradient = t.gradients[(layer-1)%2]
-			convolution.BackwardInput(outputGradient, gradient)
-		} else if sketchGradient != nil {
-			convolution.BackwardInput(sketchGradient, gradient)
+		if layer.inputCount == 1 {
+			current.inputGradient = nn.NewTensor(1, layer.size)
+		} else {
+			pass.layers[index-1].output, current.inputGradient = current.input, pass.layers[index-1].gradient
+		}
+		pass.layers = append(pass.layers, current)
+	}
+	return pass
+}
+
+func (p *trunkPass) clearStatistics() {
+	for _, layer := range p.layers {
+		layer.clearSums()
+	}
+}
+
+// addBatch adds a batch of sketches to the statistics. The regions must be those of its photos.
+func (p *trunkPass) addBatch(sketch nn.Plane) {
+	for index, layer := range p.layers {
+		if len(layer.input) == 1 {
+			layer.input[0].SetReduced(sketch)
+		}
+		p.trunk.convolutions[index].Forward(layer.preactivation, layer.input)
+		layer.pool.Forward(layer.sums, layer.output, layer.preactivation, &layer.regions.sparse)
+		layer.addAreas(layer.regions)
+	}
+}
+
+// runBackward propagates the gradients of the moments of one batch. It sets sketchGradient or, if that is nil, adds to
+// the gradients of the weights.
+func (p *trunkPass) runBackward(sketchGradient *nn.Plane) {
+	if sketchGradient != nil {
+		sketchGradient.Clear()
+	}
+	for index, layer := range slices.Backward(p.layers) {
+		convolution := p.trunk.convolutions[index]
+		var outputGradient nn.Tensor
+		if layer.output != nil {
+			outputGradient = layer.gradient
+		}
+		layer.pool.Backward(layer.gradient, outputGradient, layer.convertGradients(), layer.preactivation, &layer.regions.sparse)
+		if sketchGradient == nil {
+			convolution.BackwardParameters(layer.input, layer.gradient)
+		}
+		if len(layer.input) > 1 || sketchGradient != nil {
+			convolution.BackwardInput(layer.inputGradient, layer.gradient)
+		}
+		if len(layer.input) == 1 && sketchGradient != nil {
+			p.sketchGradient.SetReducedGradient(layer.inputGradient[0])
+			sketchGradient.SetWeightedSum(*sketchGradient, 1, p.sketchGradient, 1)
 		}
 	}
 }

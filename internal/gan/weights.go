@@ -9,11 +9,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
-// getInitialBound returns the half-width of the uniform distribution of a convolution's initial values.
-func getInitialBound(convolution *nn.Convolution) float32 {
-	return float32(1 / math.Sqrt(float64(convolution.InputCount*nn.TapCount)))
-}
-
 func listParameters(convolutions []*nn.Convolution) (parameters []*nn.Parameter) {
 	for _, convolution := range convolutions {
 		parameters = append(parameters, convolution.GetParameters()...)

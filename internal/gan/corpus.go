@@ -1,0 +1,83 @@
+package gan
+
+import (
+	"hash/crc32"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/outline"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+const (
+	// minPairCount gives one training batch and one held-out batch.
+	minPairCount         = 2 * nn.BatchSize
+	maxHeldOutBatchCount = 2
+)
+
+var detectorPool = sync.Pool{New: func() any { return outline.NewDetector() }}
+
+// batch holds nn.BatchSize pairs. It is immutable.
+type batch struct {
+	*geometry
+	// reduced is the geometry at one pixel per frame unit, or nil in the model of that size.
+	reduced *geometry
+	sketch  nn.Plane
+}
+
+// corpus is a random sample of a studio's pairs, in fixed batches. Each batch is analyzed once, on first use.
+// It is safe for concurrent use.
+type corpus struct {
+	training, heldOut []func() *batch
+	// checksum is that of the sampled sketches.
+	checksum uint32
+}
+
+func newCorpus(pairs *dataset.Pairs, maxBatchCount int) *corpus {
+	indices := sampleDistinctPairs(pairs, maxBatchCount*nn.BatchSize)
+	var batches []func() *batch
+	for first := 0; first+nn.BatchSize <= len(indices); first += nn.BatchSize {
+		batches = append(batches, sync.OnceValue(func() *batch { return newBatch(pairs, indices[first:]) }))
+	}
+	heldOutCount := min(maxHeldOutBatchCount, len(batches)/2)
+	c := &corpus{training: batches[heldOutCount:], heldOut: batches[:heldOutCount]}
+	for _, index := range indices {
+		c.checksum = crc32.Update(c.checksum, crc32.IEEETable, pairs.GetSketch(index))
+	}
+	return c
+}
+
+// sampleDistinctPairs returns at most maxCount indices in random order. It repeats a sketch only to reach minPairCount.
+func sampleDistinctPairs(pairs *dataset.Pairs, maxCount int) (indices []int) {
+	order, isSampled := rand.New(rand.NewPCG(0, 0)).Perm(pairs.GetCount()), map[uint32]bool{}
+	for position, index := range order {
+		checksum := crc32.ChecksumIEEE(pairs.GetSketch(index))
+		if !isSampled[checksum] || len(order)-position <= minPairCount-len(indices) {
+			isSampled[checksum], indices = true, append(indices, index)
+		}
+		if len(indices) == maxCount {
+			break
+		}
+	}
+	return indices
+}
+
+func newBatch(pairs *dataset.Pairs, indices []int) *batch {
+	var photos, sketches [nn.BatchSize][]uint8
+	for image := range photos {
+		photos[image], sketches[image] = pairs.GetPhoto(indices[image]), pairs.GetSketch(indices[image])
+	}
+	b := &batch{geometry: newGeometry(pairs.Size), sketch: nn.NewPlane(pairs.Size)}
+	detector := detectorPool.Get().(*outline.Detector)
+	defer detectorPool.Put(detector)
+	b.setPhotos(&photos, detector)
+	b.sketch.SetImages(&sketches)
+	if pairs.Size > frameUnits {
+		b.reduced = new(*b.geometry)
+		b.reduced.distance, b.reduced.tone = nn.NewPlane(frameUnits), nn.NewPlane(frameUnits)
+		b.reduced.distance.SetReduced(b.distance)
+		b.reduced.tone.SetReduced(b.tone)
+	}
+	return b
+}
