@@ -181,6 +181,7 @@ func (c *loadCluster) requireBoundedMemory() {
 	c.Stop()
 	for _, node := range c.Nodes {
 		c.t.Logf("%s: peak RSS %d MiB", node.Name, node.GetUsage().PeakRSSBytes>>20)
+		require.Positive(c.t, node.GetUsage().PeakRSSBytes)
 		require.Less(c.t, node.GetUsage().PeakRSSBytes, int64(1<<30))
 	}
 }

@@ -115,6 +115,7 @@ func (p *Process) Kill() {
 	current := p.current
 	if current != nil {
 		current.isKilled = true
+		p.usage.PeakRSSBytes = max(p.usage.PeakRSSBytes, readRunningPeakRSSBytes(current.command.Process))
 	}
 	p.mutex.Unlock()
 	if current != nil {

@@ -3,8 +3,10 @@
 package process
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -54,4 +56,12 @@ func TestReservedPortBlockIsExclusive(t *testing.T) {
 	require.Len(t, block.Ports, blockPortCount-1)
 	_, err = reservePortBlockAt(block.Ports[0] - 1)
 	require.Error(t, err)
+}
+
+func TestPeakRSSExcludesTheMemoryOfTheParent(t *testing.T) {
+	parentMemory := bytes.Repeat([]byte{1}, 64<<20)
+	child, _ := startShell(t, "while :; do :; done")
+	child.Kill()
+	require.Less(t, child.GetUsage().PeakRSSBytes, int64(len(parentMemory)))
+	runtime.KeepAlive(parentMemory)
 }

@@ -21,9 +21,17 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
-func getPeakRSSBytes(state *os.ProcessState) int64 {
-	return int64(state.SysUsage().(*syscall.Rusage).Maxrss) << 10 //nolint:unconvert // Maxrss is int32 on 32-bit platforms.
+// readRunningPeakRSSBytes returns 0 for a process that has exited.
+func readRunningPeakRSSBytes(child *os.Process) int64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", child.Pid))
+	_, value, _ := bytes.Cut(status, []byte("VmHWM:"))
+	var sizeKiB int64
+	_, _ = fmt.Sscan(string(value), &sizeKiB)
+	return sizeKiB << 10
 }
+
+// getPeakRSSBytes returns 0, because the exit status on Linux includes the memory of the parent at the fork.
+func getPeakRSSBytes(*os.ProcessState) int64 { return 0 }
 
 func setPaused(child *os.Process, isPaused bool) error {
 	if !isPaused {

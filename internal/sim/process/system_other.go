@@ -18,6 +18,8 @@ func getPeakRSSBytes(*os.ProcessState) int64 {
 	return 0
 }
 
+func readRunningPeakRSSBytes(*os.Process) int64 { return 0 }
+
 func setPaused(_ *os.Process, isPaused bool) error {
 	if !isPaused {
 		return nil
