@@ -8,8 +8,11 @@ The targets were 8 times less, and a whole step at 50% or more of the FMA peak.
 All figures are from one vCPU of an AMD EPYC (Zen 5) with 32 vCPUs, while other jobs kept the load average between 20 and 120.
 The median of the same code moved by up to 60% within minutes, and separate benchmark processes could not rank changes of 5%.
 So each gain below is a paired ratio: both commits were linked into one program and ran alternately, 150 times 3 steps each,
-and the figure is the median of the 150 ratios. `go test ./internal/gan -bench 'Step|Mix'` and `go test ./internal/nn -bench .`
+and the figure is the median of the 150 ratios. `go test ./internal/gan -bench Step` and `go test ./internal/nn -bench .`
 give the absolute times.
+
+The sections up to "Result" measure the first method, a convolutional generator with batch normalization. Commit 53b2d07 holds it, with
+its normalization and dense pooling kernels and the benchmark `Mix`. Those were removed when the method stopped using them.
 
 ## Roofline
 
@@ -116,5 +119,4 @@ at a time so that 16 channels are in the lanes, and visits a list of the nonzero
 | Input, output and gradient transforms | 6.0, 4.7, 4.7 µs | 4.4, 2.5, 4.0 µs (loads and stores alone) |
 
 - The 16-to-1 convolution loads one vector per FMA and takes 15 µs against a floor of 6. Sharing loads between taps would save about 2% of a step.
-- Normalization is about 8% of a step. Fusing it into the transforms would also remove three stored tensors, but would merge two layers' interfaces.
 - bfloat16 dot products would halve a direct convolution to about 45 µs, which Winograd in float32 already matches. Not tried.

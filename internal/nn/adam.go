@@ -32,9 +32,8 @@ func (p *Parameter) FillUniform(random *rand.Rand, bound float32) {
 type Adam struct {
 	parameters             []*Parameter
 	meanDecay, squareDecay float64
-	// StepCount, Means and Squares are the optimizer's state. The moments have one slice per parameter.
-	StepCount      int
-	Means, Squares [][]float32
+	stepCount              int
+	// means and squares are the moments, with one slice per parameter.
 	means, squares [][]Vector
 }
 
@@ -42,9 +41,8 @@ type Adam struct {
 func NewAdam(parameters []*Parameter, meanDecay, squareDecay float64) *Adam {
 	adam := &Adam{parameters: parameters, meanDecay: meanDecay, squareDecay: squareDecay}
 	for _, parameter := range parameters {
-		moments := NewParameter(len(parameter.Values))
-		adam.Means, adam.Squares = append(adam.Means, moments.Values), append(adam.Squares, moments.Gradients)
-		adam.means, adam.squares = append(adam.means, moments.values), append(adam.squares, moments.gradients)
+		adam.means = append(adam.means, make([]Vector, len(parameter.values)))
+		adam.squares = append(adam.squares, make([]Vector, len(parameter.values)))
 	}
 	return adam
 }
@@ -52,9 +50,9 @@ func NewAdam(parameters []*Parameter, meanDecay, squareDecay float64) *Adam {
 // Step updates the parameters and zeroes their gradients.
 func (a *Adam) Step(learningRate float32) {
 	const epsilon = 1e-8
-	a.StepCount++
-	meanCorrection := 1 - math.Pow(a.meanDecay, float64(a.StepCount))
-	rootCorrection := math.Sqrt(1 - math.Pow(a.squareDecay, float64(a.StepCount)))
+	a.stepCount++
+	meanCorrection := 1 - math.Pow(a.meanDecay, float64(a.stepCount))
+	rootCorrection := math.Sqrt(1 - math.Pow(a.squareDecay, float64(a.stepCount)))
 	step := kernel.AdamStep{
 		MeanDecay: float32(a.meanDecay), SquareDecay: float32(a.squareDecay),
 		StepSize: learningRate * float32(rootCorrection/meanCorrection), Epsilon: float32(epsilon * rootCorrection),

@@ -27,12 +27,3 @@ func BenchmarkConvolution(b *testing.B) {
 		runBenchmark(b, name+"parameters", count, func() { convolution.BackwardParameters(input, output) })
 	}
 }
-
-func BenchmarkRegionPool(b *testing.B) {
-	const channelCount, regionCount = 16, 8
-	random, pool := createRandom(), NewRegionPool(channelCount, regionCount, benchmarkSize, -0.5)
-	input, regions, output := createRandomTensor(random, channelCount, benchmarkSize), createRandomTensor(random, regionCount, benchmarkSize), NewTensor(channelCount, benchmarkSize)
-	statistics, gradients := make([]Vector, pool.GetStatisticCount()), make([]Vector, pool.GetStatisticCount())
-	runBenchmark(b, "forward", len(statistics), func() { pool.Forward(statistics, output, input, regions) })
-	runBenchmark(b, "backward", len(statistics), func() { pool.Backward(output, output, gradients, statistics, input, regions) })
-}

@@ -158,71 +158,6 @@ func TestConvolutionGradients(t *testing.T) {
 	}
 }
 
-func TestConditionalNormGradients(t *testing.T) {
-	for _, isFrozen := range []bool{false, true} {
-		random, norm := createRandom(), NewConditionalNorm(3, 0.2)
-		input, output, gradient := NewTensor(3, 4), NewTensor(3, 4), NewTensor(3, 4)
-		fillUniform(random, listTensorValues(input), -1, 2)
-		for i, value := range listTensorValues(input) { // A gradient that depends on the input has large terms through the statistics.
-			*listTensorValues(gradient[i/256:][:1])[i%256] = *value + random.Float32()
-		}
-		fillUniform(random, listVectorValues(norm.Scales), 0.5, 2)
-		fillUniform(random, listVectorValues(norm.Shifts), -1, 1)
-		norm.Forward(output, input)
-		norm.IsFrozen = isFrozen
-		computeLoss := createLinearLoss(func() { norm.Forward(output, input) }, listTensorValues(output), listTensorValues(gradient))
-		computeLoss()
-		norm.Backward(gradient, input)
-		requireGradient(t, "input", computeLoss, listTensorValues(input), listTensorValues(gradient))
-		requireGradient(t, "scales", computeLoss, listVectorValues(norm.Scales), listVectorValues(norm.ScaleGradients))
-		requireGradient(t, "shifts", computeLoss, listVectorValues(norm.Shifts), listVectorValues(norm.ShiftGradients))
-	}
-}
-
-func TestConditionalNormTracksStatistics(t *testing.T) {
-	norm, input, output := NewConditionalNorm(1, 1), NewTensor(1, 16), NewTensor(1, 16)
-	fillUniform(createRandom(), listTensorValues(input), 1, 7)
-	for range 100 {
-		norm.Forward(output, input)
-	}
-	require.InDelta(t, 4, norm.RunningMeans[0], 0.1)
-	require.InDelta(t, 3, norm.RunningVariances[0], 0.1)
-	sum, squareSum := output[0].SumMoments(output[0])
-	require.InDelta(t, 0, sum.Sum()/4096, 1e-3)
-	require.InDelta(t, 1, squareSum.Sum()/4096, 1e-3)
-}
-
-func TestRegionPoolStatisticsAndGradient(t *testing.T) {
-	for index, shape := range [][2]int{{8, 8}, {8, 8}, {7, 5}, {3, 24}} {
-		channelCount, regionCount, hasOutput := shape[0], shape[1], index%2 == 0
-		random, pool := createRandom(), NewRegionPool(channelCount, regionCount, testSize, -0.5)
-		input, gradient, regions := createRandomTensor(random, channelCount, testSize), createRandomTensor(random, channelCount, testSize), NewTensor(regionCount, testSize)
-		fillUniform(random, listTensorValues(regions), 0, 1.8/testSize/testSize)
-		statistics, statisticGradients := make([]Vector, pool.GetStatisticCount()), make([]Vector, pool.GetStatisticCount())
-		fillUniform(random, listVectorValues(statisticGradients), -20, 20)
-		var output, outputGradient Tensor
-		if hasOutput {
-			output, outputGradient = NewTensor(channelCount, testSize), gradient
-		}
-		computeLoss := createLinearLoss(func() { pool.Forward(statistics, output, input, regions) },
-			append(listVectorValues(statistics), listTensorValues(output)...), append(listVectorValues(statisticGradients), listTensorValues(outputGradient)...))
-		computeLoss()
-
-		const channel, region, image = 2, 3, 9
-		var mean, meanSquare float64
-		for pixel := range testSize * testSize {
-			weight, value := regions[region].GetRow(pixel / testSize)[pixel%testSize][image], input[channel].GetRow(pixel / testSize)[pixel%testSize][image]
-			value = max(value, -0.5*value)
-			mean, meanSquare = mean+float64(weight*value), meanSquare+float64(weight*value*value)
-		}
-		require.InDelta(t, mean, statistics[channel*regionCount+region][image], 1e-5)
-		require.InDelta(t, math.Sqrt(meanSquare-mean*mean+1e-4), statistics[(channelCount+channel)*regionCount+region][image], 1e-5)
-
-		pool.Backward(gradient, outputGradient, statisticGradients, statistics, input, regions)
-		requireGradient(t, "input", computeLoss, listTensorValues(input), listTensorValues(gradient))
-	}
-}
-
 func TestProjectionGradient(t *testing.T) {
 	random := createRandom()
 	projection := NewProjection(CreateOrthonormalRows(random, 5, 12), 12)
@@ -268,7 +203,7 @@ func TestPlaneOperations(t *testing.T) {
 	requireFirstRow(255, 191, 64, 0)
 	result.SetAffine(source, Vector{3: 2}, Vector{3: -0.6})
 	requireFirstRow(0, 0, 51, 255)
-	result.SetAbsolute(result)
+	result.SetActivated(result, -1)
 	requireFirstRow(153, 51, 51, 255)
 	result.SetFiltered(source, &[TapCount]float32{5: 1})
 	requireFirstRow(51, 102, 255, 0)

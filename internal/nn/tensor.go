@@ -130,11 +130,6 @@ func (p Plane) SetRamp(source Plane, zeroAt, oneAt float32) {
 	kernel.Ramp(p.getPixels(), source.getPixels(), Broadcast(scale), Broadcast(-zeroAt*scale), 0, 1, p.getShape())
 }
 
-// SetAbsolute sets p = |source|.
-func (p Plane) SetAbsolute(source Plane) {
-	kernel.Activate(p.getPixels(), source.getPixels(), Broadcast(1), Vector{}, -1, p.getShape())
-}
-
 // SetWeightedSum sets p = left·leftWeight + right·rightWeight.
 func (p Plane) SetWeightedSum(left Plane, leftWeight float32, right Plane, rightWeight float32) {
 	kernel.Combine(p.getPixels(), left.getPixels(), right.getPixels(), Broadcast(leftWeight), Broadcast(rightWeight), Vector{}, p.getShape())

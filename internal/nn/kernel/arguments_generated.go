@@ -69,21 +69,6 @@ type pointArguments struct {
 	filterGapBytes   int
 }
 
-type poolArguments struct {
-	inputs           unsafe.Pointer
-	outputs          unsafe.Pointer
-	outputGradients  unsafe.Pointer
-	regions          unsafe.Pointer
-	statistics       unsafe.Pointer
-	slope            unsafe.Pointer
-	startBytes       int
-	endBytes         int
-	lastChannelBytes int
-	regionCount      int
-	channelStepBytes int
-	secondHalfBytes  int
-}
-
 type transposeArguments struct {
 	images      unsafe.Pointer
 	vectors     unsafe.Pointer

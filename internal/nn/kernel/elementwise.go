@@ -11,8 +11,6 @@ const (
 	momentsKind
 	activateKind
 	activateBackwardKind
-	deviationKind
-	deviationBackwardKind
 	adamKind
 	elementwiseKindCount
 )
@@ -64,17 +62,6 @@ func Activate(output, input []Vector, scale, shift Vector, slope float32, shape 
 func ActivateBackward(gradient, input []Vector, scale, shift Vector, slope float32, shape Shape) (shiftGradient, scaleGradient Vector) {
 	sums := applyElementwise(activateBackwardKind, shape, [][]Vector{gradient, input}, []Vector{scale, shift, Broadcast(slope)})
 	return sums[0], sums[1]
-}
-
-// ConvertToDeviations replaces each mean square by sqrt(max(meanSquare - mean², 0) + epsilon).
-func ConvertToDeviations(meanSquares, means []Vector, epsilon float32, shape Shape) {
-	applyElementwise(deviationKind, shape, [][]Vector{meanSquares, means}, []Vector{Broadcast(epsilon)})
-}
-
-// ConvertToDeviationsBackward turns the gradients of means and deviations into those of the means and of half the mean
-// squares: deviationGradient /= deviation, then meanGradient -= deviationGradient·mean.
-func ConvertToDeviationsBackward(meanGradients, deviationGradients, means, deviations []Vector, shape Shape) {
-	applyElementwise(deviationBackwardKind, shape, [][]Vector{meanGradients, deviationGradients, means, deviations}, nil)
 }
 
 // AdamStep holds the constants of one Adam update, with the bias corrections folded into StepSize and Epsilon.

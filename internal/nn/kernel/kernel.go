@@ -35,15 +35,6 @@ func (v *Vector) Sum() float32 {
 	return v[0] + v[1] + (v[2] + v[3]) + (v[4] + v[5] + (v[6] + v[7])) + (v[8] + v[9] + (v[10] + v[11]) + (v[12] + v[13] + (v[14] + v[15])))
 }
 
-// Dot returns the sum over the lanes of v·other.
-func (v *Vector) Dot(other *Vector) float32 {
-	var even, odd float32
-	for lane := 0; lane < LaneCount-1; lane += 2 {
-		even, odd = even+v[lane]*other[lane], odd+v[lane+1]*other[lane+1]
-	}
-	return even + odd
-}
-
 // Flatten returns the memory of vectors as a slice of floats.
 func Flatten(vectors []Vector) []float32 {
 	return unsafe.Slice((*float32)(unsafe.Pointer(unsafe.SliceData(vectors))), len(vectors)*LaneCount)
@@ -108,8 +99,8 @@ type tile struct {
 type instructionSet struct {
 	name                                               string
 	laneCount                                          int
-	multiplyTiles, correlateTiles, poolTiles           []tile
-	addLaneSums, poolBackward                          routine
+	multiplyTiles, correlateTiles                      []tile
+	addLaneSums                                        routine
 	transformInput, transformGradient, transformOutput routine
 	multiplyPoints, correlatePoints                    routine
 	gatherBytes, gatherFloats, scatterAdd              routine
@@ -130,11 +121,3 @@ func selectTile(tiles []tile, rowCount, columnCount int) tile {
 
 // active is the fastest supported instruction set, or nil for the Go reference. Only tests change it.
 var active = append(getSupportedInstructionSets(), nil)[0]
-
-// GetInstructionSetName returns the name of the instruction set in use: "AVX512", "AVX2", "NEON", or "Go" for the reference.
-func GetInstructionSetName() string {
-	if active == nil {
-		return "Go"
-	}
-	return active.name
-}

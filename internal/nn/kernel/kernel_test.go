@@ -63,12 +63,6 @@ func (c *testCase) createMatrix(rowCount, columnCount int) (values []Vector, row
 	return values, 1, rowCount
 }
 
-func (c *testCase) createPooling() (pooling *Pooling, statistics []Vector) {
-	c.shape = NewFlatShape(4 * (1 + c.random.IntN(25)))
-	pooling = &Pooling{Inputs: c.createOperands(1 + c.random.IntN(3)), Regions: c.createOperands(1 + c.random.IntN(14)), Slope: -0.5, PixelCount: c.shape.ColumnCount}
-	return pooling, c.createVectors(2*len(pooling.Inputs)*len(pooling.Regions) + 1)
-}
-
 const imageRowStride = 19
 
 // createImages returns overlapping images.
@@ -90,14 +84,6 @@ var kernelCalls = map[string]func(c *testCase){
 		weights, outputStride, inputStride := c.createMatrix(len(outputs), len(inputs))
 		biases := [][]float32{nil, Flatten(c.createVectors(1))}[c.random.IntN(2)]
 		Multiply(outputs, inputs, Matrix{Flatten(weights), outputStride, inputStride}, biases, c.shape)
-	},
-	"Pooling.Forward": func(c *testCase) {
-		pooling, statistics := c.createPooling()
-		pooling.Forward(statistics, c.createOperands(len(pooling.Inputs)))
-	},
-	"Pooling.Backward": func(c *testCase) {
-		pooling, weights := c.createPooling()
-		pooling.Backward(c.createOperands(len(pooling.Inputs)), c.createOperands(len(pooling.Inputs)), weights)
 	},
 	"Correlate": func(c *testCase) {
 		lefts, rights := c.createOperands(1+c.random.IntN(10)), c.createOperands(1+c.random.IntN(8))
@@ -143,10 +129,6 @@ var kernelCalls = map[string]func(c *testCase){
 	},
 	"ActivateBackward": func(c *testCase) {
 		c.recordSums(ActivateBackward(c.createOperand(), c.createOperand(), c.createConstant(), c.createConstant(), -0.5, c.shape))
-	},
-	"ConvertToDeviations": func(c *testCase) { ConvertToDeviations(c.createOperand(), c.createOperand(), 1e-4, c.shape) },
-	"ConvertToDeviationsBackward": func(c *testCase) {
-		ConvertToDeviationsBackward(c.createOperand(), c.createOperand(), c.createOperand(), c.createPositiveOperand(), c.shape)
 	},
 	"UpdateAdam": func(c *testCase) {
 		UpdateAdam(c.createOperand(), c.createOperand(), c.createOperand(), c.createPositiveOperand(), AdamStep{0.8, 0.99, 0.1, 0.01})

@@ -20,44 +20,6 @@ func multiplyReference(outputs, inputs [][]Vector, weights Matrix, biases []floa
 	}
 }
 
-func poolReference(p *Pooling, statistics []Vector, outputs [][]Vector) {
-	sums, squareSums := statistics, statistics[len(p.Inputs)*len(p.Regions):]
-	for channel, input := range p.Inputs {
-		for pixel := range p.PixelCount {
-			var activation, square Vector
-			for lane, value := range &input[pixel] {
-				activation[lane] = max(value, value*p.Slope)
-			}
-			outputs[channel][pixel] = activation
-			square.addProduct(&activation, &activation)
-			for i, region := range p.Regions {
-				sums[channel*len(p.Regions)+i].addProduct(&region[pixel], &activation)
-				squareSums[channel*len(p.Regions)+i].addProduct(&region[pixel], &square)
-			}
-		}
-	}
-}
-
-func poolBackwardReference(p *Pooling, inputGradients, outputGradients [][]Vector, weights []Vector) {
-	shifts, scales := weights, weights[len(p.Inputs)*len(p.Regions):]
-	for channel, input := range p.Inputs {
-		for pixel := range p.PixelCount {
-			gradient, scale := outputGradients[channel][pixel], Vector{}
-			for i, region := range p.Regions {
-				gradient.addProduct(&region[pixel], &shifts[channel*len(p.Regions)+i])
-				scale.addProduct(&region[pixel], &scales[channel*len(p.Regions)+i])
-			}
-			for lane, value := range &input[pixel] {
-				gradient[lane] += scale[lane] * max(value, value*p.Slope)
-				if value <= 0 {
-					gradient[lane] *= p.Slope
-				}
-			}
-			inputGradients[channel][pixel] = gradient
-		}
-	}
-}
-
 func correlateReference(results []Vector, leftStride, rightStride int, lefts, rights [][]Vector, shape Shape) {
 	for i, left := range lefts {
 		for j, right := range rights {
@@ -116,11 +78,6 @@ func computeElement(kind elementwiseKind, operands *[4]*float32, constants *[7]f
 			*output *= constants[2]
 		}
 		return *output, *output * *input
-	case deviationKind:
-		*output = computeSquareRoot(max(*output-*input**input, 0) + constants[0])
-	case deviationBackwardKind:
-		*operands[1] /= *operands[3]
-		*operands[0] -= *operands[1] * *operands[2]
 	case adamKind:
 		gradient, mean, square := operands[1], operands[2], operands[3]
 		*mean = *mean*constants[0] + *gradient*constants[1] + constants[6]

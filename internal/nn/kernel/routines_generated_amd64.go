@@ -8,63 +8,55 @@ var instructionSetAVX512 = instructionSet{
 	name:              "AVX512",
 	laneCount:         16,
 	multiplyTiles:     []tile{{4, 4, 0}, {3, 8, 1}, {1, 8, 2}, {4, 1, 3}, {1, 1, 4}},
-	poolTiles:         []tile{{8, 1, 5}, {4, 1, 6}, {1, 1, 7}},
-	correlateTiles:    []tile{{4, 4, 8}, {1, 8, 9}, {8, 1, 10}, {1, 1, 11}},
-	addLaneSums:       12,
-	poolBackward:      13,
-	sumSparse:         14,
-	spreadSparse:      15,
-	compress:          16,
+	correlateTiles:    []tile{{4, 4, 5}, {1, 8, 6}, {8, 1, 7}, {1, 1, 8}},
+	addLaneSums:       9,
+	sumSparse:         10,
+	spreadSparse:      11,
+	compress:          12,
 	hasCompress:       true,
-	gatherBytes:       17,
-	gatherFloats:      18,
-	scatterAdd:        19,
-	transformInput:    20,
-	transformGradient: 21,
-	transformOutput:   22,
-	multiplyPoints:    23,
-	correlatePoints:   24,
+	gatherBytes:       13,
+	gatherFloats:      14,
+	scatterAdd:        15,
+	transformInput:    16,
+	transformGradient: 17,
+	transformOutput:   18,
+	multiplyPoints:    19,
+	correlatePoints:   20,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           25,
-		rampKind:              26,
-		productKind:           27,
-		momentsKind:           28,
-		activateKind:          29,
-		activateBackwardKind:  30,
-		deviationKind:         31,
-		deviationBackwardKind: 32,
-		adamKind:              33,
+		combineKind:          21,
+		rampKind:             22,
+		productKind:          23,
+		momentsKind:          24,
+		activateKind:         25,
+		activateBackwardKind: 26,
+		adamKind:             27,
 	},
 }
 
 var instructionSetAVX2 = instructionSet{
 	name:              "AVX2",
 	laneCount:         8,
-	multiplyTiles:     []tile{{3, 4, 34}, {2, 4, 35}, {1, 8, 36}, {4, 1, 37}, {1, 1, 38}},
-	poolTiles:         []tile{{4, 1, 39}, {1, 1, 40}},
-	correlateTiles:    []tile{{3, 4, 41}, {2, 4, 42}, {1, 8, 43}, {8, 1, 44}, {1, 1, 45}},
-	addLaneSums:       46,
-	poolBackward:      47,
-	sumSparse:         48,
-	spreadSparse:      49,
-	gatherBytes:       50,
-	gatherFloats:      51,
-	scatterAdd:        52,
-	transformInput:    53,
-	transformGradient: 54,
-	transformOutput:   55,
-	multiplyPoints:    56,
-	correlatePoints:   57,
+	multiplyTiles:     []tile{{3, 4, 28}, {2, 4, 29}, {1, 8, 30}, {4, 1, 31}, {1, 1, 32}},
+	correlateTiles:    []tile{{3, 4, 33}, {2, 4, 34}, {1, 8, 35}, {8, 1, 36}, {1, 1, 37}},
+	addLaneSums:       38,
+	sumSparse:         39,
+	spreadSparse:      40,
+	gatherBytes:       41,
+	gatherFloats:      42,
+	scatterAdd:        43,
+	transformInput:    44,
+	transformGradient: 45,
+	transformOutput:   46,
+	multiplyPoints:    47,
+	correlatePoints:   48,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           58,
-		rampKind:              59,
-		productKind:           60,
-		momentsKind:           61,
-		activateKind:          62,
-		activateBackwardKind:  63,
-		deviationKind:         64,
-		deviationBackwardKind: 65,
-		adamKind:              66,
+		combineKind:          49,
+		rampKind:             50,
+		productKind:          51,
+		momentsKind:          52,
+		activateKind:         53,
+		activateBackwardKind: 54,
+		adamKind:             55,
 	},
 }
 
@@ -81,128 +73,106 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 4:
 		multiply1x1AVX512(arguments)
 	case 5:
-		pool8x1AVX512(arguments)
-	case 6:
-		pool4x1AVX512(arguments)
-	case 7:
-		pool1x1AVX512(arguments)
-	case 8:
 		correlate4x4AVX512(arguments)
-	case 9:
+	case 6:
 		correlate1x8AVX512(arguments)
-	case 10:
+	case 7:
 		correlate8x1AVX512(arguments)
-	case 11:
+	case 8:
 		correlate1x1AVX512(arguments)
-	case 12:
+	case 9:
 		addLaneSumsAVX512(arguments)
-	case 13:
-		poolBackwardAVX512(arguments)
-	case 14:
+	case 10:
 		sumSparseAVX512(arguments)
-	case 15:
+	case 11:
 		spreadSparseAVX512(arguments)
-	case 16:
+	case 12:
 		compressAVX512(arguments)
-	case 17:
+	case 13:
 		gatherBytesAVX512(arguments)
-	case 18:
+	case 14:
 		gatherFloatsAVX512(arguments)
-	case 19:
+	case 15:
 		scatterAddAVX512(arguments)
-	case 20:
+	case 16:
 		transformInputAVX512(arguments)
-	case 21:
+	case 17:
 		transformGradientAVX512(arguments)
-	case 22:
+	case 18:
 		transformOutputAVX512(arguments)
-	case 23:
+	case 19:
 		multiplyPointsAVX512(arguments)
-	case 24:
+	case 20:
 		correlatePointsAVX512(arguments)
-	case 25:
+	case 21:
 		combineAVX512(arguments)
-	case 26:
+	case 22:
 		rampAVX512(arguments)
-	case 27:
+	case 23:
 		productAVX512(arguments)
-	case 28:
+	case 24:
 		momentsAVX512(arguments)
-	case 29:
+	case 25:
 		activateAVX512(arguments)
-	case 30:
+	case 26:
 		activateBackwardAVX512(arguments)
-	case 31:
-		deviationAVX512(arguments)
-	case 32:
-		deviationBackwardAVX512(arguments)
-	case 33:
+	case 27:
 		adamAVX512(arguments)
-	case 34:
+	case 28:
 		multiply3x4AVX2(arguments)
-	case 35:
+	case 29:
 		multiply2x4AVX2(arguments)
-	case 36:
+	case 30:
 		multiply1x8AVX2(arguments)
-	case 37:
+	case 31:
 		multiply4x1AVX2(arguments)
-	case 38:
+	case 32:
 		multiply1x1AVX2(arguments)
-	case 39:
-		pool4x1AVX2(arguments)
-	case 40:
-		pool1x1AVX2(arguments)
-	case 41:
+	case 33:
 		correlate3x4AVX2(arguments)
-	case 42:
+	case 34:
 		correlate2x4AVX2(arguments)
-	case 43:
+	case 35:
 		correlate1x8AVX2(arguments)
-	case 44:
+	case 36:
 		correlate8x1AVX2(arguments)
-	case 45:
+	case 37:
 		correlate1x1AVX2(arguments)
-	case 46:
+	case 38:
 		addLaneSumsAVX2(arguments)
-	case 47:
-		poolBackwardAVX2(arguments)
-	case 48:
+	case 39:
 		sumSparseAVX2(arguments)
-	case 49:
+	case 40:
 		spreadSparseAVX2(arguments)
-	case 50:
+	case 41:
 		gatherBytesAVX2(arguments)
-	case 51:
+	case 42:
 		gatherFloatsAVX2(arguments)
-	case 52:
+	case 43:
 		scatterAddAVX2(arguments)
-	case 53:
+	case 44:
 		transformInputAVX2(arguments)
-	case 54:
+	case 45:
 		transformGradientAVX2(arguments)
-	case 55:
+	case 46:
 		transformOutputAVX2(arguments)
-	case 56:
+	case 47:
 		multiplyPointsAVX2(arguments)
-	case 57:
+	case 48:
 		correlatePointsAVX2(arguments)
-	case 58:
+	case 49:
 		combineAVX2(arguments)
-	case 59:
+	case 50:
 		rampAVX2(arguments)
-	case 60:
+	case 51:
 		productAVX2(arguments)
-	case 61:
+	case 52:
 		momentsAVX2(arguments)
-	case 62:
+	case 53:
 		activateAVX2(arguments)
-	case 63:
+	case 54:
 		activateBackwardAVX2(arguments)
-	case 64:
-		deviationAVX2(arguments)
-	case 65:
-		deviationBackwardAVX2(arguments)
-	case 66:
+	case 55:
 		adamAVX2(arguments)
 	}
 }
@@ -223,15 +193,6 @@ func multiply4x1AVX512(arguments unsafe.Pointer)
 func multiply1x1AVX512(arguments unsafe.Pointer)
 
 //go:noescape
-func pool8x1AVX512(arguments unsafe.Pointer)
-
-//go:noescape
-func pool4x1AVX512(arguments unsafe.Pointer)
-
-//go:noescape
-func pool1x1AVX512(arguments unsafe.Pointer)
-
-//go:noescape
 func correlate4x4AVX512(arguments unsafe.Pointer)
 
 //go:noescape
@@ -245,9 +206,6 @@ func correlate1x1AVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func addLaneSumsAVX512(arguments unsafe.Pointer)
-
-//go:noescape
-func poolBackwardAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func sumSparseAVX512(arguments unsafe.Pointer)
@@ -301,12 +259,6 @@ func activateAVX512(arguments unsafe.Pointer)
 func activateBackwardAVX512(arguments unsafe.Pointer)
 
 //go:noescape
-func deviationAVX512(arguments unsafe.Pointer)
-
-//go:noescape
-func deviationBackwardAVX512(arguments unsafe.Pointer)
-
-//go:noescape
 func adamAVX512(arguments unsafe.Pointer)
 
 //go:noescape
@@ -325,12 +277,6 @@ func multiply4x1AVX2(arguments unsafe.Pointer)
 func multiply1x1AVX2(arguments unsafe.Pointer)
 
 //go:noescape
-func pool4x1AVX2(arguments unsafe.Pointer)
-
-//go:noescape
-func pool1x1AVX2(arguments unsafe.Pointer)
-
-//go:noescape
 func correlate3x4AVX2(arguments unsafe.Pointer)
 
 //go:noescape
@@ -347,9 +293,6 @@ func correlate1x1AVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func addLaneSumsAVX2(arguments unsafe.Pointer)
-
-//go:noescape
-func poolBackwardAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func sumSparseAVX2(arguments unsafe.Pointer)
@@ -398,12 +341,6 @@ func activateAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func activateBackwardAVX2(arguments unsafe.Pointer)
-
-//go:noescape
-func deviationAVX2(arguments unsafe.Pointer)
-
-//go:noescape
-func deviationBackwardAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func adamAVX2(arguments unsafe.Pointer)

@@ -8,30 +8,26 @@ var instructionSetNEON = instructionSet{
 	name:              "NEON",
 	laneCount:         4,
 	multiplyTiles:     []tile{{4, 4, 0}, {3, 8, 1}, {1, 8, 2}, {4, 1, 3}, {1, 1, 4}},
-	poolTiles:         []tile{{8, 1, 5}, {4, 1, 6}, {1, 1, 7}},
-	correlateTiles:    []tile{{4, 4, 8}, {1, 8, 9}, {8, 1, 10}, {1, 1, 11}},
-	addLaneSums:       12,
-	poolBackward:      13,
-	sumSparse:         14,
-	spreadSparse:      15,
-	gatherBytes:       16,
-	gatherFloats:      17,
-	scatterAdd:        18,
-	transformInput:    19,
-	transformGradient: 20,
-	transformOutput:   21,
-	multiplyPoints:    22,
-	correlatePoints:   23,
+	correlateTiles:    []tile{{4, 4, 5}, {1, 8, 6}, {8, 1, 7}, {1, 1, 8}},
+	addLaneSums:       9,
+	sumSparse:         10,
+	spreadSparse:      11,
+	gatherBytes:       12,
+	gatherFloats:      13,
+	scatterAdd:        14,
+	transformInput:    15,
+	transformGradient: 16,
+	transformOutput:   17,
+	multiplyPoints:    18,
+	correlatePoints:   19,
 	elementwise: [elementwiseKindCount]routine{
-		combineKind:           24,
-		rampKind:              25,
-		productKind:           26,
-		momentsKind:           27,
-		activateKind:          28,
-		activateBackwardKind:  29,
-		deviationKind:         30,
-		deviationBackwardKind: 31,
-		adamKind:              32,
+		combineKind:          20,
+		rampKind:             21,
+		productKind:          22,
+		momentsKind:          23,
+		activateKind:         24,
+		activateBackwardKind: 25,
+		adamKind:             26,
 	},
 }
 
@@ -48,60 +44,48 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 4:
 		multiply1x1NEON(arguments)
 	case 5:
-		pool8x1NEON(arguments)
-	case 6:
-		pool4x1NEON(arguments)
-	case 7:
-		pool1x1NEON(arguments)
-	case 8:
 		correlate4x4NEON(arguments)
-	case 9:
+	case 6:
 		correlate1x8NEON(arguments)
-	case 10:
+	case 7:
 		correlate8x1NEON(arguments)
-	case 11:
+	case 8:
 		correlate1x1NEON(arguments)
-	case 12:
+	case 9:
 		addLaneSumsNEON(arguments)
-	case 13:
-		poolBackwardNEON(arguments)
-	case 14:
+	case 10:
 		sumSparseNEON(arguments)
-	case 15:
+	case 11:
 		spreadSparseNEON(arguments)
-	case 16:
+	case 12:
 		gatherBytesNEON(arguments)
-	case 17:
+	case 13:
 		gatherFloatsNEON(arguments)
-	case 18:
+	case 14:
 		scatterAddNEON(arguments)
-	case 19:
+	case 15:
 		transformInputNEON(arguments)
-	case 20:
+	case 16:
 		transformGradientNEON(arguments)
-	case 21:
+	case 17:
 		transformOutputNEON(arguments)
-	case 22:
+	case 18:
 		multiplyPointsNEON(arguments)
-	case 23:
+	case 19:
 		correlatePointsNEON(arguments)
-	case 24:
+	case 20:
 		combineNEON(arguments)
-	case 25:
+	case 21:
 		rampNEON(arguments)
-	case 26:
+	case 22:
 		productNEON(arguments)
-	case 27:
+	case 23:
 		momentsNEON(arguments)
-	case 28:
+	case 24:
 		activateNEON(arguments)
-	case 29:
+	case 25:
 		activateBackwardNEON(arguments)
-	case 30:
-		deviationNEON(arguments)
-	case 31:
-		deviationBackwardNEON(arguments)
-	case 32:
+	case 26:
 		adamNEON(arguments)
 	}
 }
@@ -122,15 +106,6 @@ func multiply4x1NEON(arguments unsafe.Pointer)
 func multiply1x1NEON(arguments unsafe.Pointer)
 
 //go:noescape
-func pool8x1NEON(arguments unsafe.Pointer)
-
-//go:noescape
-func pool4x1NEON(arguments unsafe.Pointer)
-
-//go:noescape
-func pool1x1NEON(arguments unsafe.Pointer)
-
-//go:noescape
 func correlate4x4NEON(arguments unsafe.Pointer)
 
 //go:noescape
@@ -144,9 +119,6 @@ func correlate1x1NEON(arguments unsafe.Pointer)
 
 //go:noescape
 func addLaneSumsNEON(arguments unsafe.Pointer)
-
-//go:noescape
-func poolBackwardNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func sumSparseNEON(arguments unsafe.Pointer)
@@ -195,12 +167,6 @@ func activateNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func activateBackwardNEON(arguments unsafe.Pointer)
-
-//go:noescape
-func deviationNEON(arguments unsafe.Pointer)
-
-//go:noescape
-func deviationBackwardNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func adamNEON(arguments unsafe.Pointer)

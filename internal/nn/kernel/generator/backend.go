@@ -34,7 +34,6 @@ type target struct {
 	vectorCount    int // SIMD registers that routines may allocate.
 	multiplyTiles  []tile
 	correlateTiles []tile
-	poolTiles      []tile // Regions by one channel.
 }
 
 // tile is the shape of a block of accumulators. Lists of tiles are in order of preference and end with 1x1.

@@ -69,28 +69,6 @@ var elementwiseKernels = []elementwiseKernel{
 		e.apply(add, e.sums[0], e.sums[0], e.z)
 		e.multiplyAdd(e.sums[1], e.z, e.x)
 	}},
-	{"deviation", 2, 1, 0, func(e element) {
-		e.load(e.x, e.operands[0])
-		e.load(e.y, e.operands[1])
-		e.apply(multiply, e.y, e.y, e.y)
-		e.apply(subtract, e.x, e.x, e.y)
-		e.setZero(e.y)
-		e.apply(maximum, e.x, e.y, e.x)
-		e.apply(add, e.x, e.x, e.constants[0])
-		e.computeSquareRoot(e.x, e.x)
-		e.store(e.operands[0], e.x)
-	}},
-	{"deviationBackward", 4, 0, 0, func(e element) {
-		e.load(e.x, e.operands[1])
-		e.load(e.y, e.operands[3])
-		e.apply(divide, e.x, e.x, e.y)
-		e.store(e.operands[1], e.x)
-		e.load(e.y, e.operands[2])
-		e.apply(multiply, e.x, e.x, e.y)
-		e.load(e.y, e.operands[0])
-		e.apply(subtract, e.y, e.y, e.x)
-		e.store(e.operands[0], e.y)
-	}},
 	{"adam", 4, 7, 0, emitAdam},
 }
 

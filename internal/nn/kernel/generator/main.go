@@ -69,7 +69,7 @@ func printAvo(context *build.Context) ([]byte, error) {
 
 func declareArguments() []byte {
 	source := []byte("package kernel\n\nimport \"unsafe\"\n")
-	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments, poolArguments, transposeArguments, sparseArguments, compressArguments} {
+	for _, arguments := range []argumentsType{multiplyArguments, correlateArguments, laneSumArguments, elementwiseArguments, transformArguments, pointArguments, transposeArguments, sparseArguments, compressArguments} {
 		source = fmt.Appendf(source, "\ntype %s struct {\n", arguments.name)
 		for _, name := range arguments.pointers {
 			source = fmt.Appendf(source, "%s unsafe.Pointer\n", name)
@@ -105,13 +105,11 @@ func emitArchitecture(backends ...backend) []byte {
 		}
 		source = fmt.Appendf(source, "\nvar instructionSet%s = instructionSet{\nname: %[1]q,\nlaneCount: %d,\n", target.name, target.laneCount)
 		defineTiles("multiply", target.multiplyTiles, multiplyArguments, emitMultiply)
-		defineTiles("pool", target.poolTiles, poolArguments, func(r *routine, shape tile) { emitPool(r, shape.rowCount) })
 		defineTiles("correlate", target.correlateTiles, correlateArguments, emitCorrelate)
 		defineField := func(name string, arguments argumentsType, emit func(*routine)) {
 			source = fmt.Appendf(source, "%s: %d,\n", name, define(name, arguments, emit))
 		}
 		defineField("addLaneSums", laneSumArguments, emitAddLaneSums)
-		defineField("poolBackward", poolArguments, emitPoolBackward)
 		defineField("sumSparse", sparseArguments, emitSumSparse)
 		defineField("spreadSparse", sparseArguments, emitSpreadSparse)
 		if x, isAVX512 := emitter.(avx512); isAVX512 {

@@ -41,7 +41,6 @@ func (*neon) getTarget() target {
 		name: "NEON", laneCount: 4, vectorCount: int(neonScratchVector),
 		multiplyTiles:  []tile{{4, 4}, {3, 8}, {1, 8}, {4, 1}, {1, 1}},
 		correlateTiles: []tile{{4, 4}, {1, 8}, {8, 1}, {1, 1}},
-		poolTiles:      []tile{{8, 1}, {4, 1}, {1, 1}},
 	}
 }
 

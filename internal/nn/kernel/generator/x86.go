@@ -155,7 +155,6 @@ func (avx512) getTarget() target {
 		name: "AVX512", laneCount: 16, vectorCount: 29,
 		multiplyTiles:  []tile{{4, 4}, {3, 8}, {1, 8}, {4, 1}, {1, 1}},
 		correlateTiles: []tile{{4, 4}, {1, 8}, {8, 1}, {1, 1}},
-		poolTiles:      []tile{{8, 1}, {4, 1}, {1, 1}},
 	}
 }
 
@@ -193,7 +192,6 @@ func (avx2) getTarget() target {
 		name: "AVX2", laneCount: 8, vectorCount: 16,
 		multiplyTiles:  []tile{{3, 4}, {2, 4}, {1, 8}, {4, 1}, {1, 1}},
 		correlateTiles: []tile{{3, 4}, {2, 4}, {1, 8}, {8, 1}, {1, 1}},
-		poolTiles:      []tile{{4, 1}, {1, 1}},
 	}
 }
 
