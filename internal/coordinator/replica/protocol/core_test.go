@@ -130,10 +130,35 @@ func TestSnapshotOfAFormerLeaderIsInstalled(t *testing.T) {
 	node.receiveReport("c", 4, Position{Term: 4, Index: 90}, true)
 	node.receiveRaft("test", raftpb.MsgHeartbeat, 4, Position{}, 0)
 	snapshot := Snapshot{Generation: 2, Checkpoint: Checkpoint{Applied: Position{Term: 3, Index: 50}, Membership: node.membership}}
-	node.HandleSnapshot(Message{From: "c", ClusterID: "test", Raft: &raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: new(getMemberID("c")), To: new(uint64(1)), Term: new(uint64(3)),
-	}}, snapshot)
-	require.Equal(t, &snapshot, node.TakeEffects().Append.Snapshot)
+	offerSnapshot := func(leaderCommitIndex uint64) Effects {
+		node.HandleMessage(Message{From: "b", ClusterID: "test", Ping: &Ping{CommitIndex: leaderCommitIndex}})
+		node.takeMessages()
+		node.HandleSnapshot(Message{From: "c", ClusterID: "test", Raft: &raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: new(getMemberID("c")), To: new(uint64(1)), Term: new(uint64(3)),
+		}}, snapshot)
+		return node.TakeEffects()
+	}
+	require.Equal(t, []uint64{2}, offerSnapshot(49).UnusedGenerations, "the leader may lack entry 50")
+	require.Equal(t, &snapshot, offerSnapshot(50).Append.Snapshot)
+}
+
+func TestFloorDropsWhenItsOnlyHolderIsWiped(t *testing.T) {
+	node, last := newRestartedNode(t, "abc"), Position{Term: 2, Index: 2}
+	node.receiveReport("b", 2, last, true)
+	node.receiveReport("c", 2, Position{Term: 2, Index: 3}, true)
+	require.False(t, node.isVoteGranted("test", 3, last))
+	node.HandleMessage(Message{From: "c", Report: &RecoveryReport{Incarnation: node.incarnation}})
+	require.True(t, node.isVoteGranted("test", 3, last))
+}
+
+func TestLeaderlessNodeCommitsAnnouncedMembership(t *testing.T) {
+	node, last := newRestartedNode(t, "abc"), Position{Term: 2, Index: 2}
+	node.receiveReport("b", 2, last, true)
+	node.receiveReport("c", 2, last, true)
+	announced := Membership{Position: last, Members: node.membership.Members[:2]}
+	node.HandleMessage(Message{From: "b", ClusterID: "test", Membership: &Announcement{Membership: announced}})
+	node.advanceClock(2)
+	require.EqualValues(t, 2, node.GetStatus().CommitIndex)
 }
 
 func FuzzDecodeBatch(f *testing.F) {

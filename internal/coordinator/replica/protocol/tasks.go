@@ -176,13 +176,17 @@ func (c *Core) HandleFlushed() {
 
 // HandleSnapshot offers a received store, together with the message that preceded it.
 func (c *Core) HandleSnapshot(message Message, snapshot Snapshot) {
-	if c.raft != nil && message.ClusterID == c.identity.ClusterID && !c.applies.isInstalling {
+	// The store is copied after the message was made, by when its sender may have followed a leader of a later term.
+	isWithinTerm := snapshot.Applied.Term <= message.Raft.GetTerm()
+	if c.raft != nil && message.ClusterID == c.identity.ClusterID && !c.applies.isInstalling && isWithinTerm {
 		c.collectReady()
 		c.appends.offeredSnapshot = &snapshot
 		message.Raft.Snapshot = buildRaftSnapshot(snapshot.Checkpoint)
-		if message.Raft.GetTerm() < c.hardState.Term && c.leaderID != raft.None && !c.isLeader() {
-			// A snapshot holds only committed entries, which every later leader has. Raft would drop it for its
-			// sender's term, and then a transfer that takes longer than a leader's tenure would never succeed.
+		isCommittedByLeader := snapshot.Applied.Index <= c.members.peerCommits[c.getLeaderName()].index
+		if message.Raft.GetTerm() < c.hardState.Term && isCommittedByLeader && !c.isLeader() {
+			// Raft would drop the snapshot for its sender's term, and then a transfer that takes longer than a leader's
+			// tenure would never succeed. The leader counts the reply as an acknowledgement of its own entries, so it must
+			// have committed them: a leader that is itself outdated may hold others at those indexes.
 			message.From, message.Raft.From, message.Raft.Term = c.getLeaderName(), new(c.leaderID), new(c.hardState.Term)
 		}
 		c.handleRaftMessage(message)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -181,6 +182,17 @@ func TestOpenNeverMistakesFailedCallForCorruption(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestStoreCompactsAfterOpen(t *testing.T) {
+	opened, err := openStore(buildOptions(vfs.NewMem(), "/"), "/state", true)
+	require.NoError(t, err)
+	for range 8 {
+		require.NoError(t, writeCheckpoint(opened.db, protocol.Checkpoint{}))
+		require.NoError(t, opened.db.Flush())
+	}
+	require.Eventually(t, func() bool { return opened.db.Metrics().Compact.Count > 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, opened.db.Close())
 }
 
 func TestLogMatchesModelAcrossPowerLoss(t *testing.T) {
