@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -42,12 +41,6 @@ type store struct {
 }
 
 func openStore(options Options, path string, shouldCreate bool) (*store, error) {
-	// Compactions wait for Open to succeed, because one that outlives a failed Open panics.
-	var compactionLimit atomic.Int32
-	getCompactionRange := func() (int, int) {
-		limit := int(compactionLimit.Load())
-		return min(limit, 1), limit
-	}
 	pebbleOptions := &pebble.Options{
 		FS:                          options.FS,
 		ErrorIfExists:               shouldCreate,
@@ -57,10 +50,9 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 		CacheSize:                   blockCacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
-		// Pebble rereads the compaction limit only at a flush, so a write stall that began at Open would never end.
-		L0StopWritesThreshold:      math.MaxInt32,
-		CompactionConcurrencyRange: getCompactionRange,
-		Logger:                     pebbleLogger{options.Logger},
+		L0StopWritesThreshold:       64,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		Logger:                      pebbleLogger{options.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if pebble.IsCorruptionError(err) {
@@ -84,7 +76,6 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 	if err != nil {
 		return nil, fmt.Errorf("open the state store %s: %w", path, err)
 	}
-	compactionLimit.Store(2)
 	opened := &store{db: db, onCorruption: options.OnBackgroundError}
 	opened.referenceCount.Store(1)
 	return opened, nil
