@@ -117,7 +117,7 @@ func TestDivergedTrainingIsRetriedWithAnotherSeedAndThenLeavesTheMix(t *testing.
 	startAgents(studios...)
 	studios[0].createMix("coats", "b", "c")
 	mix := studios[0].requireFinalState("coats", statePartial)
-	require.Contains(t, mix.GetExplanation(), "Complete without c (training failed 3 times")
+	require.Contains(t, mix.GetExplanation(), "Complete without c (its training failed")
 	require.InDelta(t, 0.5, studios[0].requireGenerator("coats", "a", "b").GetMembers()[1].GetWeight(), 1e-5)
 	require.EqualValues(t, 2, generatorAttemptCount.Load())
 	tasks, _ := studios[2].trainer.getTasks()
@@ -134,7 +134,7 @@ func TestAgentThatCannotTrainLeavesTheMixAndUploadsNothing(t *testing.T) {
 	startAgents(studios...)
 	studios[0].createMix("coats", "b", "c", "d", "e")
 	members := studios[0].requireFinalState("coats", statePartial).GetMix().GetStatus().GetMembers()
-	for i, reason := range []string{"199 distinct sketches", "is not enabled", "differs from the coordinator's"} {
+	for i, reason := range []string{"has too few distinct sketches", "is not enabled", "differs from the coordinator's"} {
 		require.Contains(t, members[2+i].GetDropReason(), reason)
 		deltas, _ := studios[2+i].readLedger()
 		require.Empty(t, deltas)

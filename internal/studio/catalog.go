@@ -2,6 +2,7 @@ package studio
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -134,6 +135,8 @@ func (c *catalog) findLayout(name string) (*model.Layout, error) {
 	return c.addModel(definition)
 }
 
+var errModelDiffers = errors.New("it differs from the coordinator's; install the consortium's release of sketchmix")
+
 // findMixLayout returns the layout of a mix's model, after checking that the coordinator's model is the same.
 func (c *catalog) findMixLayout(spec *apiv1.MixSpec) (*model.Layout, error) {
 	name := spec.GetRequest().GetModel()
@@ -142,7 +145,7 @@ func (c *catalog) findMixLayout(spec *apiv1.MixSpec) (*model.Layout, error) {
 		return nil, err
 	}
 	if !bytes.Equal(model.HashGenesis(spec.GetNumber(), spec.GetRequest(), layout.GetDigest()), spec.GetGenesisHash()) {
-		return nil, fmt.Errorf("the agent's model %q differs from the coordinator's; install the consortium's release of sketchmix", name)
+		return nil, fmt.Errorf("model %q: %w", name, errModelDiffers)
 	}
 	return layout, nil
 }

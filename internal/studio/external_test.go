@@ -108,8 +108,7 @@ func TestTrainerErrorTextStaysInTheStudio(t *testing.T) {
 		member.completeExternalTask("cannot read unreleased-collection.png")
 	}
 	reason := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus().GetMembers()[1].GetDropReason()
-	require.Contains(t, reason, "the external trainer failed")
-	require.NotContains(t, reason, "unreleased")
+	require.EqualValues(t, reasonWorkFailed, reason)
 }
 
 func TestDesignerCannotActAsATrainer(t *testing.T) {

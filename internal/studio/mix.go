@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,9 +14,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
-
-// maxReasonBytes is the coordinator's limit on DropMembersRequest.reason.
-const maxReasonBytes = 256
 
 type workKind int
 
@@ -55,7 +51,7 @@ type liveMix struct {
 	// changed is closed and replaced whenever the status or the chain changes.
 	changed chan struct{}
 	// failure says why this studio cannot take part any longer.
-	failure    string
+	failure    withdrawal
 	workKey    workKey
 	cancelWork context.CancelFunc
 	// upload is the latest upload, until reconcileUpload has cancelled or released it.
@@ -77,7 +73,10 @@ func (a *Agent) addLiveMix(record *storepb.MixRecord) *liveMix {
 	mix.ctx, mix.cancel = context.WithCancel(a.ctx)
 	var err error
 	if mix.layout, err = a.catalog.findMixLayout(spec); err != nil {
-		mix.failure = err.Error()
+		mix.failure = withdrawal{reasonModelNotEnabled, err.Error()}
+		if errors.Is(err, errModelDiffers) {
+			mix.failure.reason = reasonModelDiffers
+		}
 	}
 	mix.chain = a.newChain(spec, mix.layout)
 	a.liveMixes[spec.GetNumber()] = mix
@@ -122,7 +121,7 @@ func (m *liveMix) applyLink(link *apiv1.GetVersionsResponse) error {
 		return nil
 	}
 	if err := m.chain.applyLink(link); err != nil {
-		m.failure = cmp.Or(m.failure, err.Error())
+		m.failure = cmp.Or(m.failure, withdrawal{reasonInvalidVersion, err.Error()})
 		return nil
 	}
 	return m.agent.store.PutVersion(m.spec.GetNumber(), m.chain.version, m.chain.getStoredForm(link))
@@ -139,7 +138,7 @@ func (m *liveMix) updatePace() {
 // reconcile aborts the work that the mix no longer needs and starts the work that it does. The caller holds the mutex.
 // So a goroutine that holds the mutex and whose ctx is not done knows that its work is still needed.
 func (m *liveMix) reconcile() {
-	key, reason := m.selectWork()
+	key, cause := m.selectWork()
 	m.reconcileUpload(key)
 	if m.layout != nil {
 		m.agent.dispatcher.setForecast(m.spec.GetNumber(), m.getMembership().BuildForecast(m.getStatus()))
@@ -159,50 +158,33 @@ func (m *liveMix) reconcile() {
 	case workGenerator:
 		m.startWork(ctx, func() error { return m.deliverGenerator(ctx) })
 	case workWithdrawal:
-		m.agent.goroutines.Go(func() { m.withdrawFromMix(ctx, reason) })
+		m.agent.goroutines.Go(func() { m.withdrawFromMix(ctx, cause) })
 	case workNone:
 	}
 }
 
-// selectWork returns the work that the status asks of this studio and, for a withdrawal, the reason.
-func (m *liveMix) selectWork() (workKey, string) {
+// selectWork returns the work that the status asks of this studio and, for a withdrawal, the cause.
+func (m *liveMix) selectWork() (workKey, withdrawal) {
 	status, member, isRequester := m.getStatus(), m.getMember(), m.memberIndex == 0
 	if !m.isCurrent || !member.IsActive() {
-		return workKey{}, ""
+		return workKey{}, withdrawal{}
 	}
-	if reason := m.findWithdrawalReason(); reason != "" {
-		return workKey{kind: workWithdrawal}, reason
+	if cause := m.findWithdrawal(); cause.reason != "" {
+		return workKey{kind: workWithdrawal}, cause
 	}
 	role := member.GetRole()
 	switch {
 	case status.GetHasFinishedRounds() && isRequester:
-		return workKey{kind: workGenerator, base: status.GetVersion(), activeCount: status.CountActiveMembers()}, ""
+		return workKey{kind: workGenerator, base: status.GetVersion(), activeCount: status.CountActiveMembers()}, withdrawal{}
 	case role != apiv1.MemberRole_MEMBER_ROLE_EXPECTED && role != apiv1.MemberRole_MEMBER_ROLE_OPTIONAL:
-		return workKey{}, ""
+		return workKey{}, withdrawal{}
 	case !isRequester && (member.GetNeedsApproval() || m.agent.consent.isApprovalPending()):
-		return workKey{}, ""
+		return workKey{}, withdrawal{}
 	case m.layout.IsPerMember(status.GetPhase()):
-		return workKey{kind: workDelta, phase: status.GetPhase(), base: member.GetRowCount()}, ""
+		return workKey{kind: workDelta, phase: status.GetPhase(), base: member.GetRowCount()}, withdrawal{}
 	default:
-		return workKey{kind: workDelta, phase: m.layout.FindPhase(status.GetVersion()), base: status.GetVersion()}, ""
+		return workKey{kind: workDelta, phase: m.layout.FindPhase(status.GetVersion()), base: status.GetVersion()}, withdrawal{}
 	}
-}
-
-// findWithdrawalReason applies the consent only to other studios' mixes: no other member is served the requester's row.
-func (m *liveMix) findWithdrawalReason() string {
-	if m.record.GetIsVetoed() {
-		return vetoReason
-	}
-	if studio := m.agent.consent.sharing.FindForbiddenStudio(m.agent.studio, m.spec.GetRequest().GetCohort()); studio != "" && m.memberIndex != 0 {
-		return "it does not share its style with " + studio
-	}
-	if m.getStatus().GetHasFinishedRounds() && m.memberIndex != 0 {
-		return "" // The mix needs no more training from this studio.
-	}
-	if data := m.agent.catalog.getData(); !data.isPretrained && m.failure == "" {
-		return cmp.Or(data.problem, "its base generator is not pretrained yet")
-	}
-	return m.failure
 }
 
 // startWork runs work in a goroutine. If it fails while it is still needed, the studio leaves the mix.
@@ -210,24 +192,12 @@ func (m *liveMix) startWork(ctx context.Context, work func() error) {
 	m.agent.goroutines.Go(func() {
 		if err := work(); err != nil {
 			_ = m.agent.runLocked(ctx, func() error {
-				m.failure = err.Error()
+				m.failure = withdrawal{reasonWorkFailed, err.Error()}
 				m.reconcile()
 				return nil
 			})
 		}
 	})
-}
-
-func (m *liveMix) withdrawFromMix(ctx context.Context, reason string) {
-	m.agent.logger.Warn("leaving a mix", "mix", m.spec.GetNumber(), "reason", reason)
-	request := &apiv1.DropMembersRequest{
-		Mix: m.spec.GetNumber(), Studios: []string{m.agent.studio},
-		Reason: strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], ""),
-	}
-	_, err := callWithRetry(ctx, func() (*apiv1.Mix, error) { return m.agent.client.DropMembers(ctx, request) })
-	if err != nil && ctx.Err() == nil {
-		m.agent.logger.Warn("cannot leave the mix", "mix", m.spec.GetNumber(), "error", err)
-	}
 }
 
 // waitUntil returns once condition, which is called with the mutex held, is true.

@@ -90,7 +90,7 @@ func (s *agentService) DisableModel(_ context.Context, request *connect.Request[
 	s.catalog.removeExternalModel(name)
 	for _, mix := range s.liveMixes {
 		if mix.spec.GetRequest().GetModel() == name {
-			mix.failure = fmt.Sprintf("its owner disabled model %q", name)
+			mix.failure = withdrawal{reason: reasonModelDisabled}
 			mix.reconcile()
 		}
 	}

@@ -23,7 +23,6 @@ const (
 	maxSharedStudioCount = 1000
 	ledgerBatchSize      = 1024
 	backupChunkBytes     = 1 << 20
-	vetoReason           = "its owner vetoed the mix"
 )
 
 type emptyResponse = connect.Response[apiv1.EmptyResponse]
@@ -87,7 +86,7 @@ func (s *agentService) VetoMix(ctx context.Context, request *connect.Request[api
 		mix.reconcile()
 	}
 	s.mutex.Unlock()
-	drop := &apiv1.DropMembersRequest{Mix: number, Studios: []string{s.studio}, Reason: vetoReason}
+	drop := &apiv1.DropMembersRequest{Mix: number, Studios: []string{s.studio}, Reason: string(reasonVetoed)}
 	return buildResponse(s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) }))
 }
 

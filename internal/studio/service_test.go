@@ -58,7 +58,7 @@ func TestOwnerApprovesAndVetoesMixes(t *testing.T) {
 
 	callAgent(member, member.api.VetoMix, getNumberSelector(vetoed))
 	callAgent(member, member.api.ApproveMix, getNumberSelector(approved))
-	require.Contains(t, requester.requireFinalState("vetoed", stateFailed).GetExplanation(), vetoReason)
+	require.Contains(t, requester.requireFinalState("vetoed", stateFailed).GetExplanation(), reasonVetoed)
 	requester.requireFinalState("approved", stateComplete)
 	deltas, _ := member.readLedger()
 	require.Len(t, deltas, testRoundCount)

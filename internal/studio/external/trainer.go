@@ -68,11 +68,6 @@ func (t *Trainer) Execute(ctx context.Context, task *apiv1.TrainingTask, reportP
 		}
 		return nil
 	})
-	if err != nil && ctx.Err() == nil {
-		// A task's last error becomes the reason that the cohort is told, and a trainer's text may quote local data.
-		t.logger.Error("an external task failed", "model", task.GetModel(), "error", err)
-		err = errors.New("the external trainer failed, and the agent's log says why")
-	}
 	return report.GetResult(), lease.GetCPUTime(report), err
 }
 
