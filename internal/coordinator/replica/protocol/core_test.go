@@ -3,6 +3,7 @@ package protocol
 import (
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -159,6 +160,19 @@ func TestLeaderlessNodeCommitsAnnouncedMembership(t *testing.T) {
 	node.HandleMessage(Message{From: "b", ClusterID: "test", Membership: &Announcement{Membership: announced}})
 	node.advanceClock(2)
 	require.EqualValues(t, 2, node.GetStatus().CommitIndex)
+}
+
+func TestNodeThatFollowsALeaderDoesNotSuggestTheOverride(t *testing.T) {
+	node, output := newRestartedNode(t, "abc"), new(strings.Builder)
+	node.config.Logger = slog.New(slog.NewTextHandler(output, nil))
+	node.receiveReport("b", 3, Position{Term: 3, Index: 9}, true)
+	node.receiveReport("c", 3, Position{Term: 3, Index: 9}, true)
+	for range waitingLogTicks {
+		node.receiveRaft("test", raftpb.MsgHeartbeat, 3, Position{}, 0)
+		node.advanceClock(1)
+	}
+	require.Contains(t, output.String(), "catching up")
+	require.NotContains(t, output.String(), "--skip-recovery-quorum")
 }
 
 func FuzzDecodeBatch(f *testing.F) {

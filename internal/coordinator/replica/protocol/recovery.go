@@ -76,7 +76,11 @@ func (c *Core) tickRecovery() {
 		c.sendRecoveryQueries()
 	}
 	c.evaluateRecoveryReports()
-	if c.tick%waitingLogTicks == 0 {
+	switch {
+	case c.tick%waitingLogTicks != 0:
+	case c.leaderID != raft.None:
+		c.config.Logger.Info("catching up", "leader", c.getLeaderName(), "last_index", c.last.Index, "required_index", c.recovery.floor.Index)
+	default:
 		c.config.Logger.Warn("recovery is waiting for peers; start them and check that this node is still a member, or if they are "+
 			"lost for good and this disk was not restored from a copy, restart this node with --skip-recovery-quorum", "waiting_for", c.listAwaitedPeers())
 	}
