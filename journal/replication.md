@@ -67,6 +67,7 @@ event loop took 1,189 ms (maximum 1,199). The stop is in-process: it closes the 
 - Pebble's `DataCorruption` event was expected to report every failed checksum. It does not fire for a read of a blob file, so a node
   kept running with a damaged value. The test that flips one bit in a blob file found it. Reads now report corruption themselves.
 - A failed `pebble.Open` was expected to return its error. It can leave a compaction running, which then panics. The test that fails
-  each file system call in turn found it under the race detector. Compactions are now held back until `Open` has returned.
+  each file system call in turn found it under the race detector. The first fix, a compaction
+  concurrency of zero during `Open`, made Pebble divide by zero and was reverted. A scheduler now holds compactions back instead.
 - `MemFS.CrashClone` with a percentage of unsynced data iterates over a map, so it is not repeatable. The cluster test keeps none or all
   of the unsynced data and tears the last log write itself.

@@ -185,7 +185,9 @@ func TestOpenNeverMistakesFailedCallForCorruption(t *testing.T) {
 }
 
 func TestStoreCompactsAfterOpen(t *testing.T) {
-	opened, err := openStore(buildOptions(vfs.NewMem(), "/"), "/state", true)
+	options := buildOptions(vfs.NewMem(), "/data")
+	createTestReplica(t, options)
+	opened, err := openStore(options, "/data/replica/state-1", false)
 	require.NoError(t, err)
 	for range 8 {
 		require.NoError(t, writeCheckpoint(opened.db, protocol.Checkpoint{}))

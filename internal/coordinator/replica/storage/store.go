@@ -72,13 +72,39 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 32, TargetGarbageRatio: 0.5}
 	}
+	scheduler := &gatedScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+	pebbleOptions.Experimental.CompactionScheduler = scheduler
 	db, err := pebble.Open(path, pebbleOptions)
 	if err != nil {
 		return nil, fmt.Errorf("open the state store %s: %w", path, err)
 	}
+	scheduler.enableCompactions()
 	opened := &store{db: db, onCorruption: options.OnBackgroundError}
 	opened.referenceCount.Store(1)
 	return opened, nil
+}
+
+// gatedScheduler holds compactions back until Open has succeeded, because one that outlives a failed Open panics.
+// It wraps Pebble's default scheduler, whose only exported constructor omits a timer that is not needed here: a
+// compaction waits only while another runs, and the end of that one starts it.
+type gatedScheduler struct {
+	*pebble.ConcurrencyLimitScheduler
+	isEnabled atomic.Bool
+}
+
+func (s *gatedScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.isEnabled.Load() {
+		return false, nil
+	}
+	return s.ConcurrencyLimitScheduler.TrySchedule()
+}
+
+func (s *gatedScheduler) enableCompactions() {
+	s.isEnabled.Store(true)
+	// Returning a grant starts the compaction that was held back.
+	if isGranted, grant := s.TrySchedule(); isGranted {
+		grant.Done()
+	}
 }
 
 // useDatabase calls use unless the store is closed, and keeps it open meanwhile.
