@@ -39,7 +39,7 @@ That needs no reconnection logic after a restart or a sleep. The price is that a
 An account is a name and a random token, the same as for the commands. A password would need a second credential store and a rate
 limit. A cookie would reach every other port of the host, so the token is in `localStorage` and travels in a header.
 The first default was a free port at each start, which would have broken the bookmark and the stored token at every restart. The
-agent now reuses its previous port.
+agent then reused its previous port, which gave the token to any local user who listened there first. [leakage.md](leakage.md) has the fix.
 
 ## What screenshots changed
 

@@ -1624,6 +1624,86 @@ func (x *AddAccountResponse) GetToken() string {
 	return ""
 }
 
+type GetSessionTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSessionTokenRequest) Reset() {
+	*x = GetSessionTokenRequest{}
+	mi := &file_api_v1_agent_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSessionTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSessionTokenRequest) ProtoMessage() {}
+
+func (x *GetSessionTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSessionTokenRequest.ProtoReflect.Descriptor instead.
+func (*GetSessionTokenRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{24}
+}
+
+type GetSessionTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSessionTokenResponse) Reset() {
+	*x = GetSessionTokenResponse{}
+	mi := &file_api_v1_agent_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSessionTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSessionTokenResponse) ProtoMessage() {}
+
+func (x *GetSessionTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSessionTokenResponse.ProtoReflect.Descriptor instead.
+func (*GetSessionTokenResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *GetSessionTokenResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type ListAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1632,7 +1712,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[24]
+	mi := &file_api_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1724,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[24]
+	mi := &file_api_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1737,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 type ListAccountsResponse struct {
@@ -1669,7 +1749,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[25]
+	mi := &file_api_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1761,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[25]
+	mi := &file_api_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1774,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -1713,7 +1793,7 @@ type ReadLedgerRequest struct {
 
 func (x *ReadLedgerRequest) Reset() {
 	*x = ReadLedgerRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[26]
+	mi := &file_api_v1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1805,7 @@ func (x *ReadLedgerRequest) String() string {
 func (*ReadLedgerRequest) ProtoMessage() {}
 
 func (x *ReadLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[26]
+	mi := &file_api_v1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1818,7 @@ func (x *ReadLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReadLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadLedgerRequest) GetSinceUnixMs() int64 {
@@ -1757,7 +1837,7 @@ type ReadLedgerResponse struct {
 
 func (x *ReadLedgerResponse) Reset() {
 	*x = ReadLedgerResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[27]
+	mi := &file_api_v1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1849,7 @@ func (x *ReadLedgerResponse) String() string {
 func (*ReadLedgerResponse) ProtoMessage() {}
 
 func (x *ReadLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[27]
+	mi := &file_api_v1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1862,7 @@ func (x *ReadLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReadLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadLedgerResponse) GetEntries() []*LedgerEntry {
@@ -1808,7 +1888,7 @@ type LedgerEntry struct {
 
 func (x *LedgerEntry) Reset() {
 	*x = LedgerEntry{}
-	mi := &file_api_v1_agent_proto_msgTypes[28]
+	mi := &file_api_v1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1900,7 @@ func (x *LedgerEntry) String() string {
 func (*LedgerEntry) ProtoMessage() {}
 
 func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[28]
+	mi := &file_api_v1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1913,7 @@ func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerEntry.ProtoReflect.Descriptor instead.
 func (*LedgerEntry) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LedgerEntry) GetUnixMs() int64 {
@@ -1886,7 +1966,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[29]
+	mi := &file_api_v1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1978,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[29]
+	mi := &file_api_v1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +1991,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 type BackupChunk struct {
@@ -1923,7 +2003,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_api_v1_agent_proto_msgTypes[30]
+	mi := &file_api_v1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2015,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[30]
+	mi := &file_api_v1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2028,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -1967,7 +2047,7 @@ type SetStalledRequest struct {
 
 func (x *SetStalledRequest) Reset() {
 	*x = SetStalledRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[31]
+	mi := &file_api_v1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2059,7 @@ func (x *SetStalledRequest) String() string {
 func (*SetStalledRequest) ProtoMessage() {}
 
 func (x *SetStalledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[31]
+	mi := &file_api_v1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2072,7 @@ func (x *SetStalledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStalledRequest.ProtoReflect.Descriptor instead.
 func (*SetStalledRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetStalledRequest) GetIsStalled() bool {
@@ -2112,6 +2192,9 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x19.sketchmix.v1.AccountRoleR\x04role\"*\n" +
 	"\x12AddAccountResponse\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x18\n" +
+	"\x16GetSessionTokenRequest\"/\n" +
+	"\x17GetSessionTokenResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\x15\n" +
 	"\x13ListAccountsRequest\"I\n" +
 	"\x14ListAccountsResponse\x121\n" +
@@ -2143,7 +2226,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\x9f\x11\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xff\x11\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12;\n" +
@@ -2160,7 +2243,8 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\fListPartners\x12!.sketchmix.v1.ListPartnersRequest\x1a\".sketchmix.v1.ListPartnersResponse\x12a\n" +
 	"\x10ListSamplePhotos\x12%.sketchmix.v1.ListSamplePhotosRequest\x1a&.sketchmix.v1.ListSamplePhotosResponse\x12Y\n" +
 	"\n" +
-	"ListModels\x12$.sketchmix.v1.ListLocalModelsRequest\x1a%.sketchmix.v1.ListLocalModelsResponse\x12T\n" +
+	"ListModels\x12$.sketchmix.v1.ListLocalModelsRequest\x1a%.sketchmix.v1.ListLocalModelsResponse\x12^\n" +
+	"\x0fGetSessionToken\x12$.sketchmix.v1.GetSessionTokenRequest\x1a%.sketchmix.v1.GetSessionTokenResponse\x12T\n" +
 	"\n" +
 	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a%.sketchmix.v1.SetLocalSharingResponse\x12?\n" +
 	"\n" +
@@ -2195,7 +2279,7 @@ func file_api_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_v1_agent_proto_goTypes = []any{
 	(MixScope)(0),                    // 0: sketchmix.v1.MixScope
 	(AccountRole)(0),                 // 1: sketchmix.v1.AccountRole
@@ -2223,36 +2307,38 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*SetLocalSharingResponse)(nil),  // 23: sketchmix.v1.SetLocalSharingResponse
 	(*Account)(nil),                  // 24: sketchmix.v1.Account
 	(*AddAccountResponse)(nil),       // 25: sketchmix.v1.AddAccountResponse
-	(*ListAccountsRequest)(nil),      // 26: sketchmix.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),     // 27: sketchmix.v1.ListAccountsResponse
-	(*ReadLedgerRequest)(nil),        // 28: sketchmix.v1.ReadLedgerRequest
-	(*ReadLedgerResponse)(nil),       // 29: sketchmix.v1.ReadLedgerResponse
-	(*LedgerEntry)(nil),              // 30: sketchmix.v1.LedgerEntry
-	(*CreateBackupRequest)(nil),      // 31: sketchmix.v1.CreateBackupRequest
-	(*BackupChunk)(nil),              // 32: sketchmix.v1.BackupChunk
-	(*SetStalledRequest)(nil),        // 33: sketchmix.v1.SetStalledRequest
-	(*Sharing)(nil),                  // 34: sketchmix.v1.Sharing
-	(*Mix)(nil),                      // 35: sketchmix.v1.Mix
-	(*ListPartnersRequest)(nil),      // 36: sketchmix.v1.ListPartnersRequest
-	(*ListLocalModelsRequest)(nil),   // 37: sketchmix.v1.ListLocalModelsRequest
-	(*SetSharingRequest)(nil),        // 38: sketchmix.v1.SetSharingRequest
-	(*LeaveRequest)(nil),             // 39: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),            // 40: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),           // 41: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),       // 42: sketchmix.v1.ListWorkersRequest
-	(*ListPartnersResponse)(nil),     // 43: sketchmix.v1.ListPartnersResponse
-	(*ListLocalModelsResponse)(nil),  // 44: sketchmix.v1.ListLocalModelsResponse
-	(*LeaveResponse)(nil),            // 45: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),               // 46: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),        // 47: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),      // 48: sketchmix.v1.ListWorkersResponse
+	(*GetSessionTokenRequest)(nil),   // 26: sketchmix.v1.GetSessionTokenRequest
+	(*GetSessionTokenResponse)(nil),  // 27: sketchmix.v1.GetSessionTokenResponse
+	(*ListAccountsRequest)(nil),      // 28: sketchmix.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),     // 29: sketchmix.v1.ListAccountsResponse
+	(*ReadLedgerRequest)(nil),        // 30: sketchmix.v1.ReadLedgerRequest
+	(*ReadLedgerResponse)(nil),       // 31: sketchmix.v1.ReadLedgerResponse
+	(*LedgerEntry)(nil),              // 32: sketchmix.v1.LedgerEntry
+	(*CreateBackupRequest)(nil),      // 33: sketchmix.v1.CreateBackupRequest
+	(*BackupChunk)(nil),              // 34: sketchmix.v1.BackupChunk
+	(*SetStalledRequest)(nil),        // 35: sketchmix.v1.SetStalledRequest
+	(*Sharing)(nil),                  // 36: sketchmix.v1.Sharing
+	(*Mix)(nil),                      // 37: sketchmix.v1.Mix
+	(*ListPartnersRequest)(nil),      // 38: sketchmix.v1.ListPartnersRequest
+	(*ListLocalModelsRequest)(nil),   // 39: sketchmix.v1.ListLocalModelsRequest
+	(*SetSharingRequest)(nil),        // 40: sketchmix.v1.SetSharingRequest
+	(*LeaveRequest)(nil),             // 41: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),            // 42: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),           // 43: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),       // 44: sketchmix.v1.ListWorkersRequest
+	(*ListPartnersResponse)(nil),     // 45: sketchmix.v1.ListPartnersResponse
+	(*ListLocalModelsResponse)(nil),  // 46: sketchmix.v1.ListLocalModelsResponse
+	(*LeaveResponse)(nil),            // 47: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),               // 48: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),        // 49: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),      // 50: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	5,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
-	34, // 1: sketchmix.v1.AgentStatus.sharing:type_name -> sketchmix.v1.Sharing
+	36, // 1: sketchmix.v1.AgentStatus.sharing:type_name -> sketchmix.v1.Sharing
 	24, // 2: sketchmix.v1.AgentStatus.account:type_name -> sketchmix.v1.Account
 	8,  // 3: sketchmix.v1.CreateLocalMixRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	35, // 4: sketchmix.v1.LocalMix.mix:type_name -> sketchmix.v1.Mix
+	37, // 4: sketchmix.v1.LocalMix.mix:type_name -> sketchmix.v1.Mix
 	10, // 5: sketchmix.v1.LocalMix.generator:type_name -> sketchmix.v1.GeneratorInfo
 	11, // 6: sketchmix.v1.GeneratorInfo.styles:type_name -> sketchmix.v1.GeneratorStyle
 	0,  // 7: sketchmix.v1.ListLocalMixesRequest.scope:type_name -> sketchmix.v1.MixScope
@@ -2261,7 +2347,7 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	20, // 10: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
 	1,  // 11: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
 	24, // 12: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	30, // 13: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	32, // 13: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
 	3,  // 14: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
 	7,  // 15: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
 	6,  // 16: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
@@ -2273,55 +2359,57 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	6,  // 22: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
 	6,  // 23: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.MixSelector
 	18, // 24: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	36, // 25: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	38, // 25: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
 	21, // 26: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	37, // 27: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	38, // 28: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	6,  // 29: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	6,  // 30: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	39, // 31: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	24, // 32: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	26, // 33: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	24, // 34: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	40, // 35: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	40, // 36: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	41, // 37: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	42, // 38: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	41, // 39: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	28, // 40: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	31, // 41: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	33, // 42: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
-	4,  // 43: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	9,  // 44: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 45: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	13, // 46: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	9,  // 47: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	9,  // 48: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 49: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 50: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	2,  // 51: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	17, // 52: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	19, // 53: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	43, // 54: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	22, // 55: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	44, // 56: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	23, // 57: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	9,  // 58: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 59: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	45, // 60: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	25, // 61: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	27, // 62: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	2,  // 63: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	46, // 64: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	2,  // 65: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	47, // 66: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	48, // 67: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	2,  // 68: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	29, // 69: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	32, // 70: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	2,  // 71: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
-	43, // [43:72] is the sub-list for method output_type
-	14, // [14:43] is the sub-list for method input_type
+	39, // 27: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	26, // 28: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	40, // 29: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	6,  // 30: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	6,  // 31: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	41, // 32: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	24, // 33: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	28, // 34: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	24, // 35: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	42, // 36: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	42, // 37: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	43, // 38: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	44, // 39: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	43, // 40: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	30, // 41: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	33, // 42: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	35, // 43: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
+	4,  // 44: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	9,  // 45: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 46: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	13, // 47: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	9,  // 48: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	9,  // 49: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 50: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 51: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	2,  // 52: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	17, // 53: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	19, // 54: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	45, // 55: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	22, // 56: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	46, // 57: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	27, // 58: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	23, // 59: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	9,  // 60: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	9,  // 61: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	47, // 62: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	25, // 63: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	29, // 64: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	2,  // 65: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	48, // 66: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	2,  // 67: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	49, // 68: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	50, // 69: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	2,  // 70: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	31, // 71: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	34, // 72: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	2,  // 73: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
+	44, // [44:74] is the sub-list for method output_type
+	14, // [14:44] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -2343,7 +2431,7 @@ func file_api_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_agent_proto_rawDesc), len(file_api_v1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,7 +32,7 @@ type agentCall struct {
 // attachAgentCall makes command call the agent, and gives it the flags that select the agent and the account.
 func attachAgentCall(command *cobra.Command, run func(agentCall) error) *cobra.Command {
 	command.Flags().String("agent", "", "`URL` of the agent's local API (default: that of the agent running in --home)")
-	command.Flags().String("token", "", "`token` of an account; prefer the variable SKETCHMIX_TOKEN (default: the owner token in --home)")
+	command.Flags().String("token", "", "`token` of an account; prefer the variable SKETCHMIX_TOKEN (default: that of the owner of the agent running in --home)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		agent, err := openAgent(command)
 		if err != nil {
@@ -57,7 +57,7 @@ func openAgent(command *cobra.Command) (apiv1connect.AgentServiceClient, error) 
 	case token == "":
 		return nil, errors.New("--agent needs --token; the studio's owner creates one with `sketchmix studio account add`")
 	case url == "":
-		url, err := agentclient.ReadURL(getHome(command))
+		url, _, err := agentclient.ReadAddress(getHome(command))
 		return agentclient.New(url, token), err
 	}
 	return agentclient.New(url, token), nil

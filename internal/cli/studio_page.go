@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -23,7 +24,7 @@ func newStudioPageCommand() *cobra.Command {
 		Use:   "page",
 		Short: "Print the links that sign you in to the designer's page",
 		Long: "Print the links that sign you in to the designer's page. They hold your account's token, so do not pass them on.\n" +
-			"An owner creates each designer's own link on the page, under People.",
+			"The http link works until the agent stops. An owner creates each designer's own link on the page, under People.",
 		Example: "  sketchmix studio page",
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {
@@ -37,9 +38,17 @@ func newStudioPageCommand() *cobra.Command {
 				return err
 			}
 		}
+		session, err := call.agent.GetSessionToken(call.ctx, connect.NewRequest(&apiv1.GetSessionTokenRequest{}))
+		if err != nil {
+			return err
+		}
 		page := pageLinks{Account: status.Msg.GetAccount().GetName(), CertificateFingerprint: status.Msg.GetPageCertificateFingerprint()}
 		for _, url := range status.Msg.GetPageUrls() {
-			page.Links = append(page.Links, web.FormatSignInLink(url, token))
+			linkToken := session.Msg.GetToken()
+			if strings.HasPrefix(url, "https:") {
+				linkToken = token
+			}
+			page.Links = append(page.Links, web.FormatSignInLink(url, linkToken))
 		}
 		if call.printsJSON() {
 			return writeJSON(call.output, page)

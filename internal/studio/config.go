@@ -32,7 +32,7 @@ type Config struct {
 	MaxUplinkKbps int
 	// ProxyURL is an HTTP CONNECT proxy for the connection to the coordinator.
 	ProxyURL string
-	// ListenAddress is the loopback address of the local API. Empty selects the previous start's port, or a free one.
+	// ListenAddress is the loopback address of the local API. Empty selects a free port.
 	ListenAddress string
 	// LANListenAddress, if set, also serves the local API and the designer's page with TLS.
 	LANListenAddress string

@@ -1,16 +1,15 @@
 package studio
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
-	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
@@ -21,9 +20,9 @@ type lanEndpoint struct {
 	fingerprint string
 }
 
-// listen opens the listeners of the local API and publishes its loopback URL.
+// listen opens the listeners of the local API and publishes its loopback URL and the owner's session token.
 func (a *Agent) listen() (err error) {
-	if a.listener, err = listenOnLoopback(a.config.Home, a.config.ListenAddress); err != nil {
+	if a.listener, err = listenOnLoopback(a.config.ListenAddress); err != nil {
 		return err
 	}
 	if a.config.LANListenAddress != "" {
@@ -31,7 +30,8 @@ func (a *Agent) listen() (err error) {
 			return errors.Join(fmt.Errorf("--lan-listen is %q: %w", a.config.LANListenAddress, err), a.listener.Close())
 		}
 	}
-	if err := atomicfile.WriteFile(agentclient.GetAddressPath(a.config.Home), []byte(a.GetURL()+"\n")); err != nil {
+	published := fmt.Appendf(nil, "%s\n%s\n", a.GetURL(), a.accounts.GetSessionToken(account.OwnerName))
+	if err := atomicfile.WriteFile(agentclient.GetAddressPath(a.config.Home), published); err != nil {
 		if a.lan.listener != nil {
 			_ = a.lan.listener.Close()
 		}
@@ -40,31 +40,16 @@ func (a *Agent) listen() (err error) {
 	return nil
 }
 
-// listenOnLoopback reuses the previous port if address is empty, so that a designer's bookmark survives a restart.
-func listenOnLoopback(home, address string) (net.Listener, error) {
-	if address != "" {
-		if !isLoopbackHost(address) {
-			return nil, fmt.Errorf("--listen is %q, expected a loopback address such as 127.0.0.1:7460, because it is not encrypted; "+
-				"--lan-listen serves other machines", address)
-		}
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
-			return nil, fmt.Errorf("local API (choose another address with --listen): %w", err)
-		}
-		return listener, nil
+// listenOnLoopback takes a new port at each start if address is empty. Another local user can listen on the previous one
+// in the meantime, and leave a script in the browser that outlives them on that origin.
+func listenOnLoopback(address string) (net.Listener, error) {
+	if address = cmp.Or(address, "127.0.0.1:0"); !isLoopbackHost(address) {
+		return nil, fmt.Errorf("--listen is %q, expected a loopback address such as 127.0.0.1:7460, because it is not encrypted; "+
+			"--lan-listen serves other machines", address)
 	}
-	portPath := filepath.Join(home, "agent-port")
-	if port, err := os.ReadFile(portPath); err == nil {
-		if listener, err := net.Listen("tcp", "127.0.0.1:"+strings.TrimSpace(string(port))); err == nil {
-			return listener, nil
-		}
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, err
-	}
-	if err := atomicfile.WriteFile(portPath, fmt.Appendln(nil, listener.Addr().(*net.TCPAddr).Port)); err != nil {
-		return nil, errors.Join(err, listener.Close())
+		return nil, fmt.Errorf("local API (choose another address with --listen): %w", err)
 	}
 	return listener, nil
 }

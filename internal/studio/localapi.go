@@ -42,6 +42,7 @@ var designerProcedures = map[string]bool{
 	apiv1connect.AgentServiceListPartnersProcedure:     true,
 	apiv1connect.AgentServiceListSamplePhotosProcedure: true,
 	apiv1connect.AgentServiceListModelsProcedure:       true,
+	apiv1connect.AgentServiceGetSessionTokenProcedure:  true,
 }
 
 type accountKey struct{}

@@ -113,6 +113,10 @@ func (s *agentService) AddAccount(_ context.Context, request *connect.Request[ap
 	return buildResponse(&apiv1.AddAccountResponse{Token: token}, err)
 }
 
+func (s *agentService) GetSessionToken(ctx context.Context, _ *connect.Request[apiv1.GetSessionTokenRequest]) (*connect.Response[apiv1.GetSessionTokenResponse], error) {
+	return connect.NewResponse(&apiv1.GetSessionTokenResponse{Token: s.accounts.GetSessionToken(getAccount(ctx).GetName())}), nil
+}
+
 func (s *agentService) ListAccounts(context.Context, *connect.Request[apiv1.ListAccountsRequest]) (*connect.Response[apiv1.ListAccountsResponse], error) {
 	return connect.NewResponse(&apiv1.ListAccountsResponse{Accounts: s.accounts.ListAccounts()}), nil
 }

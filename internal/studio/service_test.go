@@ -159,3 +159,17 @@ func TestInvalidCohortIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestPublishedTokenEndsWithTheAgent(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	studio.startAgent()
+	_, token, err := agentclient.ReadAddress(studio.config.Home)
+	require.NoError(t, err)
+	studio.stopAgent()
+	studio.startAgent()
+	for _, refused := range []string{token, ""} {
+		_, err = agentclient.New(studio.agent.GetURL(), refused).GetStatus(studio.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
+	}
+}

@@ -64,6 +64,9 @@ const (
 	AgentServiceListSamplePhotosProcedure = "/sketchmix.v1.AgentService/ListSamplePhotos"
 	// AgentServiceListModelsProcedure is the fully-qualified name of the AgentService's ListModels RPC.
 	AgentServiceListModelsProcedure = "/sketchmix.v1.AgentService/ListModels"
+	// AgentServiceGetSessionTokenProcedure is the fully-qualified name of the AgentService's
+	// GetSessionToken RPC.
+	AgentServiceGetSessionTokenProcedure = "/sketchmix.v1.AgentService/GetSessionToken"
 	// AgentServiceSetSharingProcedure is the fully-qualified name of the AgentService's SetSharing RPC.
 	AgentServiceSetSharingProcedure = "/sketchmix.v1.AgentService/SetSharing"
 	// AgentServiceApproveMixProcedure is the fully-qualified name of the AgentService's ApproveMix RPC.
@@ -127,6 +130,9 @@ type AgentServiceClient interface {
 	// ListSamplePhotos returns a few photos of the studio's data set, at the default model's image size.
 	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
 	ListModels(context.Context, *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error)
+	// GetSessionToken returns a token of the caller's account that is valid until the agent stops. A client that keeps
+	// calling an address without TLS uses it, because another program can listen there afterwards.
+	GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
@@ -246,6 +252,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListModels")),
 			connect.WithClientOptions(opts...),
 		),
+		getSessionToken: connect.NewClient[v1.GetSessionTokenRequest, v1.GetSessionTokenResponse](
+			httpClient,
+			baseURL+AgentServiceGetSessionTokenProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("GetSessionToken")),
+			connect.WithClientOptions(opts...),
+		),
 		setSharing: connect.NewClient[v1.SetSharingRequest, v1.SetLocalSharingResponse](
 			httpClient,
 			baseURL+AgentServiceSetSharingProcedure,
@@ -355,6 +367,7 @@ type agentServiceClient struct {
 	listPartners     *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
 	listSamplePhotos *connect.Client[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse]
 	listModels       *connect.Client[v1.ListLocalModelsRequest, v1.ListLocalModelsResponse]
+	getSessionToken  *connect.Client[v1.GetSessionTokenRequest, v1.GetSessionTokenResponse]
 	setSharing       *connect.Client[v1.SetSharingRequest, v1.SetLocalSharingResponse]
 	approveMix       *connect.Client[v1.MixSelector, v1.LocalMix]
 	vetoMix          *connect.Client[v1.MixSelector, v1.LocalMix]
@@ -440,6 +453,11 @@ func (c *agentServiceClient) ListSamplePhotos(ctx context.Context, req *connect.
 // ListModels calls sketchmix.v1.AgentService.ListModels.
 func (c *agentServiceClient) ListModels(ctx context.Context, req *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error) {
 	return c.listModels.CallUnary(ctx, req)
+}
+
+// GetSessionToken calls sketchmix.v1.AgentService.GetSessionToken.
+func (c *agentServiceClient) GetSessionToken(ctx context.Context, req *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error) {
+	return c.getSessionToken.CallUnary(ctx, req)
 }
 
 // SetSharing calls sketchmix.v1.AgentService.SetSharing.
@@ -541,6 +559,9 @@ type AgentServiceHandler interface {
 	// ListSamplePhotos returns a few photos of the studio's data set, at the default model's image size.
 	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
 	ListModels(context.Context, *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error)
+	// GetSessionToken returns a token of the caller's account that is valid until the agent stops. A client that keeps
+	// calling an address without TLS uses it, because another program can listen there afterwards.
+	GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
@@ -654,6 +675,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceListModelsProcedure,
 		svc.ListModels,
 		connect.WithSchema(agentServiceMethods.ByName("ListModels")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceGetSessionTokenHandler := connect.NewUnaryHandler(
+		AgentServiceGetSessionTokenProcedure,
+		svc.GetSessionToken,
+		connect.WithSchema(agentServiceMethods.ByName("GetSessionToken")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceSetSharingHandler := connect.NewUnaryHandler(
@@ -776,6 +803,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceListSamplePhotosHandler.ServeHTTP(w, r)
 		case AgentServiceListModelsProcedure:
 			agentServiceListModelsHandler.ServeHTTP(w, r)
+		case AgentServiceGetSessionTokenProcedure:
+			agentServiceGetSessionTokenHandler.ServeHTTP(w, r)
 		case AgentServiceSetSharingProcedure:
 			agentServiceSetSharingHandler.ServeHTTP(w, r)
 		case AgentServiceApproveMixProcedure:
@@ -869,6 +898,10 @@ func (UnimplementedAgentServiceHandler) ListSamplePhotos(context.Context, *conne
 
 func (UnimplementedAgentServiceHandler) ListModels(context.Context, *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListModels is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.GetSessionToken is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error) {

@@ -3,7 +3,6 @@ package demo
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,9 +22,8 @@ func servePages(ctx context.Context, config Config, simulation *sim.Simulation) 
 	}
 	text := "\nThe consortium keeps running. Each link signs you in as that studio's owner.\n"
 	for _, studio := range simulation.Consortium.Studios {
-		url, urlErr := agentclient.ReadURL(studio.Home)
-		token, tokenErr := agentclient.ReadOwnerToken(studio.Home)
-		if err := errors.Join(urlErr, tokenErr); err != nil {
+		url, token, err := agentclient.ReadAddress(studio.Home)
+		if err != nil {
 			return err
 		}
 		text += fmt.Sprintf("  designer's page of %-7s %s\n", studio.Target, web.FormatSignInLink(url, token))

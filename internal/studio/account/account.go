@@ -1,5 +1,5 @@
 // Package account holds the named users of an agent's local API. Only the hashes of their tokens are stored, except for
-// the token of the built-in owner, which the commands on the agent's machine read from the home.
+// the token of the built-in owner. Each account also has a session token, which is valid until the agent stops.
 package account
 
 import (
@@ -35,6 +35,8 @@ type record struct {
 	Name      string `json:"name"`
 	IsOwner   bool   `json:"is_owner"`
 	TokenHash []byte `json:"token_hash"`
+
+	sessionToken string
 }
 
 func (r record) getAccount() *apiv1.Account {
@@ -76,7 +78,11 @@ func Open(home string) (*Registry, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	owner := record{Name: OwnerName, IsOwner: true, TokenHash: hashToken(token)}
-	return &Registry{path: path, records: append([]record{owner}, stored.Accounts...)}, nil
+	records := append([]record{owner}, stored.Accounts...)
+	for i := range records {
+		records[i].sessionToken = rand.Text()
+	}
+	return &Registry{path: path, records: records}, nil
 }
 
 func openOwnerToken(path string) (string, error) {
@@ -96,17 +102,27 @@ func hashToken(token string) []byte {
 	return hash[:]
 }
 
-// FindAccount returns the account that has token, or nil.
+// FindAccount returns the account that has token as its token or its session token, or nil.
 func (r *Registry) FindAccount(token string) *apiv1.Account {
 	hash := hashToken(token)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, candidate := range r.records {
-		if subtle.ConstantTimeCompare(candidate.TokenHash, hash) == 1 {
+		if subtle.ConstantTimeCompare(candidate.TokenHash, hash)|subtle.ConstantTimeCompare([]byte(candidate.sessionToken), []byte(token)) == 1 {
 			return candidate.getAccount()
 		}
 	}
 	return nil
+}
+
+// GetSessionToken returns the session token of the named account, or "" if there is no such account.
+func (r *Registry) GetSessionToken(name string) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if index := r.findIndex(name); index >= 0 {
+		return r.records[index].sessionToken
+	}
+	return ""
 }
 
 // ListAccounts returns all accounts in order of creation.
@@ -134,7 +150,7 @@ func (r *Registry) AddAccount(account *apiv1.Account) (string, error) {
 		return "", apiv1.NewInvalidRequest("the studio has %d accounts, which is the limit; remove one first", len(r.records))
 	}
 	token := rand.Text()
-	added := record{Name: name, IsOwner: account.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER, TokenHash: hashToken(token)}
+	added := record{Name: name, IsOwner: account.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER, TokenHash: hashToken(token), sessionToken: rand.Text()}
 	return token, r.replaceRecords(append(slices.Clone(r.records), added))
 }
 

@@ -14,20 +14,17 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 )
 
-// GetAddressPath returns the file in which a running agent publishes the URL of its local API.
+// GetAddressPath returns the file in which a running agent publishes two lines: the URL of its local API, and the
+// owner's session token. After a crash the file is stale, and that token is worthless to whoever listens at the URL.
 func GetAddressPath(home string) string { return filepath.Join(home, "agent-address") }
 
 // GetOwnerTokenPath returns the file that holds the token of the account that the agent creates for its owner.
 func GetOwnerTokenPath(home string) string { return filepath.Join(home, "identity", "owner-token") }
 
 // Open returns a client that acts as the owner of the agent that runs in home. The error wraps fs.ErrNotExist until the
-// agent listens. An agent that restarts may listen on another port, so call Open again after a restart.
+// agent listens. The client is valid until the agent stops.
 func Open(home string) (apiv1connect.AgentServiceClient, error) {
-	url, err := ReadURL(home)
-	if err != nil {
-		return nil, err
-	}
-	token, err := ReadOwnerToken(home)
+	url, token, err := ReadAddress(home)
 	if err != nil {
 		return nil, err
 	}
@@ -43,13 +40,14 @@ func ReadOwnerToken(home string) (string, error) {
 	return strings.TrimSpace(string(token)), nil
 }
 
-// ReadURL returns the URL of the agent that runs in home.
-func ReadURL(home string) (string, error) {
-	url, err := os.ReadFile(GetAddressPath(home))
+// ReadAddress returns the URL of the agent that runs in home, and its owner's session token.
+func ReadAddress(home string) (url, token string, err error) {
+	published, err := os.ReadFile(GetAddressPath(home))
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", fmt.Errorf("no agent is running with --home %s; start one with `sketchmix studio run`: %w", home, fs.ErrNotExist)
+		return "", "", fmt.Errorf("no agent is running with --home %s; start one with `sketchmix studio run`: %w", home, fs.ErrNotExist)
 	}
-	return strings.TrimSpace(string(url)), err
+	url, token, _ = strings.Cut(strings.TrimSpace(string(published)), "\n")
+	return url, token, err
 }
 
 // New returns a client of the agent at url that authenticates with token.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -169,7 +170,7 @@ func storeEndedMixes(t *testing.T, home string, count int) {
 	require.NoError(t, mixes.Close())
 }
 
-func TestPageFindsOneOfTenThousandMixesAndSurvivesARestart(t *testing.T) {
+func TestPageFindsOneOfTenThousandMixesAndStoresNoTokenThatOutlivesTheAgent(t *testing.T) {
 	t.Parallel()
 	page := browsertest.OpenPage(t)
 	paris := enrollSyntheticStudio(t, startSyntheticCluster(t), "paris")
@@ -194,8 +195,11 @@ func TestPageFindsOneOfTenThousandMixesAndSurvivesARestart(t *testing.T) {
 	paris.stopAgent()
 	page.WaitForText(".banner", "is not answering")
 	page.WaitForText("h1", "Look 123")
-	paris.startAgent()
-	page.WaitForCount(".banner", "", 0)
+	storedToken := browsertest.Evaluate[string](page, `localStorage.getItem("sketchmix-token")`)
+	require.NotEmpty(t, storedToken)
+	_, err := agentclient.New(paris.startAgent().url, storedToken).GetStatus(t.Context(), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
+	page.Navigate(paris.getOwnerLink())
 	page.TypeInto("aside input", "<b>")
 	page.WaitForText("aside", "No mix matches “<b>”")
 }

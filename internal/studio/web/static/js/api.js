@@ -3,7 +3,8 @@
 const TOKEN_KEY = "sketchmix-token";
 /** Above the agent's own timeout for a coordinator call, so that the agent's explanation arrives first. */
 const REQUEST_TIMEOUT_MS = 45000;
-const UNREACHABLE_MESSAGE = "Your studio’s sketchmix agent is not answering. Check your network, or ask your studio’s owner whether it is running.";
+const UNREACHABLE_MESSAGE = "Your studio’s sketchmix agent is not answering. Check your network, or ask your studio’s owner whether it is running." +
+  (location.protocol === "https:" ? "" : " After a restart, sign in with a new link.");
 const UNAVAILABLE_MESSAGE = "The consortium did not answer, so this may or may not have taken effect. Try again in a moment.";
 
 /** Receives the event "unauthenticated" when the agent refuses the stored token. */

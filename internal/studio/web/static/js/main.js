@@ -6,7 +6,7 @@ import { handleSubmit } from "./feedback.js";
 import { showShell } from "./shell.js";
 
 const LINK_PREFIX = "#token=";
-const REFUSED_MESSAGE = "This link or key belongs to no account of this studio. Ask your studio’s owner for a new one.";
+const REFUSED_MESSAGE = "This link or key has expired or belongs to no account of this studio. Ask your studio’s owner for a new one.";
 const root = document.getElementById("root");
 
 /** Accepts a link or a token, also with the white space and the case that a mail program or a typist gives it. */
@@ -16,7 +16,8 @@ async function signIn(text) {
   const status = await callAgent("GetStatus", {}, token).catch((error) => {
     throw error.code === "unauthenticated" ? new Error(REFUSED_MESSAGE) : error;
   });
-  storeToken(token);
+  // Without TLS, the next program that listens on this port gets whatever is stored, so that must end with the agent.
+  storeToken(location.protocol === "https:" ? token : (await callAgent("GetSessionToken", {}, token)).token);
   sessionEvents.addEventListener("unauthenticated", signOut);
   showShell(root, status, signOut);
 }

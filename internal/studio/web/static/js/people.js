@@ -29,7 +29,7 @@ async function addAccount(view, status) {
   view.link.value = `${location.protocol === "https:" ? location.origin : pageUrls[0]}/#token=${token}`;
   view.linkHint.textContent = `Send it privately: it works like a password, and it is shown only now. ${fingerprint
     ? `Their browser asks once about the studio’s certificate. Its SHA-256 fingerprint must be ${fingerprint}.`
-    : "It opens on this computer only. For other computers, start the agent with --lan-listen :7443."}`;
+    : "It opens on this computer only, and its port changes when the agent restarts without --listen. For a lasting link, start the agent with --lan-listen :7443."}`;
   view.invitation.hidden = false;
   view.link.focus();
   view.link.select();
