@@ -165,8 +165,16 @@ func decodeJSON(content []byte, value any) error {
 
 func parseScenario(content []byte) (*Scenario, error) {
 	scenario := &Scenario{CoordinatorNodes: 3}
-	if err := decodeJSON(content, scenario); err != nil {
+	file := struct {
+		*Scenario
+		// SlowdownFactor multiplies every studio's ComputeSlowdown.
+		SlowdownFactor float64 `json:"compute_slowdown_factor"`
+	}{scenario, 1}
+	if err := decodeJSON(content, &file); err != nil {
 		return nil, err
+	}
+	if file.SlowdownFactor < 1 {
+		return nil, fmt.Errorf("compute_slowdown_factor is %v, expected at least 1", file.SlowdownFactor)
 	}
 	for i := range scenario.Studios {
 		studio := &scenario.Studios[i]
@@ -176,6 +184,7 @@ func parseScenario(content []byte) (*Scenario, error) {
 		if studio.ComputeSlowdown == 0 {
 			studio.ComputeSlowdown = 1
 		}
+		studio.ComputeSlowdown *= file.SlowdownFactor
 	}
 	return scenario, scenario.Validate()
 }

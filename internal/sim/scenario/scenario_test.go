@@ -31,12 +31,13 @@ func TestScenarioTakesAbsentFieldsFromTheOneItExtends(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
 		"base.json":    {Data: []byte(validScenario)},
-		"derived.json": {Data: []byte(`{"extends": "base.json", "faults": [{"action": "pause", "target": "a"}]}`)},
+		"derived.json": {Data: []byte(`{"extends": "base.json", "compute_slowdown_factor": 3, "faults": [{"action": "pause", "target": "a"}]}`)},
 		"cycle.json":   {Data: []byte(`{"extends": "cycle.json"}`)},
 	}))
 	scenario, err := ReadFile(filepath.Join(directory, "derived.json"))
 	require.NoError(t, err)
 	require.Len(t, scenario.Mixes, 1)
+	require.InDelta(t, 3, scenario.Studios[0].ComputeSlowdown, 0)
 	require.Equal(t, []Fault{{Action: ActionPause, Target: "a"}}, scenario.Faults)
 	_, err = ReadFile(filepath.Join(directory, "cycle.json"))
 	require.ErrorContains(t, err, `extends is "cycle.json"`)
