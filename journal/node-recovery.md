@@ -61,8 +61,8 @@ The seeds refer to the test as it was at the time.
 Seed 7745 was a fault in the workload: it took the last studio's enrollment to mean that the whole setup had applied, although
 concurrent proposals apply in any order. It now checks every studio and the model. No limit or check was changed.
 
-After these fixes, seeds 1 to 10,000 pass (3 min 41 s on 8 cores). They include 45,692 elections, 16,348 wipes, 15,867 rollbacks, 8,124
-corruptions, 37,404 power losses on all nodes, 2,372 torn writes, 27,412 snapshots, 3,045 replacements and 2,086,046 acknowledged deltas.
+At commit 50275b6, seeds 1 to 10,000 pass (about 4 minutes on 8 cores). They include 45,648 elections, 16,189 wipes, 15,823 rollbacks, 8,181
+corruptions, 37,283 power losses on all nodes, 2,354 torn writes, 26,790 snapshots, 3,045 replacements and 2,086,211 acknowledged deltas.
 
 ## The test can fail
 

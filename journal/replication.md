@@ -69,5 +69,6 @@ event loop took 1,189 ms (maximum 1,199). The stop is in-process: it closes the 
 - A failed `pebble.Open` was expected to return its error. It can leave a compaction running, which then panics. The test that fails
   each file system call in turn found it under the race detector. The first fix, a compaction
   concurrency of zero during `Open`, made Pebble divide by zero and was reverted. A scheduler now holds compactions back instead.
+  The panic was seen once and did not recur in 25 runs without the fix, so the fix rests on the stack trace.
 - `MemFS.CrashClone` with a percentage of unsynced data iterates over a map, so it is not repeatable. The cluster test keeps none or all
   of the unsynced data and tears the last log write itself.
