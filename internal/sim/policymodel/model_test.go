@@ -22,6 +22,7 @@ import (
 const (
 	commitDuration     = 5 * time.Millisecond
 	preemptionInterval = 10 * time.Millisecond
+	multiplexDelay     = 300 * time.Millisecond
 	messageBytes       = 80
 	eventBytes         = 200
 	tensorLength       = 16

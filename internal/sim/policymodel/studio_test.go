@@ -12,8 +12,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
 
-// link is one direction of a studio's link, a FIFO queue.
-type link struct{ idleTime time.Time }
+// link is one direction of a studio's link. Small messages and large ones are two FIFO queues that share its rate.
+type link struct{ idleTime, smallIdleTime time.Time }
 
 // studio models an agent.
 type studio struct {
@@ -39,15 +39,16 @@ type liveMix struct {
 	remainingDuration time.Duration
 }
 
-// computeArrival queues a message. A small one is multiplexed with the large ones, so it delays them but does not wait for them.
+// computeArrival queues a message. A small one is multiplexed with the large ones, so it waits at most multiplexDelay for them.
 func (s *studio) computeArrival(queue *link, rateKbps float64, sizeBytes int) time.Time {
-	if queue.idleTime.Before(s.now) {
-		queue.idleTime = s.now
-	}
-	queue.idleTime = queue.idleTime.Add(clock.ConvertSeconds(float64(sizeBytes) * 8 / 1000 / rateKbps))
+	duration := clock.ConvertSeconds(float64(sizeBytes) * 8 / 1000 / rateKbps)
+	queue.idleTime = findLater(queue.idleTime, s.now).Add(duration)
 	end := queue.idleTime
-	if limit := s.now.Add(300 * time.Millisecond); sizeBytes <= apiv1.MaxInlineBytes && end.After(limit) {
-		end = limit
+	if sizeBytes <= apiv1.MaxInlineBytes {
+		queue.smallIdleTime = findLater(queue.smallIdleTime, s.now).Add(duration)
+		if limit := queue.smallIdleTime.Add(multiplexDelay); end.After(limit) {
+			end = limit
+		}
 	}
 	return end.Add(clock.ConvertSeconds(s.RoundTripMs / 2000))
 }

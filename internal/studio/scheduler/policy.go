@@ -10,6 +10,11 @@ const (
 	// maxLargeUploadCount keeps one upload on the link and one negotiating its offer. The rest wait here, where a more
 	// urgent mix can still pass them.
 	maxLargeUploadCount = 2
+	// smallUploadWindowBytes does the same for small uploads, which a skip request would otherwise queue behind. It is
+	// half a second at 1 Mbit/s.
+	smallUploadWindowBytes = 64 << 10
+	// speculativeWindowBytes admits a delta that may be unnecessary only to a nearly idle uplink.
+	speculativeWindowBytes = 8 << 10
 	// maxPreemptedCount bounds the memory of tasks that have started and hold no slot.
 	maxPreemptedCount = 8
 	// roundLatency is the time that the policy allows for each remaining round of a mix: a slow link's round trip.
@@ -67,8 +72,22 @@ func (s *Scheduler) ShouldSkip(job *Job, now time.Time) bool {
 }
 
 // CanSpeculate reports whether job may be queued before the answer to its skip request has arrived. A denied skip then
-// costs no round trip. A large delta waits for the answer, because the uplink's time would be lost with a granted skip.
-func (j *Job) CanSpeculate() bool { return !isLargeUpload(j.EstimatedDeltaBytes) }
+// costs no round trip.
+func (j *Job) CanSpeculate() bool { return j.EstimatedDeltaBytes <= speculativeWindowBytes }
+
+// uplinkLoad describes the uploads in progress.
+type uplinkLoad struct{ largeCount, smallBytes int }
+
+func (l uplinkLoad) admitsUpload(job *Job) bool {
+	switch {
+	case job.isSpeculative:
+		return l.largeCount == 0 && l.smallBytes+job.uploadBytes <= speculativeWindowBytes
+	case job.isLarge():
+		return l.largeCount < maxLargeUploadCount
+	default:
+		return l.smallBytes < smallUploadWindowBytes
+	}
+}
 
 // getLargeDeltaLimit bounds the large deltas between the start of their computation and their acknowledgement. It allows
 // just enough of them in the slots to keep the uplink busy, because a delta that waits may be outdated before it is sent.

@@ -72,9 +72,7 @@ type Job struct {
 func (j *Job) countUnits() int { return max(1, j.PartnerCount) }
 
 // isLarge reports whether the job's upload occupies the uplink for long enough to need ordering.
-func (j *Job) isLarge() bool { return isLargeUpload(j.uploadBytes) }
-
-func isLargeUpload(sizeBytes int) bool { return sizeBytes > apiv1.MaxInlineBytes }
+func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
 
 // Scheduler is not safe for concurrent use.
 type Scheduler struct {
@@ -111,7 +109,7 @@ func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
 	s.setStage(job, stageComputeQueued, now)
 }
 
-// SetSpeculative marks a job whose skip request is unanswered. It gets only a slot that no live mix needs.
+// SetSpeculative marks a job whose skip request is unanswered. It gets only a slot and an uplink that no live mix needs.
 func (s *Scheduler) SetSpeculative(job *Job, isSpeculative bool) { job.isSpeculative = isSpeculative }
 
 // Preempt moves a computing job back to the queue if a more urgent round waits for its slot, and reports whether it did.
@@ -210,8 +208,17 @@ func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duratio
 func (s *Scheduler) EstimateCompute(job *Job) time.Duration { return s.estimates.estimateCompute(job) }
 
 func (s *Scheduler) selectUpload() *Job {
-	isFull := s.countJobs(func(job *Job) bool { return job.stage == stageUploading && job.isLarge() }) >= maxLargeUploadCount
-	return s.selectFirst(func(job *Job) bool { return job.stage == stageUploadQueued && (!isFull || !job.isLarge()) })
+	var load uplinkLoad
+	for _, job := range s.jobs {
+		switch {
+		case job.stage != stageUploading:
+		case job.isLarge():
+			load.largeCount++
+		default:
+			load.smallBytes += job.uploadBytes
+		}
+	}
+	return s.selectFirst(func(job *Job) bool { return job.stage == stageUploadQueued && load.admitsUpload(job) })
 }
 
 func (s *Scheduler) selectCompute() *Job {

@@ -12,7 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
-const largeBytes = 390_000
+const smallBytes, largeBytes = 20_000, 390_000
 
 var startTime = time.Unix(1_000_000, 0)
 
@@ -155,6 +155,28 @@ func TestFullUplinkDelaysLargeDeltasOnly(t *testing.T) {
 	require.Equal(t, []*Job{computing[0], computing[1], small}, uploads)
 }
 
+func TestSpeculativeDeltaWaitsForIdleUplinkOrDeniedSkip(t *testing.T) {
+	scheduler := New(1)
+	first, speculative := &Job{Kind: KindRound}, &Job{Kind: KindRound, isSpeculative: true}
+	scheduler.QueueUpload(first, speculativeWindowBytes, startTime)
+	scheduler.QueueUpload(speculative, 600, startTime)
+	_, uploads := scheduler.Dispatch(startTime)
+	require.Equal(t, []*Job{first}, uploads)
+	scheduler.SetSpeculative(speculative, false)
+	_, uploads = scheduler.Dispatch(startTime)
+	require.Equal(t, []*Job{speculative}, uploads)
+}
+
+func TestSmallUploadsBeyondTheWindowWaitInDeadlineOrder(t *testing.T) {
+	scheduler := New(1)
+	jobs := []*Job{{Kind: KindRound, Mix: 1}, {Kind: KindRound, Mix: 2}, {Kind: KindRound, Mix: 3}}
+	for _, job := range slices.Backward(jobs) {
+		scheduler.QueueUpload(job, smallUploadWindowBytes/2, startTime)
+	}
+	_, uploads := scheduler.Dispatch(startTime)
+	require.Equal(t, jobs[:2], uploads)
+}
+
 // driver tracks, apart from the scheduler, which jobs wait for and hold each resource.
 type driver struct {
 	scheduler                                         *Scheduler
@@ -193,8 +215,10 @@ func (d *driver) dispatchAndCheck(t *rapid.T) {
 	require.LessOrEqual(t, len(d.computing), slotCount)
 	require.LessOrEqual(t, countLargeJobs(d.uploading), maxLargeUploadCount)
 	require.LessOrEqual(t, countLargeJobs(slices.Concat(d.computing, d.uploadQueued, d.uploading)), maxLargeUploadCount+slotCount)
-	require.Len(t, d.uploadQueued, countLargeJobs(d.uploadQueued), "a small upload waits")
-	if len(d.uploadQueued) > 0 {
+	if len(d.uploadQueued) > countLargeJobs(d.uploadQueued) {
+		require.GreaterOrEqual(t, smallBytes*(len(d.uploading)-countLargeJobs(d.uploading)), smallUploadWindowBytes, "a small upload waits")
+	}
+	if countLargeJobs(d.uploadQueued) > 0 {
 		require.Equal(t, maxLargeUploadCount, countLargeJobs(d.uploading), "the uplink is idle")
 	}
 	if len(d.computing) < slotCount && !d.scheduler.isSuspended {
@@ -235,7 +259,7 @@ func TestAnySequenceKeepsLimitsWastesNoResourceAndDrains(t *testing.T) {
 				for range rapid.IntRange(1, 5).Draw(t, "jobCount") {
 					job := &Job{Kind: rapid.SampledFrom([]Kind{KindRound, KindRound, KindGenerator, KindRecovery}).Draw(t, "kind"), Mix: rapid.Uint64Range(1, 9).Draw(t, "mix")}
 					if job.Kind == KindRound {
-						job.EstimatedDeltaBytes = rapid.SampledFrom([]int{600, largeBytes}).Draw(t, "deltaBytes")
+						job.EstimatedDeltaBytes = rapid.SampledFrom([]int{smallBytes, largeBytes}).Draw(t, "deltaBytes")
 					}
 					state.scheduler.QueueCompute(job, state.now)
 					state.computeQueued = append(state.computeQueued, job)
