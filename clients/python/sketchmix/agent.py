@@ -1,0 +1,66 @@
+"""Calls of the agent's local API: the Connect protocol with JSON messages."""
+
+import http.client
+import json
+import os
+import sys
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+Message = dict[str, Any]
+
+# The longest call is the first ReadPairs at a new image size, which decodes the whole data set.
+CALL_TIMEOUT_S = 600
+
+
+class AgentError(Exception):
+    """A call that the agent refused. code is a Connect status code such as "not_found"."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+def get_default_home() -> Path:
+    """Returns the home that the sketchmix command uses without --home."""
+    if home := os.environ.get("SKETCHMIX_HOME"):
+        return Path(home)
+    if sys.platform == "win32":
+        directory = Path(os.environ["APPDATA"])
+    elif sys.platform == "darwin":
+        directory = Path.home() / "Library" / "Application Support"
+    else:
+        directory = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config")
+    return directory / "sketchmix"
+
+
+class Agent:
+    """The agent that runs in a home directory on this machine. Calls may run concurrently."""
+
+    def __init__(self, home: str | Path | None = None) -> None:
+        self.home = Path(home).expanduser() if home else get_default_home()
+        if not (self.home / "identity").is_dir():
+            raise FileNotFoundError(f"{self.home} is not a studio's home; set SKETCHMIX_HOME to the --home of `sketchmix studio run`")
+
+    def call_method(self, method: str, request: Message) -> Message:
+        """Calls a method such as "ExecutorService/AcquireTask". Raises OSError while the agent is unavailable."""
+        # A restarted agent may listen on another port. http.client ignores proxy variables, so no sketch can reach a proxy.
+        address = (self.home / "agent-address").read_text().strip().removeprefix("http://")
+        token = os.environ.get("SKETCHMIX_TOKEN") or (self.home / "identity" / "owner-token").read_text()
+        headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
+        try:
+            with closing(http.client.HTTPConnection(address, timeout=CALL_TIMEOUT_S)) as connection:
+                connection.request("POST", f"/sketchmix.v1.{method}", json.dumps(request).encode(), headers)
+                response = connection.getresponse()
+                body = response.read()
+        except http.client.HTTPException as error:
+            raise ConnectionError(f"{method}: {error!r}") from error
+        if response.getheader("Content-Type") != "application/json":
+            raise AgentError("unimplemented", f"{method} returned HTTP status {response.status}; use the client of the agent's release")
+        message: Message = json.loads(body)
+        if response.status == http.client.OK:
+            return message
+        if message["code"] in ("unavailable", "canceled"):
+            raise ConnectionError(message.get("message", ""))
+        raise AgentError(message["code"], message.get("message", ""))
