@@ -45,12 +45,11 @@ class Agent:
 
     def call_method(self, method: str, request: Message) -> Message:
         """Calls a method such as "ExecutorService/AcquireTask". Raises OSError while the agent is unavailable."""
-        # A restarted agent may listen on another port. http.client ignores proxy variables, so no sketch can reach a proxy.
-        address = (self.home / "agent-address").read_text().strip().removeprefix("http://")
-        token = os.environ.get("SKETCHMIX_TOKEN") or (self.home / "identity" / "owner-token").read_text()
-        headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
+        # The URL and the session token change at each start. http.client ignores proxy variables, so no sketch can reach a proxy.
+        url, token = (self.home / "agent-address").read_text().split()
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         try:
-            with closing(http.client.HTTPConnection(address, timeout=CALL_TIMEOUT_S)) as connection:
+            with closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=CALL_TIMEOUT_S)) as connection:
                 connection.request("POST", f"/sketchmix.v1.{method}", json.dumps(request).encode(), headers)
                 response = connection.getresponse()
                 body = response.read()
@@ -61,6 +60,6 @@ class Agent:
         message: Message = json.loads(body)
         if response.status == http.client.OK:
             return message
-        if message["code"] in ("unavailable", "canceled"):
+        if message["code"] in ("unavailable", "canceled", "unauthenticated"):  # The last follows a restart on the same port.
             raise ConnectionError(message.get("message", ""))
         raise AgentError(message["code"], message.get("message", ""))
