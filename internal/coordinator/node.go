@@ -39,8 +39,10 @@ type Config struct {
 	// that port of all interfaces, or only on the address itself if it is a loopback address.
 	Listen func(address string) (net.Listener, error)
 	// Dial opens a TCP connection to a peer. Nil connects directly.
-	Dial   func(ctx context.Context, address string) (net.Conn, error)
-	Logger *slog.Logger
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// WrapHandler, if set, sees every request to the client port. The audit of promise 5 records them with it.
+	WrapHandler func(http.Handler) http.Handler
+	Logger      *slog.Logger
 	// Release is the version of this build.
 	Release string
 	// SkipRecoveryQuorum is the operator's override: a restarted node trusts its own disk.
@@ -142,6 +144,9 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 		Initialized: initialized, Registry: registry, Logger: n.config.Logger, Release: n.config.Release,
 	}).Register(mux)
 	httpServer := &http.Server{Handler: mux, TLSConfig: n.credentials.GetServerTLS(), ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelInfo)}
+	if n.config.WrapHandler != nil {
+		httpServer.Handler = n.config.WrapHandler(mux)
+	}
 	server.ConfigureHTTPServer(httpServer)
 
 	group, groupCtx := errgroup.WithContext(ctx)

@@ -31,8 +31,9 @@ type Cluster struct {
 	Nodes     []pki.Node
 	Admin     *admin.Client
 
-	t      testing.TB
-	models []*apiv1.Model
+	t testing.TB
+	// config lacks the fields that StartNode sets.
+	config coordinator.Config
 
 	mutex     sync.Mutex        // guards the maps
 	ports     map[string]*port  // by address
@@ -50,7 +51,13 @@ type Studio struct {
 // StartCluster starts nodeCount nodes with the given built-in models, and returns once all of them serve.
 func StartCluster(t testing.TB, nodeCount int, models ...*apiv1.Model) *Cluster {
 	t.Helper()
-	c := &Cluster{Directory: t.TempDir(), t: t, models: models, ports: map[string]*port{}, stopFuncs: map[string]func(){}}
+	return StartConfiguredCluster(t, nodeCount, coordinator.Config{Models: models})
+}
+
+// StartConfiguredCluster is StartCluster for nodes with config, whose Home, Listen, Logger and Release it sets.
+func StartConfiguredCluster(t testing.TB, nodeCount int, config coordinator.Config) *Cluster {
+	t.Helper()
+	c := &Cluster{Directory: t.TempDir(), t: t, config: config, ports: map[string]*port{}, stopFuncs: map[string]func(){}}
 	t.Cleanup(c.stopAll)
 	for i := range nodeCount {
 		c.Nodes = append(c.Nodes, c.ReserveNode(fmt.Sprintf("node-%d", i+1)))
@@ -97,9 +104,9 @@ func (c *Cluster) StartNode(name string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	stopped := make(chan error, 1)
-	go func() {
-		stopped <- coordinator.Run(ctx, coordinator.Config{Home: c.GetHome(name), Models: c.models, Listen: c.openListener, Logger: logger, Release: "test"})
-	}()
+	config := c.config
+	config.Home, config.Listen, config.Logger, config.Release = c.GetHome(name), c.openListener, logger, "test"
+	go func() { stopped <- coordinator.Run(ctx, config) }()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stopFuncs[name] = func() {

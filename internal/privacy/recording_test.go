@@ -1,0 +1,170 @@
+package privacy
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/dynamicpb"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
+	"github.com/sketchmix/sketchmix/internal/coordinator/server"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// The sources of an encodedMessage.
+const (
+	sourceRequest = "request"
+	sourceLog     = "log"
+	sourceState   = "state"
+)
+
+// encodedMessage is a protobuf message that a node received or stored. message is an empty one of its type.
+type encodedMessage struct {
+	source  string
+	message proto.Message
+	data    []byte
+}
+
+// requestRecorder keeps every request that any node's client port receives, after TLS.
+type requestRecorder struct {
+	mutex    sync.Mutex
+	requests []*recordedRequest
+}
+
+type recordedRequest struct {
+	recorder *requestRecorder
+	uri      string
+	header   http.Header
+	body     []byte
+}
+
+func (r *requestRecorder) wrapHandler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		recorded := &recordedRequest{recorder: r, uri: request.RequestURI, header: request.Header.Clone()}
+		r.mutex.Lock()
+		r.requests = append(r.requests, recorded)
+		r.mutex.Unlock()
+		request.Body = struct {
+			io.Reader
+			io.Closer
+		}{io.TeeReader(request.Body, recorded), request.Body}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func (r *recordedRequest) Write(data []byte) (int, error) {
+	r.recorder.mutex.Lock()
+	defer r.recorder.mutex.Unlock()
+	r.body = append(r.body, data...)
+	return len(data), nil
+}
+
+// headerPatterns lists the headers that a request may have.
+var headerPatterns = map[string]string{
+	"Content-Type": `^application/(connect\+)?proto$`, "Content-Length": `^\d+$`, "Connect-Protocol-Version": `^1$`, "Connect-Timeout-Ms": `^\d+$`,
+	"Accept-Encoding": `^(gzip|identity)$`, "Connect-Accept-Encoding": `^gzip$`, "User-Agent": `^connect-go/[\w.-]+ \(go[\w.:-]+\)$`,
+}
+
+// listMessages requires that each request calls a method of the schema, and splits its body into messages.
+func (r *requestRecorder) listMessages(t *testing.T) (messages []encodedMessage) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, request := range r.requests {
+		for name, values := range request.header {
+			require.Contains(t, headerPatterns, name)
+			require.Regexp(t, headerPatterns[name], strings.Join(values, ","))
+		}
+		descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(request.uri[1:], "/", ".")))
+		require.NoError(t, err, request.uri)
+		input := descriptor.(protoreflect.MethodDescriptor).Input()
+		if request.header.Get("Content-Type") == "application/proto" {
+			messages = append(messages, encodedMessage{sourceRequest, dynamicpb.NewMessage(input), request.body})
+			continue
+		}
+		const prefixBytes = 5
+		for body := request.body; len(body) >= prefixBytes; {
+			require.Zero(t, body[0], "flags of an envelope")
+			end := prefixBytes + int(binary.BigEndian.Uint32(body[1:]))
+			if end > len(body) {
+				break // The connection closed within its last message.
+			}
+			messages, body = append(messages, encodedMessage{sourceRequest, dynamicpb.NewMessage(input), body[prefixBytes:end]}), body[end:]
+		}
+	}
+	return messages
+}
+
+// readLog returns every command in the Raft log of a stopped node, which must not have truncated it.
+func readLog(t *testing.T, home, name string) (messages []encodedMessage) {
+	options := storage.Options{FS: vfs.Default, Directory: pki.GetStateDirectory(home), Logger: slog.New(slog.DiscardHandler), OnBackgroundError: func(error) {}}
+	disk, err := storage.Open(options, name, server.NewStateMachine())
+	require.NoError(t, err)
+	defer disk.Close()
+	log := disk.GetState().Log
+	firstIndex, err := log.FirstIndex()
+	require.NoError(t, err)
+	require.LessOrEqual(t, firstIndex, uint64(2), "only the initial membership precedes the log")
+	entries, err := log.Entries(firstIndex, disk.GetState().Last.Index+1, math.MaxUint64)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		require.Equal(t, raftpb.EntryNormal, entry.GetType())
+		if len(entry.GetData()) > 0 {
+			batch, err := protocol.DecodeBatch(entry.GetData())
+			require.NoError(t, err)
+			for _, command := range batch.Commands {
+				messages = append(messages, encodedMessage{sourceLog, &statepb.Command{}, command})
+			}
+		}
+	}
+	return messages
+}
+
+// stateRecordTypes maps the first byte of a state key to the type of its value.
+var stateRecordTypes = map[byte]proto.Message{
+	'g': &statepb.Globals{}, 'o': &apiv1.Model{}, 's': &statepb.StudioRecord{}, 'l': &statepb.MixRecord{}, 'm': &statepb.MixRecord{},
+	'r': &apiv1.Receipt{}, 'v': &apiv1.Version{}, 'c': &apiv1.Checkpoint{},
+}
+
+// readState returns every record of the state store, which a backup copies whole. No round may be open.
+func readState(t *testing.T, cluster *coordinatortest.Cluster) (messages []encodedMessage) {
+	path := filepath.Join(cluster.Directory, "backup")
+	require.NoError(t, cluster.Admin.WriteBackup(coordinatortest.NewContext(t), path))
+	stream, err := os.ReadFile(path)
+	require.NoError(t, err)
+	stream, isVersion1 := bytes.CutPrefix(stream, []byte("sketchmix-state\n\x01\x00\x00\x00"))
+	require.True(t, isVersion1)
+	for binary.LittleEndian.Uint32(stream) != 0 {
+		keyEnd := 8 + binary.LittleEndian.Uint32(stream)
+		valueEnd := keyEnd + binary.LittleEndian.Uint32(stream[4:])
+		key, value := stream[8:keyEnd], stream[keyEnd:valueEnd]
+		if stream = stream[valueEnd:]; string(key) == "checkpoint" { // The replica's position and members.
+			continue
+		}
+		require.LessOrEqual(t, len(key), 32, "a key holds only numbers and IDs: %q", key)
+		if recordType := stateRecordTypes[key[1]]; recordType != nil {
+			messages = append(messages, encodedMessage{sourceState, recordType.ProtoReflect().New().Interface(), value})
+		} else {
+			require.LessOrEqual(t, len(value), 8, "the value of an index key is at most one number: %q", key)
+		}
+	}
+	return messages
+}

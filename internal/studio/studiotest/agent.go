@@ -1,0 +1,90 @@
+// Package studiotest runs a real agent inside a test's process.
+package studiotest
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+)
+
+// Agent is a running agent, and a client that acts as its owner.
+type Agent struct {
+	apiv1connect.AgentServiceClient
+	// Stop stops the agent and waits for it. The end of the test calls it too.
+	Stop func()
+
+	t *testing.T
+}
+
+// StartAgent returns once the agent is ready. It logs warnings to the test's output.
+func StartAgent(t *testing.T, config studio.Config) *Agent {
+	t.Helper()
+	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	running, err := studio.New(config)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- running.Run(ctx) }()
+	agent := &Agent{t: t, Stop: sync.OnceFunc(func() {
+		cancel()
+		assert.NoError(t, <-result)
+	})}
+	t.Cleanup(agent.Stop)
+	agent.AgentServiceClient, err = agentclient.Open(config.Home)
+	require.NoError(t, err)
+	waitUntil(t, "the agent is ready", func() bool { return CallMethod(t, agent.GetStatus, &apiv1.GetAgentStatusRequest{}).GetIsReady() })
+	return agent
+}
+
+// CallMethod calls a unary method that must succeed.
+func CallMethod[Request, Response any](t *testing.T, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) *Response {
+	t.Helper()
+	response, err := method(coordinatortest.NewContext(t), connect.NewRequest(request))
+	require.NoError(t, err)
+	return response.Msg
+}
+
+// RequestMix requests a mix of the default model with equal weights.
+func (a *Agent) RequestMix(id, name string, partners ...string) {
+	request := &apiv1.CreateLocalMixRequest{Id: id, Name: name}
+	for _, partner := range partners {
+		request.Weights = append(request.Weights, &apiv1.StudioWeight{Studio: partner})
+	}
+	CallMethod(a.t, a.CreateMix, request)
+}
+
+// WaitForStatus returns the mix once its status meets condition.
+func (a *Agent) WaitForStatus(id string, condition func(*apiv1.MixStatus) bool) (mix *apiv1.LocalMix) {
+	a.t.Helper()
+	waitUntil(a.t, "mix "+id+" has the expected status", func() bool {
+		mix = CallMethod(a.t, a.GetMix, &apiv1.MixSelector{Mix: id})
+		return condition(mix.GetMix().GetStatus())
+	})
+	return mix
+}
+
+// RequireFinalState waits until the mix has ended.
+func (a *Agent) RequireFinalState(id string, expected apiv1.MixState) {
+	a.t.Helper()
+	mix := a.WaitForStatus(id, func(status *apiv1.MixStatus) bool { return status.GetState().IsFinal() })
+	require.Equal(a.t, expected, mix.GetMix().GetStatus().GetState(), mix.GetExplanation())
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for ctx := coordinatortest.NewContext(t); !condition(); time.Sleep(10 * time.Millisecond) {
+		require.NoError(t, ctx.Err(), "waiting until %s", description)
+	}
+}
