@@ -57,6 +57,25 @@ func TestCrashAtEachStepOfACommitCommitsOnce(t *testing.T) {
 	}
 }
 
+func TestTicksDoNotAccumulateWhileNothingCommits(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	node := cluster.nodes[0]
+	var tickCount atomic.Int64
+	node.applyGate.Lock()
+	node.interceptProposal.Store(new(func(encoded []byte) error {
+		if command := new(statepb.Command); proto.Unmarshal(encoded, command) == nil && command.GetTick() != nil {
+			tickCount.Add(1)
+		}
+		return nil
+	}))
+	cluster.waitUntil(func() bool { return !node.server.CanServe() })
+	stalledCount := tickCount.Load()
+	node.applyGate.Unlock()
+	require.LessOrEqual(t, stalledCount, int64(1))
+	cluster.waitUntil(func() bool { return tickCount.Load() > stalledCount+1 })
+}
+
 // interceptUpload calls action before the node proposes its next upload, and reports whether it has.
 func (n *testNode) interceptUpload(action func()) *atomic.Bool {
 	hasActed := new(atomic.Bool)

@@ -32,9 +32,7 @@ func (s *Server) Run(ctx context.Context) error {
 		status := s.node.GetStatus()
 		s.updateAddresses(status)
 		if status.IsLeader && step%state.TickInterval == 0 {
-			s.proposeInBackground(&statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{
-				Term: status.Term, MonotonicMs: uint64(time.Since(s.startTime).Milliseconds()), UnixMs: time.Now().UnixMilli(),
-			}}})
+			s.proposeTick(status.Term)
 		}
 		if status.CanServe && (step%state.PresenceInterval == 0 || !s.CanServe()) {
 			s.proposeInBackground(newPresenceCommand(status.Name, s.collectHeartbeats()))
@@ -83,18 +81,35 @@ func (s *Server) explainUnavailability() error {
 
 func (s *Server) recordApplied() { s.lastApplied.Store(int64(time.Since(s.startTime))) }
 
-// proposeInBackground ignores a failure, because the next tick or presence report replaces a lost one.
+// proposeTick keeps one tick per term in flight. Otherwise the ticks of a leader that cannot commit would accumulate in
+// its log, and would later expire deadlines for a time in which no studio could upload.
+func (s *Server) proposeTick(term uint64) {
+	if s.pendingTickTerm.Swap(term) == term {
+		return
+	}
+	tick := &statepb.Tick{Term: term, MonotonicMs: uint64(time.Since(s.startTime).Milliseconds()), UnixMs: time.Now().UnixMilli()}
+	s.proposeAndNotify(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}}, func() { s.pendingTickTerm.CompareAndSwap(term, 0) })
+}
+
+// proposeInBackground ignores a failure, because a later command or an expiry replaces a lost one.
 func (s *Server) proposeInBackground(command *statepb.Command) {
+	s.proposeAndNotify(command, func() {})
+}
+
+// proposeAndNotify calls onDone when the proposal has been applied or has failed.
+func (s *Server) proposeAndNotify(command *statepb.Command, onDone func()) {
 	encoded, err := proto.Marshal(command)
 	if err == nil {
 		err = s.node.ProposeAsync(encoded, func(_ any, err error) {
 			if err == nil {
 				s.recordApplied()
 			}
+			onDone()
 		})
 	}
 	if err != nil {
 		s.logger.Debug("a periodic proposal was not accepted", "error", err)
+		onDone()
 	}
 }
 

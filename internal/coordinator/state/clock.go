@@ -53,6 +53,9 @@ func (t *transaction) advanceClock(tick *statepb.Tick) bool {
 		globals.PauseMs, globals.Nodes = reconnectionMs, nil
 	case tick.Term < last.Term || tick.MonotonicMs <= last.MonotonicMs:
 		return false
+	case tick.MonotonicMs-last.MonotonicMs >= nodeSilenceMs:
+		// Nothing committed for so long that the nodes may have ended their sessions.
+		globals.PauseMs = reconnectionMs
 	default:
 		stepMs := min(tick.MonotonicMs-last.MonotonicMs, maxTickStepMs)
 		pausedMs := min(stepMs, globals.PauseMs)

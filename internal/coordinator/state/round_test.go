@@ -73,6 +73,15 @@ func TestClockJumpRefusesNoRound(t *testing.T) {
 	require.Zero(t, f.getStatus(mix).RefusedRoundCount)
 }
 
+func TestCommitStallLeavesStudiosTimeToReconnect(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	mix := f.createMix("a", "b")
+	f.applyTick(3 * time.Second)
+	delete(f.backlogs, "b")
+	f.advanceTime(9 * time.Second)
+	f.requireRoles(mix, running, expected, expected)
+}
+
 func TestLossOfNodeLeavesItsStudiosTimeToReconnect(t *testing.T) {
 	f := newFixture(t, 2, 1)
 	mix := f.createMix("a", "b")
