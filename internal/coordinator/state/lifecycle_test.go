@@ -214,3 +214,16 @@ func TestNewerFormatAndUnknownCommandAreFatal(t *testing.T) {
 	_, _, err = f.machine.Apply(f.store, []*statepb.Command{{}})
 	require.ErrorContains(t, err, "does not know")
 }
+
+func TestProgressOnOtherMixesDoesNotPostponeAMissingApproval(t *testing.T) {
+	f := newFixture(t, 100, 1)
+	f.requireApplied(newSettings(&apiv1.Settings{AbsenceTimeoutMs: 60_000}))
+	f.requireApplied(newSetSharing("b", &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}))
+	unapproved, other := f.createMix("a", "b"), f.createMix("b", "c")
+	for range 6 {
+		require.Equal(t, waiting, f.getStatus(unapproved).State)
+		f.uploadDeltas(other, "b", "c")
+		f.advanceTime(10 * time.Second)
+	}
+	require.Equal(t, "b: did not approve the mix within 1m0s", f.getStatus(unapproved).Reason)
+}

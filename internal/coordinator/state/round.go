@@ -98,10 +98,15 @@ func (t *transaction) dropAbsentMembers(x *mix) bool {
 
 func (t *transaction) dropIfAbsent(x *mix, index int) bool {
 	timeoutMs := t.globals.Settings.AbsenceTimeoutMs
-	if t.globals.NowMs-max(x.LastCommitMs, x.studios[index].LastProgressMs) < timeoutMs {
+	startMs, reason := max(x.LastCommitMs, x.studios[index].LastProgressMs), "delivered nothing for"
+	if x.Status.Members[index].NeedsApproval {
+		// Progress on other mixes allows for a queue, which an unapproved mix is not in.
+		startMs, reason = x.LastCommitMs, "did not approve the mix within"
+	}
+	if t.globals.NowMs-startMs < timeoutMs {
 		return false
 	}
-	t.dropMember(x, index, fmt.Sprintf("delivered nothing for %s", time.Duration(timeoutMs)*time.Millisecond))
+	t.dropMember(x, index, fmt.Sprint(reason, " ", time.Duration(timeoutMs)*time.Millisecond))
 	return true
 }
 
