@@ -2,7 +2,9 @@ package admin_test
 
 import (
 	"context"
+	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
@@ -150,4 +153,23 @@ func TestRevocationEndsSessionsAndRenewalUntilTheStudioJoinsWithANewKey(t *testi
 	require.NoError(t, callAsStudio(t, studio.Credentials), "open credentials use the new key without a restart")
 	require.ErrorIs(t, callAsStudio(t, stolen), client.ErrNotAuthorized)
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, admin.RenewStudioCertificate(ctx, stolen, nil))
+}
+
+// Anyone can present a self-signed certificate, and so reach the identity service.
+func TestIdentityRequestWithoutABodyTimesOut(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	config, err := cluster.EnrollStudio("a").Credentials.GetRenewalTLS()
+	require.NoError(t, err)
+	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	body, _ := io.Pipe()
+	url := "https://" + cluster.Nodes[0].ClientAddress + apiv1connect.IdentityServiceRenewCertificateProcedure
+	request, err := http.NewRequestWithContext(coordinatortest.NewContext(t), http.MethodPost, url, body)
+	require.NoError(t, err)
+	request.Header.Set("Content-Type", "application/proto")
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
 }

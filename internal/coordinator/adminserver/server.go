@@ -28,6 +28,8 @@ import (
 const (
 	// leaderTimeout bounds a read or a proposal whose leader is lost during the call, so that the client tries another node.
 	leaderTimeout = 20 * time.Second
+	// identityBodyTimeout bounds the wait for a request of a caller that has not proved a registered key yet.
+	identityBodyTimeout = 10 * time.Second
 
 	maxAdminRequestBytes    = replica.MaxCommandBytes
 	maxIdentityRequestBytes = 128 << 10 // holds a consent that lists 1,000 studios
@@ -66,7 +68,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 	path, handler := apiv1connect.NewAdminServiceHandler(s)
 	mux.Handle(path, requireRole(http.MaxBytesHandler(handler, maxAdminRequestBytes), pki.RoleAdmin))
 	_, handler = apiv1connect.NewIdentityServiceHandler(s, connect.WithReadMaxBytes(maxIdentityRequestBytes))
-	handler = http.MaxBytesHandler(handler, maxIdentityRequestBytes)
+	handler = limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes))
 	mux.Handle(apiv1connect.IdentityServiceEnrollProcedure, requireRole(handler, pki.RoleInvitation))
 	mux.Handle(apiv1connect.IdentityServiceRenewCertificateProcedure, requireRole(handler, pki.RoleRenewal))
 	for pattern, handler := range map[string]http.Handler{
@@ -78,6 +80,14 @@ func (s *Server) Register(mux *http.ServeMux) {
 	}
 	mux.Handle("GET /debug/pprof/", requireRole(http.HandlerFunc(pprof.Index), pki.RoleAdmin))
 	mux.Handle("GET /debug/pprof/profile", requireRole(http.HandlerFunc(pprof.Profile), pki.RoleAdmin))
+}
+
+// limitBodyTime exists because the server has no ReadTimeout, which would end the sessions.
+func limitBodyTime(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(identityBodyTimeout))
+		next.ServeHTTP(writer, request)
+	})
 }
 
 type identityKey struct{}
