@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
@@ -137,13 +139,27 @@ func isOlderStatus(status, other *apiv1.MixStatus) bool {
 		(other.GetState().IsFinal() && !status.GetState().IsFinal())
 }
 
+// mergeStatus returns the newer status. A coordinator that was restored from a backup ends a mix at an older version;
+// the result then has its final state and the held version.
+func mergeStatus(held, received *apiv1.MixStatus) *apiv1.MixStatus {
+	switch {
+	case !isOlderStatus(received, held):
+		return received
+	case held.GetState().IsFinal() || !received.GetState().IsFinal():
+		return held
+	}
+	merged := proto.CloneOf(received)
+	merged.Version, merged.Round = held.GetVersion(), held.GetRound()
+	return merged
+}
+
 // reconcileMix returns the newer of a call's result and the last event, and keeps later events from preceding it.
 func (s *subscription) reconcileMix(result *apiv1.Mix) *apiv1.Mix {
 	s.runLocked(func() {
 		switch mix := s.mixes[result.GetSpec().GetNumber()]; {
 		case mix == nil:
 		case isOlderStatus(result.GetStatus(), mix.status):
-			result = &apiv1.Mix{Spec: result.GetSpec(), Status: mix.status}
+			result = &apiv1.Mix{Spec: result.GetSpec(), Status: mergeStatus(mix.status, result.GetStatus())}
 		case isOlderStatus(mix.status, result.GetStatus()):
 			mix.status = result.GetStatus()
 		}
@@ -178,9 +194,7 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 		mix.position.Hash = mix.spec.GetGenesisHash()
 	}
 	s.client.config.Observer.ObserveMix(mix.spec, event.GetStatus(), requestTime)
-	if !isOlderStatus(event.GetStatus(), mix.status) {
-		mix.status = event.GetStatus()
-	}
+	mix.status = mergeStatus(mix.status, event.GetStatus())
 	delivery := Event{Spec: mix.spec, Status: mix.status}
 	for _, version := range event.GetVersions() {
 		s.client.config.Observer.ObserveVersion(event.GetMix(), version)
