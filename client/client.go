@@ -39,12 +39,12 @@ type Client struct {
 	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	// token identifies this client's claims.
-	token                    uint64
-	uplinkLimiter            *rate.Limiter // nil without a cap
-	sentBytes, receivedBytes atomic.Uint64
-	backlogMs                atomic.Int64 // -1 until SetBacklog
-	requests                 *requestQueue
-	offerSlots, bodySlot     *semaphore.Weighted
+	token                uint64
+	uplinkLimiter        *rate.Limiter // nil without a cap
+	byteCounts           ByteCounts
+	backlogMs            atomic.Int64 // -1 until SetBacklog
+	requests             *requestQueue
+	offerSlots, bodySlot *semaphore.Weighted
 
 	mutex        sync.Mutex // guards the fields below
 	addresses    []string
@@ -103,7 +103,7 @@ func (c *Client) SetBacklog(backlog time.Duration) {
 
 // GetByteCounts returns the bytes on the wire so far, TLS included.
 func (c *Client) GetByteCounts() (sent, received uint64) {
-	return c.sentBytes.Load(), c.receivedBytes.Load()
+	return c.byteCounts.Sent.Load(), c.byteCounts.Received.Load()
 }
 
 func (c *Client) getAddresses() []string {
@@ -184,6 +184,8 @@ func (c *Client) callWithFailover(ctx context.Context, attempt func(context.Cont
 			return c.explainTimeout(ctx)
 		case connect.CodeOf(err) == connect.CodeUnavailable:
 			conn.fail(err)
+		case connect.CodeOf(err) == connect.CodeDeadlineExceeded:
+			c.config.Logger.Debug("retrying a call whose request did not reach the node in time", "error", err)
 		case conn.ctx.Err() == nil:
 			return err
 		}

@@ -59,7 +59,11 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 	}
 	conn := &connection{address: address, startTime: time.Now()}
 	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
-	context.AfterFunc(conn.ctx, func() { _ = socket.Close() })
+	socket = &countedSocket{Conn: socket, counts: &c.byteCounts}
+	c.goroutines.Go(func() {
+		<-conn.ctx.Done()
+		_ = socket.Close()
+	})
 	if err := conn.performHandshake(ctx, &meteredSocket{Conn: socket, client: c, connection: conn}, c.config.TLS); err != nil {
 		conn.fail(err)
 		return nil, err
@@ -103,7 +107,11 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 func (c *connection) Do(request *http.Request) (*http.Response, error) {
 	request.Header["User-Agent"] = nil
 	if request.ContentLength < 0 {
-		request.Body = rpc.NewEnvelopeReader(request.Body, apiv1.MaxRequestBytes)
+		body := request.Body
+		request.Body = rpc.NewEnvelopeReader(body, apiv1.MaxRequestBytes)
+		// The transport does not watch the context while it waits for the body. CloseRequest is no substitute: it must not
+		// be concurrent with Send, and the node would take it for the regular end of the request.
+		context.AfterFunc(request.Context(), func() { _ = body.Close() })
 	}
 	return c.http.RoundTrip(request)
 }
@@ -122,7 +130,7 @@ func (c *connection) watchSilence() {
 	}
 }
 
-// meteredSocket lies below TLS. It counts bytes, records liveness and applies the uplink cap.
+// meteredSocket lies below TLS. It records liveness and applies the uplink cap.
 type meteredSocket struct {
 	net.Conn
 	client     *Client
@@ -131,7 +139,6 @@ type meteredSocket struct {
 
 func (s *meteredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	s.client.receivedBytes.Add(uint64(count))
 	s.connection.lastRead.Store(int64(time.Since(s.connection.startTime)))
 	return count, err
 }
@@ -147,7 +154,6 @@ func (s *meteredSocket) Write(buffer []byte) (int, error) {
 			}
 		}
 		count, err := s.Conn.Write(part)
-		s.client.sentBytes.Add(uint64(count))
 		total += count
 		if err != nil {
 			return total, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -13,8 +14,8 @@ import (
 )
 
 // startEchoProxy accepts a CONNECT to node:1 with the password "secret", and then echoes. It never answers for node:2.
-func startEchoProxy(t *testing.T) string {
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+func startEchoProxy(t *testing.T, startServer func(http.Handler) *httptest.Server) *httptest.Server {
+	proxy := startServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method != http.MethodConnect || request.Header.Get("Proxy-Authorization") != "Basic b3duZXI6c2VjcmV0" {
 			writer.WriteHeader(http.StatusProxyAuthRequired)
 			return
@@ -30,12 +31,30 @@ func startEchoProxy(t *testing.T) string {
 		_, _ = io.Copy(conn, conn)
 	}))
 	t.Cleanup(proxy.Close)
-	return strings.TrimPrefix(proxy.URL, "http://")
+	return proxy
 }
 
 func TestDialerTunnelsThroughProxy(t *testing.T) {
-	dial, err := NewDialer("http://owner:secret@" + startEchoProxy(t))
+	dial, err := NewDialer(addPassword(startEchoProxy(t, httptest.NewServer), "secret"))
 	require.NoError(t, err)
+	requireTunnel(t, dial)
+}
+
+func TestDialerVerifiesAndTunnelsThroughHTTPSProxy(t *testing.T) {
+	proxy, authorities := startEchoProxy(t, httptest.NewTLSServer), x509.NewCertPool()
+	dial, err := socketDialer{dial: dialDirect, proxyAuthorities: authorities}.useProxy(addPassword(proxy, "secret"))
+	require.NoError(t, err)
+	_, err = dial(t.Context(), "node:1")
+	require.ErrorContains(t, err, "unknown authority")
+	authorities.AddCert(proxy.Certificate())
+	requireTunnel(t, dial)
+}
+
+func addPassword(proxy *httptest.Server, password string) string {
+	return strings.Replace(proxy.URL, "://", "://owner:"+password+"@", 1)
+}
+
+func requireTunnel(t *testing.T, dial DialFunc) {
 	ctx, cancel := context.WithCancel(t.Context())
 	conn, err := dial(ctx, "node:1")
 	cancel()
@@ -54,7 +73,7 @@ func TestDialerTunnelsThroughProxy(t *testing.T) {
 }
 
 func TestDialerErrorsOmitThePassword(t *testing.T) {
-	dial, err := NewDialer("http://owner:incorrect@" + startEchoProxy(t))
+	dial, err := NewDialer(addPassword(startEchoProxy(t, httptest.NewServer), "incorrect"))
 	require.NoError(t, err)
 	_, err = dial(t.Context(), "node:1")
 	require.ErrorContains(t, err, "407")

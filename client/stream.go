@@ -31,8 +31,6 @@ func (c *Client) runStream(conn *connection) error {
 	c.requests.requeuePending()
 	requestTime := time.Now()
 	stream := conn.service.OpenSession(ctx)
-	// The transport does not watch ctx while it waits for the request body.
-	context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })
 	senderDone := make(chan struct{})
 	go func() {
 		defer close(senderDone)

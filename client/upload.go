@@ -57,7 +57,6 @@ type largeUpload struct {
 func (u *largeUpload) runAttempt(ctx context.Context, conn *connection) error {
 	ctx, cancel := context.WithCancel(ctx)
 	stream := conn.service.UploadDelta(ctx)
-	context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })
 	var sender sync.WaitGroup
 	defer func() {
 		cancel()
