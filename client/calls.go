@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 type service = apiv1connect.CoordinatorServiceClient
@@ -91,10 +92,22 @@ func (c *Client) CompleteMix(ctx context.Context, request *apiv1.CompleteMixRequ
 	return callForMix(ctx, c, service.CompleteMix, request)
 }
 
-// SetSharing replaces the studio's consent.
+// GetSharing returns the studio's consent as the coordinator has it.
+func (c *Client) GetSharing(ctx context.Context) (*apiv1.GetSharingResponse, error) {
+	return callUnary(ctx, c, service.GetSharing, &apiv1.GetSharingRequest{})
+}
+
+// SetSharing replaces the studio's consent. Once it has succeeded, no earlier call can take effect.
 func (c *Client) SetSharing(ctx context.Context, sharing *apiv1.Sharing) error {
-	_, err := callUnary(ctx, c, service.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
-	return err
+	for {
+		current, err := c.GetSharing(ctx)
+		if err == nil {
+			_, err = callUnary(ctx, c, service.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing, BaseRevision: new(current.GetRevision())})
+		}
+		if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+			return err
+		}
+	}
 }
 
 // ListPartners returns the other studios and the studio's own consent.
@@ -102,8 +115,11 @@ func (c *Client) ListPartners(ctx context.Context) (*apiv1.ListPartnersResponse,
 	return callUnary(ctx, c, service.ListPartners, &apiv1.ListPartnersRequest{})
 }
 
-// Leave removes the studio from the consortium and returns the requesters that hold its style.
+// Leave removes the studio from the consortium and returns the requesters that hold its style. It can be repeated.
 func (c *Client) Leave(ctx context.Context) ([]string, error) {
 	response, err := callUnary(ctx, c, service.Leave, &apiv1.LeaveRequest{})
+	if removal := rpc.FindDetail[*apiv1.LeaveResponse](err); removal != nil {
+		response, err = removal, nil
+	}
 	return response.GetStyleHolders(), err
 }

@@ -1307,16 +1307,108 @@ func (x *CompleteMixRequest) GetMemberCount() uint32 {
 	return 0
 }
 
-type SetSharingRequest struct {
+type GetSharingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSharingRequest) Reset() {
+	*x = GetSharingRequest{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSharingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSharingRequest) ProtoMessage() {}
+
+func (x *GetSharingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSharingRequest.ProtoReflect.Descriptor instead.
+func (*GetSharingRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{23}
+}
+
+// GetSharingResponse is the caller's consent.
+type GetSharingResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sharing       *Sharing               `protobuf:"bytes,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSharingResponse) Reset() {
+	*x = GetSharingResponse{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSharingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSharingResponse) ProtoMessage() {}
+
+func (x *GetSharingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSharingResponse.ProtoReflect.Descriptor instead.
+func (*GetSharingResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GetSharingResponse) GetSharing() *Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return nil
+}
+
+func (x *GetSharingResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type SetSharingRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sharing *Sharing               `protobuf:"bytes,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	// If present, the request is refused as a conflict unless this is the current revision. A request that a paused node
+	// proposes late can then not undo a later one.
+	BaseRevision  *uint64 `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3,oneof" json:"base_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetSharingRequest) Reset() {
 	*x = SetSharingRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	mi := &file_api_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1420,7 @@ func (x *SetSharingRequest) String() string {
 func (*SetSharingRequest) ProtoMessage() {}
 
 func (x *SetSharingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	mi := &file_api_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1433,7 @@ func (x *SetSharingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharingRequest.ProtoReflect.Descriptor instead.
 func (*SetSharingRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetSharingRequest) GetSharing() *Sharing {
@@ -1349,6 +1441,13 @@ func (x *SetSharingRequest) GetSharing() *Sharing {
 		return x.Sharing
 	}
 	return nil
+}
+
+func (x *SetSharingRequest) GetBaseRevision() uint64 {
+	if x != nil && x.BaseRevision != nil {
+		return *x.BaseRevision
+	}
+	return 0
 }
 
 type SetSharingResponse struct {
@@ -1359,7 +1458,7 @@ type SetSharingResponse struct {
 
 func (x *SetSharingResponse) Reset() {
 	*x = SetSharingResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	mi := &file_api_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1470,7 @@ func (x *SetSharingResponse) String() string {
 func (*SetSharingResponse) ProtoMessage() {}
 
 func (x *SetSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	mi := &file_api_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1483,7 @@ func (x *SetSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharingResponse.ProtoReflect.Descriptor instead.
 func (*SetSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 type ListPartnersRequest struct {
@@ -1395,7 +1494,7 @@ type ListPartnersRequest struct {
 
 func (x *ListPartnersRequest) Reset() {
 	*x = ListPartnersRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[25]
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1506,7 @@ func (x *ListPartnersRequest) String() string {
 func (*ListPartnersRequest) ProtoMessage() {}
 
 func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[25]
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1519,7 @@ func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersRequest.ProtoReflect.Descriptor instead.
 func (*ListPartnersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 // Partner is another studio, as the caller may see it.
@@ -1436,7 +1535,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[26]
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1547,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[26]
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1560,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Partner) GetStudio() string {
@@ -1503,7 +1602,7 @@ type ListPartnersResponse struct {
 
 func (x *ListPartnersResponse) Reset() {
 	*x = ListPartnersResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1614,7 @@ func (x *ListPartnersResponse) String() string {
 func (*ListPartnersResponse) ProtoMessage() {}
 
 func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1627,7 @@ func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersResponse.ProtoReflect.Descriptor instead.
 func (*ListPartnersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListPartnersResponse) GetPartners() []*Partner {
@@ -1553,7 +1652,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1664,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1677,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 type LeaveResponse struct {
@@ -1591,7 +1690,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1702,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1715,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaveResponse) GetStyleHolders() []string {
@@ -1716,9 +1815,15 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x12CompleteMixRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12!\n" +
-	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"D\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"\x13\n" +
+	"\x11GetSharingRequest\"a\n" +
+	"\x12GetSharingResponse\x12/\n" +
+	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x80\x01\n" +
 	"\x11SetSharingRequest\x12/\n" +
-	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\x14\n" +
+	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12(\n" +
+	"\rbase_revision\x18\x02 \x01(\x04H\x00R\fbaseRevision\x88\x01\x01B\x10\n" +
+	"\x0e_base_revision\"\x14\n" +
 	"\x12SetSharingResponse\"\x15\n" +
 	"\x13ListPartnersRequest\"\x9e\x01\n" +
 	"\aPartner\x12\x16\n" +
@@ -1731,7 +1836,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xbf\b\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x90\t\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -1745,6 +1850,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"ApproveMix\x12\x1a.sketchmix.v1.MixReference\x1a\x19.sketchmix.v1.MixResponse\x12J\n" +
 	"\vCompleteMix\x12 .sketchmix.v1.CompleteMixRequest\x1a\x19.sketchmix.v1.MixResponse\x12O\n" +
+	"\n" +
+	"GetSharing\x12\x1f.sketchmix.v1.GetSharingRequest\x1a .sketchmix.v1.GetSharingResponse\x12O\n" +
 	"\n" +
 	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a .sketchmix.v1.SetSharingResponse\x12U\n" +
 	"\fListPartners\x12!.sketchmix.v1.ListPartnersRequest\x1a\".sketchmix.v1.ListPartnersResponse\x12@\n" +
@@ -1762,7 +1869,7 @@ func file_api_v1_coordinator_proto_rawDescGZIP() []byte {
 	return file_api_v1_coordinator_proto_rawDescData
 }
 
-var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_v1_coordinator_proto_goTypes = []any{
 	(*SessionRequest)(nil),       // 0: sketchmix.v1.SessionRequest
 	(*Hello)(nil),                // 1: sketchmix.v1.Hello
@@ -1787,22 +1894,24 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*ListMixesResponse)(nil),    // 20: sketchmix.v1.ListMixesResponse
 	(*DropMembersRequest)(nil),   // 21: sketchmix.v1.DropMembersRequest
 	(*CompleteMixRequest)(nil),   // 22: sketchmix.v1.CompleteMixRequest
-	(*SetSharingRequest)(nil),    // 23: sketchmix.v1.SetSharingRequest
-	(*SetSharingResponse)(nil),   // 24: sketchmix.v1.SetSharingResponse
-	(*ListPartnersRequest)(nil),  // 25: sketchmix.v1.ListPartnersRequest
-	(*Partner)(nil),              // 26: sketchmix.v1.Partner
-	(*ListPartnersResponse)(nil), // 27: sketchmix.v1.ListPartnersResponse
-	(*LeaveRequest)(nil),         // 28: sketchmix.v1.LeaveRequest
-	(*LeaveResponse)(nil),        // 29: sketchmix.v1.LeaveResponse
-	(*Refusal)(nil),              // 30: sketchmix.v1.Refusal
-	(*MixSpec)(nil),              // 31: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),            // 32: sketchmix.v1.MixStatus
-	(*Version)(nil),              // 33: sketchmix.v1.Version
-	(*Checkpoint)(nil),           // 34: sketchmix.v1.Checkpoint
-	(*Model)(nil),                // 35: sketchmix.v1.Model
-	(*MixRequest)(nil),           // 36: sketchmix.v1.MixRequest
-	(*Mix)(nil),                  // 37: sketchmix.v1.Mix
-	(*Sharing)(nil),              // 38: sketchmix.v1.Sharing
+	(*GetSharingRequest)(nil),    // 23: sketchmix.v1.GetSharingRequest
+	(*GetSharingResponse)(nil),   // 24: sketchmix.v1.GetSharingResponse
+	(*SetSharingRequest)(nil),    // 25: sketchmix.v1.SetSharingRequest
+	(*SetSharingResponse)(nil),   // 26: sketchmix.v1.SetSharingResponse
+	(*ListPartnersRequest)(nil),  // 27: sketchmix.v1.ListPartnersRequest
+	(*Partner)(nil),              // 28: sketchmix.v1.Partner
+	(*ListPartnersResponse)(nil), // 29: sketchmix.v1.ListPartnersResponse
+	(*LeaveRequest)(nil),         // 30: sketchmix.v1.LeaveRequest
+	(*LeaveResponse)(nil),        // 31: sketchmix.v1.LeaveResponse
+	(*Refusal)(nil),              // 32: sketchmix.v1.Refusal
+	(*MixSpec)(nil),              // 33: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),            // 34: sketchmix.v1.MixStatus
+	(*Version)(nil),              // 35: sketchmix.v1.Version
+	(*Checkpoint)(nil),           // 36: sketchmix.v1.Checkpoint
+	(*Model)(nil),                // 37: sketchmix.v1.Model
+	(*MixRequest)(nil),           // 38: sketchmix.v1.MixRequest
+	(*Mix)(nil),                  // 39: sketchmix.v1.Mix
+	(*Sharing)(nil),              // 40: sketchmix.v1.Sharing
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -1812,56 +1921,59 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	3,  // 4: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	7,  // 5: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
 	8,  // 6: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
-	30, // 7: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
-	31, // 8: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
-	32, // 9: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
-	33, // 10: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
+	32, // 7: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
+	33, // 8: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
+	34, // 9: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
+	35, // 10: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
 	10, // 11: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
 	3,  // 12: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
-	30, // 13: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
+	32, // 13: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
 	2,  // 14: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
-	34, // 15: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
-	33, // 16: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
-	35, // 17: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
-	36, // 18: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
-	37, // 19: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
-	37, // 20: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
-	38, // 21: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	26, // 22: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
-	38, // 23: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
-	0,  // 24: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
-	9,  // 25: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
-	12, // 26: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
-	14, // 27: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
-	16, // 28: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
-	17, // 29: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
-	19, // 30: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	17, // 31: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
-	21, // 32: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
-	17, // 33: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
-	22, // 34: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
-	23, // 35: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	25, // 36: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	28, // 37: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	6,  // 38: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	11, // 39: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	13, // 40: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	15, // 41: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	18, // 42: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	18, // 43: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	20, // 44: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	18, // 45: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	18, // 46: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	18, // 47: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	18, // 48: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	24, // 49: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	27, // 50: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	29, // 51: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	38, // [38:52] is the sub-list for method output_type
-	24, // [24:38] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	36, // 15: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
+	35, // 16: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
+	37, // 17: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
+	38, // 18: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	39, // 19: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
+	39, // 20: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
+	40, // 21: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
+	40, // 22: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	28, // 23: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
+	40, // 24: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
+	0,  // 25: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
+	9,  // 26: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
+	12, // 27: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
+	14, // 28: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
+	16, // 29: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
+	17, // 30: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
+	19, // 31: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	17, // 32: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
+	21, // 33: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
+	17, // 34: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
+	22, // 35: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
+	23, // 36: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
+	25, // 37: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	27, // 38: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	30, // 39: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	6,  // 40: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	11, // 41: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	13, // 42: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	15, // 43: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	18, // 44: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	18, // 45: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	20, // 46: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	18, // 47: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	18, // 48: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	18, // 49: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	18, // 50: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	24, // 51: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	26, // 52: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	29, // 53: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	31, // 54: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	40, // [40:55] is the sub-list for method output_type
+	25, // [25:40] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_coordinator_proto_init() }
@@ -1874,13 +1986,14 @@ func file_api_v1_coordinator_proto_init() {
 	file_api_v1_refusal_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_coordinator_proto_rawDesc), len(file_api_v1_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -98,8 +98,10 @@ type Studio struct {
 	// Queued compute and uplink work, as the agent last reported it.
 	BacklogMs          uint32 `protobuf:"varint,7,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	AcceptedDeltaBytes uint64 `protobuf:"varint,8,opt,name=accepted_delta_bytes,json=acceptedDeltaBytes,proto3" json:"accepted_delta_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Increases whenever sharing is set.
+	SharingRevision uint64 `protobuf:"varint,9,opt,name=sharing_revision,json=sharingRevision,proto3" json:"sharing_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Studio) Reset() {
@@ -184,6 +186,13 @@ func (x *Studio) GetBacklogMs() uint32 {
 func (x *Studio) GetAcceptedDeltaBytes() uint64 {
 	if x != nil {
 		return x.AcceptedDeltaBytes
+	}
+	return 0
+}
+
+func (x *Studio) GetSharingRevision() uint64 {
+	if x != nil {
+		return x.SharingRevision
 	}
 	return 0
 }
@@ -294,7 +303,7 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\aSharing\x12+\n" +
 	"\x12is_shared_with_all\x18\x01 \x01(\bR\x0fisSharedWithAll\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12+\n" +
-	"\x11requires_approval\x18\x03 \x01(\bR\x10requiresApproval\"\x9e\x02\n" +
+	"\x11requires_approval\x18\x03 \x01(\bR\x10requiresApproval\"\xc9\x02\n" +
 	"\x06Studio\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +
@@ -306,7 +315,8 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"is_stalled\x18\x06 \x01(\bR\tisStalled\x12\x1d\n" +
 	"\n" +
 	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x120\n" +
-	"\x14accepted_delta_bytes\x18\b \x01(\x04R\x12acceptedDeltaBytes\"\xe5\x02\n" +
+	"\x14accepted_delta_bytes\x18\b \x01(\x04R\x12acceptedDeltaBytes\x12)\n" +
+	"\x10sharing_revision\x18\t \x01(\x04R\x0fsharingRevision\"\xe5\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12offline_timeout_ms\x18\x01 \x01(\x04R\x10offlineTimeoutMs\x12,\n" +
 	"\x12absence_timeout_ms\x18\x02 \x01(\x04R\x10absenceTimeoutMs\x121\n" +

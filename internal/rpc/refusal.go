@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
@@ -29,24 +30,31 @@ func EncodeRefusal(refusal *apiv1.Refusal) *connect.Error {
 	if !isMapped {
 		code = connect.CodeFailedPrecondition
 	}
-	encoded := connect.NewError(code, refusal)
-	if detail, err := connect.NewErrorDetail(refusal); err == nil {
+	return AddDetail(connect.NewError(code, refusal), refusal)
+}
+
+// DecodeRefusal returns the refusal that a Connect error carries, or nil.
+func DecodeRefusal(err error) *apiv1.Refusal { return FindDetail[*apiv1.Refusal](err) }
+
+// AddDetail attaches message to encoded, and returns encoded.
+func AddDetail(encoded *connect.Error, message proto.Message) *connect.Error {
+	if detail, err := connect.NewErrorDetail(message); err == nil {
 		encoded.AddDetail(detail)
 	}
 	return encoded
 }
 
-// DecodeRefusal returns the refusal that a Connect error carries, or nil.
-func DecodeRefusal(err error) *apiv1.Refusal {
+// FindDetail returns the first detail of a Connect error that has the type Message, or nil.
+func FindDetail[Message proto.Message](err error) (absent Message) {
 	encoded, isConnectError := errors.AsType[*connect.Error](err)
 	if !isConnectError {
-		return nil
+		return absent
 	}
 	for _, detail := range encoded.Details() {
 		value, _ := detail.Value()
-		if refusal, isRefusal := value.(*apiv1.Refusal); isRefusal {
-			return refusal
+		if message, isMatch := value.(Message); isMatch {
+			return message
 		}
 	}
-	return nil
+	return absent
 }

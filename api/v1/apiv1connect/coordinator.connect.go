@@ -66,6 +66,9 @@ const (
 	// CoordinatorServiceCompleteMixProcedure is the fully-qualified name of the CoordinatorService's
 	// CompleteMix RPC.
 	CoordinatorServiceCompleteMixProcedure = "/sketchmix.v1.CoordinatorService/CompleteMix"
+	// CoordinatorServiceGetSharingProcedure is the fully-qualified name of the CoordinatorService's
+	// GetSharing RPC.
+	CoordinatorServiceGetSharingProcedure = "/sketchmix.v1.CoordinatorService/GetSharing"
 	// CoordinatorServiceSetSharingProcedure is the fully-qualified name of the CoordinatorService's
 	// SetSharing RPC.
 	CoordinatorServiceSetSharingProcedure = "/sketchmix.v1.CoordinatorService/SetSharing"
@@ -97,10 +100,12 @@ type CoordinatorServiceClient interface {
 	ApproveMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
 	// CompleteMix reports that the requester has durably stored a generator trained against the final version.
 	CompleteMix(context.Context, *connect.Request[v1.CompleteMixRequest]) (*connect.Response[v1.MixResponse], error)
+	GetSharing(context.Context, *connect.Request[v1.GetSharingRequest]) (*connect.Response[v1.GetSharingResponse], error)
 	// SetSharing replaces the caller's consent and drops it from every live mix that the new consent forbids.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
-	// Leave removes the caller from the consortium and deletes its rows.
+	// Leave removes the caller from the consortium and deletes its rows. Every later call with that key is unauthenticated,
+	// with the LeaveResponse as the error detail.
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 }
 
@@ -181,6 +186,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("CompleteMix")),
 			connect.WithClientOptions(opts...),
 		),
+		getSharing: connect.NewClient[v1.GetSharingRequest, v1.GetSharingResponse](
+			httpClient,
+			baseURL+CoordinatorServiceGetSharingProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("GetSharing")),
+			connect.WithClientOptions(opts...),
+		),
 		setSharing: connect.NewClient[v1.SetSharingRequest, v1.SetSharingResponse](
 			httpClient,
 			baseURL+CoordinatorServiceSetSharingProcedure,
@@ -215,6 +226,7 @@ type coordinatorServiceClient struct {
 	dropMembers  *connect.Client[v1.DropMembersRequest, v1.MixResponse]
 	approveMix   *connect.Client[v1.MixReference, v1.MixResponse]
 	completeMix  *connect.Client[v1.CompleteMixRequest, v1.MixResponse]
+	getSharing   *connect.Client[v1.GetSharingRequest, v1.GetSharingResponse]
 	setSharing   *connect.Client[v1.SetSharingRequest, v1.SetSharingResponse]
 	listPartners *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
 	leave        *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
@@ -275,6 +287,11 @@ func (c *coordinatorServiceClient) CompleteMix(ctx context.Context, req *connect
 	return c.completeMix.CallUnary(ctx, req)
 }
 
+// GetSharing calls sketchmix.v1.CoordinatorService.GetSharing.
+func (c *coordinatorServiceClient) GetSharing(ctx context.Context, req *connect.Request[v1.GetSharingRequest]) (*connect.Response[v1.GetSharingResponse], error) {
+	return c.getSharing.CallUnary(ctx, req)
+}
+
 // SetSharing calls sketchmix.v1.CoordinatorService.SetSharing.
 func (c *coordinatorServiceClient) SetSharing(ctx context.Context, req *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error) {
 	return c.setSharing.CallUnary(ctx, req)
@@ -310,10 +327,12 @@ type CoordinatorServiceHandler interface {
 	ApproveMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
 	// CompleteMix reports that the requester has durably stored a generator trained against the final version.
 	CompleteMix(context.Context, *connect.Request[v1.CompleteMixRequest]) (*connect.Response[v1.MixResponse], error)
+	GetSharing(context.Context, *connect.Request[v1.GetSharingRequest]) (*connect.Response[v1.GetSharingResponse], error)
 	// SetSharing replaces the caller's consent and drops it from every live mix that the new consent forbids.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
-	// Leave removes the caller from the consortium and deletes its rows.
+	// Leave removes the caller from the consortium and deletes its rows. Every later call with that key is unauthenticated,
+	// with the LeaveResponse as the error detail.
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 }
 
@@ -390,6 +409,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("CompleteMix")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceGetSharingHandler := connect.NewUnaryHandler(
+		CoordinatorServiceGetSharingProcedure,
+		svc.GetSharing,
+		connect.WithSchema(coordinatorServiceMethods.ByName("GetSharing")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceSetSharingHandler := connect.NewUnaryHandler(
 		CoordinatorServiceSetSharingProcedure,
 		svc.SetSharing,
@@ -432,6 +457,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceApproveMixHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCompleteMixProcedure:
 			coordinatorServiceCompleteMixHandler.ServeHTTP(w, r)
+		case CoordinatorServiceGetSharingProcedure:
+			coordinatorServiceGetSharingHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetSharingProcedure:
 			coordinatorServiceSetSharingHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListPartnersProcedure:
@@ -489,6 +516,10 @@ func (UnimplementedCoordinatorServiceHandler) ApproveMix(context.Context, *conne
 
 func (UnimplementedCoordinatorServiceHandler) CompleteMix(context.Context, *connect.Request[v1.CompleteMixRequest]) (*connect.Response[v1.MixResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CompleteMix is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) GetSharing(context.Context, *connect.Request[v1.GetSharingRequest]) (*connect.Response[v1.GetSharingResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.GetSharing is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error) {

@@ -105,7 +105,8 @@ func (d *directory) addStudio(id string) *studio {
 
 func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, changes state.Changes) error {
 	for _, id := range changes.RekeyedStudios {
-		d.addStudio(id).setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(id))
+		studio := d.addStudio(id)
+		studio.setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(machine, id, studio.getKey()))
 	}
 	for _, mix := range changes.Mixes {
 		previousVersion, err := d.updateMix(machine, mix)

@@ -15,6 +15,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
@@ -167,8 +169,10 @@ func (s *Server) findCaller(ctx context.Context, identity pki.Identity) (*studio
 	if studio := s.directory.getStudio(identity.Name); studio.hasKey(identity.KeyFingerprint) {
 		return studio, nil
 	}
-	if s.directory.loadCount.Load() != loadCount {
-		return nil, newReloadError()
-	}
-	return nil, newKeyError(identity.Name)
+	return nil, s.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
+		if s.directory.loadCount.Load() != loadCount {
+			return newReloadError()
+		}
+		return newKeyError(machine, identity.Name, identity.KeyFingerprint)
+	})
 }

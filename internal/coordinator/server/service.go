@@ -131,11 +131,19 @@ func (s *service) CompleteMix(ctx context.Context, request *connect.Request[apiv
 	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_CompleteMix{CompleteMix: request.Msg}})
 }
 
+func (s *service) GetSharing(ctx context.Context, _ *connect.Request[apiv1.GetSharingRequest]) (*connect.Response[apiv1.GetSharingResponse], error) {
+	return serveRead(ctx, s, func(machine *state.Machine, _ kv.Reader, caller string, response *apiv1.GetSharingResponse) error {
+		studio := machine.GetStudio(caller)
+		response.Sharing, response.Revision = studio.GetSharing(), studio.GetSharingRevision()
+		return nil
+	})
+}
+
 func (s *service) SetSharing(ctx context.Context, request *connect.Request[apiv1.SetSharingRequest]) (*connect.Response[apiv1.SetSharingResponse], error) {
 	if request.Msg.GetSharing() == nil {
 		return nil, s.encodeError(ctx, newInvalidRefusal("sharing is missing; send an empty one to share with no studio"))
 	}
-	if _, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_SetSharing{SetSharing: request.Msg.GetSharing()}}); err != nil {
+	if _, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_SetSharing{SetSharing: request.Msg}}); err != nil {
 		return nil, s.encodeError(ctx, err)
 	}
 	return connect.NewResponse(&apiv1.SetSharingResponse{}), nil

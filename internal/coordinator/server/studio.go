@@ -12,6 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 // Limits per studio and node.
@@ -67,7 +69,11 @@ func newStudio(id string) *studio {
 	}
 }
 
-func newKeyError(id string) error {
+// newKeyError rejects a key. For a removed studio, it carries the answer to a Leave whose response may have been lost.
+func newKeyError(machine *state.Machine, id string, fingerprint []byte) error {
+	if removal := machine.FindRemoval(id, fingerprint); removal != nil {
+		return rpc.AddDetail(connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("studio %q has left the consortium or was removed from it", id)), removal)
+	}
 	return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the key of studio %q is not enrolled, or was revoked or replaced", id))
 }
 
@@ -87,13 +93,14 @@ func (s *studio) setKey(fingerprint []byte, cause error) {
 	}
 }
 
-func (s *studio) hasKey(fingerprint []byte) bool {
-	if s == nil {
-		return false
-	}
+func (s *studio) getKey() []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return bytes.Equal(s.keyFingerprint, fingerprint)
+	return s.keyFingerprint
+}
+
+func (s *studio) hasKey(fingerprint []byte) bool {
+	return s != nil && bytes.Equal(s.getKey(), fingerprint)
 }
 
 // addCall checks the key again under the mutex, so that setKey cannot miss the call.

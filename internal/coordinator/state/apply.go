@@ -108,7 +108,7 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 	case *statepb.Command_Skip:
 		return t.grantSkip(caller, operation.Skip)
 	case *statepb.Command_SetSharing:
-		return t.setSharing(caller, operation.SetSharing)
+		return t.replaceSharing(caller, operation.SetSharing)
 	case *statepb.Command_CreateMix:
 		return t.createMix(caller, operation.CreateMix, result)
 	case *statepb.Command_CancelMix:

@@ -114,7 +114,7 @@ func newDrop(studio string, mix uint64, dropped ...string) *statepb.Command {
 }
 
 func newSetSharing(studio string, sharing *apiv1.Sharing) *statepb.Command {
-	return &statepb.Command{Studio: studio, Operation: &statepb.Command_SetSharing{SetSharing: sharing}}
+	return &statepb.Command{Studio: studio, Operation: &statepb.Command_SetSharing{SetSharing: &apiv1.SetSharingRequest{Sharing: sharing}}}
 }
 
 func newRemove(studio string) *statepb.Command {

@@ -91,8 +91,17 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 	}
 	invited.Invitation, invited.RedeemedFingerprint = nil, enrollment.InvitationFingerprint
 	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = enrollment.KeyFingerprint, false
+	invited.RemovedKeyFingerprint, invited.StyleHolders = nil, nil
 	t.rekeyedStudios = append(t.rekeyedStudios, studioID)
 	return nil
+}
+
+func (t *transaction) replaceSharing(owner *studio, request *apiv1.SetSharingRequest) error {
+	if revision := owner.Studio.SharingRevision; request.BaseRevision != nil && *request.BaseRevision != revision {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"base_revision is %d, and the consent of studio %q has revision %d; read it again", *request.BaseRevision, owner.Studio.Id, revision)
+	}
+	return t.setSharing(owner, request.Sharing)
 }
 
 // setSharing also drops the studio from the live mixes that the new consent forbids. Its own mixes are exempt.
@@ -107,6 +116,7 @@ func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
 	}
 	sharing := &apiv1.Sharing{IsSharedWithAll: received.GetIsSharedWithAll(), Studios: received.GetStudios(), RequiresApproval: received.GetRequiresApproval()}
 	owner.Studio.Sharing = sharing
+	owner.Studio.SharingRevision++
 	t.markStudioDirty(owner)
 	for _, x := range sortMixes(owner.liveMixes) {
 		if index := x.Spec.FindMember(owner.Studio.Id); index > 0 && sharing.FindForbiddenStudio(owner.Studio.Id, x.Spec.Request.Cohort) != "" {
@@ -129,11 +139,14 @@ func (t *transaction) revokeStudio(studioID string) error {
 }
 
 func (t *transaction) removeStudio(studioID string, result *Result) error {
+	removed := t.studios[studioID]
+	if removed.isEnrolled() {
+		removed.RemovedKeyFingerprint = removed.Studio.KeyFingerprint
+	}
 	if err := t.revokeStudio(studioID); err != nil {
 		return err
 	}
-	removed := t.studios[studioID].Studio
-	removed.IsRemoved, removed.Sharing = true, nil
+	removed.Studio.IsRemoved, removed.Studio.Sharing = true, nil
 	prefix := getMembershipPrefix(studioID)
 	numbers, err := readLastNumbers(t.batch, prefix, prefix.getUpperBound(), math.MaxInt)
 	if err != nil {
@@ -154,6 +167,15 @@ func (t *transaction) removeStudio(studioID string, result *Result) error {
 		}
 		t.advanceMix(x)
 	}
-	result.StyleHolders = slices.Sorted(maps.Keys(styleHolders))
+	removed.StyleHolders = slices.Sorted(maps.Keys(styleHolders))
+	result.StyleHolders = removed.StyleHolders
+	return nil
+}
+
+// FindRemoval returns the result of the studio's removal if that revoked this key, and otherwise nil.
+func (m *Machine) FindRemoval(studioID string, keyFingerprint []byte) *apiv1.LeaveResponse {
+	if found := m.studios[studioID]; found != nil && len(keyFingerprint) > 0 && bytes.Equal(found.RemovedKeyFingerprint, keyFingerprint) {
+		return &apiv1.LeaveResponse{StyleHolders: found.StyleHolders}
+	}
 	return nil
 }

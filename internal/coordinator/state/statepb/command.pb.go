@@ -196,7 +196,7 @@ func (x *Command) GetCompleteMix() *v1.CompleteMixRequest {
 	return nil
 }
 
-func (x *Command) GetSetSharing() *v1.Sharing {
+func (x *Command) GetSetSharing() *v1.SetSharingRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_SetSharing); ok {
 			return x.SetSharing
@@ -318,7 +318,7 @@ type Command_CompleteMix struct {
 }
 
 type Command_SetSharing struct {
-	SetSharing *v1.Sharing `protobuf:"bytes,13,opt,name=set_sharing,json=setSharing,proto3,oneof"`
+	SetSharing *v1.SetSharingRequest `protobuf:"bytes,21,opt,name=set_sharing,json=setSharing,proto3,oneof"`
 }
 
 type Command_Invite struct {
@@ -865,7 +865,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xa4\t\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xb4\t\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x124\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1a.sketchmix.state.v1.UploadH\x00R\x06upload\x12+\n" +
@@ -882,8 +882,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	" \x01(\v2 .sketchmix.v1.DropMembersRequestH\x00R\vdropMembers\x12=\n" +
 	"\vapprove_mix\x18\v \x01(\v2\x1a.sketchmix.v1.MixReferenceH\x00R\n" +
 	"approveMix\x12E\n" +
-	"\fcomplete_mix\x18\f \x01(\v2 .sketchmix.v1.CompleteMixRequestH\x00R\vcompleteMix\x128\n" +
-	"\vset_sharing\x18\r \x01(\v2\x15.sketchmix.v1.SharingH\x00R\n" +
+	"\fcomplete_mix\x18\f \x01(\v2 .sketchmix.v1.CompleteMixRequestH\x00R\vcompleteMix\x12B\n" +
+	"\vset_sharing\x18\x15 \x01(\v2\x1f.sketchmix.v1.SetSharingRequestH\x00R\n" +
 	"setSharing\x124\n" +
 	"\x06invite\x18\x0e \x01(\v2\x1a.sketchmix.state.v1.InviteH\x00R\x06invite\x124\n" +
 	"\x06enroll\x18\x0f \x01(\v2\x1a.sketchmix.state.v1.EnrollH\x00R\x06enroll\x12G\n" +
@@ -893,7 +893,7 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x0fupdate_settings\x18\x13 \x01(\v2\x16.sketchmix.v1.SettingsH\x00R\x0eupdateSettings\x12A\n" +
 	"\vstart_epoch\x18\x14 \x01(\v2\x1e.sketchmix.state.v1.StartEpochH\x00R\n" +
 	"startEpochB\v\n" +
-	"\toperation\"m\n" +
+	"\toperationJ\x04\b\r\x10\x0e\"m\n" +
 	"\x06Upload\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.sketchmix.v1.DeltaHeaderR\x06header\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
@@ -955,10 +955,11 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*v1.MixReference)(nil),       // 13: sketchmix.v1.MixReference
 	(*v1.DropMembersRequest)(nil), // 14: sketchmix.v1.DropMembersRequest
 	(*v1.CompleteMixRequest)(nil), // 15: sketchmix.v1.CompleteMixRequest
-	(*v1.Sharing)(nil),            // 16: sketchmix.v1.Sharing
+	(*v1.SetSharingRequest)(nil),  // 16: sketchmix.v1.SetSharingRequest
 	(*v1.Model)(nil),              // 17: sketchmix.v1.Model
 	(*v1.Settings)(nil),           // 18: sketchmix.v1.Settings
 	(*v1.DeltaHeader)(nil),        // 19: sketchmix.v1.DeltaHeader
+	(*v1.Sharing)(nil),            // 20: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
@@ -972,7 +973,7 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	14, // 8: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
 	13, // 9: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
 	15, // 10: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
-	16, // 11: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.Sharing
+	16, // 11: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
 	5,  // 12: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
 	6,  // 13: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
 	7,  // 14: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
@@ -982,7 +983,7 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	9,  // 18: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
 	19, // 19: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	4,  // 20: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	16, // 21: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	20, // 21: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name

@@ -188,8 +188,11 @@ type StudioRecord struct {
 	LastHeardMs         uint64 `protobuf:"varint,4,opt,name=last_heard_ms,json=lastHeardMs,proto3" json:"last_heard_ms,omitempty"`
 	// Time of the last accepted delta or completed generator, on any mix.
 	LastProgressMs uint64 `protobuf:"varint,5,opt,name=last_progress_ms,json=lastProgressMs,proto3" json:"last_progress_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// While the studio is removed: the key that it had, and the answer to a repeated Leave with that key.
+	RemovedKeyFingerprint []byte   `protobuf:"bytes,6,opt,name=removed_key_fingerprint,json=removedKeyFingerprint,proto3" json:"removed_key_fingerprint,omitempty"`
+	StyleHolders          []string `protobuf:"bytes,7,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -255,6 +258,20 @@ func (x *StudioRecord) GetLastProgressMs() uint64 {
 		return x.LastProgressMs
 	}
 	return 0
+}
+
+func (x *StudioRecord) GetRemovedKeyFingerprint() []byte {
+	if x != nil {
+		return x.RemovedKeyFingerprint
+	}
+	return nil
+}
+
+func (x *StudioRecord) GetStyleHolders() []string {
+	if x != nil {
+		return x.StyleHolders
+	}
+	return nil
 }
 
 type MixRecord struct {
@@ -468,7 +485,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xf9\x01\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xd6\x02\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -476,7 +493,9 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"invitation\x121\n" +
 	"\x14redeemed_fingerprint\x18\x03 \x01(\fR\x13redeemedFingerprint\x12\"\n" +
 	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs\x12(\n" +
-	"\x10last_progress_ms\x18\x05 \x01(\x04R\x0elastProgressMs\"\xf9\x02\n" +
+	"\x10last_progress_ms\x18\x05 \x01(\x04R\x0elastProgressMs\x126\n" +
+	"\x17removed_key_fingerprint\x18\x06 \x01(\fR\x15removedKeyFingerprint\x12#\n" +
+	"\rstyle_holders\x18\a \x03(\tR\fstyleHolders\"\xf9\x02\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
