@@ -39,6 +39,7 @@ type Agent struct {
 	store       *store.Store
 	ledger      *ledger.Ledger
 	dial        client.DialFunc
+	linkBytes   client.ByteCounts
 	client      *client.Client
 	catalog     *catalog
 	dispatcher  *dispatcher
@@ -63,6 +64,7 @@ type Agent struct {
 	liveMixes map[uint64]*liveMix
 	watchers  map[*watcher]struct{}
 	consent   consent
+	deletions deletions
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized bool
 	sessionProblem               string
@@ -105,13 +107,10 @@ func (a *Agent) openComponents() (err error) {
 	if a.catalog, err = newCatalog(a.config); err != nil {
 		return err
 	}
-	if a.dial, err = client.NewDialer(a.config.ProxyURL); err != nil {
+	if a.dial, err = client.NewCountingDialer(a.config.ProxyURL, &a.linkBytes); err != nil {
 		return err
 	}
-	a.ledger = ledger.New(a.store, func() uint64 {
-		sentBytes, _ := a.client.GetByteCounts()
-		return sentBytes
-	})
+	a.ledger = ledger.New(a.store, a.linkBytes.Sent.Load)
 	a.client, err = client.New(client.Config{
 		Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Dial: a.dial, Logger: a.logger,
 		Observer: a.newLinkObserver(), OnAddressesChanged: a.storeAddresses,
@@ -122,6 +121,9 @@ func (a *Agent) openComponents() (err error) {
 	}
 	a.dispatcher = newDispatcher(a.config.SlotCount, a.client.SetBacklog)
 	if err := a.openExecutors(); err != nil {
+		return err
+	}
+	if err := a.loadDeletions(); err != nil {
 		return err
 	}
 	if err := a.loadLiveMixes(); err != nil {

@@ -6,6 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
@@ -13,7 +16,7 @@ import (
 )
 
 // pendingSharingFile exists in the identity directory while the coordinator may not have the owner's latest consent. The
-// agent sends its consent only then, so that an agent restored from an old backup cannot undo a withdrawal.
+// agent widens the coordinator's copy only then, so that an agent restored from an old backup cannot undo a withdrawal.
 const pendingSharingFile = "sharing-pending"
 
 // consent is the owner's decision, which the agent enforces whatever the coordinator asks.
@@ -57,6 +60,11 @@ func (a *Agent) applyConsent(next consent) {
 func (a *Agent) changeConsent(sharing *apiv1.Sharing) error {
 	a.consentMutex.Lock()
 	defer a.consentMutex.Unlock()
+	return a.storeConsent(sharing)
+}
+
+// storeConsent requires consentMutex.
+func (a *Agent) storeConsent(sharing *apiv1.Sharing) error {
 	if err := atomicfile.WriteFile(a.getPendingSharingPath(), nil); err != nil {
 		return err
 	}
@@ -67,8 +75,48 @@ func (a *Agent) changeConsent(sharing *apiv1.Sharing) error {
 	return nil
 }
 
-// pushConsent sends the consent until the coordinator has the latest one. Only runHistoryLoop calls it, so two consents
-// are never in flight together.
+// synchronizeConsent leaves the agent and the coordinator with one consent. Without a pending change, the two differ only
+// if one was restored from a backup. Either may be the outdated one, so both get what both allow.
+// Only runHistoryLoop calls it, so two consents are never in flight together.
+func (a *Agent) synchronizeConsent(ctx context.Context) error {
+	if held := a.getConsent(); !held.isPending {
+		remote, err := a.client.GetSharing(ctx)
+		if err == nil {
+			err = a.narrowConsent(held, remote.GetSharing())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return a.pushConsent(ctx)
+}
+
+func (a *Agent) narrowConsent(held consent, remote *apiv1.Sharing) error {
+	a.consentMutex.Lock()
+	defer a.consentMutex.Unlock()
+	if a.getConsent() != held || proto.Equal(held.sharing, remote) {
+		return nil
+	}
+	common := intersectSharing(held.sharing, remote)
+	a.logger.Warn("the agent and the coordinator had different consents, and now share only what both allowed; check `sketchmix studio status`",
+		"agent", held.sharing, "coordinator", remote)
+	return a.storeConsent(common)
+}
+
+func intersectSharing(first, second *apiv1.Sharing) *apiv1.Sharing {
+	common := &apiv1.Sharing{
+		IsSharedWithAll:  first.GetIsSharedWithAll() && second.GetIsSharedWithAll(),
+		RequiresApproval: first.GetRequiresApproval() || second.GetRequiresApproval(),
+	}
+	for _, studio := range slices.Concat(first.GetStudios(), second.GetStudios()) {
+		if first.IsSharedWith(studio) && second.IsSharedWith(studio) && !common.IsSharedWith(studio) {
+			common.Studios = append(common.Studios, studio)
+		}
+	}
+	return common
+}
+
+// pushConsent sends the consent until the coordinator has the latest one.
 func (a *Agent) pushConsent(ctx context.Context) error {
 	for sent := a.getConsent(); sent.isPending; sent = a.getConsent() {
 		if err := a.client.SetSharing(ctx, sent.sharing); err != nil {

@@ -114,15 +114,22 @@ func (a *Agent) serveLocalAPI() {
 	requests.Lock()
 }
 
+func (a *Agent) authenticateCaller(header http.Header) (*apiv1.Account, error) {
+	if caller := a.accounts.FindAccount(strings.TrimPrefix(header.Get("Authorization"), "Bearer ")); caller != nil {
+		return caller, nil
+	}
+	return nil, connect.NewError(connect.CodeUnauthenticated,
+		errors.New("the token belongs to no account; the studio's owner creates one with `sketchmix studio account add`"))
+}
+
 // requireAccount authenticates and authorizes a request before its body is read.
 func (a *Agent) requireAccount(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller := a.accounts.FindAccount(strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer "))
+		caller, err := a.authenticateCaller(request.Header)
 		switch {
-		case caller == nil:
-			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated,
-				errors.New("the token belongs to no account; the studio's owner creates one with `sketchmix studio account add`")))
+		case err != nil:
+			_ = errorWriter.Write(writer, request, err)
 		case !isOwner(caller) && !designerProcedures[request.URL.Path]:
 			_ = errorWriter.Write(writer, request, rpc.EncodeRefusal(newOwnerRefusal(caller, "do this")))
 		default:

@@ -91,9 +91,7 @@ func (a *Agent) saveRecord(record *storepb.MixRecord) error {
 		mix.record = record
 	}
 	defer a.notifyWatchers(spec)
-	if record.GetIsDeleted() {
-		return a.store.DeleteMix(record)
-	}
+	a.deletions.markIfDeleted(record)
 	return a.store.PutMix(record, a.isRequester(spec))
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -127,6 +128,10 @@ func TestGeneratorIsNotRetrainedWithoutDepartedMembersRow(t *testing.T) {
 	requester.createMix("coats", "b")
 	requester.requireFinalState("coats", stateComplete)
 	require.Equal(t, []string{"a"}, callAgent(member, member.api.Leave, &apiv1.LeaveRequest{}).GetStyleHolders())
+	require.Equal(t, []string{"a"}, callAgent(member, member.api.Leave, &apiv1.LeaveRequest{}).GetStyleHolders())
+	_, err := member.api.ListPartners(member.ctx, connect.NewRequest(&apiv1.ListPartnersRequest{}))
+	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+	require.ErrorContains(t, err, "has left the consortium")
 	requester.stopAgent()
 	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
 	requester.startAgent()

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -34,6 +35,10 @@ func callCoordinator[T any](ctx context.Context, call func(context.Context) (T, 
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
 	result, err := call(ctx)
+	if errors.Is(err, client.ErrNotAuthorized) {
+		// The error holds an unauthenticated status, which on the local API would blame the caller's token.
+		return result, connect.NewError(connect.CodeFailedPrecondition, errors.New(err.Error()))
+	}
 	if err != nil && apiv1.FindRefusal(err) == nil {
 		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf(
 			"the coordinator did not answer, so the request may or may not have taken effect; check `sketchmix studio status` and repeat it: %w", err))
@@ -84,7 +89,7 @@ func (s *agentService) GetStatus(ctx context.Context, _ *connect.Request[apiv1.G
 	for _, enabled := range s.listModels() {
 		status.Models = append(status.Models, enabled.GetManifest().GetName())
 	}
-	status.SentBytes, status.ReceivedBytes = s.client.GetByteCounts()
+	status.SentBytes, status.ReceivedBytes = s.linkBytes.Sent.Load(), s.linkBytes.Received.Load()
 	s.dispatcher.fillStatus(status)
 	status.PageUrls, status.PageCertificateFingerprint = append(slices.Clone(s.lan.urls), s.GetURL()), s.lan.fingerprint
 	s.mutex.Lock()
@@ -166,8 +171,7 @@ func (s *agentService) DeleteMix(ctx context.Context, request *connect.Request[a
 		if !record.GetMix().GetStatus().GetState().IsFinal() {
 			return apiv1.NewInvalidRequest("mix %q has not ended; cancel it first with `sketchmix mix cancel`", request.Msg.GetMix())
 		}
-		record.IsDeleted, record.Generator, record.Name = true, nil, ""
-		return nil
+		return s.addDeletion(number)
 	})
 	return buildResponse(&apiv1.EmptyResponse{}, errors.Join(err, s.store.Sync()))
 }

@@ -173,3 +173,18 @@ func TestPublishedTokenEndsWithTheAgent(t *testing.T) {
 		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 	}
 }
+
+func TestRemovedAccountLosesItsOpenStream(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	studio := studios[0]
+	startAgents(studio)
+	account := &apiv1.Account{Name: "ada"}
+	designer := agentclient.New(studio.agent.GetURL(), callAgent(studio, studio.api.AddAccount, account).GetToken())
+	stream, err := designer.WatchMixes(studio.ctx, connect.NewRequest(&apiv1.WatchMixesRequest{}))
+	require.NoError(t, err)
+	defer stream.Close()
+	callAgent(studio, studio.api.RemoveAccount, account)
+	studio.createMix("coats", "b")
+	require.False(t, stream.Receive())
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(stream.Err()))
+}

@@ -71,11 +71,11 @@ func (s sessionHandler) HandleDisconnect(error) {
 	s.isConnected = false
 }
 
-// runHistoryLoop runs after each connection. It sends a pending consent, and records the mixes that the session does not
+// runHistoryLoop runs after each connection. It synchronizes the consent, and records the mixes that the session does not
 // report: those that ended while the agent was away, or before its state directory was lost.
 func (a *Agent) runHistoryLoop(ctx context.Context) error {
 	for waitForTrigger(ctx, a.historyTrigger) == nil {
-		_, err := callWithRetry(ctx, func() (struct{}, error) { return struct{}{}, a.pushConsent(ctx) })
+		_, err := callWithRetry(ctx, func() (struct{}, error) { return struct{}{}, a.synchronizeConsent(ctx) })
 		if err == nil {
 			err = a.copyMixList(ctx)
 		}

@@ -16,6 +16,7 @@ const (
 	acknowledgementTimeout = 2 * time.Second
 	// ledgerFlushInterval bounds the overhead bytes that a crash removes from the ledger.
 	ledgerFlushInterval = 10 * time.Second
+	ledgerPruneInterval = 24 * time.Hour
 )
 
 // openUpload is an UploadDelta call that may still be in progress.
@@ -97,9 +98,13 @@ func (m *liveMix) uploadDelta(ctx context.Context, header *apiv1.DeltaHeader, pa
 }
 
 func (a *Agent) runLedgerLoop(ctx context.Context) error {
-	for sleepFor(ctx, ledgerFlushInterval) == nil {
-		if err := a.checkStoreError(a.ledger.Flush(time.Now())); err != nil {
-			return err
+	for step := time.Duration(0); sleepFor(ctx, ledgerFlushInterval) == nil; step += ledgerFlushInterval {
+		err := a.ledger.Flush(time.Now())
+		if err == nil && step%ledgerPruneInterval == 0 {
+			err = a.ledger.PruneEntries(time.Now())
+		}
+		if err != nil {
+			return a.checkStoreError(err)
 		}
 	}
 	return nil

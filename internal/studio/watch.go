@@ -56,7 +56,9 @@ func (s *agentService) WatchMixes(ctx context.Context, request *connect.Request[
 				return err
 			}
 		}
-		err = waitForTrigger(ctx, watch.trigger)
+		if err = waitForTrigger(ctx, watch.trigger); err == nil {
+			_, err = s.authenticateCaller(request.Header()) // The account may have been removed.
+		}
 		s.mutex.Lock()
 		numbers = slices.Sorted(maps.Keys(watch.changed))
 		clear(watch.changed)

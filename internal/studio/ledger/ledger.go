@@ -2,7 +2,7 @@
 //
 // Each complete transmission of a delta has its own entry. The entry of the first is written before the delta is sent, so
 // that a crash cannot hide it. All other bytes (TLS, framing, heartbeats, requests and interrupted transmissions) are
-// summed in one overhead entry per hour. The entries therefore add up to the connection's byte counter.
+// summed in one overhead entry per hour. The entries therefore add up to the byte counter of the agent's sockets.
 package ledger
 
 import (
@@ -18,7 +18,12 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
-const overheadPeriod = time.Hour
+const (
+	overheadPeriod = time.Hour
+	// retentionPeriod is that of the coordinator's receipts. minRetainedCount limits what a wrong clock can delete.
+	retentionPeriod  = 730 * 24 * time.Hour
+	minRetainedCount = 100_000
+)
 
 type roundKey struct {
 	mix   uint64
@@ -46,7 +51,7 @@ type Ledger struct {
 	lastID, overheadID uint64
 }
 
-// New returns a ledger of the connection whose total getSentBytes returns.
+// New returns a ledger of the link whose total getSentBytes returns.
 func New(records *store.Store, getSentBytes func() uint64) *Ledger {
 	return &Ledger{store: records, getSentBytes: getSentBytes, uploads: map[roundKey]*Upload{}, lastID: rand.Uint64() >> 1}
 }
@@ -93,6 +98,11 @@ func (l *Ledger) EndUpload(upload *Upload) error {
 		return nil
 	}
 	return l.store.DeleteLedgerEntry(upload.entry, upload.id)
+}
+
+// PruneEntries deletes the entries whose retention period has passed.
+func (l *Ledger) PruneEntries(now time.Time) error {
+	return l.store.PruneLedger(now.Add(-retentionPeriod).UnixMilli(), minRetainedCount)
 }
 
 // Flush adds the bytes that no entry covers to the current overhead entry, and makes the ledger durable.

@@ -1,6 +1,10 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -8,12 +12,37 @@ import (
 
 // PutLedgerEntry stores entry under its time and id, replacing any entry with both.
 func (s *Store) PutLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
-	return putMessage(s.database, makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), entry)
+	return s.putMessage(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), entry)
 }
 
 // DeleteLedgerEntry removes the entry that PutLedgerEntry stored with the same arguments.
 func (s *Store) DeleteLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
-	return s.database.Delete(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), pebble.NoSync)
+	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		return batch.Delete(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), nil)
+	})
+}
+
+// PruneLedger deletes the entries before beforeUnixMs, except those among the newest keptCount.
+func (s *Store) PruneLedger(beforeUnixMs int64, keptCount int) error {
+	keys, cutoff := makePrefixRange(prefixLedger), makeKey(prefixLedger, uint64(max(0, beforeUnixMs)))
+	hasExpired := false
+	err := visitRange(s.database, keys, func(key, _ []byte) error {
+		hasExpired = bytes.Compare(key, cutoff) < 0
+		return ErrStop
+	})
+	if err != nil || !hasExpired {
+		return err
+	}
+	keys.isReversed = true
+	return visitRange(s.database, keys, func(key, _ []byte) error {
+		if keptCount--; keptCount >= 0 || bytes.Compare(key, cutoff) >= 0 {
+			return nil
+		}
+		err := s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+			return batch.DeleteRange(keys.lower, slices.Concat(key, []byte{0}), nil)
+		})
+		return cmp.Or(err, ErrStop)
+	})
 }
 
 // VisitLedger visits the entries from sinceUnixMs on, oldest first.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -18,27 +19,24 @@ func (s *Store) GetMix(mix uint64) (*storepb.MixRecord, error) {
 // FindMix returns the number of the mix that this studio requested with id, or 0.
 func (s *Store) FindMix(id string) (uint64, error) { return s.getNumber(makeTextKey(prefixID, id)) }
 
-// PutMix stores record. isRequester indexes it by ID. If the mix has ended, its delta and versions are deleted.
+// PutMix stores record. isRequester indexes it by ID. If the mix has ended, its delta and versions are deleted,
+// and if record marks it as deleted, so is its generator.
 func (s *Store) PutMix(record *storepb.MixRecord, isRequester bool) error {
 	spec := record.GetMix().GetSpec()
 	mix := spec.GetNumber()
-	return s.commitBatch(func(batch *pebble.Batch) error {
-		err := putMessage(batch, makeKey(prefixMix, mix), record)
+	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		encoded, err := proto.Marshal(record)
+		err = errors.Join(err, batch.Set(makeKey(prefixMix, mix), encoded, nil))
 		if isRequester {
 			err = errors.Join(err, batch.Set(makeTextKey(prefixID, spec.GetRequest().GetId()), binary.AppendUvarint(nil, mix), nil))
+		}
+		if record.GetIsDeleted() {
+			err = errors.Join(err, batch.Delete(makeKey(prefixGenerator, mix), nil))
 		}
 		if !record.GetMix().GetStatus().GetState().IsFinal() {
 			return errors.Join(err, batch.Set(makeKey(prefixLive, mix), nil, nil))
 		}
 		return errors.Join(err, batch.Delete(makeKey(prefixLive, mix), nil), batch.Delete(makeKey(prefixDelta, mix), nil), s.deleteVersions(batch, mix))
-	})
-}
-
-// DeleteMix replaces the mix's record with record, which marks it as deleted, and deletes its generator.
-func (s *Store) DeleteMix(record *storepb.MixRecord) error {
-	mix := record.GetMix().GetSpec().GetNumber()
-	return s.commitBatch(func(batch *pebble.Batch) error {
-		return errors.Join(putMessage(batch, makeKey(prefixMix, mix), record), batch.Delete(makeKey(prefixGenerator, mix), nil))
 	})
 }
 
@@ -68,7 +66,7 @@ func (s *Store) PutListCursor(mix uint64) error { return s.putNumber([]byte{pref
 
 // PutVersion stores the version or checkpoint that took a live mix to version.
 func (s *Store) PutVersion(mix uint64, version uint32, link *apiv1.GetVersionsResponse) error {
-	return putMessage(s.database, makeKey(prefixVersion, mix, uint64(version)), link)
+	return s.putMessage(makeKey(prefixVersion, mix, uint64(version)), link)
 }
 
 // VisitVersions visits the stored versions and checkpoints of a live mix in ascending order.
@@ -83,7 +81,7 @@ func (s *Store) GetDelta(mix uint64) (*storepb.Delta, error) {
 
 // PutDelta replaces the latest delta of a live mix.
 func (s *Store) PutDelta(mix uint64, delta *storepb.Delta) error {
-	return putMessage(s.database, makeKey(prefixDelta, mix), delta)
+	return s.putMessage(makeKey(prefixDelta, mix), delta)
 }
 
 // GetGenerator returns the generator of a mix.
@@ -93,7 +91,7 @@ func (s *Store) GetGenerator(mix uint64) (*storepb.Generator, error) {
 
 // PutGenerator stores the generator of a mix.
 func (s *Store) PutGenerator(mix uint64, generator *storepb.Generator) error {
-	return putMessage(s.database, makeKey(prefixGenerator, mix), generator)
+	return s.putMessage(makeKey(prefixGenerator, mix), generator)
 }
 
 func makeVersionRange(mix uint64) keyRange {
@@ -103,13 +101,4 @@ func makeVersionRange(mix uint64) keyRange {
 // deleteVersions uses point deletions, because each range deletion slows every read until the memtable is flushed.
 func (s *Store) deleteVersions(batch *pebble.Batch, mix uint64) error {
 	return visitRange(s.database, makeVersionRange(mix), func(key, _ []byte) error { return batch.Delete(key, nil) })
-}
-
-func (s *Store) commitBatch(fill func(*pebble.Batch) error) error {
-	batch := s.database.NewBatch()
-	err := fill(batch)
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	return errors.Join(err, batch.Close())
 }

@@ -13,7 +13,7 @@
 //	l mix                present while the mix is live
 //	v mix version        apiv1.GetVersionsResponse, while the mix is live
 //	d mix                storepb.Delta, while the mix is live
-//	g mix                storepb.Generator; removed only by DeleteMix
+//	g mix                storepb.Generator; removed only when a designer deletes the mix
 //	b model              pretrained base generator
 //	w model 0x00 studio  warm start of a style
 //	e time sequence      apiv1.LedgerEntry
@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,6 +56,7 @@ const (
 type Store struct {
 	database *pebble.DB
 	owner    string
+	logger   pebbleLogger
 }
 
 // GetDirectory returns the store's directory in a studio's home.
@@ -63,14 +65,26 @@ func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirecto
 // Open opens or creates the store in directory, and locks it against other processes. owner identifies the studio and
 // its cluster. Mix numbers are unique only within a cluster, so a store of another owner is refused.
 func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {
-	database, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: pebbleLogger{logger}})
+	databaseLogger := pebbleLogger{logger.With("directory", directory)}
+	database, err := pebble.Open(directory, &pebble.Options{
+		FS: vfs.OnDiskFull(fileSystem, func() {
+			databaseLogger.Fatalf("the disk of the state directory is full; free some space and start the agent again")
+		}),
+		// The default format takes damage to synced writes for the end of the log, and drops all later ones.
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		Logger:             databaseLogger,
+		// The default is fatal. The read that found the corruption returns an error, and the other records stay readable.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			databaseLogger.Errorf("%s is corrupt; move the state directory away, and then restore a backup or start the agent, which rebuilds it", info.Path)
+		}},
+	})
 	if pebble.IsCorruptionError(err) {
 		return nil, fmt.Errorf("the state directory %s is corrupt; move it away, and then restore a backup or start the agent, which rebuilds it: %w", directory, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the state directory %s (is another agent running with the same --home?): %w", directory, err)
 	}
-	store := &Store{database: database, owner: owner}
+	store := &Store{database: database, owner: owner, logger: databaseLogger}
 	if err := store.checkHeader(); err != nil {
 		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
 	}
@@ -83,7 +97,8 @@ func (s *Store) checkHeader() error {
 		return err
 	}
 	if version == 0 {
-		return errors.Join(s.put([]byte{prefixOwner}, []byte(s.owner)), s.putNumber([]byte{prefixFormat}, FormatVersion), s.Sync())
+		// Flush also replaces the first log file, which Pebble creates before it raises the format.
+		return errors.Join(s.put([]byte{prefixOwner}, []byte(s.owner)), s.putNumber([]byte{prefixFormat}, FormatVersion), s.database.Flush())
 	}
 	if version > FormatVersion {
 		return fmt.Errorf("format version %d is newer than %d; install a newer sketchmix", version, FormatVersion)
@@ -96,7 +111,9 @@ func (s *Store) checkHeader() error {
 }
 
 // Sync makes all earlier writes durable.
-func (s *Store) Sync() error { return s.database.LogData(nil, pebble.Sync) }
+func (s *Store) Sync() error {
+	return s.commitBatch(pebble.Sync, func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })
+}
 
 // Close syncs and closes the store.
 func (s *Store) Close() error { return errors.Join(s.Sync(), s.database.Close()) }
@@ -156,7 +173,24 @@ func (s *Store) get(key []byte) ([]byte, error) {
 	return append([]byte{}, value...), closer.Close()
 }
 
-func (s *Store) put(key, value []byte) error { return s.database.Set(key, value, pebble.NoSync) }
+// commitBatch is the only path of a write. Pebble panics, with its locks held, once its log has failed.
+func (s *Store) commitBatch(options *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.logger.Fatalf("cannot write to the state directory: %v", cause)
+		}
+	}()
+	batch := s.database.NewBatch()
+	err := fill(batch)
+	if err == nil {
+		err = batch.Commit(options)
+	}
+	return errors.Join(err, batch.Close())
+}
+
+func (s *Store) put(key, value []byte) error {
+	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return batch.Set(key, value, nil) })
+}
 
 // getNumber returns 0 for a key that does not exist.
 func (s *Store) getNumber(key []byte) (uint64, error) {
@@ -184,12 +218,12 @@ func getMessage[T any, P messagePointer[T]](store *Store, key []byte) (P, error)
 	return message, proto.Unmarshal(value, message)
 }
 
-func putMessage(writer pebble.Writer, key []byte, message proto.Message) error {
+func (s *Store) putMessage(key []byte, message proto.Message) error {
 	value, err := proto.Marshal(message)
 	if err != nil {
 		return err
 	}
-	return writer.Set(key, value, pebble.NoSync)
+	return s.put(key, value)
 }
 
 // ErrStop is what a visitor returns to end an iteration without an error.
@@ -244,8 +278,9 @@ func (p pebbleLogger) Errorf(format string, arguments ...any) {
 	p.logger.Error(fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return: Pebble calls it when its log cannot be written.
+// Fatalf ends the process, because Pebble cannot continue. After a panic, which an HTTP handler's server recovers from,
+// every later write would block.
 func (p pebbleLogger) Fatalf(format string, arguments ...any) {
 	p.Errorf(format, arguments...)
-	panic(fmt.Sprintf(format, arguments...))
+	os.Exit(1)
 }

@@ -1,0 +1,75 @@
+package studio
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+const deletionsFormatVersion = 1
+
+// deletions lists the mixes that designers have deleted. It is a file in the identity directory, because a state directory
+// that is lost or rolled back is rebuilt from the coordinator, which still lists them.
+type deletions struct {
+	FormatVersion int `json:"format_version"`
+	// Mixes is in ascending order.
+	Mixes []uint64 `json:"mixes"`
+}
+
+func (a *Agent) getDeletionsPath() string {
+	return filepath.Join(pki.GetIdentityDirectory(a.config.Home), "deleted-mixes.json")
+}
+
+// loadDeletions also repeats the deletions that the store has lost.
+func (a *Agent) loadDeletions() error {
+	encoded, err := os.ReadFile(a.getDeletionsPath())
+	if err == nil {
+		err = json.Unmarshal(encoded, &a.deletions)
+	}
+	if a.deletions.FormatVersion > deletionsFormatVersion {
+		err = fmt.Errorf("format_version %d is newer than %d; install a newer sketchmix", a.deletions.FormatVersion, deletionsFormatVersion)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", a.getDeletionsPath(), err)
+	}
+	for _, number := range a.deletions.Mixes {
+		record, err := a.store.GetMix(number)
+		if err == nil && record != nil && !record.GetIsDeleted() {
+			err = a.saveRecord(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addDeletion makes saveRecord delete the mix. The caller holds the mutex.
+func (a *Agent) addDeletion(number uint64) error {
+	index, _ := slices.BinarySearch(a.deletions.Mixes, number)
+	next := deletions{FormatVersion: deletionsFormatVersion, Mixes: slices.Insert(slices.Clone(a.deletions.Mixes), index, number)}
+	encoded, err := json.Marshal(next)
+	if err == nil {
+		err = atomicfile.WriteFile(a.getDeletionsPath(), encoded)
+	}
+	if err == nil {
+		a.deletions = next
+	}
+	return err
+}
+
+// markIfDeleted waits for the final state, because a rolled-back store can hold a deleted mix as a live one.
+func (d deletions) markIfDeleted(record *storepb.MixRecord) {
+	mix := record.GetMix()
+	if _, isDeleted := slices.BinarySearch(d.Mixes, mix.GetSpec().GetNumber()); isDeleted && mix.GetStatus().GetState().IsFinal() {
+		record.IsDeleted, record.Generator, record.Name = true, nil, ""
+	}
+}

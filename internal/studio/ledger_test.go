@@ -1,0 +1,87 @@
+package studio
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+)
+
+// countingProxy is a CONNECT proxy that counts every byte that its clients send.
+type countingProxy struct {
+	net.Listener
+	receivedBytes atomic.Uint64
+	tunnels       sync.WaitGroup
+}
+
+type countedConn struct {
+	net.Conn
+	proxy *countingProxy
+}
+
+func (p *countingProxy) Accept() (net.Conn, error) {
+	conn, err := p.Listener.Accept()
+	return countedConn{conn, p}, err
+}
+
+func (c countedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.proxy.receivedBytes.Add(uint64(count))
+	return count, err
+}
+
+func (p *countingProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	p.tunnels.Add(1)
+	defer p.tunnels.Done()
+	node, err := new(net.Dialer).DialContext(request.Context(), "tcp", request.Host)
+	if err != nil {
+		return
+	}
+	defer node.Close()
+	conn, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
+	go func() { _, _ = io.Copy(conn, node) }()
+	_, _ = io.Copy(node, conn)
+	_, _ = io.Copy(io.Discard, conn)
+}
+
+func TestLedgerEqualsTheBytesThatAProxyReceives(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, proxy := studios[0], new(countingProxy)
+	server := httptest.NewUnstartedServer(proxy)
+	proxy.Listener, server.Listener = server.Listener, proxy
+	server.Start()
+	defer server.Close()
+	requester.config.ProxyURL = server.URL
+	startAgents(studios...)
+	require.NoError(t, admin.RenewStudioCertificate(requester.ctx, requester.agent.credentials, requester.agent.dial))
+	requester.createMix("coats", "b")
+	requester.requireFinalState("coats", stateComplete)
+	requester.stopAgent()
+	proxy.tunnels.Wait()
+
+	records, err := store.Open(vfs.Default, store.GetDirectory(requester.config.Home), requester.agent.store.GetOwner(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer records.Close()
+	var totalBytes uint64
+	require.NoError(t, records.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
+		totalBytes += entry.GetSizeBytes()
+		return nil
+	}))
+	require.EqualValues(t, int(proxy.receivedBytes.Load()), int(totalBytes))
+}

@@ -1,0 +1,112 @@
+package studio
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// backUpCluster returns a function that replaces the cluster's only node by one with the current state.
+func backUpCluster(t *testing.T, cluster *coordinatortest.Cluster) (restore func()) {
+	path := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, cluster.Admin.WriteBackup(coordinatortest.NewContext(t), path))
+	return func() {
+		cluster.StopNode("node-1")
+		restored := cluster.Nodes[0]
+		restored.Name = "restored"
+		require.NoError(t, admin.RestoreCluster(cluster.GetHome(admin.AdminHomeName), path, cluster.Directory, []pki.Node{restored}))
+		cluster.StartNode(restored.Name)
+	}
+}
+
+func (s *testStudio) setSharing(sharing *apiv1.Sharing) {
+	callAgent(s, s.api.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
+	waitUntil(s.t, "the coordinator has the consent", func() bool { return !s.agent.getConsent().isPending })
+}
+
+func TestRunningAgentLearnsThatARestoreFailedItsMix(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	blocker := requester.blockRounds(2)
+	startAgents(requester)
+	requester.createMix("coats", "b")
+	restore := backUpCluster(t, cluster)
+	require.NoError(t, requester.agent.copyMixList(requester.ctx)) // Only the session reports a mix below the list cursor.
+	startAgents(studios[1])
+	blocker.waitUntilReached(t)
+	restore()
+	mix := requester.requireFinalState("coats", stateFailed)
+	require.Contains(t, mix.GetExplanation(), "restored from a backup")
+	require.EqualValues(t, 2, mix.GetMix().GetStatus().GetVersion())
+}
+
+func TestRestoredCoordinatorGetsTheNarrowerConsent(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	startAgents(studios...)
+	restore := backUpCluster(t, cluster)
+	member.setSharing(&apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true})
+	restore()
+	waitUntil(t, "the coordinator requires the approval again", func() bool {
+		return callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0].GetRequiresApproval()
+	})
+}
+
+func TestRestoredAgentTakesTheNarrowerConsentAndNeverWidensIt(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	startAgents(studio)
+	studio.setSharing(&apiv1.Sharing{Studios: []string{"b", "c"}})
+	studio.stopAgent()
+	oldHome := copyDirectory(t, studio.config.Home)
+	startAgents(studio)
+	studio.setSharing(&apiv1.Sharing{Studios: []string{"c", "d"}, RequiresApproval: true})
+	studio.stopAgent()
+
+	studio.config.Home = oldHome
+	startAgents(studio)
+	waitUntil(t, "both sides have one consent", func() bool {
+		return studio.getStatus().GetSharing().GetRequiresApproval() && !studio.agent.getConsent().isPending
+	})
+	require.Equal(t, []string{"c"}, studio.getStatus().GetSharing().GetStudios())
+	require.Equal(t, []string{"c"}, callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing().GetStudios())
+}
+
+func TestDeletedMixStaysDeletedAfterLostState(t *testing.T) {
+	for _, fault := range []string{"wipe", "rollback"} {
+		t.Run(fault, func(t *testing.T) {
+			_, studios := enrollStudios(t, 2)
+			requester, stateDirectory := studios[0], pki.GetStateDirectory(studios[0].config.Home)
+			startAgents(studios...)
+			number := requester.createMix("deleted", "b").GetMix().GetSpec().GetNumber()
+			requester.requireFinalState("deleted", stateComplete)
+			requester.stopAgent()
+			oldState := copyDirectory(t, stateDirectory)
+			startAgents(requester)
+			callAgent(requester, requester.api.DeleteMix, &apiv1.MixSelector{Mix: "deleted"})
+			requester.createMix("kept", "b")
+			requester.requireFinalState("kept", stateComplete)
+			requester.stopAgent()
+
+			require.NoError(t, os.RemoveAll(stateDirectory))
+			if fault == "rollback" {
+				require.NoError(t, os.Rename(oldState, stateDirectory))
+			}
+			requester.startAgent()
+			requester.requireGenerator("kept", "a", "b")
+			_, err := requester.api.GetMix(requester.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: "deleted"}))
+			require.ErrorContains(t, err, "no mix has")
+			generator, err := requester.agent.store.GetGenerator(number)
+			require.NoError(t, err)
+			require.Nil(t, generator)
+		})
+	}
+}
