@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -34,8 +36,8 @@ type testWorker struct {
 }
 
 // startStudiosWithWorkerPort starts two agents, and returns the first, which prefers its workers unless configure changes that.
-func startStudiosWithWorkerPort(t *testing.T, configure func(*testStudio)) *testStudio {
-	_, studios := enrollStudios(t, 2)
+func startStudiosWithWorkerPort(t *testing.T, configure func(*testStudio), definitions ...*apiv1.Model) *testStudio {
+	_, studios := enrollStudios(t, 2, definitions...)
 	ports, err := process.ReservePortBlock()
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
@@ -120,6 +122,24 @@ func TestStoppedWorkerCostsOnlyItsTask(t *testing.T) {
 	require.EqualValues(t, 1, desk.getStatus().GetTasks().GetLostCount())
 	tasks, _ := studio.trainer.getTasks()
 	require.Len(t, tasks, testRoundCount)
+}
+
+func TestStalledWorkerCostsOnlyItsTask(t *testing.T) {
+	studio := startStudiosWithWorkerPort(t, nil, newTestModel(t, testModelName, 2*time.Second))
+	desk := studio.addWorker("desk")
+	desk.holdTask("coats")
+	studio.requireFinalState("coats", stateComplete)
+	require.NotZero(t, desk.getStatus().GetTasks().GetLostCount())
+}
+
+func TestWorkerSkipsTheAddressOfAnotherServer(t *testing.T) {
+	studio := startStudiosWithWorkerPort(t, nil)
+	other := httptest.NewTLSServer(http.NotFoundHandler())
+	defer other.Close()
+	desk := studio.addWorker("desk")
+	desk.config.Addresses = append([]string{other.Listener.Addr().String()}, desk.config.Addresses...)
+	desk.startWorker()
+	desk.waitUntilOnline()
 }
 
 func TestRevocationCutsOnlyThatWorker(t *testing.T) {
