@@ -117,14 +117,14 @@ func (s *Server) collectHeartbeats() []*statepb.Heartbeat {
 	var heartbeats []*statepb.Heartbeat
 	for _, studio := range s.directory.listStudios() {
 		if studio.wasHeard.Swap(false) {
-			heartbeats = append(heartbeats, studio.getHeartbeat())
+			heartbeats = append(heartbeats, studio.takeHeartbeat())
 		}
 	}
 	return heartbeats
 }
 
-func (s *studio) getHeartbeat() *statepb.Heartbeat {
-	return &statepb.Heartbeat{Studio: s.id, BacklogMs: s.backlogMs.Load()}
+func (s *studio) takeHeartbeat() *statepb.Heartbeat {
+	return &statepb.Heartbeat{Studio: s.id, BacklogMs: s.backlogMs.Swap(nil)}
 }
 
 func newPresenceCommand(node string, heartbeats []*statepb.Heartbeat) *statepb.Command {

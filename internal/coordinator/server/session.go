@@ -26,6 +26,8 @@ type session struct {
 	ctx      context.Context
 	outbox   *outbox
 	deferred deferredRequests
+	// backlogMs is the client's last report, or nil. Only the reader uses it.
+	backlogMs *uint32
 }
 
 // runSession writes the session's responses, and returns the cause of its end.
@@ -121,7 +123,10 @@ func validateHello(hello *apiv1.Hello) *apiv1.Refusal {
 
 func (s *session) recordHeartbeat(message *apiv1.SessionRequest) {
 	if message.BacklogMs != nil {
-		s.studio.backlogMs.Store(message.GetBacklogMs())
+		s.backlogMs = new(message.GetBacklogMs())
+	}
+	if s.backlogMs != nil {
+		s.studio.backlogMs.Store(s.backlogMs)
 	}
 	s.studio.wasHeard.Store(true)
 }
@@ -134,7 +139,7 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 		return nil
 	})
 	if err == nil && !isOnline {
-		_, err = s.server.Propose(s.ctx, newPresenceCommand(s.server.node.GetStatus().Name, []*statepb.Heartbeat{s.studio.getHeartbeat()}))
+		_, err = s.server.Propose(s.ctx, newPresenceCommand(s.server.node.GetStatus().Name, []*statepb.Heartbeat{s.studio.takeHeartbeat()}))
 	}
 	var unknownMixes []uint64
 	if err == nil && hello.GetIsSubscribed() {

@@ -50,8 +50,8 @@ type studio struct {
 	id string
 	// wasHeard is set by any message and cleared by each presence report.
 	wasHeard atomic.Bool
-	// backlogMs is the last value that a session on this node has reported.
-	backlogMs       atomic.Uint32
+	// backlogMs is nil unless a session that reports a backlog was heard since the last presence report.
+	backlogMs       atomic.Pointer[uint32]
 	validationSlots chan struct{}
 
 	mutex          sync.Mutex // guards the fields below

@@ -83,7 +83,9 @@ func (t *transaction) applyPresence(presence *statepb.Presence) {
 	t.globals.Nodes[index].LastHeardMs = t.globals.NowMs
 	for _, heartbeat := range presence.Heartbeats {
 		if sender := t.studios[heartbeat.Studio]; sender.isEnrolled() {
-			sender.Studio.BacklogMs = heartbeat.BacklogMs
+			if heartbeat.BacklogMs != nil {
+				sender.Studio.BacklogMs = *heartbeat.BacklogMs
+			}
 			t.recordContact(sender)
 		}
 	}

@@ -206,7 +206,7 @@ func (f *fixture) applyTick(elapsed time.Duration) {
 func (f *fixture) reportPresence(node string, studios ...string) {
 	presence := &statepb.Presence{Node: node}
 	for _, studio := range studios {
-		presence.Heartbeats = append(presence.Heartbeats, &statepb.Heartbeat{Studio: studio, BacklogMs: f.backlogs[studio]})
+		presence.Heartbeats = append(presence.Heartbeats, &statepb.Heartbeat{Studio: studio, BacklogMs: new(f.backlogs[studio])})
 	}
 	f.requireApplied(&statepb.Command{Operation: &statepb.Command_Presence{Presence: presence}})
 }

@@ -160,3 +160,10 @@ func TestDeliveryAloneNotifiesNobody(t *testing.T) {
 		require.Len(t, changes.Mixes, notifiedCount)
 	}
 }
+
+func TestHeartbeatWithoutBacklogKeepsTheReportedOne(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.connectStudio("a", 7000)
+	f.requireApplied(&statepb.Command{Operation: &statepb.Command_Presence{Presence: &statepb.Presence{Node: "other", Heartbeats: []*statepb.Heartbeat{{Studio: "a"}}}}})
+	require.EqualValues(t, 7000, f.machine.GetStudio("a").BacklogMs)
+}

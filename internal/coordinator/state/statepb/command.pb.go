@@ -567,9 +567,10 @@ func (x *Presence) GetHeartbeats() []*Heartbeat {
 }
 
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
-	BacklogMs     uint32                 `protobuf:"varint,2,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	// Absent if only connections that report no backlog were heard. The studio then keeps its value.
+	BacklogMs     *uint32 `protobuf:"varint,2,opt,name=backlog_ms,json=backlogMs,proto3,oneof" json:"backlog_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,8 +613,8 @@ func (x *Heartbeat) GetStudio() string {
 }
 
 func (x *Heartbeat) GetBacklogMs() uint32 {
-	if x != nil {
-		return x.BacklogMs
+	if x != nil && x.BacklogMs != nil {
+		return *x.BacklogMs
 	}
 	return 0
 }
@@ -906,11 +907,12 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12=\n" +
 	"\n" +
 	"heartbeats\x18\x02 \x03(\v2\x1d.sketchmix.state.v1.HeartbeatR\n" +
-	"heartbeats\"B\n" +
+	"heartbeats\"V\n" +
 	"\tHeartbeat\x12\x16\n" +
-	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1d\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\"\n" +
 	"\n" +
-	"backlog_ms\x18\x02 \x01(\rR\tbacklogMs\"g\n" +
+	"backlog_ms\x18\x02 \x01(\rH\x00R\tbacklogMs\x88\x01\x01B\r\n" +
+	"\v_backlog_ms\"g\n" +
 	"\x06Invite\x125\n" +
 	"\x16invitation_fingerprint\x18\x01 \x01(\fR\x15invitationFingerprint\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"\xb2\x01\n" +
@@ -1017,6 +1019,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_UpdateSettings)(nil),
 		(*Command_StartEpoch)(nil),
 	}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
