@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -21,14 +20,18 @@ func (t *transaction) sweepExpiredMixes() {
 	}
 	t.globals.NextSweepMs = t.globals.NowMs + sweepIntervalMs
 	t.sweepQueue(weightExpiryPrefix, t.globals.Settings.WeightRetentionMs, func(x *mix, queueKey key) {
-		t.deletePrefix(newKey(versionPrefix, x.Spec.Number))
+		for version := x.CheckpointVersion + 1; version <= x.Status.Version; version++ {
+			t.batch.Delete(x.getVersionKey(version))
+		}
 		t.batch.Delete(newKey(checkpointPrefix, x.Spec.Number))
 		x.AreWeightsExpired = true
 		t.writeRecord(newKey(endedPrefix, x.Spec.Number), x.MixRecord)
 		t.batch.Set(append(key{receiptExpiryPrefix}, queueKey[1:]...), marker)
 	})
 	t.sweepQueue(receiptExpiryPrefix, t.globals.Settings.ReceiptRetentionMs, func(x *mix, _ key) {
-		t.deletePrefix(newKey(receiptPrefix, x.Spec.Number))
+		for round := range uint64(x.Status.Round) {
+			t.batch.Delete(newKey(receiptPrefix, x.Spec.Number, round+1))
+		}
 		t.batch.Delete(newKey(endedPrefix, x.Spec.Number))
 		for _, member := range x.studios {
 			t.batch.Delete(getMembershipPrefix(member.Studio.Id).addNumber(x.Spec.Number))
@@ -61,30 +64,24 @@ func (t *transaction) readKeys(lower, upper key, limit int) []key {
 	return keys
 }
 
-func (t *transaction) deletePrefix(prefix key) {
-	for _, deleted := range t.readKeys(prefix, prefix.getUpperBound(), math.MaxInt) {
-		t.batch.Delete(deleted)
-	}
-}
-
 // deleteRows deletes everything that a mix stores of one member's per-member tensors. Receipts keep the digests.
 func (t *transaction) deleteRows(x *mix, index int) error {
 	t.finishVersions()
 	if x.layout.IsPerMember(x.Status.Phase) && x.hasDelivered(index) {
 		t.batch.Delete(x.getDeltaKey(index))
 	}
-	if x.Status.Members[index].RowCount == 0 {
+	if x.Status.Members[index].RowCount == 0 || x.AreWeightsExpired {
 		return nil
 	}
 	isMembersRow := func(row *apiv1.Row) bool { return int(row.MemberIndex) == index }
-	versions, err := readRecords[apiv1.Version](t.batch, newKey(versionPrefix, x.Spec.Number))
-	if err != nil {
-		return err
-	}
-	for _, version := range versions {
-		if slices.ContainsFunc(version.Rows, isMembersRow) {
+	for number := x.Status.Version; number > x.CheckpointVersion && x.layout.IsPerMember(x.layout.FindPhase(number-1)); number-- {
+		version, err := readRecord[apiv1.Version](t.batch, x.getVersionKey(number))
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(version.GetRows(), isMembersRow) {
 			version.Rows = slices.DeleteFunc(version.Rows, isMembersRow)
-			t.writeRecord(x.getVersionKey(version.Receipt.Version), version)
+			t.writeRecord(x.getVersionKey(number), version)
 		}
 	}
 	checkpointKey := newKey(checkpointPrefix, x.Spec.Number)
