@@ -34,14 +34,42 @@ func (t *transaction) applyTick(tick *statepb.Tick) {
 	}
 	for _, member := range t.studios {
 		if member.Studio.IsOnline && t.globals.NowMs-member.LastHeardMs >= t.globals.Settings.OfflineTimeoutMs {
-			member.Studio.IsOnline = false
-			t.markStudioDirty(member)
+			t.setPresenceFlag(member, &member.Studio.IsOnline, false)
 		}
 	}
-	for _, live := range sortMixes(t.liveMixes) {
-		t.advanceMix(live)
-	}
+	t.advanceDueMixes()
 	t.sweepExpiredMixes()
+}
+
+// advanceDueMixes has the effect of advancing every live mix in order. One mix can make a later one due.
+func (t *transaction) advanceDueMixes() {
+	isDue := func(x *mix) bool { return x.idleUntilMs <= t.globals.NowMs }
+	for _, candidate := range t.liveMixes {
+		if !isDue(candidate) {
+			continue
+		}
+		for _, live := range sortMixes(t.liveMixes) {
+			if isDue(live) {
+				t.advanceMix(live)
+			}
+		}
+		return
+	}
+}
+
+// setPresenceFlag assigns IsOnline or IsStalled of a studio. The next tick applies a change to the studio's mixes.
+func (t *transaction) setPresenceFlag(changed *studio, flag *bool, value bool) {
+	if *flag != value {
+		*flag = value
+		resetTimers(changed.liveMixes)
+		t.markStudioDirty(changed)
+	}
+}
+
+func resetTimers(mixes map[uint64]*mix) {
+	for _, x := range mixes {
+		x.idleUntilMs = 0
+	}
 }
 
 // advanceClock reports false for a duplicated or reordered tick.
@@ -92,12 +120,14 @@ func (t *transaction) applyPresence(presence *statepb.Presence) {
 }
 
 func (t *transaction) recordContact(sender *studio) {
-	sender.Studio.IsOnline, sender.LastHeardMs = true, t.globals.NowMs
+	t.setPresenceFlag(sender, &sender.Studio.IsOnline, true)
+	sender.LastHeardMs = t.globals.NowMs
 	t.markStudioDirty(sender)
 }
 
 // recordProgress notes an accepted delta or a completed generator. A heartbeat is not progress.
 func (t *transaction) recordProgress(sender *studio) {
-	sender.Studio.IsStalled, sender.LastProgressMs = false, t.globals.NowMs
+	t.setPresenceFlag(sender, &sender.Studio.IsStalled, false)
+	sender.LastProgressMs = t.globals.NowMs
 	t.recordContact(sender)
 }

@@ -44,6 +44,7 @@ func (t *transaction) updateSettings(update *apiv1.Settings) error {
 			settings.OfflineTimeoutMs, minOfflineTimeoutMs)
 	}
 	t.globals.Settings = settings
+	resetTimers(t.liveMixes)
 	return nil
 }
 

@@ -145,3 +145,22 @@ func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
 		require.Equal(t, f.store, store)
 	})
 }
+
+// A machine that was just loaded advances every mix on a tick.
+func TestSkippingIdleMixesChangesNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := runRandomWorkload(t)
+		expectedStore, actualStore := kv.Memory{}, kv.Memory{}
+		running, err := state.Load(actualStore)
+		require.NoError(t, err)
+		for index := range f.log {
+			reloaded, err := state.Load(expectedStore)
+			require.NoError(t, err)
+			_, _, err = reloaded.Apply(expectedStore, f.log[index:index+1])
+			require.NoError(t, err)
+			_, _, err = running.Apply(actualStore, f.log[index:index+1])
+			require.NoError(t, err)
+			require.True(t, maps.EqualFunc(expectedStore, actualStore, bytes.Equal), "command %d: %v", index, f.log[index])
+		}
+	})
+}

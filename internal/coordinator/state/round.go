@@ -8,11 +8,33 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-// advanceMix makes every transition that the mix's current state allows. It runs after each command that touches the mix
-// and on each tick.
+// advanceMix makes every transition that the mix's current state allows. It runs after each command that touches the mix,
+// and on a tick unless the mix is idle.
 func (t *transaction) advanceMix(x *mix) {
 	for !x.Status.State.IsFinal() && t.makeTransition(x) {
 	}
+	x.idleUntilMs = t.findNextTimer(x)
+}
+
+// findNextTimer returns when the first timer of an advanced mix can expire. Progress only postpones a timer. Any other
+// input of makeTransition that changes without a call of advanceMix must reset idleUntilMs.
+func (t *transaction) findNextTimer(x *mix) uint64 {
+	if x.Status.State == apiv1.MixState_MIX_STATE_QUEUED {
+		return 0
+	}
+	nextMs := x.LastCommitMs + t.globals.Settings.AbsenceTimeoutMs
+	if x.HasDeadline {
+		nextMs = min(nextMs, t.computeDeadline(x))
+	}
+	for index, slot := range x.Slots {
+		if x.isDeliveryDue(index) {
+			nextMs = min(nextMs, x.computeDueTime(index))
+		}
+		if slot.ClaimExpiryMs > t.globals.NowMs {
+			nextMs = min(nextMs, slot.ClaimExpiryMs)
+		}
+	}
+	return nextMs
 }
 
 // makeTransition reports whether it made one. The repetition is bounded: a new round has no deltas and a fresh deadline,
@@ -78,8 +100,8 @@ func (t *transaction) markStalledMembers(x *mix) bool {
 	hasMarked := false
 	for index, member := range x.studios {
 		if x.isDeliveryDue(index) && t.globals.NowMs >= x.computeDueTime(index) {
-			member.Studio.IsStalled, hasMarked = true, true
-			t.markStudioDirty(member)
+			t.setPresenceFlag(member, &member.Studio.IsStalled, true)
+			hasMarked = true
 		}
 	}
 	return hasMarked

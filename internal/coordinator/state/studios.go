@@ -132,7 +132,8 @@ func (t *transaction) revokeStudio(studioID string) error {
 	if revoked == nil {
 		return newUnknownStudio(studioID)
 	}
-	revoked.Invitation, revoked.Studio.KeyFingerprint, revoked.Studio.IsOnline = nil, nil, false
+	revoked.Invitation, revoked.Studio.KeyFingerprint = nil, nil
+	t.setPresenceFlag(revoked, &revoked.Studio.IsOnline, false)
 	t.markStudioDirty(revoked)
 	t.rekeyedStudios = append(t.rekeyedStudios, studioID)
 	return nil
