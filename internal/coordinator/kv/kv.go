@@ -10,7 +10,8 @@ type Reader interface {
 	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
 }
 
-// Batch is a set of writes that become visible atomically. Its reads see its own writes.
+// Batch is a set of writes that become visible atomically. Its reads see its own writes, and may be concurrent
+// with each other.
 type Batch interface {
 	Reader
 	// Set stores a copy of value, which must not be empty, under key.

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
@@ -108,14 +109,13 @@ func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, chan
 		studio := d.addStudio(id)
 		studio.setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(machine, id, studio.getKey()))
 	}
-	for _, mix := range changes.Mixes {
-		previousVersion, err := d.updateMix(machine, mix)
-		if err != nil {
-			return err
+	return parallel.RunSteps(len(changes.Mixes), parallel.SmallStepCount/4, func(index int) error {
+		previousVersion, err := d.updateMix(machine, changes.Mixes[index])
+		if err == nil {
+			d.publishMix(machine, store, changes.Mixes[index], previousVersion)
 		}
-		d.publishMix(machine, store, mix, previousVersion)
-	}
-	return nil
+		return err
+	})
 }
 
 // updateMix returns the version that was published before.

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
@@ -42,11 +43,12 @@ func (m *StateMachine) Load(store kv.Reader) error {
 // Apply implements replica.StateMachine. Each result is a state.Result.
 func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() error) ([]any, error) {
 	commands := make([]*statepb.Command, len(encoded))
-	for i := range encoded {
+	err := parallel.RunSteps(len(encoded), parallel.SmallStepCount, func(i int) error {
 		commands[i] = new(statepb.Command)
-		if err := proto.Unmarshal(encoded[i], commands[i]); err != nil {
-			return nil, fmt.Errorf("decode a log entry of %d bytes: %w", len(encoded[i]), err)
-		}
+		return proto.Unmarshal(encoded[i], commands[i])
+	})
+	if err != nil {
+		return nil, fmt.Errorf("decode a command of the log: %w", err)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

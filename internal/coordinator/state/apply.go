@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -142,22 +143,27 @@ func (t *transaction) markStudioDirty(changed *studio) { t.dirtyStudios[changed]
 
 func (t *transaction) writeChanges() Changes {
 	t.finishVersions()
-	changes := Changes{RekeyedStudios: t.rekeyedStudios}
-	for _, dirty := range slices.SortedFunc(maps.Keys(t.dirtyMixes), compareMixes) {
-		if t.dirtyMixes[dirty] {
-			changes.Mixes = append(changes.Mixes, dirty.takeSnapshot())
+	dirtyMixes := slices.SortedFunc(maps.Keys(t.dirtyMixes), compareMixes)
+	snapshots, records := make([]*apiv1.Mix, len(dirtyMixes)), make([][]byte, len(dirtyMixes))
+	t.recordError(parallel.RunSteps(len(dirtyMixes), parallel.SmallStepCount, func(index int) (err error) {
+		if t.dirtyMixes[dirtyMixes[index]] {
+			snapshots[index] = dirtyMixes[index].takeSnapshot()
 		}
+		records[index], err = proto.Marshal(dirtyMixes[index].MixRecord)
+		return err
+	}))
+	for index, dirty := range dirtyMixes {
 		if dirty.Status.State.IsFinal() {
 			t.removeLiveMix(dirty)
 		} else {
-			t.writeRecord(newKey(livePrefix, dirty.Spec.Number), dirty.MixRecord)
+			t.batch.Set(newKey(livePrefix, dirty.Spec.Number), records[index])
 		}
 	}
 	for dirty := range t.dirtyStudios {
 		t.writeRecord(newKey(studioPrefix).addName(dirty.Studio.Id), dirty.StudioRecord)
 	}
 	t.writeRecord(newKey(globalsPrefix), t.globals)
-	return changes
+	return Changes{RekeyedStudios: t.rekeyedStudios, Mixes: slices.DeleteFunc(snapshots, func(snapshot *apiv1.Mix) bool { return snapshot == nil })}
 }
 
 func (t *transaction) writeRecord(recordKey key, record proto.Message) {

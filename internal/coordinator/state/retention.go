@@ -29,8 +29,8 @@ func (t *transaction) sweepExpiredMixes() {
 		t.batch.Set(append(key{receiptExpiryPrefix}, queueKey[1:]...), marker)
 	})
 	t.sweepQueue(receiptExpiryPrefix, t.globals.Settings.ReceiptRetentionMs, func(x *mix, _ key) {
-		for round := range uint64(x.Status.Round) {
-			t.batch.Delete(newKey(receiptPrefix, x.Spec.Number, round+1))
+		for round := range x.Status.Round {
+			t.batch.Delete(x.getReceiptKey(round + 1))
 		}
 		t.batch.Delete(newKey(endedPrefix, x.Spec.Number))
 		for _, member := range x.studios {

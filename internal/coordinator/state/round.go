@@ -5,7 +5,6 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 // advanceMix makes every transition that the mix's current state allows. It runs after each command that touches the mix,
@@ -185,16 +184,15 @@ func (t *transaction) commitRound(x *mix) {
 
 // discardRound closes the open round without a version. Its receipt keeps the answer to a replayed upload the same.
 func (t *transaction) discardRound(x *mix) {
-	t.writeReceipt(x, x.buildReceipt())
+	receipt := x.buildReceipt()
+	t.writeRecord(x.getReceiptKey(receipt.Round), receipt)
+	t.deleteDeltas(x, receipt)
 	t.clearRound(x)
 }
 
 func (t *transaction) clearRound(x *mix) {
 	for index := range x.Slots {
-		if x.hasDelivered(index) {
-			t.batch.Delete(x.getDeltaKey(index))
-		}
-		x.Slots[index] = &statepb.Slot{}
+		x.Slots[index].Reset()
 		x.Status.Members[index].Role, x.Status.Members[index].IsAwaited = roleNone, false
 	}
 	x.HasDeadline, x.RoundStartMs = false, 0
@@ -211,8 +209,14 @@ func (x *mix) buildReceipt() *apiv1.Receipt {
 	return receipt
 }
 
-func (t *transaction) writeReceipt(x *mix, receipt *apiv1.Receipt) {
-	t.writeRecord(newKey(receiptPrefix, x.Spec.Number, uint64(receipt.Round)), receipt)
+func (t *transaction) deleteDeltas(x *mix, receipt *apiv1.Receipt) {
+	for _, contribution := range receipt.Contributions {
+		t.batch.Delete(x.getDeltaKey(int(contribution.MemberIndex)))
+	}
+}
+
+func (x *mix) getReceiptKey(round uint32) key {
+	return newKey(receiptPrefix, x.Spec.Number, uint64(round))
 }
 
 func (x *mix) getDeltaKey(index int) key { return newKey(deltaPrefix, x.Spec.Number, uint64(index)) }

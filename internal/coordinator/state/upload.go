@@ -49,7 +49,7 @@ func (t *transaction) findAcceptedDigest(x *mix, round uint32, index int) ([]byt
 	if x.hasPendingVersion {
 		t.finishVersions()
 	}
-	receipt, err := readRecord[apiv1.Receipt](t.batch, newKey(receiptPrefix, x.Spec.Number, uint64(round)))
+	receipt, err := readRecord[apiv1.Receipt](t.batch, x.getReceiptKey(round))
 	for _, contribution := range receipt.GetContributions() {
 		if int(contribution.MemberIndex) == index {
 			return contribution.Digest, nil
@@ -94,6 +94,9 @@ func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload) error 
 		return err
 	}
 	x := slot.mix
+	if x.hasPendingVersion {
+		t.finishVersions()
+	}
 	x.Slots[slot.index].Digest = upload.Digest
 	x.Status.Members[slot.index].Role = roleDelivered
 	t.batch.Set(x.getDeltaKey(slot.index), upload.Payload)

@@ -2,11 +2,12 @@ package state
 
 import (
 	"fmt"
-	"runtime"
 
-	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -21,14 +22,15 @@ const (
 type pendingVersion struct {
 	mix     *mix
 	version *apiv1.Version
-	// deltas are the payloads to average; empty in the per-member phase.
-	deltas [][]byte
+	// memberIndices name the deltas that the version includes. They stay in the store until storeVersion.
+	memberIndices                  []int
+	encodedReceipt, encodedVersion []byte
 	// If foldedVersions is not empty, compute applies them to checkpoint, which is nil for the initial weights.
 	checkpoint     *apiv1.Checkpoint
 	foldedVersions []*apiv1.Version
 }
 
-// scheduleVersion reads the inputs of the version that receipt describes. finishVersions stores the version.
+// scheduleVersion queues the version that receipt describes for finishVersions.
 func (t *transaction) scheduleVersion(x *mix, receipt *apiv1.Receipt) {
 	if x.hasPendingVersion {
 		t.finishVersions()
@@ -36,15 +38,8 @@ func (t *transaction) scheduleVersion(x *mix, receipt *apiv1.Receipt) {
 	pending := &pendingVersion{mix: x, version: &apiv1.Version{Receipt: receipt}}
 	isPerMember := x.layout.IsPerMember(receipt.Phase)
 	for _, contribution := range receipt.Contributions {
-		if isPerMember && !x.Status.Members[contribution.MemberIndex].IsActive() {
-			continue
-		}
-		payload, err := t.batch.Get(x.getDeltaKey(int(contribution.MemberIndex)))
-		t.recordError(err)
-		if isPerMember {
-			pending.version.Rows = append(pending.version.Rows, &apiv1.Row{MemberIndex: contribution.MemberIndex, Payload: payload})
-		} else {
-			pending.deltas = append(pending.deltas, payload)
+		if !isPerMember || x.Status.Members[contribution.MemberIndex].IsActive() {
+			pending.memberIndices = append(pending.memberIndices, int(contribution.MemberIndex))
 		}
 	}
 	if receipt.Version-x.CheckpointVersion > maxTailLength {
@@ -66,19 +61,15 @@ func (t *transaction) readFoldedVersions(pending *pendingVersion) error {
 }
 
 // finishVersions computes and stores every pending version. It must run before anything reads a mix's hash, receipts or
-// versions.
+// versions, or writes one of its deltas.
 func (t *transaction) finishVersions() {
 	pendingVersions := t.pendingVersions
 	t.pendingVersions = nil
 	if t.err != nil {
 		return
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, pending := range pendingVersions {
-		group.Go(pending.computeVersion)
-	}
-	if t.recordError(group.Wait()); t.err != nil {
+	t.recordError(parallel.RunSteps(len(pendingVersions), 1, func(index int) error { return pendingVersions[index].computeVersion(t.batch) }))
+	if t.err != nil {
 		return
 	}
 	for _, pending := range pendingVersions {
@@ -87,18 +78,33 @@ func (t *transaction) finishVersions() {
 }
 
 // computeVersion writes only to p.
-func (p *pendingVersion) computeVersion() error {
+func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 	x, receipt := p.mix, p.version.Receipt
-	if len(p.deltas) > 0 {
-		update, err := x.layout.AverageDeltas(receipt.Phase, p.deltas, int(x.Spec.Request.BudgetBytes))
+	var deltas [][]byte
+	for _, index := range p.memberIndices {
+		payload, err := store.Get(x.getDeltaKey(index))
+		if err != nil {
+			return err
+		}
+		if x.layout.IsPerMember(receipt.Phase) {
+			p.version.Rows = append(p.version.Rows, &apiv1.Row{MemberIndex: uint32(index), Payload: payload})
+		} else {
+			deltas = append(deltas, payload)
+		}
+	}
+	if len(deltas) > 0 {
+		update, err := x.layout.AverageDeltas(receipt.Phase, deltas, int(x.Spec.Request.BudgetBytes))
 		if err != nil {
 			return fmt.Errorf("average round %d of mix %d: %w", receipt.Round, x.Spec.Number, err)
 		}
 		p.version.Update, receipt.UpdateDigest = update, model.Digest(update)
 	}
 	receipt.Hash = model.HashReceipt(x.Hash, receipt)
-	if len(p.foldedVersions) == 0 {
-		return nil
+	if p.encodedReceipt, err = proto.Marshal(receipt); err != nil {
+		return err
+	}
+	if p.encodedVersion, err = proto.Marshal(p.version); err != nil || len(p.foldedVersions) == 0 {
+		return err
 	}
 	return p.foldVersions()
 }
@@ -122,8 +128,9 @@ func (p *pendingVersion) foldVersions() error {
 func (t *transaction) storeVersion(pending *pendingVersion) {
 	x, receipt := pending.mix, pending.version.Receipt
 	x.Hash, x.hasPendingVersion = receipt.Hash, false
-	t.writeReceipt(x, receipt)
-	t.writeRecord(x.getVersionKey(receipt.Version), pending.version)
+	t.deleteDeltas(x, receipt)
+	t.batch.Set(x.getReceiptKey(receipt.Round), pending.encodedReceipt)
+	t.batch.Set(x.getVersionKey(receipt.Version), pending.encodedVersion)
 	for _, folded := range pending.foldedVersions {
 		t.batch.Delete(x.getVersionKey(folded.Receipt.Version))
 	}
