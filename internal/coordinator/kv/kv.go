@@ -3,7 +3,7 @@ package kv
 
 // Reader reads an ordered key-value store.
 type Reader interface {
-	// Get returns the value of key, or nil if it is absent. The caller owns the result.
+	// Get returns the value of key, or nil if it is absent. The caller must not modify the result.
 	Get(key []byte) ([]byte, error)
 	// Scan visits the keys in [lower, upper) in ascending order until visit returns false. The slices are valid only
 	// during the call, and visit must not write to the store.
@@ -14,7 +14,7 @@ type Reader interface {
 // with each other.
 type Batch interface {
 	Reader
-	// Set stores a copy of value, which must not be empty, under key.
+	// Set stores value under key. value must not be empty, and must not be modified afterwards.
 	Set(key, value []byte)
 	// Delete removes key if it is present.
 	Delete(key []byte)

@@ -174,20 +174,14 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 }
 
 func (d *Disk) applyCommands(commands [][]byte) ([]any, error) {
-	// The estimate spares the batch from growing by repeated copies.
-	estimatedBytes := 4 << 10
-	for _, command := range commands {
-		estimatedBytes += len(command) + 128
-	}
-	batch := &storeBatch{batch: d.store.Load().db.NewIndexedBatchWithSize(estimatedBytes)}
-	defer func() { _ = batch.batch.Close() }()
+	batch := &storeBatch{store: d.store.Load()}
 	commitCount := 0
 	commit := func() error {
 		if commitCount++; commitCount > 1 {
 			return errors.New("the state machine committed a batch twice")
 		}
-		if batch.err = errors.Join(batch.err, writeCheckpoint(batch.batch, d.checkpoint)); batch.err == nil {
-			batch.err = batch.batch.Commit(pebble.NoSync)
+		if batch.err == nil {
+			batch.err = batch.store.commitWrites(&batch.writeBuffer, d.checkpoint)
 		}
 		return batch.err
 	}
@@ -204,11 +198,18 @@ func (d *Disk) applyCommands(commands [][]byte) ([]any, error) {
 	return results, err
 }
 
-// useStore calls use with the current store, even if a snapshot replaces it at that moment.
+// useStore calls use with a database that holds everything that was applied before the call, even if a snapshot
+// replaces the store at that moment.
 func (d *Disk) useStore(use func(*pebble.DB) error) error {
 	for {
 		current := d.store.Load()
-		if err := current.useDatabase(use); !errors.Is(err, ErrStoreClosed) || current == d.store.Load() {
+		err := current.useDatabase(func(db *pebble.DB) error {
+			if err := current.drainBuffer(); err != nil {
+				return err
+			}
+			return use(db)
+		})
+		if !errors.Is(err, ErrStoreClosed) || current == d.store.Load() {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,9 +20,13 @@ const (
 	userKeyPrefix = 'u'
 	checkpointKey = "checkpoint"
 
-	// A value that is deleted before its memtable is flushed never reaches the disk a second time.
-	memTableBytes   = 32 << 20
-	blockCacheBytes = 32 << 20
+	// maxBufferBytes bounds the write buffer when a flush is late, or when the writes are much larger than their commands.
+	maxBufferBytes = 128 << 20
+	memTableBytes  = 16 << 20
+	// Pebble subtracts its memtables and the batch that it is flushing from the block cache.
+	blockCacheBytes = 96 << 20
+	// Every flush spans all mixes, so a limit on the depth would rewrite all values regularly, for scans that do not exist.
+	maxBlobReferenceDepth = 1 << 20
 	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it.
 	separatedValueBytes = 2 << 10
 )
@@ -31,6 +36,9 @@ var ErrStoreClosed = errors.New("the state store was closed or replaced by a sna
 
 // store holds the state machine's keys. It has no write-ahead log: after a crash it reverts to its last flush,
 // and the Raft log is replayed from there. It implements kv.Reader.
+//
+// Writes collect in a buffer, so that a value that is replaced or deleted before the next flush never reaches Pebble.
+// A whole buffer and its checkpoint enter Pebble in one batch, so Pebble always holds the state at one log index.
 type store struct {
 	db *pebble.DB
 	// referenceCount is one for the owner plus one for each running operation. At zero the database closes.
@@ -38,6 +46,16 @@ type store struct {
 	onClosed       func(error)
 	// onCorruption exists because Pebble's DataCorruption event misses reads of blob files.
 	onCorruption func(error)
+
+	bufferMutex sync.RWMutex // guards the three fields below
+	// active takes the writes. draining is older, and is empty unless drainBuffer is writing it to db.
+	active, draining *writeBuffer
+	// checkpoint describes the store with active. It is nil if nothing was committed since the last drain.
+	checkpoint *protocol.Checkpoint
+
+	drainMutex sync.Mutex // is held during a drain, and guards drainErr
+	// drainErr fails every later drain, which would otherwise advance the checkpoint past the lost writes.
+	drainErr error
 }
 
 func openStore(options Options, path string, shouldCreate bool) (*store, error) {
@@ -49,7 +67,7 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   blockCacheBytes,
 		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: 8,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		Logger:                      pebbleLogger{options.Logger},
@@ -70,7 +88,7 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	pebbleOptions.Experimental.FileCacheShards = 2
 	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 32, TargetGarbageRatio: 0.5}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: maxBlobReferenceDepth, TargetGarbageRatio: 0.5}
 	}
 	scheduler := &gatedScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 	pebbleOptions.Experimental.CompactionScheduler = scheduler
@@ -79,7 +97,7 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 		return nil, fmt.Errorf("open the state store %s: %w", path, err)
 	}
 	scheduler.enableCompactions()
-	opened := &store{db: db, onCorruption: options.OnBackgroundError}
+	opened := &store{db: db, onCorruption: options.OnBackgroundError, active: new(writeBuffer), draining: new(writeBuffer)}
 	opened.referenceCount.Store(1)
 	return opened, nil
 }
@@ -139,14 +157,77 @@ func (s *store) closeStore(onClosed func(error)) {
 
 func (s *store) Get(key []byte) (value []byte, err error) {
 	err = s.useDatabase(func(db *pebble.DB) error {
-		value, err = getValue(db, buildUserKey(key))
+		var isBuffered bool
+		if value, isBuffered = s.findBufferedValue(key); !isBuffered {
+			value, err = getValue(db, buildUserKey(key))
+		}
 		return err
 	})
 	return value, err
 }
 
+func (s *store) findBufferedValue(key []byte) ([]byte, bool) {
+	s.bufferMutex.RLock()
+	defer s.bufferMutex.RUnlock()
+	if value, isBuffered := s.active.findWrite(key); isBuffered {
+		return value, true
+	}
+	return s.draining.findWrite(key)
+}
+
+// Scan treats a nil upper as unbounded.
 func (s *store) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	return s.useDatabase(func(db *pebble.DB) error { return scanUserKeys(db, lower, upper, visit) })
+	return s.useDatabase(func(db *pebble.DB) error {
+		writes := map[string][]byte{}
+		s.bufferMutex.RLock()
+		s.draining.copyRange(writes, lower, upper)
+		s.active.copyRange(writes, lower, upper)
+		snapshot := db.NewSnapshot()
+		s.bufferMutex.RUnlock()
+		err := mergeScan(writes, func(visit func(key, value []byte) bool) error { return scanUserKeys(snapshot, lower, upper, visit) }, visit)
+		return errors.Join(err, snapshot.Close())
+	})
+}
+
+// commitWrites makes writes visible, together with the checkpoint that they lead to.
+func (s *store) commitWrites(writes *writeBuffer, checkpoint protocol.Checkpoint) error {
+	s.bufferMutex.Lock()
+	for key, value := range writes.visitWrites {
+		s.active.addWrite(key, value)
+	}
+	s.checkpoint = &checkpoint
+	isFull := s.active.sizeBytes >= maxBufferBytes
+	s.bufferMutex.Unlock()
+	if isFull {
+		return s.drainBuffer()
+	}
+	return nil
+}
+
+// drainBuffer moves every write that was committed before the call to db. The caller holds a reference.
+func (s *store) drainBuffer() error {
+	s.drainMutex.Lock()
+	defer s.drainMutex.Unlock()
+	if s.drainErr != nil {
+		return s.drainErr
+	}
+	s.bufferMutex.Lock()
+	writes, checkpoint := s.active, s.checkpoint
+	s.active, s.draining, s.checkpoint = new(writeBuffer), writes, nil
+	s.bufferMutex.Unlock()
+	if checkpoint == nil {
+		return nil
+	}
+	batch := s.db.NewBatchWithSize(writes.sizeBytes + 4<<10)
+	if s.drainErr = errors.Join(writes.encodeWrites(batch), writeCheckpoint(batch, *checkpoint)); s.drainErr == nil {
+		s.drainErr = batch.Commit(pebble.NoSync)
+	}
+	if s.drainErr = errors.Join(s.drainErr, batch.Close()); s.drainErr == nil {
+		s.bufferMutex.Lock()
+		s.draining = new(writeBuffer)
+		s.bufferMutex.Unlock()
+	}
+	return s.drainErr
 }
 
 func buildUserKey(key []byte) []byte {
@@ -164,7 +245,6 @@ func getValue(reader pebble.Reader, key []byte) ([]byte, error) {
 	return value, closer.Close()
 }
 
-// scanUserKeys treats a nil upper as unbounded.
 func scanUserKeys(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
 	bounds := &pebble.IterOptions{LowerBound: buildUserKey(lower), UpperBound: []byte{userKeyPrefix + 1}}
 	if upper != nil {
@@ -204,38 +284,6 @@ func writeCheckpoint(writer pebble.Writer, checkpoint protocol.Checkpoint) error
 		return err
 	}
 	return writer.Set([]byte(checkpointKey), data, pebble.NoSync)
-}
-
-// storeBatch implements kv.Batch.
-type storeBatch struct {
-	batch *pebble.Batch
-	// err is the first error of a write. It fails the commit.
-	err error
-}
-
-func (b *storeBatch) Get(key []byte) ([]byte, error) { return getValue(b.batch, buildUserKey(key)) }
-
-func (b *storeBatch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	return scanUserKeys(b.batch, lower, upper, visit)
-}
-
-func (b *storeBatch) Set(key, value []byte) {
-	if len(key) >= maxKeyBytes || len(value) > maxValueBytes {
-		b.err = fmt.Errorf("key of %d bytes or value of %d bytes exceeds the limit of %d or %d", len(key), len(value), maxKeyBytes-1, maxValueBytes)
-		return
-	}
-	b.finishWrite(b.batch.SetDeferred(1+len(key), len(value)), key, value)
-}
-
-func (b *storeBatch) Delete(key []byte) { b.finishWrite(b.batch.DeleteDeferred(1+len(key)), key, nil) }
-
-func (b *storeBatch) finishWrite(write *pebble.DeferredBatchOp, key, value []byte) {
-	write.Key[0] = userKeyPrefix
-	copy(write.Key[1:], key)
-	copy(write.Value, value)
-	if err := write.Finish(); b.err == nil {
-		b.err = err
-	}
 }
 
 // pebbleLogger adapts slog to pebble.Logger.
