@@ -32,6 +32,8 @@ const (
 	// connectionWindowBytes exceeds the windows of all downloads. Window updates wait behind a body on the uplink, and
 	// meanwhile the downloads must not block the node's heartbeats.
 	connectionWindowBytes = (maxDownloadCount + 2) * streamWindowBytes
+	// maxFrameBytes fits an inline version. Each frame costs the node two goroutine switches and a short TLS record.
+	maxFrameBytes = 64 << 10
 	// maxResponseBytes allows for a checkpoint with six rows of the largest model.
 	maxResponseBytes = 256 << 20
 )
@@ -90,7 +92,7 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 	transport := &http.Transport{
 		Protocols:          new(http.Protocols),
 		DisableCompression: true,
-		HTTP2:              &http.HTTP2Config{MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: streamWindowBytes},
+		HTTP2:              &http.HTTP2Config{MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: streamWindowBytes, MaxReadFrameSize: maxFrameBytes},
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			return &securedSocket{Conn: secured, connection: c}, nil
 		},
