@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,6 +43,7 @@ with weights for --weight-retention (see "sketchmix admin settings").`,
 		if config.Dial, err = getDialer(command); err != nil {
 			return err
 		}
+		debug.SetGCPercent(300) // A collection delays the clients, which counts as latency.
 		report, err := bench.Run(ctx, config)
 		if err != nil {
 			return err
