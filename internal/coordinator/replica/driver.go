@@ -17,6 +17,9 @@ import (
 
 const (
 	maxQueuedInputs = 256
+	// batchInterval is the least time between two batches of this node's requests. An idle node starts a request at once.
+	// A busy one would otherwise spend an entry and four messages per follower on almost every upload.
+	batchInterval = time.Millisecond
 	// closeTimeout bounds the wait for storage when a driver ends.
 	closeTimeout = 10 * time.Second
 )
@@ -159,8 +162,12 @@ func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
 	defer ticker.Stop()
 	d.node.transport.SetPeers(ctx, d.core.ListPeers())
 	var submissions []submission
+	batchTimer := time.NewTimer(0)
+	defer batchTimer.Stop()
+	// submitted is nil while batchTimer runs.
+	var submitted <-chan struct{}
 	for {
-		isTick := false
+		isTick, isBatchDue := false, false
 		select {
 		case <-ctx.Done():
 			return nil
@@ -170,7 +177,11 @@ func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
 			isTick = true
 		case input := <-d.inputs:
 			input(d.core)
-		case <-d.node.submitted:
+		case <-batchTimer.C:
+			submitted = d.node.submitted
+		case <-submitted:
+			submitted, isBatchDue = nil, true
+			batchTimer.Reset(batchInterval)
 		}
 		for range len(d.inputs) {
 			(<-d.inputs)(d.core)
@@ -178,11 +189,13 @@ func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
 		if isTick {
 			d.core.Tick()
 		}
-		submissions = d.node.takeSubmissions(submissions)
-		for _, pending := range submissions {
-			pending.start(d.core, pending.request)
+		if isBatchDue {
+			submissions = d.node.takeSubmissions(submissions)
+			for _, pending := range submissions {
+				pending.start(d.core, pending.request)
+			}
+			clear(submissions)
 		}
-		clear(submissions)
 		if err := d.performEffects(ctx, snapshotCtx, isTick); err != nil {
 			return err
 		}
