@@ -21,10 +21,10 @@ const (
 	checkpointKey = "checkpoint"
 
 	// maxBufferBytes bounds the write buffer when a flush is late, or when the writes are much larger than their commands.
-	maxBufferBytes = 128 << 20
+	maxBufferBytes = 96 << 20
 	memTableBytes  = 16 << 20
 	// Pebble subtracts its memtables and the batch that it is flushing from the block cache.
-	blockCacheBytes = 96 << 20
+	blockCacheBytes = 80 << 20
 	// Every flush spans all mixes, so a limit on the depth would rewrite all values regularly, for scans that do not exist.
 	maxBlobReferenceDepth = 1 << 20
 	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it.
