@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -42,7 +43,9 @@ type Credentials struct {
 	mutex   sync.Mutex // guards the fields below
 	home    string     // empty until Save
 	keyPair *tls.Certificate
-	profile Profile
+	// parsedFile spares each handshake from parsing an unchanged file.
+	parsedFile []byte
+	profile    Profile
 }
 
 // NewCredentials returns credentials without a home. chain must certify key and end with the authority.
@@ -155,7 +158,7 @@ func (c *Credentials) InstallCertificate(chain [][]byte) error {
 			return err
 		}
 	}
-	c.keyPair = keyPair
+	c.keyPair, c.parsedFile = keyPair, nil
 	return nil
 }
 
@@ -164,9 +167,11 @@ func (c *Credentials) loadKeyPair() *tls.Certificate {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.home != "" {
-		keyPair, err := readKeyPair(filepath.Join(GetIdentityDirectory(c.home), credentialsFile))
-		if err == nil && hasAuthority(keyPair, c.authority) {
-			c.keyPair = keyPair
+		path := filepath.Join(GetIdentityDirectory(c.home), credentialsFile)
+		if encoded, err := os.ReadFile(path); err == nil && !bytes.Equal(encoded, c.parsedFile) {
+			if keyPair, err := parseKeyPair(path, encoded); err == nil && hasAuthority(keyPair, c.authority) {
+				c.keyPair, c.parsedFile = keyPair, encoded
+			}
 		}
 	}
 	return c.keyPair

@@ -61,6 +61,10 @@ func readKeyPair(path string) (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseKeyPair(path, encoded)
+}
+
+func parseKeyPair(path string, encoded []byte) (*tls.Certificate, error) {
 	keyPair, err := tls.X509KeyPair(encoded, encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
