@@ -86,9 +86,6 @@ func Run(ctx context.Context, config Config) error {
 	defer peerListener.Close()
 
 	n := &node{config: config, credentials: credentials, stateMachine: server.NewStateMachine(), statusChanged: make(chan struct{}, 1)}
-	if err := n.startDigestLog(); err != nil {
-		return err
-	}
 	if err := n.openReplica(peerListener); err != nil {
 		return err
 	}

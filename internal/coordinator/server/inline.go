@@ -18,9 +18,6 @@ import (
 // requestOverheadBytes is the memory of a request in a session beyond its payload.
 const requestOverheadBytes = 512
 
-// ReplicatePayload, if set, makes a payload durable outside the log, which then carries its digest.
-var ReplicatePayload func(digest, payload []byte, onDurable func())
-
 // inlineRequest is a small upload or a skip, from its admission until its reply.
 type inlineRequest struct {
 	session   *session
@@ -96,12 +93,7 @@ func (r *inlineRequest) validateAndPropose(definition *mixDefinition) {
 		r.sendReply(refusal)
 		return
 	}
-	digest := model.Digest(payload)
-	if ReplicatePayload != nil {
-		ReplicatePayload(digest, payload, func() { r.encodeAndPropose(newUploadCommand(header, digest, digest)) })
-		return
-	}
-	r.encodeAndPropose(newUploadCommand(header, digest, payload))
+	r.encodeAndPropose(newUploadCommand(header, model.Digest(payload), payload))
 }
 
 func (r *inlineRequest) encodeAndPropose(command *statepb.Command) {

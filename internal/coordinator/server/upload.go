@@ -290,14 +290,7 @@ func (u *largeUpload) proposeDelta(ctx context.Context, payload []byte) error {
 		return err
 	}
 	defer u.server.proposedBodyBytes.Release(int64(len(payload)))
-	logged := payload
-	if ReplicatePayload != nil {
-		durable := make(chan struct{})
-		ReplicatePayload(u.offer.GetDigest(), payload, func() { close(durable) })
-		<-durable
-		logged = u.offer.GetDigest()
-	}
-	_, err := u.server.proposeForCaller(ctx, newUploadCommand(u.offer.GetHeader(), u.offer.GetDigest(), logged))
+	_, err := u.server.proposeForCaller(ctx, newUploadCommand(u.offer.GetHeader(), u.offer.GetDigest(), payload))
 	if err == nil {
 		u.server.metrics.countAcknowledgement(len(payload), startTime)
 	}

@@ -18,9 +18,6 @@ const (
 	minTailLength = 8
 )
 
-// TakePayload, if set, resolves the digest that an upload has in place of its payload.
-var TakePayload func(digest []byte) ([]byte, error)
-
 // pendingVersion is a committed round whose arithmetic is deferred, so that the mixes of a batch compute in parallel.
 type pendingVersion struct {
 	mix     *mix
@@ -86,9 +83,6 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 	var deltas [][]byte
 	for _, index := range p.memberIndices {
 		payload, err := store.Get(x.getDeltaKey(index))
-		if err == nil && TakePayload != nil {
-			payload, err = TakePayload(payload)
-		}
 		if err != nil {
 			return err
 		}
