@@ -25,8 +25,6 @@ const (
 	memTableBytes  = 16 << 20
 	// Pebble subtracts its memtables and the batch that it is flushing from the block cache.
 	blockCacheBytes = 80 << 20
-	// Every flush spans all mixes, so a limit on the depth would rewrite all values regularly, for scans that do not exist.
-	maxBlobReferenceDepth = 1 << 20
 	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it.
 	separatedValueBytes = 2 << 10
 )
@@ -88,7 +86,7 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	pebbleOptions.Experimental.FileCacheShards = 2
 	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: maxBlobReferenceDepth, TargetGarbageRatio: 0.5}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 32, TargetGarbageRatio: 0.5}
 	}
 	scheduler := &gatedScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 	pebbleOptions.Experimental.CompactionScheduler = scheduler
