@@ -11,6 +11,8 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 )
@@ -40,7 +42,9 @@ func TestAdministratorAndOwnerCommands(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 	require.Regexp(t, `studio-a +invited`, runAsAdmin("admin", "studio", "list"))
-	_, prompt, err := executeInHome(t, studioHome, "Studio-C, studio-b\r\n", "studio", "join", token, "--data", t.TempDir())
+	data := t.TempDir()
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(1, 16)))
+	_, prompt, err := executeInHome(t, studioHome, "Studio-C, studio-b\r\n", "studio", "join", token, "--data", data)
 	require.NoError(t, err)
 	require.Contains(t, prompt, "can draw new sketches in your style")
 	require.Regexp(t, `node-1 .* healthy +leader(?s:.*)studio-a .* studio-b,studio-c`, runAsAdmin("cluster", "status"))

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
-	"strconv"
 	"strings"
 	"unicode"
 
@@ -56,6 +54,8 @@ func openAgent(command *cobra.Command) (apiv1connect.AgentServiceClient, error) 
 		return agentclient.Open(getHome(command))
 	case token == "":
 		return nil, errors.New("--agent needs --token; the studio's owner creates one with `sketchmix studio account add`")
+	case url != "" && !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://"):
+		return nil, fmt.Errorf("--agent is %q, expected a URL such as http://127.0.0.1:7460", url)
 	case url == "":
 		url, _, err := agentclient.ReadAddress(getHome(command))
 		return agentclient.New(url, token), err
@@ -75,6 +75,14 @@ func describeAgentError(err error) error {
 }
 
 func (a agentCall) printsJSON() bool { return a.command.Flag("json").Value.String() == "true" }
+
+func (a agentCall) getStatus() (*apiv1.AgentStatus, error) {
+	response, err := a.agent.GetStatus(a.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
 
 // getSelector returns the mix that the first argument names.
 func (a agentCall) getSelector() *connect.Request[apiv1.MixSelector] {
@@ -98,29 +106,4 @@ func printResponse[T any, P interface {
 // splitList splits text at commas and white space.
 func splitList(text string) []string {
 	return strings.FieldsFunc(text, func(character rune) bool { return character == ',' || unicode.IsSpace(character) })
-}
-
-// parseWeights parses lists of STUDIO or STUDIO=WEIGHT. Either every entry has a weight or none has.
-func parseWeights(flag string, lists []string) (weights []*apiv1.StudioWeight, hasWeights bool, err error) {
-	for _, item := range strings.Split(strings.Join(lists, ","), ",") {
-		if strings.TrimSpace(item) == "" {
-			continue
-		}
-		studio, text, hasWeight := strings.Cut(item, "=")
-		if len(weights) > 0 && hasWeight != hasWeights {
-			return nil, false, fmt.Errorf("%s has entries with and without a weight (at %q); give every studio a weight or none, and write decimals with a point", flag, item)
-		}
-		entry := &apiv1.StudioWeight{Studio: strings.ToLower(strings.TrimSpace(studio))}
-		if hasWeights = hasWeight; hasWeight {
-			number, isPercent := strings.CutSuffix(strings.TrimSpace(text), "%")
-			if entry.Weight, err = strconv.ParseFloat(number, 64); err != nil || !(entry.GetWeight() >= 0) || math.IsInf(entry.GetWeight(), 0) {
-				return nil, false, fmt.Errorf("%s: the weight in %q is not a number of at least 0; write STUDIO=2, STUDIO=0.25 or STUDIO=25%%", flag, item)
-			}
-			if isPercent {
-				entry.Weight /= 100
-			}
-		}
-		weights = append(weights, entry)
-	}
-	return weights, hasWeights, nil
 }

@@ -30,12 +30,6 @@ type datasetCheckOptions struct {
 	printsJSON  bool
 }
 
-func newDatasetCommand() *cobra.Command {
-	command := &cobra.Command{Use: "dataset", Short: "Inspect a studio's photo/sketch pairs", Example: "  sketchmix dataset check ~/pairs"}
-	command.AddCommand(newDatasetCheckCommand(), newDatasetGenerateCommand())
-	return command
-}
-
 func newDatasetCheckCommand() *cobra.Command {
 	var options datasetCheckOptions
 	command := &cobra.Command{

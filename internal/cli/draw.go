@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -38,15 +40,16 @@ func newDrawCommand() *cobra.Command {
 			"The only existing files that are replaced are sketches that this command wrote.",
 		Example: "  sketchmix draw spring-1 coat.jpg\n  sketchmix draw spring-1 photos/ --weights studio-07=3,studio-19=1 --output bold",
 		Args:    cobra.MinimumNArgs(2),
-	}, func(call agentCall) (err error) {
-		var hasWeights bool
-		if options.Weights, hasWeights, err = parseWeights("--weights", weights); err != nil {
+	}, func(call agentCall) error {
+		blend, err := parseWeights("--weights", weights)
+		if err != nil {
 			return err
 		}
-		for _, entry := range options.GetWeights() {
-			if !hasWeights {
-				entry.Weight = 1
-			}
+		if options.Weights, err = blend.buildBlend(); err != nil {
+			return err
+		}
+		if strings.EqualFold(filepath.Ext(outputDirectory), ".png") {
+			return fmt.Errorf("--output is %q, expected a directory: each sketch is named after its photo", outputDirectory)
 		}
 		mix, err := call.agent.GetMix(call.ctx, call.getSelector())
 		if err != nil {
@@ -54,7 +57,7 @@ func newDrawCommand() *cobra.Command {
 		}
 		spec := mix.Msg.GetMix().GetSpec()
 		options.Mix, outputDirectory = fmt.Sprintf("#%d", spec.GetNumber()), cmp.Or(outputDirectory, spec.GetRequest().GetId()+"-sketches")
-		items, err := listDrawItems(call.arguments[1:], outputDirectory)
+		items, err := listDrawItems(call.arguments[1:], outputDirectory, call.command.ErrOrStderr())
 		if err != nil {
 			return err
 		}

@@ -16,11 +16,12 @@ import (
 )
 
 // listDrawItems expands directories, and gives each photo its own sketch file below outputDirectory.
-func listDrawItems(arguments []string, outputDirectory string) ([]drawItem, error) {
+// It names the directories' other files on warnings.
+func listDrawItems(arguments []string, outputDirectory string, warnings io.Writer) ([]drawItem, error) {
 	var items []drawItem
 	isListed := map[string]bool{}
 	for _, argument := range arguments {
-		paths, root, err := listPhotoPaths(filepath.Clean(argument), outputDirectory)
+		paths, root, err := listPhotoPaths(filepath.Clean(argument), outputDirectory, warnings)
 		if err != nil {
 			return nil, err
 		}
@@ -41,13 +42,17 @@ func listDrawItems(arguments []string, outputDirectory string) ([]drawItem, erro
 
 // listPhotoPaths returns the photos that argument names, and the directory that their sketches' paths are relative to.
 // A directory's listing omits an outputDirectory inside it, which holds the sketches of an earlier run.
-func listPhotoPaths(argument, outputDirectory string) (paths []string, root string, err error) {
+func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths []string, root string, err error) {
 	info, err := os.Stat(argument)
 	if err != nil || !info.IsDir() {
 		return []string{argument}, filepath.Dir(argument), err
 	}
-	if paths, err = dataset.ListImages(argument); err != nil {
+	paths, problems, err := dataset.ListImages(argument)
+	if err != nil {
 		return nil, "", err
+	}
+	for _, problem := range problems {
+		fmt.Fprintln(warnings, replaceControlCharacters(fmt.Sprintf("ignored %s: %s", filepath.Join(argument, problem.Path), problem.Reason)))
 	}
 	absoluteRoot, rootErr := filepath.Abs(argument)
 	absoluteOutput, outputErr := filepath.Abs(outputDirectory)

@@ -73,3 +73,13 @@ func TestEveryCommandThatPrintsDataHasJSON(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryGroupRefusesAMisspeltSubcommand(t *testing.T) {
+	for _, command := range listCommands() {
+		if command.HasParent() && command.HasSubCommands() {
+			name := command.Commands()[0].Name()
+			arguments := append(strings.Fields(command.CommandPath())[1:], name+"x")
+			studioHome{t, t.TempDir()}.requireFailure("did you mean "+name, arguments...)
+		}
+	}
+}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +13,7 @@ import (
 	"github.com/vbauerster/mpb/v8/decor"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
@@ -25,19 +24,30 @@ func newMixCreateCommand() *cobra.Command {
 	command := attachAgentQuery(&cobra.Command{
 		Use:   "create --with STUDIO[=WEIGHT],...",
 		Short: "Request a generator that blends this studio's style with others",
-		Long: "Weights are relative. Without weights, all members count equally. If you give weights and leave out your own studio,\n" +
-			"it gets the remainder when they sum to less than 1 (100%), and their mean otherwise.",
+		Long: "Weights are relative, or percentages of 100%. Without weights, all members count equally. If you give weights and\n" +
+			"leave out your own studio, it gets the remainder when they sum to less than 1 (100%), and their mean otherwise.",
 		Example: "  sketchmix mix create --with studio-07,studio-19 --name \"Spring coats\" --wait\n" +
 			"  sketchmix mix create --with studio-07=30%,studio-19=20% --id spring-1",
 		Args: cobra.NoArgs,
-	}, func(call agentCall) (err error) {
-		if request.Weights, err = parseCohort(call, cohort); err != nil {
+	}, func(call agentCall) error {
+		weights, err := parseWeights("--with", cohort)
+		if err != nil {
+			return err
+		}
+		status, err := call.getStatus()
+		if err != nil {
+			return err
+		}
+		if request.Weights, err = weights.buildCohort(status.GetStudio()); err != nil {
 			return err
 		}
 		request.Id = cmp.Or(request.GetId(), agentclient.GenerateMixID())
 		response, err := call.agent.CreateMix(call.ctx, connect.NewRequest(request))
 		if connect.CodeOf(err) == connect.CodeUnavailable {
 			return fmt.Errorf("%w; add --id %s to repeat the request without creating a second mix", describeAgentError(err), request.GetId())
+		}
+		if rpc.DecodeRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_STUDIO_UNKNOWN {
+			return fmt.Errorf("%w; see `sketchmix mix partners`", describeAgentError(err))
 		}
 		if err == nil && waits {
 			return waitAndPrintMix(call, response.Msg)
@@ -53,34 +63,6 @@ func newMixCreateCommand() *cobra.Command {
 	flags.BoolVar(&waits, "wait", false, "show progress until the mix ends")
 	markFlagsRequired(command, "with")
 	return command
-}
-
-// parseCohort gives an unlisted requester the remainder of weights that are evidently fractions of a whole.
-func parseCohort(call agentCall, lists []string) ([]*apiv1.StudioWeight, error) {
-	weights, hasWeights, err := parseWeights("--with", lists)
-	if err != nil || !hasWeights {
-		return weights, err
-	}
-	total := 0.0
-	for _, entry := range weights {
-		if entry.GetWeight() == 0 {
-			return nil, fmt.Errorf("--with gives %s the weight 0; leave it out, or use `sketchmix draw --weights` later", entry.GetStudio())
-		}
-		total += entry.GetWeight()
-	}
-	status, err := call.agent.GetStatus(call.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
-	if err != nil {
-		return nil, err
-	}
-	requester := status.Msg.GetStudio()
-	switch isOne := math.Abs(total-1) < 1e-9; {
-	case slices.ContainsFunc(weights, func(entry *apiv1.StudioWeight) bool { return entry.GetStudio() == requester }):
-	case isOne:
-		return nil, fmt.Errorf("the weights in --with sum to 1 and leave nothing for your own studio; add %s=WEIGHT", requester)
-	case total < 1:
-		weights = append(weights, &apiv1.StudioWeight{Studio: requester, Weight: 1 - total})
-	}
-	return weights, nil
 }
 
 // waitAndPrintMix shows progress until mix ends. It fails unless the mix ends with a generator.

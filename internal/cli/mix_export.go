@@ -24,7 +24,11 @@ func newMixExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return atomicfile.WriteFile(path, response.Msg.GetSafetensors())
+		if err := atomicfile.WriteFile(path, response.Msg.GetSafetensors()); err != nil {
+			return err
+		}
+		fmt.Fprintf(call.output, "Wrote %s.\n", path)
+		return nil
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -107,11 +108,19 @@ func newGroupCommand(name, description, example string, subcommands ...*cobra.Co
 		Example: example,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 {
-				return addUsageHint(command, fmt.Errorf("unknown command %q", arguments[0]))
+				return addUsageHint(command, newUnknownCommandError(command, arguments[0]))
 			}
 			return command.Help()
 		},
 	}
 	group.AddCommand(subcommands...)
 	return group
+}
+
+func newUnknownCommandError(group *cobra.Command, name string) error {
+	group.SuggestionsMinimumDistance = 2
+	if suggestions := group.SuggestionsFor(name); len(suggestions) > 0 {
+		return fmt.Errorf("unknown command %q; did you mean %s?", name, strings.Join(suggestions, " or "))
+	}
+	return fmt.Errorf("unknown command %q", name)
 }

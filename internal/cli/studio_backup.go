@@ -48,7 +48,11 @@ func newStudioBackupCommand() *cobra.Command {
 			return err
 		}
 		recipient.SetWorkFactor(scryptWorkFactor)
-		return atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient) })
+		if err := atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient) }); err != nil {
+			return err
+		}
+		fmt.Fprintf(call.output, "Wrote %s. Only its passphrase can restore it.\n", path)
+		return nil
 	})
 	addPassphraseFlag(command)
 	return command

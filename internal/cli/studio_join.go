@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -47,6 +48,11 @@ func newStudioJoinCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
+		if *dataDirectory != "" {
+			if err := dataset.CheckLayout(*dataDirectory); err != nil {
+				return fmt.Errorf("--data: %w", err)
+			}
+		}
 		if request.Dial, err = getDialer(command); err != nil {
 			return err
 		}
@@ -60,8 +66,12 @@ func newStudioJoinCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Joined as %s, sharing with %s. Start the agent with:\n  sketchmix studio run --home %s\n",
-			credentials.GetIdentity().Name, admin.DescribeSharing(credentials.GetProfile().Sharing), request.Home)
+		runArguments := "--home " + request.Home
+		if credentials.GetProfile().DataDirectory == "" {
+			runArguments += " --data DIR"
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Joined as %s, sharing with %s. Start the agent with:\n  sketchmix studio run %s\n",
+			credentials.GetIdentity().Name, admin.DescribeSharing(credentials.GetProfile().Sharing), runArguments)
 		return nil
 	}
 	return command

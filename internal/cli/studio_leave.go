@@ -21,12 +21,12 @@ func newStudioLeaveCommand() *cobra.Command {
 		Example: "  sketchmix studio leave studio-07",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
-		status, err := call.agent.GetStatus(call.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		status, err := call.getStatus()
 		if err != nil {
 			return err
 		}
-		if status.Msg.GetStudio() != call.arguments[0] {
-			return fmt.Errorf("this agent belongs to %s, not %q; nothing was changed", status.Msg.GetStudio(), call.arguments[0])
+		if status.GetStudio() != call.arguments[0] {
+			return fmt.Errorf("this agent belongs to %s, not %q; nothing was changed", status.GetStudio(), call.arguments[0])
 		}
 		response, err := call.agent.Leave(call.ctx, connect.NewRequest(&apiv1.LeaveRequest{}))
 		return printResponse(call, response, err, func(output io.Writer, response *apiv1.LeaveResponse) error {

@@ -19,7 +19,7 @@ func newStudioMixesCommand() *cobra.Command {
 		Example: "  sketchmix studio mixes\n  sketchmix studio mixes studio-07 --limit 20",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(call agentCall) error {
-		status, err := call.agent.GetStatus(call.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		status, err := call.getStatus()
 		if err != nil {
 			return err
 		}
@@ -31,7 +31,7 @@ func newStudioMixesCommand() *cobra.Command {
 				spec := mix.GetMix().GetSpec()
 				rows = append(rows, []any{
 					spec.GetNumber(), spec.GetRequester(), spec.GetRequest().GetDesigner(), formatLocalMixState(mix),
-					describeParticipation(mix.GetMix(), status.Msg.GetStudio()), formatLocalTime(spec.GetCreatedUnixMs()), formatCohortWeights(spec),
+					describeParticipation(mix.GetMix(), status.GetStudio()), formatLocalTime(spec.GetCreatedUnixMs()), formatCohortWeights(spec),
 				})
 			}
 			return writeTable(output, "NUMBER\tREQUESTER\tDESIGNER\tSTATE\tTHIS STUDIO\tCREATED\tREQUESTED BLEND", rows)

@@ -28,7 +28,7 @@ func newStudioPageCommand() *cobra.Command {
 		Example: "  sketchmix studio page",
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {
-		status, err := call.agent.GetStatus(call.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		status, err := call.getStatus()
 		if err != nil {
 			return err
 		}
@@ -42,8 +42,8 @@ func newStudioPageCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		page := pageLinks{Account: status.Msg.GetAccount().GetName(), CertificateFingerprint: status.Msg.GetPageCertificateFingerprint()}
-		for _, url := range status.Msg.GetPageUrls() {
+		page := pageLinks{Account: status.GetAccount().GetName(), CertificateFingerprint: status.GetPageCertificateFingerprint()}
+		for _, url := range status.GetPageUrls() {
 			linkToken := session.Msg.GetToken()
 			if strings.HasPrefix(url, "https:") {
 				linkToken = token

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -25,12 +26,12 @@ func newStudioShareCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		status, err := call.agent.GetStatus(call.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		status, err := call.getStatus()
 		if err != nil {
 			return err
 		}
 		if sharing.RequiresApproval = requiresApproval; !call.command.Flag("require-approval").Changed {
-			sharing.RequiresApproval = status.Msg.GetSharing().GetRequiresApproval()
+			sharing.RequiresApproval = status.GetSharing().GetRequiresApproval()
 		}
 		response, err := call.agent.SetSharing(call.ctx, connect.NewRequest(&apiv1.SetSharingRequest{Sharing: sharing}))
 		if err != nil {
@@ -39,9 +40,28 @@ func newStudioShareCommand() *cobra.Command {
 		fmt.Fprintf(call.output, "Now sharing with %s.\n", admin.DescribeSharing(sharing))
 		if !response.Msg.GetIsConfirmed() {
 			fmt.Fprintln(call.output, "The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.")
+			return nil
 		}
+		warnOfUnknownStudios(call, slices.DeleteFunc(sharing.GetStudios(), func(studio string) bool { return studio == status.GetStudio() }))
 		return nil
 	})
 	command.Flags().BoolVar(&requiresApproval, "require-approval", false, "take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
 	return command
+}
+
+// warnOfUnknownStudios names the studios that are misspelt or have not joined yet. The change has taken effect, so a
+// failure to list the partners is not an error.
+func warnOfUnknownStudios(call agentCall, studios []string) {
+	if len(studios) == 0 {
+		return
+	}
+	response, err := call.agent.ListPartners(call.ctx, connect.NewRequest(&apiv1.ListPartnersRequest{}))
+	if err != nil {
+		return
+	}
+	for _, studio := range studios {
+		if !slices.ContainsFunc(response.Msg.GetPartners(), func(partner *apiv1.Partner) bool { return partner.GetStudio() == studio }) {
+			fmt.Fprintf(call.output, "Warning: %s is not in the consortium. Check its spelling with `sketchmix mix partners`.\n", studio)
+		}
+	}
 }

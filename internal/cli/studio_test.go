@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
@@ -91,6 +92,8 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	member.startAgent("--drawn-data", "1:1:200")
 
 	requester.requireFailure("leave nothing for your own studio", "mix", "create", "--with", "studio-b=100%")
+	requester.requireFailure("see `sketchmix mix partners`", "mix", "create", "--with", "studoi-b")
+	requester.requireFailure("expected a URL", "mix", "list", "--agent", "127.0.0.1:7460", "--token", "token")
 	status := requester.requireSuccess("mix", "create", "--with", "Studio-B = 25%", "--id", "coats", "--name", "Spring coats", "--wait")
 	require.Regexp(t, `State +complete`, status)
 	require.Regexp(t, `studio-a +75.0% +75.0%`, status)
@@ -99,6 +102,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	require.Regexp(t, `Total: \d+ bytes \([1-9]\d* in deltas`, member.requireSuccess("studio", "ledger"))
 	line, _, _ := strings.Cut(member.requireSuccess("studio", "ledger", "--json", "--since", "1d"), "\n")
 	require.True(t, json.Valid([]byte(line)), line)
+	require.Regexp(t, `^Now sharing with .*\nWarning: studoi-c is not .*\n$`, member.requireSuccess("studio", "share", "studio-a,studio-b,studoi-c"))
 	require.Contains(t, member.requireSuccess("studio", "share", "none"), "Now sharing with")
 
 	token := strings.TrimSpace(requester.requireSuccess("studio", "account", "add", "maria"))
@@ -114,6 +118,8 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEqual(t, blendImage, pureImage)
 	requester.requireFailure("has no style of", "draw", "coats", photo, "--weights", "studio-c=1")
+	requester.requireFailure("sum to 30%", "draw", "coats", photo, "--weights", "studio-b=30%")
+	requester.requireFailure("expected a directory", "draw", "coats", photo, "--output", "sketch.png")
 
 	original := readTestFile(t, photo)
 	requester.requireFailure("1 of 1 photos were not drawn", "draw", "coats", photo, "--output", photos)
@@ -147,30 +153,26 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 
 func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for _, path := range []string{"in/coat.jpg", "in/Coat.png", "in/fall/dress.JPG", "in/out/old.png", "other/dress.jpg", "other/coat.jpg"} {
+	for _, path := range []string{"in/coat.jpg", "in/Coat.png", "in/fall/dress.JPG", "in/out/old.png", "in/phone.heic", "in/.DS_Store", "other/dress.jpg", "other/coat.jpg"} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte("image"), 0o600))
 	}
-	items, err := listDrawItems([]string{"in/", "other/dress.jpg", "./in/coat.jpg"}, "in/out")
+	var warnings strings.Builder
+	items, err := listDrawItems([]string{"in/", "other/dress.jpg", "./in/coat.jpg"}, "in/out", &warnings)
 	require.NoError(t, err)
+	require.Regexp(t, `^ignored in.phone\.heic: extension ".heic" .*\n$`, warnings.String())
 	var paths []string
 	for _, item := range items {
 		paths = append(paths, filepath.ToSlash(item.sketchPath))
 	}
 	require.ElementsMatch(t, []string{"in/out/coat.jpg.png", "in/out/Coat.png.png", "in/out/fall/dress.png", "in/out/dress.png"}, paths)
-	_, err = listDrawItems([]string{"in/coat.jpg", "other/coat.jpg"}, "out")
+	_, err = listDrawItems([]string{"in/coat.jpg", "other/coat.jpg"}, "out", io.Discard)
 	require.ErrorContains(t, err, "would both be drawn to")
 }
 
-func TestAmbiguousWeightsAreRefused(t *testing.T) {
-	for text, expected := range map[string]string{
-		"a=1,b":   "with and without a weight",
-		"a=0,5":   "write decimals with a point",
-		"a=NaN":   "is not a number",
-		"a=-1":    "is not a number",
-		"a=1 b=2": "is not a number",
-	} {
-		_, _, err := parseWeights("--with", []string{text})
-		require.ErrorContains(t, err, expected, text)
-	}
+func TestJoinRefusesAWrongDataDirectoryBeforeItUsesTheToken(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	token := strings.TrimSpace(studioHome{t, cluster.GetHome(admin.AdminHomeName)}.requireSuccess("admin", "invite", "studio-a"))
+	studioHome{t, t.TempDir()}.requireFailure(`has no "photos" subdirectory`, "studio", "join", token, "--data", t.TempDir(), "--share-with", "all")
+	require.Contains(t, studioHome{t, t.TempDir()}.requireSuccess("studio", "join", token, "--share-with", "all"), "--data DIR")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +29,9 @@ history is empty, truncated or unparsable.`,
 			path := arguments[0]
 			if options.ClockTolerance < 0 {
 				return fmt.Errorf("--clock-tolerance is %v, expected 0 or more", options.ClockTolerance)
+			}
+			if info, err := os.Stat(path); err == nil && info.IsDir() {
+				return fmt.Errorf("%s is a directory, expected a history file such as %s", path, filepath.Join(path, "history.jsonl"))
 			}
 			if len(inputPaths) > 0 {
 				if _, err := os.Stat(path); err == nil {

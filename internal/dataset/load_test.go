@@ -155,7 +155,7 @@ func TestCancelledLoadReturnsNoPairs(t *testing.T) {
 
 func TestListImagesOmitsOtherFiles(t *testing.T) {
 	directory := writeMarkedFiles(t, map[string]uint8{"b.JPG": 0, "a/c.png": 0, "._b.JPG": 0, "notes.txt": 0})
-	paths, err := ListImages(directory)
+	paths, _, err := ListImages(directory)
 	require.NoError(t, err)
 	require.Equal(t, []string{filepath.Join(directory, "a", "c.png"), filepath.Join(directory, "b.JPG")}, paths)
 }

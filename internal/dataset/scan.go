@@ -47,6 +47,12 @@ func (l *Listing) ContainsPath(path string) bool {
 	return l.visited[resolved] != "" || l.visited[filepath.Dir(resolved)] != ""
 }
 
+// CheckLayout returns an error unless directory has the photos and sketches subdirectories. It reads no image.
+func CheckLayout(directory string) error {
+	_, err := findSubdirectories(directory)
+	return err
+}
+
 // findSubdirectories returns the names of the photos and sketches directories, which may be in any case.
 func findSubdirectories(directory string) (names [sideCount]string, err error) {
 	entries, err := os.ReadDir(directory)

@@ -59,17 +59,18 @@ func resolvePath(name string) (string, error) {
 }
 
 // ListImages returns the paths, each starting with directory, of the image files in directory and its
-// subdirectories, in lexical order. It omits hidden files, system files and other file types.
-func ListImages(directory string) ([]string, error) {
+// subdirectories, in lexical order. It omits hidden files and system files. Other file types and unreadable
+// subdirectories are problems.
+func ListImages(directory string) ([]string, []Problem, error) {
 	images := newWalker(directory)
 	if err := images.walkDirectory(context.Background(), "."); err != nil {
-		return nil, fmt.Errorf("list images in %q: %w", directory, err)
+		return nil, nil, fmt.Errorf("list images in %q: %w", directory, err)
 	}
 	paths := make([]string, len(images.files))
 	for index, file := range images.files {
 		paths[index] = filepath.Join(directory, file.path)
 	}
-	return paths, nil
+	return paths, images.problems, nil
 }
 
 // walkDirectory follows symbolic links.

@@ -42,7 +42,7 @@ type photo struct {
 
 // listPhotos decodes every photo, so that an unreadable one is refused before the simulation starts.
 func listPhotos(directory string) ([]photo, error) {
-	paths, err := dataset.ListImages(directory)
+	paths, _, err := dataset.ListImages(directory)
 	if err != nil {
 		return nil, fmt.Errorf("--photos: %w", err)
 	}

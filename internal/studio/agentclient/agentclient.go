@@ -21,7 +21,7 @@ func GetAddressPath(home string) string { return filepath.Join(home, "agent-addr
 // GetOwnerTokenPath returns the file that holds the token of the account that the agent creates for its owner.
 func GetOwnerTokenPath(home string) string { return filepath.Join(home, "identity", "owner-token") }
 
-// Open returns a client that acts as the owner of the agent that runs in home. The error wraps fs.ErrNotExist until the
+// Open returns a client that acts as the owner of the agent that runs in home. It fails until the
 // agent listens. The client is valid until the agent stops.
 func Open(home string) (apiv1connect.AgentServiceClient, error) {
 	url, token, err := ReadAddress(home)
@@ -44,7 +44,7 @@ func ReadOwnerToken(home string) (string, error) {
 func ReadAddress(home string) (url, token string, err error) {
 	published, err := os.ReadFile(GetAddressPath(home))
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", "", fmt.Errorf("no agent is running with --home %s; start one with `sketchmix studio run`: %w", home, fs.ErrNotExist)
+		return "", "", fmt.Errorf("no agent is running with --home %s; start one with `sketchmix studio run`, or select another with --home or --agent", home)
 	}
 	url, token, _ = strings.Cut(strings.TrimSpace(string(published)), "\n")
 	return url, token, err

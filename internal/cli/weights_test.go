@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func parseCohortWeights(text string) (map[string]float64, error) {
+	list, err := parseWeights("--with", []string{text})
+	if err != nil {
+		return nil, err
+	}
+	cohort, err := list.buildCohort("own")
+	weights := map[string]float64{}
+	for _, entry := range cohort {
+		weights[entry.GetStudio()] = entry.GetWeight()
+	}
+	return weights, err
+}
+
+func TestCohortWeightsFollowTheDocumentedRules(t *testing.T) {
+	for text, expected := range map[string]map[string]float64{
+		"a,b":                 {"a": 0, "b": 0},
+		"own=2,a=1,b=1":       {"own": 2, "a": 1, "b": 1},
+		"own=70,a=30":         {"own": 70, "a": 30},
+		"A = 30 %, b=20%":     {"own": 0.5, "a": 0.3, "b": 0.2},
+		"a=0.25":              {"own": 0.75, "a": 0.25},
+		"own=33%,a=33%,b=33%": {"own": 0.33, "a": 0.33, "b": 0.33},
+		"a=3,b=1":             {"a": 3, "b": 1},
+	} {
+		weights, err := parseCohortWeights(text)
+		require.NoError(t, err, text)
+		require.InDeltaMapValues(t, expected, weights, 1e-12, text)
+	}
+}
+
+func TestAmbiguousWeightsAreRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		"a=1,b":         "with and without a weight",
+		"a=0,5":         "write decimals with a point",
+		"a=NaN":         "is not a number",
+		"a=-1":          "is not a number",
+		"a=1 b=2":       "is not a number",
+		"a=0":           "the weight 0",
+		"a=0.5,b=0.5":   "leave nothing for your own studio",
+		"a=60%,b=60%":   "sum to 120%",
+		"own=30%,a=30%": "sum to 60%, expected 100%",
+		"a=2":           "do not determine your own studio's share",
+		"a=30,b=20":     "write percentages such as a=30%",
+	} {
+		_, err := parseCohortWeights(text)
+		require.ErrorContains(t, err, expected, text)
+	}
+}
