@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
@@ -210,7 +211,7 @@ func isTransient(refusal *apiv1.Refusal) bool {
 
 func waitForRetry(ctx context.Context, refusal *apiv1.Refusal) error {
 	delay := time.Duration(refusal.GetRetryAfterMs()) * time.Millisecond
-	if err := sleep(ctx, delay+rand.N(delay)); err != nil {
+	if err := clock.Sleep(ctx, delay+rand.N(delay)); err != nil {
 		return fmt.Errorf("%w (%s)", err, refusal.GetMessage())
 	}
 	return nil

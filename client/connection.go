@@ -14,6 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
@@ -123,10 +124,10 @@ func (c *connection) watchSilence() {
 	timeout := silenceTimeout + silenceRoundTripCount*c.roundTripTime
 	for {
 		lastRead := c.lastRead.Load()
-		if sleep(c.ctx, time.Duration(lastRead)+timeout-time.Since(c.startTime)) != nil {
+		if clock.Sleep(c.ctx, time.Duration(lastRead)+timeout-time.Since(c.startTime)) != nil {
 			return
 		}
-		if c.lastRead.Load() == lastRead && sleep(c.ctx, silenceRecheckDelay) == nil && c.lastRead.Load() == lastRead {
+		if c.lastRead.Load() == lastRead && clock.Sleep(c.ctx, silenceRecheckDelay) == nil && c.lastRead.Load() == lastRead {
 			c.fail(fmt.Errorf("no data received for %v", timeout.Round(time.Millisecond)))
 		}
 	}
@@ -188,7 +189,7 @@ func (s *securedSocket) Read(buffer []byte) (int, error) {
 func (s *securedSocket) Write(buffer []byte) (int, error) {
 	count, err := s.Conn.Write(buffer)
 	if err != nil {
-		_ = sleep(s.connection.ctx, silenceRecheckDelay)
+		_ = clock.Sleep(s.connection.ctx, silenceRecheckDelay)
 		s.connection.fail(err)
 	}
 	return count, err
@@ -197,16 +198,4 @@ func (s *securedSocket) Write(buffer []byte) (int, error) {
 func (s *securedSocket) Close() error {
 	s.connection.fail(net.ErrClosed)
 	return nil
-}
-
-// sleep returns ctx's error if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 const (
@@ -86,7 +87,7 @@ func (s *supervisor) run() error {
 				return err
 			}
 			s.client.reportDisconnect(s.describeFailures())
-			_ = sleep(s.ctx, backoff/2+rand.N(backoff))
+			_ = clock.Sleep(s.ctx, backoff/2+rand.N(backoff))
 			backoff = min(2*backoff, maxBackoff)
 			clear(s.failures)
 			continue

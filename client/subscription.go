@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 const (
@@ -253,7 +254,7 @@ func (s *subscription) downloadMix(mix *trackedMix, position KnownMix) {
 	})
 	if (err != nil || linkCount == 0) && s.ctx.Err() == nil {
 		s.client.config.Logger.Error("cannot download the versions of a mix; retrying", "mix", position.Mix, "after_version", position.Version, "error", err)
-		_ = sleep(s.ctx, downloadRetryDelay)
+		_ = clock.Sleep(s.ctx, downloadRetryDelay)
 	}
 	s.runLocked(func() {
 		mix.isDownloading = false

@@ -13,6 +13,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -119,10 +120,7 @@ func RunRenewalLoop(ctx context.Context, credentials *pki.Credentials, dial clie
 				interval = minRenewalInterval
 			}
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-		}
+		_ = clock.Sleep(ctx, interval)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
@@ -96,9 +97,7 @@ func (p *nodePool) callAnyNode(ctx context.Context, attempt func(url string) err
 		if certificateErrorCount == len(addresses) {
 			return fmt.Errorf("no coordinator node has a valid certificate:\n%w", joinFailures(addresses, failures))
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
+		if clock.Sleep(ctx, interval) != nil {
 			return fmt.Errorf("no coordinator node answered (%w); check that a majority of the nodes is running and reachable:\n%w", ctx.Err(), joinFailures(addresses, failures))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 // task is a delta that a studio owes.
@@ -93,7 +94,7 @@ func (r *run) measureLoad() (*Report, error) {
 			})
 		}
 	}
-	sleepUntil(ctx, startTime)
+	_ = clock.SleepUntil(ctx, startTime)
 	before := r.Admin.ReadNodeMetrics(r.ctx)
 	<-ctx.Done()
 	after := r.Admin.ReadNodeMetrics(r.ctx)
@@ -108,21 +109,12 @@ func (r *run) measureLoad() (*Report, error) {
 func (r *run) scheduleUploads(ctx context.Context, uploads *sync.WaitGroup) {
 	for scheduledTime := time.Now(); ; {
 		scheduledTime = scheduledTime.Add(time.Duration(min(rand.ExpFloat64()/r.UploadsPerSecond, (r.Warmup+r.Duration).Seconds()) * float64(time.Second)))
-		sleepUntil(ctx, scheduledTime)
+		_ = clock.SleepUntil(ctx, scheduledTime)
 		next, startTime := r.ready.takeTask(ctx), scheduledTime
 		if next == nil {
 			return
 		}
 		uploads.Go(func() { r.uploadDelta(next, startTime) })
-	}
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) {
-	if delay := time.Until(deadline); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
 	}
 }
 

@@ -26,7 +26,7 @@ func newMixCommand() *cobra.Command {
 }
 
 func formatLocalMixState(mix *apiv1.LocalMix) string {
-	return strings.ToLower(strings.TrimPrefix(mix.GetMix().GetStatus().GetState().String(), "MIX_STATE_"))
+	return mix.GetMix().GetStatus().GetState().GetName()
 }
 
 func formatCohortWeights(spec *apiv1.MixSpec) string {

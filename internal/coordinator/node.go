@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/adminserver"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
@@ -210,10 +211,8 @@ func (n *node) registerModels(ctx context.Context) error {
 					return result.Refusal
 				}
 			}
-			select {
-			case <-time.After(registrationRetryInterval):
-			case <-ctx.Done():
-				return ctx.Err()
+			if err := clock.Sleep(ctx, registrationRetryInterval); err != nil {
+				return err
 			}
 		}
 	}

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/history/checker"
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
 )
 
 // maxReceiptViolations bounds the size of the report of a broken run.

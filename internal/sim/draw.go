@@ -18,9 +18,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/blendscore"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
 	"github.com/sketchmix/sketchmix/internal/sim/consortium"
 )
 

@@ -5,7 +5,6 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -105,7 +104,7 @@ func (s *Simulation) reportMixes(record *coordinatorRecord) {
 func (m *mixTracker) describeOutcome(mix *apiv1.Mix) MixReport {
 	status := mix.GetStatus()
 	report := MixReport{
-		State:  strings.ToLower(strings.TrimPrefix(status.GetState().String(), "MIX_STATE_")),
+		State:  status.GetState().GetName(),
 		Reason: status.GetReason(), MissingStudios: []string{},
 		CommittedRoundCount: status.GetVersion(), RefusedRoundCount: status.GetRefusedRoundCount(),
 		HasLostStudio: slices.ContainsFunc(m.cohort, (*consortium.Studio).IsLost),

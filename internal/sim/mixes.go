@@ -12,7 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/sim/scenario"
 )

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/sim/scenario"
 )

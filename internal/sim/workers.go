@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/sim/process"
 )
 

@@ -20,6 +20,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
@@ -213,18 +214,9 @@ func callWithRetry[T any](ctx context.Context, call func() (T, error)) (T, error
 		if err == nil || apiv1.FindRefusal(err) != nil {
 			return result, err
 		}
-		if err := sleepFor(ctx, retryInterval); err != nil {
+		if err := clock.Sleep(ctx, retryInterval); err != nil {
 			return result, err
 		}
-	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return ctx.Err()
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -43,7 +44,7 @@ func (a *Agent) runDataLoop(ctx context.Context) error {
 	if a.config.IsSynthetic || a.config.DrawnData != nil {
 		return nil
 	}
-	for sleepFor(ctx, dataScanInterval) == nil {
+	for clock.Sleep(ctx, dataScanInterval) == nil {
 		if err := a.loadDirectory(ctx); err != nil && ctx.Err() == nil {
 			a.reportDataProblem("", err.Error())
 		}

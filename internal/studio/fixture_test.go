@@ -15,6 +15,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -205,7 +206,7 @@ func (s *testStudio) startAgent() {
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	for ctx := coordinatortest.NewContext(t); !condition(); {
-		require.NoError(t, sleepFor(ctx, 10*time.Millisecond), "waiting until %s", description)
+		require.NoError(t, clock.Sleep(ctx, 10*time.Millisecond), "waiting until %s", description)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -58,7 +59,7 @@ func (m *liveMix) requestSkip(ctx context.Context, job *scheduler.Job) {
 		// The event that confirms the skip may cancel ctx before the reply arrives, so the call uses the mix's context.
 		if m.agent.client.Skip(m.ctx, m.spec.GetNumber(), round) == nil {
 			m.agent.dispatcher.recordGrantedSkip()
-			_ = sleepFor(ctx, skipEventTimeout)
+			_ = clock.Sleep(ctx, skipEventTimeout)
 		}
 	}
 	if !job.CanSpeculate() {

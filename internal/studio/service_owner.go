@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -44,7 +45,7 @@ func (s *agentService) SetSharing(ctx context.Context, request *connect.Request[
 	ctx, cancel := context.WithTimeout(ctx, consentTimeout)
 	defer cancel()
 	for s.getConsent().isPending {
-		if sleepFor(ctx, consentPollInterval) != nil {
+		if clock.Sleep(ctx, consentPollInterval) != nil {
 			return connect.NewResponse(&apiv1.SetLocalSharingResponse{}), nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 // sessionRetryInterval follows a failure that the client does not retry, such as a rejected certificate. The agent keeps
@@ -25,7 +26,7 @@ func (a *Agent) runSessionLoop(ctx context.Context) error {
 		a.mutex.Lock()
 		a.isConnected, a.sessionProblem = false, err.Error()
 		a.mutex.Unlock()
-		if sleepFor(ctx, sessionRetryInterval) != nil {
+		if clock.Sleep(ctx, sessionRetryInterval) != nil {
 			return nil
 		}
 	}

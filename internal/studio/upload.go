@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -98,7 +99,7 @@ func (m *liveMix) uploadDelta(ctx context.Context, header *apiv1.DeltaHeader, pa
 }
 
 func (a *Agent) runLedgerLoop(ctx context.Context) error {
-	for step := time.Duration(0); sleepFor(ctx, ledgerFlushInterval) == nil; step += ledgerFlushInterval {
+	for step := time.Duration(0); clock.Sleep(ctx, ledgerFlushInterval) == nil; step += ledgerFlushInterval {
 		err := a.ledger.Flush(time.Now())
 		if err == nil && step%ledgerPruneInterval == 0 {
 			err = a.ledger.PruneEntries(time.Now())

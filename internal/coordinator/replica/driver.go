@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
 )
@@ -246,7 +247,7 @@ func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effec
 			err := d.node.transport.SendSnapshot(ctx, peer, message, disk.WriteSnapshot)
 			if err != nil && ctx.Err() == nil {
 				d.node.config.Logger.Warn("a snapshot transfer failed and will be repeated", "to", peer.Name, "error", err)
-				sleepUnlessDone(ctx, snapshotRetryDelay)
+				_ = clock.Sleep(ctx, snapshotRetryDelay)
 			}
 			d.postInput(func(core *protocol.Core) { core.HandleSnapshotSent(message, err == nil) })
 		})
@@ -254,13 +255,6 @@ func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effec
 }
 
 const snapshotRetryDelay = 500 * time.Millisecond
-
-func sleepUnlessDone(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
-}
 
 func (d *driver) receiveSnapshot(message protocol.Message, stream io.Reader) error {
 	disk := d.disk.Load()

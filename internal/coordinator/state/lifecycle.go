@@ -26,7 +26,7 @@ func (t *transaction) controlMix(caller *studio, number uint64, result *Result, 
 }
 
 func (x *mix) newEndedRefusal() error {
-	state := strings.ToLower(strings.TrimPrefix(x.Status.State.String(), "MIX_STATE_"))
+	state := x.Status.State.GetName()
 	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, "mix %d has ended as %s", x.Spec.Number, state)
 }
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
 	"github.com/sketchmix/sketchmix/internal/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/sim/shaper"
 )

@@ -11,8 +11,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
 	"github.com/sketchmix/sketchmix/internal/sim/process"
 	"github.com/sketchmix/sketchmix/internal/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/sim/shaper"

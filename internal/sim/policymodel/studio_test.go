@@ -5,9 +5,9 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
 	"github.com/sketchmix/sketchmix/internal/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )

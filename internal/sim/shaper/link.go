@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/sim/clock"
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 // maxQueuedSegments bounds what one direction of a connection holds while it propagates or the receiver does not

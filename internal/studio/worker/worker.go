@@ -19,6 +19,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
@@ -115,10 +116,7 @@ func (w *worker) runSlot(ctx context.Context) error {
 		case !w.isFailing.Swap(true):
 			w.config.Logger.Warn("the worker retries every second", "error", err)
 		}
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
-		}
+		_ = clock.Sleep(ctx, retryInterval)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
@@ -55,12 +56,7 @@ func (o *outbox) takeMessages(previous []protocol.Message) []protocol.Message {
 // refused redial is the evidence of a crash that makes failover fast.
 func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *outbox, shouldReport bool) {
 	delay, isFailing := time.Duration(0), false
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
+	for clock.Sleep(ctx, delay) == nil {
 		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
 		connection, err := t.connectToPeer(ctx, peer)
 		if err == nil {

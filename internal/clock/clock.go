@@ -1,4 +1,4 @@
-// Package clock provides the cancellable waits of a simulation.
+// Package clock provides waits that a context cancels.
 package clock
 
 import (
@@ -7,14 +7,20 @@ import (
 	"time"
 )
 
-// SleepUntil returns nil at wakeTime, or the cause of ctx's cancellation if that comes first.
-func SleepUntil(ctx context.Context, wakeTime time.Time) error {
-	if duration := time.Until(wakeTime); duration > 0 {
+// Sleep returns after duration or when ctx ends, with ctx's error.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
 		select {
 		case <-time.After(duration):
 		case <-ctx.Done():
 		}
 	}
+	return ctx.Err()
+}
+
+// SleepUntil returns nil at wakeTime, or the cause of ctx's cancellation if that comes first.
+func SleepUntil(ctx context.Context, wakeTime time.Time) error {
+	_ = Sleep(ctx, time.Until(wakeTime))
 	return context.Cause(ctx)
 }
 
