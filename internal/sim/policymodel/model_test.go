@@ -141,7 +141,7 @@ func (c *consortium) applyTick(start time.Time) {
 	presence := &statepb.Presence{Node: "node"}
 	for id, member := range c.studios {
 		backlog := member.scheduler.EstimateBacklog(c.now)
-		presence.Heartbeats = append(presence.Heartbeats, &statepb.Heartbeat{Studio: id, BacklogMs: uint32(backlog.Milliseconds())})
+		presence.Heartbeats = append(presence.Heartbeats, &statepb.Heartbeat{Studio: id, BacklogMs: new(uint32(backlog.Milliseconds()))})
 	}
 	c.applyCommand(&statepb.Command{Operation: &statepb.Command_Presence{Presence: presence}})
 	c.applyCommand(&statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{Term: 1, UnixMs: c.now.UnixMilli(), MonotonicMs: uint64(c.now.Sub(start).Milliseconds()) + 1}}})
