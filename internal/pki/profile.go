@@ -1,15 +1,11 @@
 package pki
 
 import (
-	"bytes"
-	"encoding/json"
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 )
 
 const profileFormatVersion = 1
@@ -87,28 +83,12 @@ func (c *Credentials) loadProfile() Profile {
 	return c.profile
 }
 
-func readProfile(home string) (Profile, error) {
-	path := filepath.Join(GetIdentityDirectory(home), profileFile)
-	encoded, err := os.ReadFile(path)
-	if err != nil {
-		return Profile{}, err
-	}
-	var profile Profile
-	err = json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\ufeff")), &profile)
-	if profile.FormatVersion > profileFormatVersion {
-		return Profile{}, fmt.Errorf("%s has format_version %d, and this release reads up to %d: install a newer sketchmix", path, profile.FormatVersion, profileFormatVersion)
-	}
-	if err != nil {
-		return Profile{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return profile, nil
+func readProfile(home string) (profile Profile, err error) {
+	err = jsonfile.ReadFile(filepath.Join(GetIdentityDirectory(home), profileFile), profileFormatVersion, &profile)
+	return profile, err
 }
 
 func writeProfile(home string, profile Profile) error {
 	profile.FormatVersion = profileFormatVersion
-	encoded, err := json.MarshalIndent(profile, "", "  ")
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), append(encoded, '\n'))
+	return jsonfile.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), profile)
 }

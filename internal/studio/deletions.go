@@ -1,15 +1,12 @@
 package studio
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -30,15 +27,8 @@ func (a *Agent) getDeletionsPath() string {
 
 // loadDeletions also repeats the deletions that the store has lost.
 func (a *Agent) loadDeletions() error {
-	encoded, err := os.ReadFile(a.getDeletionsPath())
-	if err == nil {
-		err = json.Unmarshal(encoded, &a.deletions)
-	}
-	if a.deletions.FormatVersion > deletionsFormatVersion {
-		err = fmt.Errorf("format_version %d is newer than %d; install a newer sketchmix", a.deletions.FormatVersion, deletionsFormatVersion)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", a.getDeletionsPath(), err)
+	if err := jsonfile.ReadFile(a.getDeletionsPath(), deletionsFormatVersion, &a.deletions); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	for _, number := range a.deletions.Mixes {
 		record, err := a.store.GetMix(number)
@@ -56,10 +46,7 @@ func (a *Agent) loadDeletions() error {
 func (a *Agent) addDeletion(number uint64) error {
 	index, _ := slices.BinarySearch(a.deletions.Mixes, number)
 	next := deletions{FormatVersion: deletionsFormatVersion, Mixes: slices.Insert(slices.Clone(a.deletions.Mixes), index, number)}
-	encoded, err := json.Marshal(next)
-	if err == nil {
-		err = atomicfile.WriteFile(a.getDeletionsPath(), encoded)
-	}
+	err := jsonfile.WriteFile(a.getDeletionsPath(), next)
 	if err == nil {
 		a.deletions = next
 	}

@@ -6,9 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -19,6 +17,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
@@ -67,15 +66,8 @@ func Open(home string) (*Registry, error) {
 	}
 	path := filepath.Join(pki.GetIdentityDirectory(home), "accounts.json")
 	var stored file
-	encoded, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(encoded, &stored)
-	}
-	if stored.FormatVersion > formatVersion {
-		err = fmt.Errorf("format_version %d is newer than %d; install a newer sketchmix", stored.FormatVersion, formatVersion)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := jsonfile.ReadFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	owner := record{Name: OwnerName, IsOwner: true, TokenHash: hashToken(token)}
 	records := append([]record{owner}, stored.Accounts...)
@@ -173,10 +165,7 @@ func (r *Registry) findIndex(name string) int {
 }
 
 func (r *Registry) replaceRecords(records []record) error {
-	encoded, err := json.MarshalIndent(file{FormatVersion: formatVersion, Accounts: records[1:]}, "", "  ")
-	if err == nil {
-		err = atomicfile.WriteFile(r.path, encoded)
-	}
+	err := jsonfile.WriteFile(r.path, file{FormatVersion: formatVersion, Accounts: records[1:]})
 	if err == nil {
 		r.records = records
 	}

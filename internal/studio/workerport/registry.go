@@ -3,18 +3,15 @@ package workerport
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -53,15 +50,8 @@ type connectionState struct {
 func OpenRegistry(home string) (*Registry, error) {
 	path := filepath.Join(pki.GetIdentityDirectory(home), "workers.json")
 	var stored file
-	encoded, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(encoded, &stored)
-	}
-	if stored.FormatVersion > formatVersion {
-		err = fmt.Errorf("format_version %d is newer than %d; install a newer sketchmix", stored.FormatVersion, formatVersion)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := jsonfile.ReadFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	return &Registry{path: path, records: stored.Workers, connections: map[net.Conn]*connectionState{}}, nil
 }
@@ -141,10 +131,7 @@ func (r *Registry) findIndex(name string) int {
 }
 
 func (r *Registry) replaceRecords(records []record) error {
-	encoded, err := json.MarshalIndent(file{FormatVersion: formatVersion, Workers: records}, "", "  ")
-	if err == nil {
-		err = atomicfile.WriteFile(r.path, encoded)
-	}
+	err := jsonfile.WriteFile(r.path, file{FormatVersion: formatVersion, Workers: records})
 	if err == nil {
 		r.records = records
 	}
