@@ -26,8 +26,11 @@ type Config struct {
 	CorpusBatchCount, HeadBatchCount int
 	// TrunkStepCount is per round.
 	TrunkRoundCount, TrunkStepCount int
-	// TrunkRate is the trunk's learning rate. With 0 the trunk keeps its random initial weights.
+	// TrunkRate is the trunk's learning rate.
 	TrunkRate float32
+	// HasRandomTrunk replaces the lag filters among the initial weights with random ones. It is for the ablation table:
+	// periodic textures come out worse (journal/trunk-design.md).
+	HasRandomTrunk bool
 	// StyleStepCount is the length of a style's learning rate schedule. A style that still improves gets up to
 	// MaxExtraStageCount further stages of 16 steps.
 	PretrainStepCount, StyleStepCount, MaxExtraStageCount int
@@ -36,7 +39,7 @@ type Config struct {
 func newBuiltInConfig(name string, imageSize int, roundTimeoutMs uint64) Config {
 	return Config{
 		Name: name, ImageSize: imageSize, RoundTimeoutMs: roundTimeoutMs,
-		CorpusBatchCount: 64, HeadBatchCount: 24, TrunkRoundCount: 4, TrunkStepCount: 3, TrunkRate: 0.01,
+		CorpusBatchCount: 64, HeadBatchCount: 16, TrunkRoundCount: 4, TrunkStepCount: 3, TrunkRate: 0.004,
 		PretrainStepCount: 320, StyleStepCount: 96, MaxExtraStageCount: 12,
 	}
 }

@@ -12,6 +12,8 @@ const frameUnits = outline.Size
 type geometry struct {
 	// distance is the signed distance from the outline, and tone the contrast with the backdrop: near 1 on the garment.
 	distance, tone nn.Plane
+	// toneStrength converts tone to a scale on which 1 is the largest contrast that the backdrop allows.
+	toneStrength nn.Vector
 	// centerX, top and bottom locate each garment.
 	centerX, top, bottom nn.Vector
 }
@@ -28,7 +30,7 @@ func getPixelCenter(index, size int) float32 {
 // setPhotos analyzes photos of the geometry's size.
 func (g *geometry) setPhotos(photos *[nn.BatchSize][]uint8, detector *outline.Detector) {
 	size := g.tone.GetSize()
-	outline.SetContrast(g.tone, g.distance, photos)
+	g.toneStrength = outline.SetContrast(g.tone, g.distance, photos)
 	reduced := *photos
 	for image, photo := range photos {
 		reduced[image] = reduceImage(photo, size)

@@ -23,7 +23,7 @@ func newTestTrainer(studioIndex, imageSize int) *trainer {
 // newTestAdversary returns an adversary with the initial trunk, a new probe, and the real statistics of one batch.
 func newTestAdversary(imageSize int) *adversary {
 	w := newTestTrainer(hatchStudio, imageSize).acquireWorkspace(1, 1)
-	w.trunk.initializeWeights()
+	w.trunk.initializeWeights(false)
 	return newAdversary(w, newStyle(imageSize))
 }
 
@@ -79,6 +79,7 @@ func TestTrunkLossGradients(t *testing.T) {
 	for _, imageSize := range []int{16, 32} {
 		a := newTestAdversary(imageSize)
 		a.loadNextBatch()
+		a.trunk.convolutions[1].Biases.FillUniform(a.random, 0.3) // A bias of 0 puts blank paper on the activation's kink.
 		requireGradients(t, listParameters(a.trunk.convolutions), func() float32 {
 			a.computeRealHead()
 			a.drawFakeBatch(a.probe.style)

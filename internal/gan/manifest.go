@@ -18,8 +18,8 @@ const (
 	fractionBits      = 20
 	trunkStepPermille = 2000
 	headStepPermille  = 10
-	// A statistic of ink in [0, 1] under filters of norm 1 to 1.4 has an RMS below 2.
-	maxHeadDeltaRMS = 3
+	// A statistic of ink in [0, 1] under filters of norm 1 has an RMS below 2.
+	maxHeadDeltaRMS = 2
 	// A round moves a trunk weight by at most about the sum of its learning rates, which leaves room for quantization.
 	maxTrunkDeltaRMS = 0.1
 )
@@ -40,7 +40,7 @@ func GetModels() []*apiv1.Model {
 // CreateModel returns the manifest and the initial weights.
 func (c *Config) CreateModel() (*apiv1.Model, error) {
 	initial := newTrunk(c)
-	initial.initializeWeights()
+	initial.initializeWeights(c.HasRandomTrunk)
 	manifest := &apiv1.Manifest{Name: c.Name, RoundTimeoutMs: c.RoundTimeoutMs, Phases: []*apiv1.Phase{
 		trunkPhase: {RoundCount: uint32(c.TrunkRoundCount)},
 		headPhase:  {RoundCount: 1},

@@ -6,7 +6,7 @@ import "github.com/sketchmix/sketchmix/internal/nn"
 const (
 	adamMeanDecay, adamSquareDecay = 0.7, 0.99
 
-	regionRate, shadingRate, noiseRate, frequencyRate, waveRate = 0.04, 0.004, 0.05, 0.01, 0.05
+	regionRate, shadingRate, noiseRate, frequencyRate, waveRate = 0.05, 0.004, 0.05, 0.025, 0.05
 	// Regions that overlap the distance bands learn slower, so that the bands explain what they can.
 	overlapBaseRateFactor, overlapAmplitudeRateFactor = 0.5, 0.3
 )
@@ -41,15 +41,23 @@ func newStyleOptimizer(s *style) *styleOptimizer {
 func (o *styleOptimizer) runScheduledStep(step, stepCount int) {
 	const pruningPeriod = 8
 	fraction := float32(step) / float32(stepCount)
-	o.runStep(min(1, 2*(1-fraction)), fraction > 0.45)
+	o.runStep(min(1, 2*(1-fraction)), fraction)
 	if fraction > 0.25 && fraction < 0.7 && step%pruningPeriod == 0 {
 		o.style.waves.pruneWaves()
 	}
 }
 
-// runStep applies and clears the gradients. rateFactor scales every learning rate.
-func (o *styleOptimizer) runStep(rateFactor float32, snapsToGrid bool) {
-	o.updateRegionWeights(rateFactor)
+// runStep applies and clears the gradients. rateFactor scales every learning rate, and fraction is the completed part
+// of the schedule.
+func (o *styleOptimizer) runStep(rateFactor, fraction float32) {
+	// Regions join from general to specific. A fill that is shared among the photo's levels would follow its brightness.
+	activeRegionCount := regionCount
+	if fraction < 0.15 {
+		activeRegionCount = bandCount
+	} else if fraction < 0.35 {
+		activeRegionCount = shapeRegionCount
+	}
+	o.updateRegionWeights(rateFactor, activeRegionCount)
 	o.shading.Step(rateFactor * shadingRate)
 	shrinkage := rateFactor * shadingRate * shadingShrinkage
 	for i, weight := range o.style.shading.Weights.Values {
@@ -70,12 +78,12 @@ func (o *styleOptimizer) runStep(rateFactor float32, snapsToGrid bool) {
 		}
 	}
 	waves.snapAlternatingWaves()
-	if snapsToGrid {
+	if fraction > 0.45 {
 		waves.snapGridWaves()
 	}
 }
 
-func (o *styleOptimizer) updateRegionWeights(rateFactor float32) {
+func (o *styleOptimizer) updateRegionWeights(rateFactor float32, activeRegionCount int) {
 	const firstOverlap = bandCount * layerCount
 	weights, gradients := o.style.regionWeights.Values, o.style.regionWeights.Gradients
 	previous := [regionCount * layerCount]float32(weights)
@@ -96,4 +104,5 @@ func (o *styleOptimizer) updateRegionWeights(rateFactor float32) {
 		}
 		weights[i] = max(weights[i], minWeight)
 	}
+	copy(weights[activeRegionCount*layerCount:], previous[activeRegionCount*layerCount:])
 }

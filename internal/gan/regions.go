@@ -15,9 +15,12 @@ import (
 //	 5  rows of the garment, from its top to its bottom
 //	 7  columns of the garment, around its axis
 //	 4  the backdrop to the right of, to the left of, below and above the garment
+//	16  levels, slopes and fine details of the photo itself
 const (
-	regionCount = 48
-	bandCount   = 13
+	regionCount = 64
+	// shapeRegionCount is the number of regions before those of the photo itself.
+	shapeRegionCount = 48
+	bandCount        = 13
 	// coarseRegionCount is the number of leading regions, which suffice for statistics of texture.
 	coarseRegionCount = 16
 )
@@ -28,6 +31,8 @@ var (
 	rowKnots       = []float32{0.1, 0.35, 0.6, 0.78, 0.92} // Fractions of the garment's height.
 	columnKnots    = []float32{-4.5, -2.2, -1, 0, 1, 2.2, 4.5}
 
+	levelKnots   = []float32{0.08, 0.2, 0.33, 0.46, 0.6, 0.75, 0.92}
+	detailFilter = [nn.TapCount]float32{-1. / 9, -1. / 9, -1. / 9, -1. / 9, 8. / 9, -1. / 9, -1. / 9, -1. / 9, -1. / 9}
 	slopeXFilter = [nn.TapCount]float32{-0.125, 0, 0.125, -0.25, 0, 0.25, -0.125, 0, 0.125}
 	slopeYFilter = [nn.TapCount]float32{-0.125, -0.25, -0.125, 0, 0, 0, 0.125, 0.25, 0.125}
 )
@@ -64,7 +69,8 @@ func (r *regions) setGeometry(g *geometry) {
 	setPartition(r.masks[:bandCount], g.distance, distanceKnots)
 	r.setToneMasks(r.masks[bandCount:16], g)
 	r.setDirectionMasks(r.masks[16:32], g)
-	r.setPositionMasks(r.masks[32:37], r.masks[37:44], r.masks[44:], g)
+	r.setPositionMasks(r.masks[32:37], r.masks[37:44], r.masks[44:shapeRegionCount], g)
+	r.setPhotoMasks(r.masks[shapeRegionCount:], g)
 }
 
 // prepareForPooling sets areas and sparse from masks.
@@ -146,6 +152,29 @@ func (r *regions) setPositionMasks(rows, columns, sides nn.Tensor, g *geometry) 
 	multiplyMasks(rows, r.inside)
 	multiplyMasks(columns, r.inside)
 	multiplyMasks(sides, r.outside)
+}
+
+// setPhotoMasks lets a style follow what is printed on or folded into the garment.
+func (r *regions) setPhotoMasks(masks nn.Tensor, g *geometry) {
+	const noiseLevel = 0.04
+	level, filtered, near := r.scratch[0], r.scratch[1], r.scratch[2]
+	near.SetRamp(g.distance, 2, 1)
+	level.SetAffine(g.tone, g.toneStrength, nn.Vector{})
+	level.SetProduct(level, near)
+	setPartition(nn.Tensor{filtered, masks[0], masks[1], masks[2], masks[3], masks[4], masks[5]}, level, levelKnots) // The backdrop's level is dropped.
+	pixelWidth := 2 * getPixelCenter(0, level.GetSize())
+	signedParts, steepX, steepY, corners, creases := masks[6:12], masks[12], masks[13], masks[14], masks[15]
+	for i, filter := range [...]*[nn.TapCount]float32{&slopeXFilter, &slopeYFilter, &detailFilter} {
+		filtered.SetFiltered(level, filter)
+		signedParts[2*i].SetRamp(filtered, noiseLevel, noiseLevel+0.35*pixelWidth)
+		signedParts[2*i+1].SetRamp(filtered, -noiseLevel, -noiseLevel-0.35*pixelWidth)
+	}
+	steepX.SetWeightedSum(signedParts[0], 1, signedParts[1], 1)
+	steepY.SetWeightedSum(signedParts[2], 1, signedParts[3], 1)
+	corners.SetProduct(steepX, steepY)
+	steepX.SetRamp(steepX, 0.35, 1)
+	steepY.SetRamp(steepY, 0.35, 1)
+	creases.SetProduct(signedParts[5], r.inside)
 }
 
 func multiplyMasks(masks nn.Tensor, factor nn.Plane) {

@@ -5,6 +5,9 @@ import "github.com/sketchmix/sketchmix/internal/nn"
 // Fractions of the gradient that pass a clamp, so that a saturated part can recover.
 const inkLeak, textureLeak = 0.05, 0.1
 
+// silhouetteSpacing is that of the copies of the garment's mask, in frame units.
+const silhouetteSpacing = 2
+
 // renderer draws one batch in any style, and computes the style's gradients.
 type renderer struct {
 	regions *regions
@@ -34,7 +37,8 @@ func newRenderer(size int) *renderer {
 // setBatch computes the inputs that all styles share.
 func (r *renderer) setBatch(g *geometry, seeds *[nn.BatchSize]uint64) {
 	r.regions.setGeometry(g)
-	r.setSilhouettes(g)
+	r.silhouettes[centerTap].SetRamp(g.distance, 0.5, -0.5)
+	spreadCenterPlane(r.silhouettes, silhouetteSpacing*r.output.GetSize()/frameUnits)
 	r.seeds = *seeds
 	offsetCount := uint64(noiseTableWidth - r.output.GetSize())
 	for plane, table := range getNoiseTables(r.output.GetSize()) {
@@ -43,19 +47,6 @@ func (r *renderer) setBatch(g *geometry, seeds *[nn.BatchSize]uint64) {
 			crops.Values[image] = table[(seed>>32)%offsetCount*noiseTableWidth+(seed>>32)/offsetCount%offsetCount:]
 		}
 		r.noise[plane].SetCrops(&crops, 1)
-	}
-}
-
-func (r *renderer) setSilhouettes(g *geometry) {
-	const spacingUnits = 2
-	size, center := g.distance.GetSize(), r.silhouettes[nn.TapCount/2]
-	center.SetRamp(g.distance, 0.5, -0.5)
-	spacing := spacingUnits * size / frameUnits
-	for index, silhouette := range r.silhouettes {
-		shiftX, shiftY := (index%3-1)*spacing, (index/3-1)*spacing
-		for y := max(shiftY, 0); y < size+min(shiftY, 0); y++ {
-			copy(silhouette.GetRow(y)[max(shiftX, 0):], center.GetRow(y - shiftY)[max(-shiftX, 0):])
-		}
 	}
 }
 

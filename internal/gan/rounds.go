@@ -35,20 +35,22 @@ func (t *trainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1
 	}
 }
 
-// trainHead returns the projected statistics of the studio's sketches.
+// trainHead returns the projected statistics of the studio's sketches, less those of the reference drawing.
 func (w *workspace) trainHead(ctx context.Context) (*apiv1.RoundResult, error) {
 	w.real.clearStatistics()
+	w.fake.clearStatistics()
 	if err := runSteps(ctx, 0, min(w.config.HeadBatchCount, len(w.corpus.training)), func(int) { w.runHeadStep() }); err != nil {
 		return nil, err
 	}
-	head := make([]float32, w.config.getHeadLength())
-	w.projector.computeHead(head, w.real)
+	head := w.createHead(w.real)
+	shiftHead(head, head, w.createHead(w.fake), -1)
 	return &apiv1.RoundResult{Weights: head}, nil
 }
 
 func (w *workspace) runHeadStep() {
 	w.loadNextBatch()
 	w.real.addBatch(w.batch.sketch)
+	w.addReferenceBatch(w.fake)
 }
 
 // adversary trains the trunk against a probe: a style that learns to match the statistics of the studio's sketches.
@@ -92,7 +94,7 @@ func (a *adversary) runStep(trainsProbe bool) {
 	if trainsProbe {
 		a.computeSketchGradient(a.realHead)
 		a.renderer.runBackward(a.probe.style, nil)
-		a.probe.runStep(probeRateFactor, true)
+		a.probe.runStep(probeRateFactor, 1)
 	}
 	a.computeTrunkGradients()
 	for index, layer := range a.real.layers {
@@ -117,8 +119,8 @@ func (a *adversary) computeTrunkGradients() (loss float32) {
 		}
 		loss += addLogGapLoss(realLayer.statistics, a.previousMoments[index], variationWeight)
 	}
-	a.fake.runBackward(nil)
-	a.real.runBackward(nil)
+	a.fake.runBackwardToWeights()
+	a.real.runBackwardToWeights()
 	return loss
 }
 

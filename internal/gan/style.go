@@ -54,7 +54,7 @@ func newStyle(imageSize int) *style {
 		}
 	}
 	for plane := range noisePlaneCount {
-		s.noiseFilters.Weights.Values[(plane*nn.TapCount+nn.TapCount/2)*noisePlaneCount+plane] = noiseGain
+		s.noiseFilters.Weights.Values[(plane*nn.TapCount+centerTap)*noisePlaneCount+plane] = noiseGain
 	}
 	return s
 }

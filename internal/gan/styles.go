@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// styleBatchCount is the number of batches through which style training cycles.
+	styleBatchCount = 24
 	// stageStepCount is the number of steps between two measurements of the held-out errors.
 	stageStepCount = 16
 	// extraRateFactor scales the learning rates after the schedule.
@@ -36,6 +38,9 @@ type styleTrainer struct {
 	*workspace
 	members []member
 	fits    []*styleFit
+	// referenceHeads are by training batch, and computed on first use.
+	referenceHeads       [styleBatchCount][]float32
+	heldOutReferenceHead []float32
 }
 
 // TrainGenerator fits a style to each other member's head. The requester's own style is the pretrained one.
@@ -124,17 +129,26 @@ func (s *styleTrainer) listActiveFits(step int) []*styleFit {
 }
 
 func (s *styleTrainer) runStep(step int) {
-	for index, fit := range s.listActiveFits(step) {
-		if index == 0 {
-			s.loadNextBatch()
-		}
+	fits := s.listActiveFits(step)
+	if len(fits) == 0 {
+		return
+	}
+	index := step % styleBatchCount
+	s.loadBatch(s.corpus.training[(s.batchIndex+index)%len(s.corpus.training)](), s.random)
+	if s.referenceHeads[index] == nil {
+		s.real.clearStatistics()
+		s.addReferenceBatch(s.real)
+		s.referenceHeads[index] = s.createHead(s.real)
+	}
+	for _, fit := range fits {
 		s.drawFakeBatch(fit.style)
-		s.computeSketchGradient(fit.head)
+		shiftHead(s.realHead, fit.head, s.referenceHeads[index], 1)
+		s.computeSketchGradient(s.realHead)
 		s.renderer.runBackward(fit.style, nil)
 		if step < s.config.StyleStepCount {
 			fit.runScheduledStep(step, s.config.StyleStepCount)
 		} else {
-			fit.runStep(extraRateFactor, true)
+			fit.runStep(extraRateFactor, 1)
 		}
 	}
 }
@@ -148,15 +162,23 @@ func (s *styleTrainer) updateHeldOutErrors(fits []*styleFit) {
 
 // measureHeldOutError returns the distance between head and the statistics of a style's sketches of held-out photos,
 // relative to the norm of head. Every call uses the same photos and noise.
-func (w *workspace) measureHeldOutError(s *style, head []float32) float64 {
+func (s *styleTrainer) measureHeldOutError(fitted *style, head []float32) float64 {
 	random := rand.New(rand.NewPCG(0, 0))
-	w.fake.clearStatistics()
-	for _, getBatch := range w.corpus.heldOut {
-		w.loadBatch(getBatch(), random)
-		w.renderer.runForward(s)
-		w.fake.addBatch(w.renderer.output)
+	s.fake.clearStatistics()
+	s.real.clearStatistics()
+	for _, getBatch := range s.corpus.heldOut {
+		s.loadBatch(getBatch(), random)
+		s.renderer.runForward(fitted)
+		s.fake.addBatch(s.renderer.output)
+		if s.heldOutReferenceHead == nil {
+			s.addReferenceBatch(s.real)
+		}
 	}
-	energy, squaredNorm := w.projector.computeEnergy(w.fake, head)
+	if s.heldOutReferenceHead == nil {
+		s.heldOutReferenceHead = s.createHead(s.real)
+	}
+	shiftHead(s.realHead, head, s.heldOutReferenceHead, 1)
+	energy, squaredNorm := s.projector.computeEnergy(s.fake, s.realHead)
 	return math.Sqrt(float64(energy / (squaredNorm + varianceFloor)))
 }
 

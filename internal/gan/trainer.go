@@ -54,7 +54,7 @@ func (t *trainer) checkModelName(modelName string) error {
 func (t *trainer) Pretrain(ctx context.Context, seed uint64) ([]byte, error) {
 	w := t.acquireWorkspace(seed, seed)
 	defer t.releaseWorkspace(w)
-	w.trunk.initializeWeights()
+	w.trunk.initializeWeights(t.config.HasRandomTrunk)
 	own, err := w.fitOwnStyle(ctx)
 	if err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func (w *workspace) runOwnStyleStep(optimizer *styleOptimizer, step int) {
 	w.drawFakeBatch(optimizer.style)
 	w.computeSketchGradient(w.realHead)
 	scale := 2 * pixelWeight / float32(nn.BatchSize*w.config.ImageSize*w.config.ImageSize)
-	w.pixelGradient.SetWeightedSum(w.renderer.output, scale, w.batch.sketch, -scale)
-	w.renderer.runBackward(optimizer.style, &w.pixelGradient)
+	w.scratch.SetWeightedSum(w.renderer.output, scale, w.batch.sketch, -scale)
+	w.renderer.runBackward(optimizer.style, &w.scratch)
 	optimizer.runScheduledStep(step, w.config.PretrainStepCount)
 }

@@ -25,7 +25,7 @@ func TestModelsArePinned(t *testing.T) {
 		require.NoError(t, err)
 		digests[definition.GetManifest().GetName()] = hex.EncodeToString(layout.GetDigest()[:8])
 	}
-	require.Equal(t, map[string]string{"sketch16-v1": "b22531657dd04187", "sketch32-v1": "a45de8eb3ab11278", "sketch64-v1": "81cde22906864519"}, digests)
+	require.Equal(t, map[string]string{"sketch16-v1": "1467f9dafed20923", "sketch32-v1": "2ecf3a8d5240aad2", "sketch64-v1": "9789a74a8ef3a1dd"}, digests)
 }
 
 func TestNewTrainerRefusesUnusableInput(t *testing.T) {
@@ -60,7 +60,7 @@ func createRoundTask(t *testing.T, phase uint32) *apiv1.RoundTask {
 	base, err := pretrainOutlineStudio()
 	require.NoError(t, err)
 	initial := newTrunk(&builtInConfigs[0])
-	initial.initializeWeights()
+	initial.initializeWeights(false)
 	return &apiv1.RoundTask{Model: DefaultModelName, Phase: phase, Shared: initial.getWeights(), Base: base}
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/nn"
@@ -16,22 +15,31 @@ const (
 	trunkSlope = -0.5
 )
 
-// trunkLayer describes one convolution of the trunk.
+// wideSpacing makes the taps of a 3×3 grid of 3×3 filters cover 9×9 pixels.
+const wideSpacing = 3
+
+// trunkLayer describes one convolution of the trunk. The layers are parallel: each reads the sketch.
 type trunkLayer struct {
-	// size is that of the layer's planes. A layer with one input reads the sketch, and any other the layer before it.
+	// size is that of the layer's planes. inputCount is 1 for 3×3 filters, and 9 for 9×9 filters.
 	size, inputCount int
 	// regionCount is the number of leading regions in which the layer is pooled.
 	regionCount int
-	filterNorm  float64
 }
 
-// listTrunkLayers returns two layers at one pixel per frame unit and, for a larger model, one at its full resolution.
+// listTrunkLayers returns a narrow and a wide layer at one pixel per frame unit and, for a larger model, a narrow one at
+// its full resolution.
 func (c *Config) listTrunkLayers() []trunkLayer {
-	layers := []trunkLayer{{frameUnits, 1, regionCount, 1}, {frameUnits, trunkWidth, coarseRegionCount, 1.4}}
+	layers := []trunkLayer{{frameUnits, 1, regionCount}, {frameUnits, nn.TapCount, coarseRegionCount}}
 	if c.ImageSize > frameUnits {
-		layers = append(layers, trunkLayer{c.ImageSize, 1, coarseRegionCount, 1})
+		layers = append(layers, trunkLayer{c.ImageSize, 1, coarseRegionCount})
 	}
 	return layers
+}
+
+// initialLags are the displacements whose difference in ink the wide filters start with. A difference vanishes when its
+// displacement is a period of the texture, which narrow filters can hardly tell.
+var initialLags = [trunkWidth][2]int{
+	{3, 0}, {0, 3}, {4, 0}, {0, 4}, {5, 0}, {0, 5}, {6, 0}, {0, 6}, {3, 3}, {3, -3}, {2, 2}, {2, -2}, {2, 1}, {1, 2}, {2, -1}, {1, -2},
 }
 
 // trunk is the shared part of the discriminator. It sees the sketch only and has no normalization layer.
@@ -59,33 +67,49 @@ func (t *trunk) listTensors() (tensors []model.NamedTensor) {
 
 func (t *trunk) getWeights() []float32 { return gatherValues(listValues(t.listTensors())) }
 
-// initializeWeights draws orthogonal filters, or a tight frame where filters outnumber their weights.
-func (t *trunk) initializeWeights() {
+// initializeWeights draws a random tight frame for each narrow layer. The wide layer gets the lag filters or, if
+// isRandom is set, random orthogonal ones.
+func (t *trunk) initializeWeights(isRandom bool) {
 	random := rand.New(rand.NewPCG(0, 0))
 	for _, convolution := range t.convolutions {
 		filterLength, weights := convolution.InputCount*nn.TapCount, convolution.Weights.Values
-		if filterLength <= trunkWidth {
+		switch {
+		case convolution.InputCount == 1:
 			copy(weights, nn.CreateOrthonormalRows(random, filterLength, trunkWidth))
-		} else {
+			convolution.Biases.FillUniform(random, 1.0/3)
+		case isRandom:
 			for i, value := range nn.CreateOrthonormalRows(random, trunkWidth, filterLength) {
 				weights[i%filterLength*trunkWidth+i/filterLength] = value
 			}
+			clear(convolution.Biases.Values)
+		default:
+			clear(weights)
+			clear(convolution.Biases.Values)
+			for filter, lag := range initialLags {
+				x, y := -lag[0]/2, -lag[1]/2
+				weights[getWideTap(x, y)*trunkWidth+filter], weights[getWideTap(x+lag[0], y+lag[1])*trunkWidth+filter] = 1, -1
+			}
 		}
-		convolution.Biases.FillUniform(random, float32(1/math.Sqrt(float64(filterLength))))
 	}
 	t.normalizeFilters()
 }
 
-// normalizeFilters rescales each filter to its layer's L2 norm.
+// getWideTap returns the index, within a wide filter, of the weight at an offset of -4 to 4 pixels from its center.
+func getWideTap(x, y int) int {
+	x, y = x+4, y+4
+	return (y/3*3+x/3)*nn.TapCount + y%3*3 + x%3
+}
+
+// normalizeFilters rescales each filter to an L2 norm of 1.
 func (t *trunk) normalizeFilters() {
-	for layer, convolution := range t.convolutions {
+	for _, convolution := range t.convolutions {
 		weights := convolution.Weights.Values
 		for filter := range trunkWidth {
 			var squareSum float32
 			for i := filter; i < len(weights); i += trunkWidth {
 				squareSum += float32(weights[i] * weights[i]) // Not fused, so that the initial weights are portable.
 			}
-			scale := float32(t.layers[layer].filterNorm / math.Sqrt(float64(squareSum)+1e-20))
+			scale := float32(1 / math.Sqrt(float64(squareSum)+1e-20))
 			for i := filter; i < len(weights); i += trunkWidth {
 				weights[i] *= scale
 			}
@@ -104,27 +128,21 @@ type trunkPass struct {
 // layerPass holds one layer's activations for the last batch.
 type layerPass struct {
 	*statistics
-	pool    *nn.MomentPool
-	regions *regions
-	// output is the input of the next layer, or nil if that layer reads the sketch.
-	input, preactivation, output nn.Tensor
-	inputGradient, gradient      nn.Tensor
+	pool                    *nn.MomentPool
+	regions                 *regions
+	input, preactivation    nn.Tensor
+	inputGradient, gradient nn.Tensor
 }
 
 // newPass returns a pass that pools within the regions of each layer's size.
 func (t *trunk) newPass(imageSize int, regionsBySize map[int]*regions) *trunkPass {
 	pass := &trunkPass{trunk: t, sketchGradient: nn.NewPlane(imageSize)}
-	for index, layer := range t.layers {
-		current := &layerPass{
+	for _, layer := range t.layers {
+		pass.layers = append(pass.layers, &layerPass{
 			statistics: newStatistics(layer), pool: nn.NewMomentPool(trunkWidth, layer.regionCount, layer.size, trunkSlope), regions: regionsBySize[layer.size],
-			input: nn.NewTensor(layer.inputCount, layer.size), preactivation: nn.NewTensor(trunkWidth, layer.size), gradient: nn.NewTensor(trunkWidth, layer.size),
-		}
-		if layer.inputCount == 1 {
-			current.inputGradient = nn.NewTensor(1, layer.size)
-		} else {
-			pass.layers[index-1].output, current.inputGradient = current.input, pass.layers[index-1].gradient
-		}
-		pass.layers = append(pass.layers, current)
+			input: nn.NewTensor(layer.inputCount, layer.size), inputGradient: nn.NewTensor(layer.inputCount, layer.size),
+			preactivation: nn.NewTensor(trunkWidth, layer.size), gradient: nn.NewTensor(trunkWidth, layer.size),
+		})
 	}
 	return pass
 }
@@ -138,37 +156,35 @@ func (p *trunkPass) clearStatistics() {
 // addBatch adds a batch of sketches to the statistics. The regions must be those of its photos.
 func (p *trunkPass) addBatch(sketch nn.Plane) {
 	for index, layer := range p.layers {
-		if len(layer.input) == 1 {
-			layer.input[0].SetReduced(sketch)
-		}
+		layer.input[len(layer.input)/2].SetReduced(sketch)
+		spreadCenterPlane(layer.input, wideSpacing)
 		p.trunk.convolutions[index].Forward(layer.preactivation, layer.input)
-		layer.pool.Forward(layer.sums, layer.output, layer.preactivation, &layer.regions.sparse)
+		layer.pool.Forward(layer.sums, nil, layer.preactivation, &layer.regions.sparse)
 		layer.addAreas(layer.regions)
 	}
 }
 
-// runBackward propagates the gradients of the moments of one batch. It sets sketchGradient or, if that is nil, adds to
-// the gradients of the weights.
-func (p *trunkPass) runBackward(sketchGradient *nn.Plane) {
-	if sketchGradient != nil {
-		sketchGradient.Clear()
+// runPoolBackward sets gradient from the gradients of the moments of one batch.
+func (l *layerPass) runPoolBackward() {
+	l.pool.Backward(l.gradient, nil, l.convertGradients(), l.preactivation, &l.regions.sparse)
+}
+
+// runBackwardToWeights adds to the gradients of the trunk's weights.
+func (p *trunkPass) runBackwardToWeights() {
+	for index, layer := range p.layers {
+		layer.runPoolBackward()
+		p.trunk.convolutions[index].BackwardParameters(layer.input, layer.gradient)
 	}
-	for index, layer := range slices.Backward(p.layers) {
-		convolution := p.trunk.convolutions[index]
-		var outputGradient nn.Tensor
-		if layer.output != nil {
-			outputGradient = layer.gradient
-		}
-		layer.pool.Backward(layer.gradient, outputGradient, layer.convertGradients(), layer.preactivation, &layer.regions.sparse)
-		if sketchGradient == nil {
-			convolution.BackwardParameters(layer.input, layer.gradient)
-		}
-		if len(layer.input) > 1 || sketchGradient != nil {
-			convolution.BackwardInput(layer.inputGradient, layer.gradient)
-		}
-		if len(layer.input) == 1 && sketchGradient != nil {
-			p.sketchGradient.SetReducedGradient(layer.inputGradient[0])
-			sketchGradient.SetWeightedSum(*sketchGradient, 1, p.sketchGradient, 1)
-		}
+}
+
+// runBackwardToSketch sets sketchGradient.
+func (p *trunkPass) runBackwardToSketch(sketchGradient nn.Plane) {
+	sketchGradient.Clear()
+	for index, layer := range p.layers {
+		layer.runPoolBackward()
+		p.trunk.convolutions[index].BackwardInput(layer.inputGradient, layer.gradient)
+		gatherCenterGradient(layer.inputGradient, wideSpacing, layer.gradient[0])
+		p.sketchGradient.SetReducedGradient(layer.inputGradient[len(layer.input)/2])
+		sketchGradient.SetWeightedSum(sketchGradient, 1, p.sketchGradient, 1)
 	}
 }

@@ -19,9 +19,9 @@ type workspace struct {
 	// reducedRegions have one pixel per frame unit. In the smallest model they are the renderer's.
 	reducedRegions *regions
 	// real and fake are the passes over the studio's sketches and over the renderer's.
-	real, fake    *trunkPass
-	realHead      []float32
-	pixelGradient nn.Plane
+	real, fake *trunkPass
+	realHead   []float32
+	scratch    nn.Plane
 
 	batch      *batch
 	batchIndex int
@@ -31,7 +31,7 @@ func newWorkspace(t *trainer) *workspace {
 	size := t.config.ImageSize
 	w := &workspace{
 		trainer: t, renderer: newRenderer(size), trunk: newTrunk(t.config),
-		realHead: make([]float32, t.config.getHeadLength()), pixelGradient: nn.NewPlane(size),
+		realHead: make([]float32, t.config.getHeadLength()), scratch: nn.NewPlane(size),
 	}
 	if w.reducedRegions = w.renderer.regions; size > frameUnits {
 		w.reducedRegions = newRegions(frameUnits)
@@ -120,6 +120,6 @@ func (w *workspace) drawFakeBatch(s *style) {
 // computeSketchGradient returns the energy of the last drawFakeBatch under head, and sets renderer.outputGradient.
 func (w *workspace) computeSketchGradient(head []float32) float32 {
 	energy, _ := w.projector.computeEnergy(w.fake, head)
-	w.fake.runBackward(&w.renderer.outputGradient)
+	w.fake.runBackwardToSketch(w.renderer.outputGradient)
 	return energy
 }

@@ -57,3 +57,18 @@ func (p Plane) SetReducedGradient(gradient Plane) {
 	}
 	p.SetAffine(p, Broadcast(1/float32(factor*factor)), Vector{})
 }
+
+// SetShifted sets p to source moved right by x pixels and down by y, with zeros where nothing arrives.
+// source must not be p.
+func (p Plane) SetShifted(source Plane, x, y int) {
+	for row := range p.size {
+		pixels := p.GetRow(row)
+		if row < y || row-y >= p.size {
+			clear(pixels)
+			continue
+		}
+		count := copy(pixels[max(x, 0):], source.GetRow(row - y)[max(-x, 0):])
+		clear(pixels[:max(x, 0)])
+		clear(pixels[max(x, 0)+count:])
+	}
+}

@@ -82,7 +82,9 @@ func (n *network) runBackward(outputGradient, stateGradient, scratch nn.Tensor) 
 
 // SetContrast sets contrast to each photo's difference from its median border pixel, divided by the typical difference
 // with its sign. The backdrop is then near 0 and the garment near 1, whichever is brighter. It overwrites scratch.
-func SetContrast(contrast, scratch nn.Plane, photos *[nn.BatchSize][]uint8) {
+//
+// It returns each typical difference as a fraction of the largest that the backdrop allows in that direction.
+func SetContrast(contrast, scratch nn.Plane, photos *[nn.BatchSize][]uint8) (strengths nn.Vector) {
 	const minContrast = 0.02
 	var shifts, scales nn.Vector
 	for image, pixels := range photos {
@@ -94,12 +96,15 @@ func SetContrast(contrast, scratch nn.Plane, photos *[nn.BatchSize][]uint8) {
 	absoluteSums, squareSums := scratch.SumMoments(scratch)
 	_, signedSquareSums := scratch.SumMoments(contrast)
 	for image := range scales {
-		scales[image] = 1 / max(squareSums[image]/(absoluteSums[image]+1e-6), minContrast)
-		if signedSquareSums[image] < 0 {
-			scales[image] = -scales[image]
+		typical := max(squareSums[image]/(absoluteSums[image]+1e-6), minContrast)
+		limit := 1 + shifts[image]
+		if scales[image] = 1 / typical; signedSquareSums[image] < 0 {
+			scales[image], limit = -scales[image], -shifts[image]
 		}
+		strengths[image] = typical / max(limit, typical)
 	}
 	contrast.SetAffine(contrast, scales, nn.Vector{})
+	return strengths
 }
 
 // findBorderMedian returns the lower median of the four sides of an image.
