@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 	_ = root.MarkPersistentFlagDirname("home") // cannot fail: the flag exists
 	root.AddCommand(
 		// One line per command.
+		newAblateCommand(),
 		newAdminCommand(),
 		newBenchCommand(),
 		newClusterCommand(),
