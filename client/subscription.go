@@ -124,8 +124,10 @@ func (s *subscription) listKnownMixes() (references []*apiv1.VersionReference) {
 				mix.position = known
 			}
 		}
-		for number, mix := range s.mixes {
-			references = append(references, &apiv1.VersionReference{Mix: number, Version: mix.position.Version})
+		// The oldest mixes end first. Any other that is live gets its events regardless, and a later Hello names the rest.
+		numbers := slices.Sorted(maps.Keys(s.mixes))
+		for _, number := range numbers[:min(len(numbers), apiv1.MaxKnownMixCount)] {
+			references = append(references, &apiv1.VersionReference{Mix: number, Version: s.mixes[number].position.Version})
 		}
 	})
 	return references

@@ -17,6 +17,8 @@ const (
 	MaxInlineBytes = 32 << 10
 	// MaxRequestBytes is the largest message that a node accepts from a studio.
 	MaxRequestBytes = 256 << 10
+	// MaxKnownMixCount is the largest number of mixes that a Hello names.
+	MaxKnownMixCount = 16384
 	// MinCohortSize is the smallest number of studios in a mix, and the smallest quorum of an averaged round.
 	MinCohortSize = 2
 	// MaxCohortSize is the largest number of studios in a mix.

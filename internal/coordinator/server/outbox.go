@@ -15,8 +15,8 @@ const (
 	maxInlineVersionBytes = 256 << 10
 	// maxQueuedReplyCount is the number of unsent replies at which a session stops reading.
 	maxQueuedReplyCount = 1024
-	// maxKnownMixCount bounds a Hello, and the ended mixes that wait in the outbox of a client that does not read.
-	maxKnownMixCount = 16384
+	// maxEndedMixCount bounds the ended mixes that wait in the outbox of a client that does not read.
+	maxEndedMixCount = 2 * apiv1.MaxKnownMixCount
 )
 
 // dirtyMix is the unsent state of one mix.
@@ -66,7 +66,7 @@ func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
 		o.dirtyMixes[number] = dirty
 	}
 	if mix.GetStatus().GetState().IsFinal() && !dirty.mix.GetStatus().GetState().IsFinal() {
-		if o.endedCount++; o.endedCount == 2*maxKnownMixCount {
+		if o.endedCount++; o.endedCount == maxEndedMixCount {
 			o.onOverflow()
 		}
 	}

@@ -85,3 +85,17 @@ func TestCancelledUploadIsNotCountedAsMalformed(t *testing.T) {
 	}
 	require.Zero(t, cluster.sumMetric("sketchmix_refusals_total"))
 }
+
+// Two requesters' queues can hold more mixes of one member than a Hello may name.
+func TestStudioWithMoreMixesThanAHelloHoldsReconnects(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	studio := cluster.startStudios(1)[0]
+	studio.mutex.Lock()
+	for number := range uint64(20_000) {
+		studio.mixes[1<<41+number] = new(mixView)
+	}
+	studio.mutex.Unlock()
+	studio.moveToNode(cluster.nodes[0])
+	require.Greater(t, studio.getSynchronizationCount(), 1)
+}

@@ -115,8 +115,8 @@ func validateHello(hello *apiv1.Hello) *apiv1.Refusal {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
 			"the agent uses protocol version %d and the coordinator uses version %d; install a sketchmix release with protocol version %[2]d on this machine",
 			hello.GetProtocolVersion(), apiv1.ProtocolVersion)
-	case len(hello.GetKnownMixes()) > maxKnownMixCount:
-		return newInvalidRefusal("known_mixes has %d entries, expected at most %d", len(hello.GetKnownMixes()), maxKnownMixCount)
+	case len(hello.GetKnownMixes()) > apiv1.MaxKnownMixCount:
+		return newInvalidRefusal("known_mixes has %d entries, expected at most %d", len(hello.GetKnownMixes()), apiv1.MaxKnownMixCount)
 	}
 	return nil
 }
