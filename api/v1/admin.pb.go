@@ -21,6 +21,74 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// AuditAction is a studio's for JOIN and LEAVE, a node's for a built-in model, and otherwise the administrator's.
+type AuditAction int32
+
+const (
+	AuditAction_AUDIT_ACTION_UNSPECIFIED     AuditAction = 0
+	AuditAction_AUDIT_ACTION_INVITE          AuditAction = 1
+	AuditAction_AUDIT_ACTION_JOIN            AuditAction = 2
+	AuditAction_AUDIT_ACTION_REVOKE          AuditAction = 3
+	AuditAction_AUDIT_ACTION_REMOVE          AuditAction = 4
+	AuditAction_AUDIT_ACTION_LEAVE           AuditAction = 5
+	AuditAction_AUDIT_ACTION_UPDATE_SETTINGS AuditAction = 6
+	AuditAction_AUDIT_ACTION_REGISTER_MODEL  AuditAction = 7
+	AuditAction_AUDIT_ACTION_RESTORE         AuditAction = 8
+)
+
+// Enum value maps for AuditAction.
+var (
+	AuditAction_name = map[int32]string{
+		0: "AUDIT_ACTION_UNSPECIFIED",
+		1: "AUDIT_ACTION_INVITE",
+		2: "AUDIT_ACTION_JOIN",
+		3: "AUDIT_ACTION_REVOKE",
+		4: "AUDIT_ACTION_REMOVE",
+		5: "AUDIT_ACTION_LEAVE",
+		6: "AUDIT_ACTION_UPDATE_SETTINGS",
+		7: "AUDIT_ACTION_REGISTER_MODEL",
+		8: "AUDIT_ACTION_RESTORE",
+	}
+	AuditAction_value = map[string]int32{
+		"AUDIT_ACTION_UNSPECIFIED":     0,
+		"AUDIT_ACTION_INVITE":          1,
+		"AUDIT_ACTION_JOIN":            2,
+		"AUDIT_ACTION_REVOKE":          3,
+		"AUDIT_ACTION_REMOVE":          4,
+		"AUDIT_ACTION_LEAVE":           5,
+		"AUDIT_ACTION_UPDATE_SETTINGS": 6,
+		"AUDIT_ACTION_REGISTER_MODEL":  7,
+		"AUDIT_ACTION_RESTORE":         8,
+	}
+)
+
+func (x AuditAction) Enum() *AuditAction {
+	p := new(AuditAction)
+	*p = x
+	return p
+}
+
+func (x AuditAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AuditAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (AuditAction) Type() protoreflect.EnumType {
+	return &file_api_v1_admin_proto_enumTypes[0]
+}
+
+func (x AuditAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AuditAction.Descriptor instead.
+func (AuditAction) EnumDescriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type InviteRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Studio                string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
@@ -251,6 +319,185 @@ func (*RegisterModelResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
+// AuditEvent is one change of the consortium. A repeated request that changes nothing has none.
+type AuditEvent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1, without gaps.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The leader's wall clock.
+	UnixMs int64       `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Action AuditAction `protobuf:"varint,3,opt,name=action,proto3,enum=sketchmix.v1.AuditAction" json:"action,omitempty"`
+	// A studio ID or a model name.
+	Subject string `protobuf:"bytes,4,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The key with which a studio joined.
+	KeyFingerprint []byte `protobuf:"bytes,5,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
+	// The settings that an update changed.
+	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditEvent) Reset() {
+	*x = AuditEvent{}
+	mi := &file_api_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditEvent) ProtoMessage() {}
+
+func (x *AuditEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
+func (*AuditEvent) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AuditEvent) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *AuditEvent) GetAction() AuditAction {
+	if x != nil {
+		return x.Action
+	}
+	return AuditAction_AUDIT_ACTION_UNSPECIFIED
+}
+
+func (x *AuditEvent) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *AuditEvent) GetKeyFingerprint() []byte {
+	if x != nil {
+		return x.KeyFingerprint
+	}
+	return nil
+}
+
+func (x *AuditEvent) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+type ListAuditEventsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterNumber   uint64                 `protobuf:"varint,1,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAuditEventsRequest) Reset() {
+	*x = ListAuditEventsRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAuditEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAuditEventsRequest) ProtoMessage() {}
+
+func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
+func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListAuditEventsRequest) GetAfterNumber() uint64 {
+	if x != nil {
+		return x.AfterNumber
+	}
+	return 0
+}
+
+// ListAuditEventsResponse is empty after the last page.
+type ListAuditEventsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*AuditEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAuditEventsResponse) Reset() {
+	*x = ListAuditEventsResponse{}
+	mi := &file_api_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAuditEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAuditEventsResponse) ProtoMessage() {}
+
+func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
+func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type GetOverviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -259,7 +506,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[5]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +518,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[5]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +531,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 // Overview is the replicated state without its history.
@@ -303,7 +550,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_api_v1_admin_proto_msgTypes[6]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +562,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[6]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +575,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Overview) GetStudios() []*Studio {
@@ -383,7 +630,7 @@ type ManifestList struct {
 
 func (x *ManifestList) Reset() {
 	*x = ManifestList{}
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +642,7 @@ func (x *ManifestList) String() string {
 func (*ManifestList) ProtoMessage() {}
 
 func (x *ManifestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +655,7 @@ func (x *ManifestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestList.ProtoReflect.Descriptor instead.
 func (*ManifestList) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ManifestList) GetManifests() []*Manifest {
@@ -427,7 +674,7 @@ type ListReceiptsResponse struct {
 
 func (x *ListReceiptsResponse) Reset() {
 	*x = ListReceiptsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +686,7 @@ func (x *ListReceiptsResponse) String() string {
 func (*ListReceiptsResponse) ProtoMessage() {}
 
 func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +699,7 @@ func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListReceiptsResponse) GetReceipts() []*Receipt {
@@ -470,7 +717,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +729,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +742,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 // NodeAddress names a node and its addresses, as HOST:PORT.
@@ -510,7 +757,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +769,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +782,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -583,7 +830,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +842,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +855,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -690,7 +937,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +949,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +962,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -734,7 +981,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +993,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +1006,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -779,7 +1026,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +1038,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +1051,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -822,7 +1069,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1081,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1094,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type GetBackupRequest struct {
@@ -858,7 +1105,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1117,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1130,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type GetBackupResponse struct {
@@ -895,7 +1142,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[17]
+	mi := &file_api_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1154,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[17]
+	mi := &file_api_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1167,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -946,7 +1193,19 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x0fStudioReference\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\"\x16\n" +
 	"\x14RevokeStudioResponse\"\x17\n" +
-	"\x15RegisterModelResponse\"\x14\n" +
+	"\x15RegisterModelResponse\"\xe7\x01\n" +
+	"\n" +
+	"AuditEvent\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x121\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x19.sketchmix.v1.AuditActionR\x06action\x12\x18\n" +
+	"\asubject\x18\x04 \x01(\tR\asubject\x12'\n" +
+	"\x0fkey_fingerprint\x18\x05 \x01(\fR\x0ekeyFingerprint\x122\n" +
+	"\bsettings\x18\x06 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\";\n" +
+	"\x16ListAuditEventsRequest\x12!\n" +
+	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"K\n" +
+	"\x17ListAuditEventsResponse\x120\n" +
+	"\x06events\x18\x01 \x03(\v2\x18.sketchmix.v1.AuditEventR\x06events\"\x14\n" +
 	"\x12GetOverviewRequest\"\xa4\x03\n" +
 	"\bOverview\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x120\n" +
@@ -990,7 +1249,17 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1aInstallCertificateResponse\"\x12\n" +
 	"\x10GetBackupRequest\"'\n" +
 	"\x11GetBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\x87\b\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data*\x82\x02\n" +
+	"\vAuditAction\x12\x1c\n" +
+	"\x18AUDIT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13AUDIT_ACTION_INVITE\x10\x01\x12\x15\n" +
+	"\x11AUDIT_ACTION_JOIN\x10\x02\x12\x17\n" +
+	"\x13AUDIT_ACTION_REVOKE\x10\x03\x12\x17\n" +
+	"\x13AUDIT_ACTION_REMOVE\x10\x04\x12\x16\n" +
+	"\x12AUDIT_ACTION_LEAVE\x10\x05\x12 \n" +
+	"\x1cAUDIT_ACTION_UPDATE_SETTINGS\x10\x06\x12\x1f\n" +
+	"\x1bAUDIT_ACTION_REGISTER_MODEL\x10\a\x12\x18\n" +
+	"\x14AUDIT_ACTION_RESTORE\x10\b2\xe7\b\n" +
 	"\fAdminService\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +
 	"\fRevokeStudio\x12\x1d.sketchmix.v1.StudioReference\x1a\".sketchmix.v1.RevokeStudioResponse\x12J\n" +
@@ -999,7 +1268,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\rRegisterModel\x12\x13.sketchmix.v1.Model\x1a#.sketchmix.v1.RegisterModelResponse\x12G\n" +
 	"\vGetOverview\x12 .sketchmix.v1.GetOverviewRequest\x1a\x16.sketchmix.v1.Overview\x12L\n" +
 	"\tListMixes\x12\x1e.sketchmix.v1.ListMixesRequest\x1a\x1f.sketchmix.v1.ListMixesResponse\x12N\n" +
-	"\fListReceipts\x12\x1a.sketchmix.v1.MixReference\x1a\".sketchmix.v1.ListReceiptsResponse\x12M\n" +
+	"\fListReceipts\x12\x1a.sketchmix.v1.MixReference\x1a\".sketchmix.v1.ListReceiptsResponse\x12^\n" +
+	"\x0fListAuditEvents\x12$.sketchmix.v1.ListAuditEventsRequest\x1a%.sketchmix.v1.ListAuditEventsResponse\x12M\n" +
 	"\rGetNodeStatus\x12\".sketchmix.v1.GetNodeStatusRequest\x1a\x18.sketchmix.v1.NodeStatus\x12F\n" +
 	"\aAddNode\x12\x19.sketchmix.v1.NodeAddress\x1a .sketchmix.v1.MembershipResponse\x12O\n" +
 	"\n" +
@@ -1019,80 +1289,90 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 	return file_api_v1_admin_proto_rawDescData
 }
 
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_v1_admin_proto_goTypes = []any{
-	(*InviteRequest)(nil),              // 0: sketchmix.v1.InviteRequest
-	(*InviteResponse)(nil),             // 1: sketchmix.v1.InviteResponse
-	(*StudioReference)(nil),            // 2: sketchmix.v1.StudioReference
-	(*RevokeStudioResponse)(nil),       // 3: sketchmix.v1.RevokeStudioResponse
-	(*RegisterModelResponse)(nil),      // 4: sketchmix.v1.RegisterModelResponse
-	(*GetOverviewRequest)(nil),         // 5: sketchmix.v1.GetOverviewRequest
-	(*Overview)(nil),                   // 6: sketchmix.v1.Overview
-	(*ManifestList)(nil),               // 7: sketchmix.v1.ManifestList
-	(*ListReceiptsResponse)(nil),       // 8: sketchmix.v1.ListReceiptsResponse
-	(*GetNodeStatusRequest)(nil),       // 9: sketchmix.v1.GetNodeStatusRequest
-	(*NodeAddress)(nil),                // 10: sketchmix.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 11: sketchmix.v1.NodeStatus
-	(*RemoveNodeRequest)(nil),          // 12: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 13: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 14: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 15: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 16: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 17: sketchmix.v1.GetBackupResponse
-	nil,                                // 18: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Studio)(nil),                     // 19: sketchmix.v1.Studio
-	(*Mix)(nil),                        // 20: sketchmix.v1.Mix
-	(*Settings)(nil),                   // 21: sketchmix.v1.Settings
-	(*Manifest)(nil),                   // 22: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 23: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 24: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 25: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 26: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 27: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 28: sketchmix.v1.ListMixesResponse
+	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
+	(*InviteRequest)(nil),              // 1: sketchmix.v1.InviteRequest
+	(*InviteResponse)(nil),             // 2: sketchmix.v1.InviteResponse
+	(*StudioReference)(nil),            // 3: sketchmix.v1.StudioReference
+	(*RevokeStudioResponse)(nil),       // 4: sketchmix.v1.RevokeStudioResponse
+	(*RegisterModelResponse)(nil),      // 5: sketchmix.v1.RegisterModelResponse
+	(*AuditEvent)(nil),                 // 6: sketchmix.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),     // 7: sketchmix.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),    // 8: sketchmix.v1.ListAuditEventsResponse
+	(*GetOverviewRequest)(nil),         // 9: sketchmix.v1.GetOverviewRequest
+	(*Overview)(nil),                   // 10: sketchmix.v1.Overview
+	(*ManifestList)(nil),               // 11: sketchmix.v1.ManifestList
+	(*ListReceiptsResponse)(nil),       // 12: sketchmix.v1.ListReceiptsResponse
+	(*GetNodeStatusRequest)(nil),       // 13: sketchmix.v1.GetNodeStatusRequest
+	(*NodeAddress)(nil),                // 14: sketchmix.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 15: sketchmix.v1.NodeStatus
+	(*RemoveNodeRequest)(nil),          // 16: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 17: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 18: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 19: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 20: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 21: sketchmix.v1.GetBackupResponse
+	nil,                                // 22: sketchmix.v1.Overview.EndedMixCountsEntry
+	(*Settings)(nil),                   // 23: sketchmix.v1.Settings
+	(*Studio)(nil),                     // 24: sketchmix.v1.Studio
+	(*Mix)(nil),                        // 25: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 26: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 27: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 28: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 29: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 30: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 31: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 32: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	19, // 0: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	20, // 1: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	18, // 2: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	21, // 3: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	22, // 4: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	10, // 5: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	22, // 6: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	23, // 7: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	10, // 8: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	10, // 9: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	0,  // 10: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	2,  // 11: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	2,  // 12: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	21, // 13: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.Settings
-	24, // 14: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	5,  // 15: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	25, // 16: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	26, // 17: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	9,  // 18: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	10, // 19: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
-	12, // 20: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	14, // 21: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	16, // 22: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 23: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	3,  // 24: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	27, // 25: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	21, // 26: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	4,  // 27: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	6,  // 28: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	28, // 29: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	8,  // 30: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	11, // 31: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	13, // 32: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	13, // 33: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	15, // 34: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	17, // 35: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	23, // [23:36] is the sub-list for method output_type
-	10, // [10:23] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 0: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
+	23, // 1: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	6,  // 2: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
+	24, // 3: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	25, // 4: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	22, // 5: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	23, // 6: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	26, // 7: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	14, // 8: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	26, // 9: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	27, // 10: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	14, // 11: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	14, // 12: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	1,  // 13: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	3,  // 14: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	3,  // 15: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	23, // 16: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.Settings
+	28, // 17: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	9,  // 18: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	29, // 19: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	30, // 20: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	7,  // 21: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	13, // 22: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	14, // 23: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
+	16, // 24: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	18, // 25: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	20, // 26: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	2,  // 27: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	4,  // 28: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	31, // 29: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	23, // 30: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	5,  // 31: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	10, // 32: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	32, // 33: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	12, // 34: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	8,  // 35: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	15, // 36: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	17, // 37: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	17, // 38: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	19, // 39: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	21, // 40: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	27, // [27:41] is the sub-list for method output_type
+	13, // [13:27] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -1109,13 +1389,14 @@ func file_api_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_v1_admin_proto_goTypes,
 		DependencyIndexes: file_api_v1_admin_proto_depIdxs,
+		EnumInfos:         file_api_v1_admin_proto_enumTypes,
 		MessageInfos:      file_api_v1_admin_proto_msgTypes,
 	}.Build()
 	File_api_v1_admin_proto = out.File

@@ -128,20 +128,24 @@ func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
 
 func formatDigest(digest []byte) string { return fmt.Sprintf("sha256:%x", digest) }
 
-// auditHeader begins with a byte order mark, without which spreadsheets do not read UTF-8.
-const auditHeader = "\ufeffmix,id,requester,designer,model,cohort,state,reason,created_at,ended_at,round,outcome,version,version_hash,delta_studio,delta_digest\n"
+const auditHeader = "mix,id,requester,designer,model,cohort,state,reason,created_at,ended_at,round,outcome,version,version_hash,delta_studio,delta_digest"
 
 // NewAuditWriter returns a function that writes one record to output. format is "jsonl" for one line per mix, or
 // "csv" for one row per delta; a mix or a round without deltas has one row.
 func NewAuditWriter(output io.Writer, format string) (func(AuditRecord) error, error) {
+	return newRecordWriter(output, format, auditHeader, formatAuditRows)
+}
+
+func newRecordWriter[Record any](output io.Writer, format, header string, formatRows func(Record) [][]string) (func(Record) error, error) {
 	switch format {
 	case "jsonl":
 		encoder := json.NewEncoder(output)
-		return func(record AuditRecord) error { return encoder.Encode(record) }, nil
+		return func(record Record) error { return encoder.Encode(record) }, nil
 	case "csv":
 		writer := csv.NewWriter(output)
-		_, err := io.WriteString(output, auditHeader)
-		return func(record AuditRecord) error { return writer.WriteAll(formatAuditRows(record)) }, err
+		// Without a byte order mark, spreadsheets do not read UTF-8.
+		_, err := io.WriteString(output, "\ufeff"+header+"\n")
+		return func(record Record) error { return writer.WriteAll(formatRows(record)) }, err
 	default:
 		return nil, fmt.Errorf("format is %q, expected jsonl or csv", format)
 	}
@@ -156,15 +160,11 @@ func formatAuditRows(record AuditRecord) [][]string {
 		}
 		cohort = append(cohort, description)
 	}
-	endedAt := ""
-	if !record.EndedAt.IsZero() {
-		endedAt = record.EndedAt.Format(time.RFC3339)
-	}
 	var rows [][]string
 	appendRow := func(round AuditRound, delta AuditDelta) {
 		rows = append(rows, []string{
 			strconv.FormatUint(record.Mix, 10), escapeCell(record.ID), escapeCell(record.Requester), escapeCell(record.Designer), escapeCell(record.Model),
-			escapeCell(strings.Join(cohort, " ")), record.State, escapeCell(record.Reason), record.CreatedAt.Format(time.RFC3339), endedAt,
+			escapeCell(strings.Join(cohort, " ")), record.State, escapeCell(record.Reason), formatTime(record.CreatedAt), formatTime(record.EndedAt),
 			formatNonzero(round.Round), round.Outcome, formatNonzero(round.Version), round.Hash, escapeCell(delta.Studio), delta.Digest,
 		})
 	}
@@ -180,6 +180,13 @@ func formatAuditRows(record AuditRecord) [][]string {
 		appendRow(AuditRound{}, AuditDelta{})
 	}
 	return rows
+}
+
+func formatTime(value time.Time) string {
+	if value.IsZero() {
+		return ""
+	}
+	return value.Format(time.RFC3339)
 }
 
 func formatNonzero(number uint32) string {

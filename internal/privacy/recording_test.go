@@ -141,7 +141,7 @@ func readLog(t *testing.T, home, name string) (messages []encodedMessage) {
 // stateRecordTypes maps the first byte of a state key to the type of its value.
 var stateRecordTypes = map[byte]proto.Message{
 	'g': &statepb.Globals{}, 'o': &apiv1.Model{}, 's': &statepb.StudioRecord{}, 'l': &statepb.MixRecord{}, 'm': &statepb.MixRecord{},
-	'r': &apiv1.Receipt{}, 'v': &apiv1.Version{}, 'c': &apiv1.Checkpoint{},
+	'r': &apiv1.Receipt{}, 'v': &apiv1.Version{}, 'c': &apiv1.Checkpoint{}, 'a': &apiv1.AuditEvent{},
 }
 
 // readState returns every record of the state store, which a backup copies whole. No round may be open.

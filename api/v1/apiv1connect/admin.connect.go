@@ -55,6 +55,9 @@ const (
 	// AdminServiceListReceiptsProcedure is the fully-qualified name of the AdminService's ListReceipts
 	// RPC.
 	AdminServiceListReceiptsProcedure = "/sketchmix.v1.AdminService/ListReceipts"
+	// AdminServiceListAuditEventsProcedure is the fully-qualified name of the AdminService's
+	// ListAuditEvents RPC.
+	AdminServiceListAuditEventsProcedure = "/sketchmix.v1.AdminService/ListAuditEvents"
 	// AdminServiceGetNodeStatusProcedure is the fully-qualified name of the AdminService's
 	// GetNodeStatus RPC.
 	AdminServiceGetNodeStatusProcedure = "/sketchmix.v1.AdminService/GetNodeStatus"
@@ -84,6 +87,8 @@ type AdminServiceClient interface {
 	// ListMixes pages through all mixes, oldest first.
 	ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error)
 	ListReceipts(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.ListReceiptsResponse], error)
+	// ListAuditEvents pages through the changes of studios, settings and models, oldest first.
+	ListAuditEvents(context.Context, *connect.Request[v1.ListAuditEventsRequest]) (*connect.Response[v1.ListAuditEventsResponse], error)
 	// GetNodeStatus returns the view of the node that is called, also while it has no leader.
 	GetNodeStatus(context.Context, *connect.Request[v1.GetNodeStatusRequest]) (*connect.Response[v1.NodeStatus], error)
 	// AddNode admits a node, which then joins with an empty state directory.
@@ -154,6 +159,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ListReceipts")),
 			connect.WithClientOptions(opts...),
 		),
+		listAuditEvents: connect.NewClient[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse](
+			httpClient,
+			baseURL+AdminServiceListAuditEventsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListAuditEvents")),
+			connect.WithClientOptions(opts...),
+		),
 		getNodeStatus: connect.NewClient[v1.GetNodeStatusRequest, v1.NodeStatus](
 			httpClient,
 			baseURL+AdminServiceGetNodeStatusProcedure,
@@ -197,6 +208,7 @@ type adminServiceClient struct {
 	getOverview        *connect.Client[v1.GetOverviewRequest, v1.Overview]
 	listMixes          *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
 	listReceipts       *connect.Client[v1.MixReference, v1.ListReceiptsResponse]
+	listAuditEvents    *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
 	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.NodeStatus]
 	addNode            *connect.Client[v1.NodeAddress, v1.MembershipResponse]
 	removeNode         *connect.Client[v1.RemoveNodeRequest, v1.MembershipResponse]
@@ -244,6 +256,11 @@ func (c *adminServiceClient) ListReceipts(ctx context.Context, req *connect.Requ
 	return c.listReceipts.CallUnary(ctx, req)
 }
 
+// ListAuditEvents calls sketchmix.v1.AdminService.ListAuditEvents.
+func (c *adminServiceClient) ListAuditEvents(ctx context.Context, req *connect.Request[v1.ListAuditEventsRequest]) (*connect.Response[v1.ListAuditEventsResponse], error) {
+	return c.listAuditEvents.CallUnary(ctx, req)
+}
+
 // GetNodeStatus calls sketchmix.v1.AdminService.GetNodeStatus.
 func (c *adminServiceClient) GetNodeStatus(ctx context.Context, req *connect.Request[v1.GetNodeStatusRequest]) (*connect.Response[v1.NodeStatus], error) {
 	return c.getNodeStatus.CallUnary(ctx, req)
@@ -284,6 +301,8 @@ type AdminServiceHandler interface {
 	// ListMixes pages through all mixes, oldest first.
 	ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error)
 	ListReceipts(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.ListReceiptsResponse], error)
+	// ListAuditEvents pages through the changes of studios, settings and models, oldest first.
+	ListAuditEvents(context.Context, *connect.Request[v1.ListAuditEventsRequest]) (*connect.Response[v1.ListAuditEventsResponse], error)
 	// GetNodeStatus returns the view of the node that is called, also while it has no leader.
 	GetNodeStatus(context.Context, *connect.Request[v1.GetNodeStatusRequest]) (*connect.Response[v1.NodeStatus], error)
 	// AddNode admits a node, which then joins with an empty state directory.
@@ -350,6 +369,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ListReceipts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListAuditEventsHandler := connect.NewUnaryHandler(
+		AdminServiceListAuditEventsProcedure,
+		svc.ListAuditEvents,
+		connect.WithSchema(adminServiceMethods.ByName("ListAuditEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceGetNodeStatusHandler := connect.NewUnaryHandler(
 		AdminServiceGetNodeStatusProcedure,
 		svc.GetNodeStatus,
@@ -398,6 +423,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListMixesHandler.ServeHTTP(w, r)
 		case AdminServiceListReceiptsProcedure:
 			adminServiceListReceiptsHandler.ServeHTTP(w, r)
+		case AdminServiceListAuditEventsProcedure:
+			adminServiceListAuditEventsHandler.ServeHTTP(w, r)
 		case AdminServiceGetNodeStatusProcedure:
 			adminServiceGetNodeStatusHandler.ServeHTTP(w, r)
 		case AdminServiceAddNodeProcedure:
@@ -447,6 +474,10 @@ func (UnimplementedAdminServiceHandler) ListMixes(context.Context, *connect.Requ
 
 func (UnimplementedAdminServiceHandler) ListReceipts(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.ListReceiptsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.ListReceipts is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListAuditEvents(context.Context, *connect.Request[v1.ListAuditEventsRequest]) (*connect.Response[v1.ListAuditEventsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.ListAuditEvents is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetNodeStatus(context.Context, *connect.Request[v1.GetNodeStatusRequest]) (*connect.Response[v1.NodeStatus], error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-const mixPageSize = 500
+const mixPageSize, auditEventPageSize = 500, 500
 
 // Invite implements AdminService.
 func (s *Server) Invite(ctx context.Context, request *connect.Request[apiv1.InviteRequest]) (*connect.Response[apiv1.InviteResponse], error) {
@@ -89,6 +89,15 @@ func (s *Server) ListReceipts(ctx context.Context, request *connect.Request[apiv
 	response := &apiv1.ListReceiptsResponse{}
 	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		response.Receipts, err = machine.ListReceipts(store, request.Msg.GetMix())
+		return err
+	}))
+}
+
+// ListAuditEvents implements AdminService.
+func (s *Server) ListAuditEvents(ctx context.Context, request *connect.Request[apiv1.ListAuditEventsRequest]) (*connect.Response[apiv1.ListAuditEventsResponse], error) {
+	response := &apiv1.ListAuditEventsResponse{}
+	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
+		response.Events, err = machine.ListAuditEvents(store, request.Msg.GetAfterNumber(), auditEventPageSize)
 		return err
 	}))
 }

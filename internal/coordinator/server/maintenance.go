@@ -31,7 +31,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for step := time.Duration(0); ; step += maintenanceInterval {
 		status := s.node.GetStatus()
 		s.updateAddresses(status)
-		if status.IsLeader && step%state.TickInterval == 0 {
+		if status.IsLeader && (step%state.TickInterval == 0 || !s.CanServe()) { // The first tick dates the first records.
 			s.proposeTick(status.Term)
 		}
 		if status.CanServe && (step%state.PresenceInterval == 0 || !s.CanServe()) {

@@ -153,7 +153,7 @@ func (s *service) SetSharing(ctx context.Context, request *connect.Request[apiv1
 func (s *service) Leave(ctx context.Context, _ *connect.Request[apiv1.LeaveRequest]) (*connect.Response[apiv1.LeaveResponse], error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallTimeout)
 	defer cancel()
-	result, err := s.proposeForCaller(ctx, &statepb.Command{Operation: &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{}}})
+	result, err := s.proposeForCaller(ctx, &statepb.Command{Operation: &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{IsRequestedByStudio: true}}})
 	if err != nil {
 		return nil, s.encodeError(ctx, err)
 	}

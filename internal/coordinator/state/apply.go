@@ -84,7 +84,7 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 	case *statepb.Command_RevokeStudio:
 		return t.revokeStudio(command.Studio)
 	case *statepb.Command_RemoveStudio:
-		return t.removeStudio(command.Studio, result)
+		return t.removeStudio(command.Studio, operation.RemoveStudio, result)
 	case nil:
 		// Skipping a command that a newer node understands would fork the state.
 		return errors.New("the log holds a command that this build does not know: install the release that the other nodes run")

@@ -43,9 +43,24 @@ func (t *transaction) updateSettings(update *apiv1.Settings) error {
 		return newInvalidRequest("offline_timeout_ms is %d and must be at least %d, or the loss of a node would take its studios offline",
 			settings.OfflineTimeoutMs, minOfflineTimeoutMs)
 	}
+	if changes := findChangedSettings(t.globals.Settings, settings); proto.Size(changes) > 0 {
+		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_UPDATE_SETTINGS, Settings: changes})
+	}
 	t.globals.Settings = settings
 	resetTimers(t.liveMixes)
 	return nil
+}
+
+// findChangedSettings returns the fields of next that differ from previous.
+func findChangedSettings(previous, next *apiv1.Settings) *apiv1.Settings {
+	changes := proto.CloneOf(next)
+	previous.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		if value.Equal(next.ProtoReflect().Get(field)) {
+			changes.ProtoReflect().Clear(field)
+		}
+		return true
+	})
+	return changes
 }
 
 func checkSetting(settings protoreflect.Message, field protoreflect.FieldDescriptor) error {
@@ -64,6 +79,7 @@ func (t *transaction) registerModel(registered *apiv1.Model) error {
 	if existing := t.layouts[name]; existing == nil {
 		t.layouts[name] = layout
 		t.writeRecord(newKey(modelPrefix).addName(name), registered)
+		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REGISTER_MODEL, Subject: name})
 	} else if !bytes.Equal(existing.GetDigest(), layout.GetDigest()) {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS,
 			"model %q is registered with another manifest or other weights; give the changed model a new name", name)

@@ -15,6 +15,7 @@ const formatVersion = 1
 // Key prefixes. Numbers are 8 bytes, big-endian, and names end with a zero byte.
 const (
 	globalsPrefix       = 'g' // → Globals
+	auditEventPrefix    = 'a' // number → AuditEvent; kept forever
 	modelPrefix         = 'o' // name → Model
 	studioPrefix        = 's' // studio → StudioRecord
 	livePrefix          = 'l' // mix → MixRecord of a mix that has not ended

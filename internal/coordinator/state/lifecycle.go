@@ -158,6 +158,9 @@ func (t *transaction) endMix(x *mix, state apiv1.MixState, reason string) {
 func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 	// The restored cluster counts its Raft terms from the start.
 	t.globals.LastTick = &statepb.Tick{UnixMs: epoch.UnixMs}
+	if uint64(max(epoch.UnixMs, 0)) != t.globals.LastMixNumber {
+		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_RESTORE})
+	}
 	t.globals.LastMixNumber = max(t.globals.LastMixNumber, uint64(max(epoch.UnixMs, 0)))
 	for _, live := range sortMixes(t.liveMixes) {
 		if !live.Status.State.IsFinal() {

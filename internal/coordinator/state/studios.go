@@ -49,6 +49,9 @@ func (t *transaction) inviteStudio(studioID string, invitation *statepb.Invite) 
 		invited = t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: studioID}})
 	}
 	if !bytes.Equal(invited.RedeemedFingerprint, invitation.InvitationFingerprint) {
+		if !bytes.Equal(invited.Invitation.GetInvitationFingerprint(), invitation.InvitationFingerprint) {
+			t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_INVITE, Subject: studioID})
+		}
 		invited.Invitation = invitation
 		t.markStudioDirty(invited)
 	}
@@ -92,6 +95,7 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 	invited.Invitation, invited.RedeemedFingerprint = nil, enrollment.InvitationFingerprint
 	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = enrollment.KeyFingerprint, false
 	invited.RemovedKeyFingerprint, invited.StyleHolders = nil, nil
+	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_JOIN, Subject: studioID, KeyFingerprint: enrollment.KeyFingerprint})
 	t.rekeyedStudios = append(t.rekeyedStudios, studioID)
 	return nil
 }
@@ -132,21 +136,35 @@ func (t *transaction) revokeStudio(studioID string) error {
 	if revoked == nil {
 		return newUnknownStudio(studioID)
 	}
-	revoked.Invitation, revoked.Studio.KeyFingerprint = nil, nil
-	t.setPresenceFlag(revoked, &revoked.Studio.IsOnline, false)
-	t.markStudioDirty(revoked)
-	t.rekeyedStudios = append(t.rekeyedStudios, studioID)
+	if revoked.isEnrolled() || revoked.Invitation != nil {
+		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REVOKE, Subject: studioID})
+	}
+	t.invalidateKeys(revoked)
 	return nil
 }
 
-func (t *transaction) removeStudio(studioID string, result *Result) error {
+func (t *transaction) invalidateKeys(revoked *studio) {
+	revoked.Invitation, revoked.Studio.KeyFingerprint = nil, nil
+	t.setPresenceFlag(revoked, &revoked.Studio.IsOnline, false)
+	t.markStudioDirty(revoked)
+	t.rekeyedStudios = append(t.rekeyedStudios, revoked.Studio.Id)
+}
+
+func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudio, result *Result) error {
 	removed := t.studios[studioID]
+	switch {
+	case removed == nil:
+		return newUnknownStudio(studioID)
+	case removed.Studio.IsRemoved && removed.Invitation == nil:
+	case removal.IsRequestedByStudio:
+		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_LEAVE, Subject: studioID})
+	default:
+		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REMOVE, Subject: studioID})
+	}
 	if removed.isEnrolled() {
 		removed.RemovedKeyFingerprint = removed.Studio.KeyFingerprint
 	}
-	if err := t.revokeStudio(studioID); err != nil {
-		return err
-	}
+	t.invalidateKeys(removed)
 	removed.Studio.IsRemoved, removed.Studio.Sharing = true, nil
 	prefix := getMembershipPrefix(studioID)
 	numbers, err := readLastNumbers(t.batch, prefix, prefix.getUpperBound(), math.MaxInt)

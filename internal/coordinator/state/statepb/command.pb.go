@@ -781,9 +781,10 @@ func (*RevokeStudio) Descriptor() ([]byte, []int) {
 
 // RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
 type RemoveStudio struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	IsRequestedByStudio bool                   `protobuf:"varint,1,opt,name=is_requested_by_studio,json=isRequestedByStudio,proto3" json:"is_requested_by_studio,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RemoveStudio) Reset() {
@@ -814,6 +815,13 @@ func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RemoveStudio.ProtoReflect.Descriptor instead.
 func (*RemoveStudio) Descriptor() ([]byte, []int) {
 	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RemoveStudio) GetIsRequestedByStudio() bool {
+	if x != nil {
+		return x.IsRequestedByStudio
+	}
+	return false
 }
 
 // StartEpoch is the first command after a restore. It fails every live mix, so that no version history forks.
@@ -921,8 +929,9 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12/\n" +
 	"\asharing\x18\x03 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x0e\n" +
-	"\fRevokeStudio\"\x0e\n" +
-	"\fRemoveStudio\"%\n" +
+	"\fRevokeStudio\"C\n" +
+	"\fRemoveStudio\x123\n" +
+	"\x16is_requested_by_studio\x18\x01 \x01(\bR\x13isRequestedByStudio\"%\n" +
 	"\n" +
 	"StartEpoch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMsBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"

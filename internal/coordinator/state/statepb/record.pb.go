@@ -34,10 +34,11 @@ type Globals struct {
 	PauseMs  uint64 `protobuf:"varint,5,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
 	LastTick *Tick  `protobuf:"bytes,6,opt,name=last_tick,json=lastTick,proto3" json:"last_tick,omitempty"`
 	// The nodes that are reporting presence, in order of their first report.
-	Nodes         []*NodeRecord `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	NextSweepMs   uint64        `protobuf:"varint,8,opt,name=next_sweep_ms,json=nextSweepMs,proto3" json:"next_sweep_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nodes           []*NodeRecord `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	NextSweepMs     uint64        `protobuf:"varint,8,opt,name=next_sweep_ms,json=nextSweepMs,proto3" json:"next_sweep_ms,omitempty"`
+	AuditEventCount uint64        `protobuf:"varint,9,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Globals) Reset() {
@@ -122,6 +123,13 @@ func (x *Globals) GetNodes() []*NodeRecord {
 func (x *Globals) GetNextSweepMs() uint64 {
 	if x != nil {
 		return x.NextSweepMs
+	}
+	return 0
+}
+
+func (x *Globals) GetAuditEventCount() uint64 {
+	if x != nil {
+		return x.AuditEventCount
 	}
 	return 0
 }
@@ -472,7 +480,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xcf\x02\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xfb\x02\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -481,7 +489,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\bpause_ms\x18\x05 \x01(\x04R\apauseMs\x125\n" +
 	"\tlast_tick\x18\x06 \x01(\v2\x18.sketchmix.state.v1.TickR\blastTick\x124\n" +
 	"\x05nodes\x18\a \x03(\v2\x1e.sketchmix.state.v1.NodeRecordR\x05nodes\x12\"\n" +
-	"\rnext_sweep_ms\x18\b \x01(\x04R\vnextSweepMs\"D\n" +
+	"\rnext_sweep_ms\x18\b \x01(\x04R\vnextSweepMs\x12*\n" +
+	"\x11audit_event_count\x18\t \x01(\x04R\x0fauditEventCount\"D\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
