@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"log/slog"
 	"net"
@@ -17,7 +16,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -108,13 +106,6 @@ func startNodeBehindProxy(t *testing.T, definition *apiv1.Model) (string, *tunne
 	return directory, startProxy(t, listener.Addr())
 }
 
-func waitUntil(t *testing.T, description string, condition func(context.Context) bool) {
-	t.Helper()
-	for ctx := coordinatortest.NewContext(t); !condition(ctx); time.Sleep(20 * time.Millisecond) {
-		require.NoError(t, ctx.Err(), "waiting until %s", description)
-	}
-}
-
 // startStudioBehindProxy invites, joins and runs a synthetic studio. Only HTTPS_PROXY tells the commands about the proxy.
 func startStudioBehindProxy(t *testing.T, directory, name string, proxy *tunnelProxy) (process *exec.Cmd, agent apiv1connect.AgentServiceClient) {
 	newProxiedProcess := func(homeName string, arguments ...string) *exec.Cmd {
@@ -124,15 +115,15 @@ func startStudioBehindProxy(t *testing.T, directory, name string, proxy *tunnelP
 	}
 	token, err := newProxiedProcess(admin.AdminHomeName, "admin", "invite", name).Output()
 	require.NoError(t, err)
-	require.NoError(t, newProxiedProcess(name, "studio", "join", string(bytes.TrimSpace(token)), "--data", t.TempDir(), "--share-with", "all").Run())
+	require.NoError(t, newProxiedProcess(name, "studio", "join", string(bytes.TrimSpace(token)), "--share-with", "all").Run())
 	process = newProxiedProcess(name, "studio", "run", "--synthetic")
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
-	waitUntil(t, name+" is ready", func(ctx context.Context) bool {
+	coordinatortest.WaitUntil(t, name+" is ready", func() bool {
 		if agent, err = agentclient.Open(filepath.Join(directory, name)); err != nil {
 			return false
 		}
-		status, err := agent.GetStatus(ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		status, err := agent.GetStatus(coordinatortest.NewContext(t), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
 		return err == nil && status.Msg.GetIsReady()
 	})
 	return process, agent
@@ -150,8 +141,8 @@ func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
 		require.NoError(t, err)
 	}
 	waitForExplanation := func(agent apiv1connect.AgentServiceClient, expected string) {
-		waitUntil(t, "the mix says "+expected, func(ctx context.Context) bool {
-			mix, err := agent.GetMix(ctx, connect.NewRequest(&apiv1.MixSelector{Mix: "#1"}))
+		coordinatortest.WaitUntil(t, "the mix says "+expected, func() bool {
+			mix, err := agent.GetMix(coordinatortest.NewContext(t), connect.NewRequest(&apiv1.MixSelector{Mix: "#1"}))
 			return err == nil && strings.HasPrefix(mix.Msg.GetExplanation(), expected)
 		})
 	}

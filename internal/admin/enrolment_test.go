@@ -125,7 +125,7 @@ func TestStudioThatWasOfflinePastExpiryRenewsByItself(t *testing.T) {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { admin.RunRenewalLoop(ctx, credentials, nil, slog.New(slog.DiscardHandler)) })
-	require.Eventually(t, func() bool { return credentials.GetRenewalTime().After(time.Now()) }, coordinatortest.Timeout, 10*time.Millisecond)
+	coordinatortest.WaitUntil(t, "the certificate is renewed", func() bool { return credentials.GetRenewalTime().After(time.Now()) })
 	require.NoError(t, callAsStudio(t, credentials))
 }
 

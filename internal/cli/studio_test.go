@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,10 +65,10 @@ func (s studioHome) startAgent(arguments ...string) (stopAgent func()) {
 		require.NoError(s.t, <-result)
 	})
 	s.t.Cleanup(stopAgent)
-	require.Eventually(s.t, func() bool {
+	coordinatortest.WaitUntil(s.t, "the agent answers", func() bool {
 		_, err := s.executeCommand(ctx, "studio", "status")
 		return err == nil
-	}, coordinatortest.Timeout, 10*time.Millisecond)
+	})
 	return stopAgent
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
 	"github.com/sketchmix/sketchmix/internal/history"
@@ -58,7 +59,7 @@ func TestMixCompletesWithEveryMembersRow(t *testing.T) {
 	require.GreaterOrEqual(t, totalBytes, sentBefore)
 	require.LessOrEqual(t, totalBytes, requester.getStatus().GetSentBytes())
 	for _, studio := range studios {
-		waitUntil(t, "no mix is held in memory", func() bool { return studio.getStatus().GetLiveMixCount() == 0 })
+		coordinatortest.WaitUntil(t, "no mix is held in memory", func() bool { return studio.getStatus().GetLiveMixCount() == 0 })
 	}
 }
 
@@ -138,7 +139,7 @@ func TestAgentThatCannotTrainLeavesTheMixAndUploadsNothing(t *testing.T) {
 		require.Contains(t, members[2+i].GetDropReason(), reason)
 		deltas, _ := studios[2+i].readLedger()
 		require.Empty(t, deltas)
-		waitUntil(t, "the mix is no longer held in memory", func() bool { return studios[2+i].getStatus().GetLiveMixCount() == 0 })
+		coordinatortest.WaitUntil(t, "the mix is no longer held in memory", func() bool { return studios[2+i].getStatus().GetLiveMixCount() == 0 })
 	}
 	_, err := studios[2].api.CreateMix(studios[2].ctx, connect.NewRequest(newCreateRequest("own", "a")))
 	require.ErrorContains(t, err, "this studio cannot train")
@@ -165,7 +166,7 @@ func TestPayloadIsReusedAfterRefusedRound(t *testing.T) {
 	blocker := studios[1].blockRounds(0)
 	startAgents(studios...)
 	requester.createMix("coats", "b")
-	waitUntil(t, "a delta is stored", func() bool {
+	coordinatortest.WaitUntil(t, "a delta is stored", func() bool {
 		delta, err := requester.agent.store.GetDelta(callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetSpec().GetNumber())
 		return err == nil && delta != nil
 	})
@@ -188,7 +189,7 @@ func TestOverloadedStudioSkipsRoundsAndStillContributesItsRow(t *testing.T) {
 	for i := range mixCount {
 		requester.createMix(fmt.Sprint("mix-", i), "b", "c")
 	}
-	waitUntil(t, "a skip is granted", func() bool { return stalled.getStatus().GetGrantedSkipCount() > 0 })
+	coordinatortest.WaitUntil(t, "a skip is granted", func() bool { return stalled.getStatus().GetGrantedSkipCount() > 0 })
 	tasks, _ := stalled.trainer.getTasks()
 	require.Empty(t, tasks)
 	callAgent(stalled, stalled.api.SetStalled, &apiv1.SetStalledRequest{})
@@ -241,12 +242,12 @@ func TestChangedDataDirectoryLosesNoMix(t *testing.T) {
 	blocker.waitUntilReached(t)
 
 	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
-	waitUntil(t, "the missing directory is reported", func() bool { return member.getStatus().GetProblem() != "" })
+	coordinatortest.WaitUntil(t, "the missing directory is reported", func() bool { return member.getStatus().GetProblem() != "" })
 	close(blocker.opened)
 	require.NoError(t, dataset.WritePairs(directory+"-unmounted", synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+5, testImageSize)))
 	require.NoError(t, os.Rename(directory+"-unmounted", directory))
 	studios[0].requireFinalState("coats", stateComplete)
-	waitUntil(t, "the new pairs are loaded", func() bool { return member.getStatus().GetPairCount() == dataset.MinPairCount+5 })
+	coordinatortest.WaitUntil(t, "the new pairs are loaded", func() bool { return member.getStatus().GetPairCount() == dataset.MinPairCount+5 })
 	member.stopAgent()
 	require.Equal(t, 1, member.trainer.pretrainCount)
 }

@@ -15,7 +15,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -183,7 +182,7 @@ func startAgents(studios ...*testStudio) {
 		studio.startAgent()
 	}
 	for _, studio := range studios {
-		waitUntil(studio.t, "the agent is connected", func() bool { return studio.getStatus().GetIsConnected() })
+		coordinatortest.WaitUntil(studio.t, "the agent is connected", func() bool { return studio.getStatus().GetIsConnected() })
 	}
 }
 
@@ -201,13 +200,6 @@ func (s *testStudio) startAgent() {
 		require.NoError(s.t, <-result)
 	})
 	s.t.Cleanup(s.stopAgent)
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for ctx := coordinatortest.NewContext(t); !condition(); {
-		require.NoError(t, clock.Sleep(ctx, 10*time.Millisecond), "waiting until %s", description)
-	}
 }
 
 // callAgent calls a unary method that must succeed.
@@ -236,7 +228,7 @@ func (s *testStudio) createMix(id string, partners ...string) *apiv1.LocalMix {
 
 func (s *testStudio) waitForMix(selector, description string, condition func(*apiv1.LocalMix) bool) (mix *apiv1.LocalMix) {
 	s.t.Helper()
-	waitUntil(s.t, "mix "+selector+" "+description, func() bool {
+	coordinatortest.WaitUntil(s.t, "mix "+selector+" "+description, func() bool {
 		response, err := s.api.GetMix(s.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: selector}))
 		if err != nil {
 			return false

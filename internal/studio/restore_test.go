@@ -29,7 +29,7 @@ func backUpCluster(t *testing.T, cluster *coordinatortest.Cluster) (restore func
 
 func (s *testStudio) setSharing(sharing *apiv1.Sharing) {
 	callAgent(s, s.api.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
-	waitUntil(s.t, "the coordinator has the consent", func() bool { return !s.agent.getConsent().isPending })
+	coordinatortest.WaitUntil(s.t, "the coordinator has the consent", func() bool { return !s.agent.getConsent().isPending })
 }
 
 func TestRunningAgentLearnsThatARestoreFailedItsMix(t *testing.T) {
@@ -55,7 +55,7 @@ func TestRestoredCoordinatorGetsTheNarrowerConsent(t *testing.T) {
 	restore := backUpCluster(t, cluster)
 	member.setSharing(&apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true})
 	restore()
-	waitUntil(t, "the coordinator requires the approval again", func() bool {
+	coordinatortest.WaitUntil(t, "the coordinator requires the approval again", func() bool {
 		return callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0].GetRequiresApproval()
 	})
 }
@@ -73,7 +73,7 @@ func TestRestoredAgentTakesTheNarrowerConsentAndNeverWidensIt(t *testing.T) {
 
 	studio.config.Home = oldHome
 	startAgents(studio)
-	waitUntil(t, "both sides have one consent", func() bool {
+	coordinatortest.WaitUntil(t, "both sides have one consent", func() bool {
 		return studio.getStatus().GetSharing().GetRequiresApproval() && !studio.agent.getConsent().isPending
 	})
 	require.Equal(t, []string{"c"}, studio.getStatus().GetSharing().GetStudios())

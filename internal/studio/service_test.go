@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
@@ -35,7 +36,7 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	requester.requireFinalState("coats", statePartial)
 	deltas, _ := member.readLedger()
 	require.Empty(t, deltas)
-	waitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.getConsent().isPending })
+	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.getConsent().isPending })
 	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(newCreateRequest("refused", "b", "c")))
 	require.ErrorContains(t, err, `does not share its style with studio "b"`)
 	member.createMix("own", "b")
@@ -48,10 +49,10 @@ func TestOwnerApprovesAndVetoesMixes(t *testing.T) {
 	startAgents(studios...)
 	sharing := &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}
 	callAgent(member, member.api.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
-	waitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.getConsent().isPending })
+	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.getConsent().isPending })
 	vetoed, approved := requester.createMix("vetoed", "b"), requester.createMix("approved", "b")
 	require.Contains(t, approved.GetExplanation(), "Waiting for b (its owner has not approved this mix yet)")
-	waitUntil(t, "the owner sees both mixes", func() bool {
+	coordinatortest.WaitUntil(t, "the owner sees both mixes", func() bool {
 		return len(callAgent(member, member.api.ListMixes, &apiv1.ListLocalMixesRequest{IncludesForeign: true}).GetMixes()) == 2
 	})
 	require.Empty(t, callAgent(member, member.api.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes())

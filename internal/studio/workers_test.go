@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -86,7 +87,7 @@ func (w *testWorker) getStatus() *apiv1.Worker {
 }
 
 func (w *testWorker) waitUntilOnline() {
-	waitUntil(w.studio.t, w.name+" is online", func() bool { return w.getStatus().GetSlotCount() == 1 })
+	coordinatortest.WaitUntil(w.studio.t, w.name+" is online", func() bool { return w.getStatus().GetSlotCount() == 1 })
 }
 
 // holdTask makes the worker take a round of a new mix and never finish it.
@@ -203,7 +204,7 @@ func TestWorkerFollowsTheDataSet(t *testing.T) {
 	desk.startWorker()
 	desk.waitUntilOnline()
 	writePairs(dataset.MinPairCount + 1)
-	waitUntil(t, "the worker has the new pair", func() bool { return desk.pairs.Load().GetCount() == dataset.MinPairCount+1 })
+	coordinatortest.WaitUntil(t, "the worker has the new pair", func() bool { return desk.pairs.Load().GetCount() == dataset.MinPairCount+1 })
 	expected, _, err := dataset.Load(studio.ctx, directory, 128)
 	require.NoError(t, err)
 	require.Equal(t, expected, desk.pairs.Load())

@@ -17,6 +17,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -83,6 +84,14 @@ func NewContext(t testing.TB) context.Context {
 	return ctx
 }
 
+// WaitUntil polls condition in the test's goroutine, and fails the test after Timeout.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for ctx := NewContext(t); !condition(); {
+		require.NoError(t, clock.Sleep(ctx, 10*time.Millisecond), "waiting until %s", description)
+	}
+}
+
 // GetHome returns the home of the named node, or of the administrator for admin.AdminHomeName.
 func (c *Cluster) GetHome(name string) string { return filepath.Join(c.Directory, name) }
 
@@ -133,21 +142,6 @@ func (c *Cluster) WaitUntilServing(name string) {
 		require.NoError(collector, err)
 		require.True(collector, status.GetCanServe(), "node %q has role %q and awaits %v", name, status.GetRole(), status.GetAwaitedNodes())
 	}, Timeout, 20*time.Millisecond)
-}
-
-// FindLeader waits until one of Nodes is the leader, and returns its name.
-func (c *Cluster) FindLeader() string {
-	c.t.Helper()
-	ctx := NewContext(c.t)
-	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		for _, node := range c.Nodes {
-			if status, _ := c.Admin.GetNodeStatus(ctx, node.Name); status.GetCanServe() && status.GetRole() == "leader" {
-				return node.Name
-			}
-		}
-	}
-	require.FailNow(c.t, "the cluster has no leader")
-	return ""
 }
 
 // EnrollStudio invites and joins a studio that shares its style with all.

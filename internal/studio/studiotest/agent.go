@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -22,6 +21,8 @@ import (
 // Agent is a running agent, and a client that acts as its owner.
 type Agent struct {
 	apiv1connect.AgentServiceClient
+	// URL is the address of the local API and the page.
+	URL string
 	// Stop stops the agent and waits for it. The end of the test calls it too.
 	Stop func()
 
@@ -37,14 +38,14 @@ func StartAgent(t *testing.T, config studio.Config) *Agent {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- running.Run(ctx) }()
-	agent := &Agent{t: t, Stop: sync.OnceFunc(func() {
+	agent := &Agent{t: t, URL: running.GetURL(), Stop: sync.OnceFunc(func() {
 		cancel()
 		assert.NoError(t, <-result)
 	})}
 	t.Cleanup(agent.Stop)
 	agent.AgentServiceClient, err = agentclient.Open(config.Home)
 	require.NoError(t, err)
-	waitUntil(t, "the agent is ready", func() bool { return CallMethod(t, agent.GetStatus, &apiv1.GetAgentStatusRequest{}).GetIsReady() })
+	coordinatortest.WaitUntil(t, "the agent is ready", func() bool { return CallMethod(t, agent.GetStatus, &apiv1.GetAgentStatusRequest{}).GetIsReady() })
 	return agent
 }
 
@@ -68,7 +69,7 @@ func (a *Agent) RequestMix(id, name string, partners ...string) {
 // WaitForStatus returns the mix once its status meets condition.
 func (a *Agent) WaitForStatus(id string, condition func(*apiv1.MixStatus) bool) (mix *apiv1.LocalMix) {
 	a.t.Helper()
-	waitUntil(a.t, "mix "+id+" has the expected status", func() bool {
+	coordinatortest.WaitUntil(a.t, "mix "+id+" has the expected status", func() bool {
 		mix = CallMethod(a.t, a.GetMix, &apiv1.MixSelector{Mix: id})
 		return condition(mix.GetMix().GetStatus())
 	})
@@ -80,11 +81,4 @@ func (a *Agent) RequireFinalState(id string, expected apiv1.MixState) {
 	a.t.Helper()
 	mix := a.WaitForStatus(id, func(status *apiv1.MixStatus) bool { return status.GetState().IsFinal() })
 	require.Equal(a.t, expected, mix.GetMix().GetStatus().GetState(), mix.GetExplanation())
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for ctx := coordinatortest.NewContext(t); !condition(); time.Sleep(10 * time.Millisecond) {
-		require.NoError(t, ctx.Err(), "waiting until %s", description)
-	}
 }

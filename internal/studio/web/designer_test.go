@@ -24,6 +24,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
@@ -110,14 +111,14 @@ func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
 	page.Click("button", "Delete")
 	page.Click("dialog button", "Delete")
 	page.WaitForText("aside", "No mixes yet")
-	page.Navigate(paris.url + "/#/mixes/1")
+	page.Navigate(paris.URL + "/#/mixes/1")
 	page.WaitForText("main", "does not exist")
 	require.Empty(t, browsertest.Evaluate[[]string](page,
 		`performance.getEntriesByType("resource").map((entry) => entry.name).filter((url) => !url.startsWith(location.origin))`))
 }
 
 func signInWithKey(page *browsertest.Page, host *testStudio) {
-	page.Navigate(host.url)
+	page.Navigate(host.URL)
 	page.TypeInto("[name=token]", "wrong"+kb.Enter)
 	page.WaitForText("[role=alert]", "belongs to no account")
 	page.CheckLayout("sign-in")
@@ -155,7 +156,7 @@ func finishWithoutOfflineStudio(page *browsertest.Page) {
 func drawPhotos(t *testing.T, page *browsertest.Page, host *testStudio) {
 	photos := [][]byte{encodePhoto(t, 0), encodePhoto(t, 1), encodePhoto(t, 2)}
 	drawExpected := func(weights ...*apiv1.StudioWeight) []*apiv1.Sketch {
-		return callAgent(t, host.api.Draw, &apiv1.DrawRequest{Mix: markup, Photos: photos, Weights: weights}).GetSketches()
+		return studiotest.CallMethod(t, host.Draw, &apiv1.DrawRequest{Mix: markup, Photos: photos, Weights: weights}).GetSketches()
 	}
 	directory := t.TempDir()
 	paths := []string{filepath.Join(directory, "robe été.jpg"), filepath.Join(directory, "Robe été.jpeg"), filepath.Join(directory, "notes.jpg")}

@@ -53,7 +53,7 @@ func TestOwnerControlsTheUseOfTheStudiosStyle(t *testing.T) {
 	sharing := paris.getStatus().GetSharing()
 	require.Equal(t, []any{false, []string{"lagos"}, true}, []any{sharing.GetIsSharedWithAll(), sharing.GetStudios(), sharing.GetRequiresApproval()})
 
-	designer := agentclient.New(lagos.url, lagos.addDesigner(markup))
+	designer := agentclient.New(lagos.URL, lagos.addDesigner(markup))
 	createSyntheticMix(t, designer, "approved", "paris")
 	createSyntheticMix(t, designer, "vetoed", "paris")
 	page.WaitForText("nav", "2 to approve")
@@ -94,7 +94,7 @@ func TestOwnerGivesADesignerALinkThatWorksOverTLSUntilRemoval(t *testing.T) {
 	paris.config.LANListenAddress = "127.0.0.1:0"
 	lanURL := paris.startAgent().getStatus().GetPageUrls()[0]
 	fingerprint, trustOption := readCertificate(t, lanURL)
-	createSyntheticMix(t, paris.api, "of-the-owner", "lagos")
+	createSyntheticMix(t, paris, "of-the-owner", "lagos")
 
 	ownerPage.Navigate(paris.getOwnerLink())
 	ownerPage.Click("nav a", "People")
@@ -192,12 +192,12 @@ func TestPageFindsOneOfTenThousandMixesAndStoresNoTokenThatOutlivesTheAgent(t *t
 	page.Click("aside li:last-child a", "")
 	page.WaitForText("h1", "Look 123")
 
-	paris.stopAgent()
+	paris.Stop()
 	page.WaitForText(".banner", "is not answering")
 	page.WaitForText("h1", "Look 123")
 	storedToken := browsertest.Evaluate[string](page, `localStorage.getItem("sketchmix-token")`)
 	require.NotEmpty(t, storedToken)
-	_, err := agentclient.New(paris.startAgent().url, storedToken).GetStatus(t.Context(), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+	_, err := agentclient.New(paris.startAgent().URL, storedToken).GetStatus(t.Context(), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 	page.Navigate(paris.getOwnerLink())
 	page.TypeInto("aside input", "<b>")
