@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -100,4 +101,18 @@ func TestStudioWithMoreMixesThanAHelloHoldsReconnects(t *testing.T) {
 	studio.mutex.Unlock()
 	studio.moveToNode(cluster.nodes[0])
 	require.Greater(t, studio.getSynchronizationCount(), 1)
+}
+
+func TestCallsBeyondTheStreamLimitWaitForAStream(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	studio := cluster.startStudios(1)[0]
+	var calls errgroup.Group
+	for range 1000 {
+		calls.Go(func() error {
+			_, err := studio.GetSharing(cluster.ctx)
+			return err
+		})
+	}
+	require.NoError(t, calls.Wait())
 }
