@@ -375,7 +375,7 @@ type MemberStatus struct {
 	IsStalled bool `protobuf:"varint,6,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	// Committed rounds that include a delta of this member.
 	ContributionCount uint32 `protobuf:"varint,7,opt,name=contribution_count,json=contributionCount,proto3" json:"contribution_count,omitempty"`
-	// Those of them that are in the per-member phase.
+	// Those of them that are in the per-member phase and were committed before any drop.
 	RowCount      uint32 `protobuf:"varint,8,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

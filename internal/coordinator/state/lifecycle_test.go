@@ -227,3 +227,13 @@ func TestProgressOnOtherMixesDoesNotPostponeAMissingApproval(t *testing.T) {
 	}
 	require.Equal(t, "b: did not approve the mix within 1m0s", f.getStatus(unapproved).Reason)
 }
+
+func TestRowThatWasWithdrawnBeforeItsCommitHasNoHolder(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	mix := f.createMix("a", "b", "c")
+	f.uploadDeltas(mix, "a", "b", "c", "c")
+	f.requireApplied(newDrop("c", mix, "c"))
+	f.uploadDeltas(mix, "a", "b")
+	require.True(t, f.getStatus(mix).HasFinishedRounds)
+	require.Empty(t, f.requireApplied(newRemove("c")).StyleHolders)
+}

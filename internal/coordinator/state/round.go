@@ -174,7 +174,7 @@ func (t *transaction) commitRound(x *mix) {
 	for _, contribution := range receipt.Contributions {
 		member := x.Status.Members[contribution.MemberIndex]
 		member.ContributionCount++
-		if x.layout.IsPerMember(receipt.Phase) {
+		if x.layout.IsPerMember(receipt.Phase) && member.IsActive() {
 			member.RowCount++
 		}
 	}
