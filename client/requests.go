@@ -62,7 +62,7 @@ func (q *requestQueue) addRequest(entry request) (uint64, <-chan *apiv1.Refusal)
 		q.unsentIDs = slices.DeleteFunc(q.unsentIDs, func(id uint64) bool { return q.pending[id] == nil })
 	}
 	q.unsentIDs = append(q.unsentIDs, q.lastID)
-	notify(q.hasUnsent)
+	sendSignal(q.hasUnsent)
 	return q.lastID, entry.result
 }
 
@@ -94,20 +94,20 @@ func (q *requestQueue) takeBatch(limitBytes int) []*request {
 		}
 	}
 	if len(q.unsentIDs) > 0 {
-		notify(q.hasUnsent)
+		sendSignal(q.hasUnsent)
 	}
 	return batch
 }
 
-// notify wakes the receiver of a channel of capacity 1.
-func notify(signal chan<- struct{}) {
+// sendSignal wakes the receiver of a channel of capacity 1.
+func sendSignal(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:
 	}
 }
 
-// Skip asks to be excused from a round.
+// Skip asks to be left out of a round's expected members.
 func (c *Client) Skip(ctx context.Context, mix uint64, round uint32) error {
 	return c.submitRequest(ctx, request{skip: &apiv1.Skip{Mix: mix, Round: round}})
 }

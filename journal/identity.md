@@ -15,7 +15,7 @@ The options below were compared by reasoning. Only the chosen ones were built, s
 | Who signs studio certificates? | An issuer key on each node. The root key stays with the administrator. | The root key on nodes: one stolen node could create administrators. The administrator signs: renewal would need that laptop online. |
 | What stops an issuer from signing an administrator? | The chain length: studios are at depth 3, all other roles at depth 2. The issuer also lacks the server key usage. | Name constraints: they apply to alternative names, and each client library checks them differently. |
 | Revocation | One replicated key fingerprint per studio, compared on every call | Revocation lists: they propagate late and close no connection. |
-| Enrolment | The token's seed derives a key, which the studio presents as a self-signed client certificate. The cluster stores only its fingerprint. | A bearer token: it needs a listener without client certificates, and the secret would reach the nodes. |
+| Enrollment | The token's seed derives a key, which the studio presents as a self-signed client certificate. The cluster stores only its fingerprint. | A bearer token: it needs a listener without client certificates, and the secret would reach the nodes. |
 | Renewal | Always with a self-signed certificate of the registered key | Accepting expired certificates on one route: a second verification path that runs only after 90 days offline. |
 | Wrong clocks | Certificates are backdated by 7 days. A node's clock decides when an invitation expires. | Ignoring validity on the studio: an old node's key would be valid forever. |
 | Server name | One fixed name in every node certificate | Host names only: NAT, proxies and moved nodes would need new certificates. The host is included too, for curl and Prometheus. |

@@ -1,4 +1,4 @@
-// Package admin implements the operations of the consortium's administrator, and the studio's side of enrolment and
+// Package admin implements the operations of the consortium's administrator, and the studio's side of enrollment and
 // certificate renewal. The commands and the simulator call it.
 package admin
 

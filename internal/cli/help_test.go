@@ -74,7 +74,7 @@ func TestEveryCommandThatPrintsDataHasJSON(t *testing.T) {
 	}
 }
 
-func TestEveryGroupRefusesAMisspeltSubcommand(t *testing.T) {
+func TestEveryGroupRefusesAMisspelledSubcommand(t *testing.T) {
 	for _, command := range listCommands() {
 		if command.HasParent() && command.HasSubCommands() {
 			name := command.Commands()[0].Name()

@@ -49,7 +49,7 @@ func newStudioShareCommand() *cobra.Command {
 	return command
 }
 
-// warnOfUnknownStudios names the studios that are misspelt or have not joined yet. The change has taken effect, so a
+// warnOfUnknownStudios names the studios that are misspelled or have not joined yet. The change has taken effect, so a
 // failure to list the partners is not an error.
 func warnOfUnknownStudios(call agentCall, studios []string) {
 	if len(studios) == 0 {

@@ -20,8 +20,8 @@ const (
 	maxBackdropLuminance = 224
 )
 
-// flatten returns the mean luminance of the image's part of the cell, with backdrop behind transparent pixels.
-func (c cell) flatten(backdrop float64) float64 {
+// flattenAlpha returns the mean luminance of the image's part of the cell, with backdrop behind transparent pixels.
+func (c cell) flattenAlpha(backdrop float64) float64 {
 	if c.coverage < minCoverage {
 		return backdrop
 	}
@@ -44,7 +44,7 @@ func convertToPhoto(reduced *reducedImage) ([]uint8, error) {
 	padding := reduced.measureBorder(backdrop)
 	photo := make([]uint8, len(reduced.cells))
 	for index, value := range reduced.cells {
-		photo[index] = roundToByte(value.coverage*value.flatten(backdrop) + (1-value.coverage)*padding)
+		photo[index] = roundToByte(value.coverage*value.flattenAlpha(backdrop) + (1-value.coverage)*padding)
 	}
 	return photo, nil
 }
@@ -58,7 +58,7 @@ func convertToSketch(reduced *reducedImage) ([]uint8, error) {
 	}
 	sketch := make([]uint8, len(reduced.cells))
 	for index, value := range reduced.cells {
-		sketch[index] = roundToByte(value.coverage * white * (1 - value.flatten(white)/paper))
+		sketch[index] = roundToByte(value.coverage * white * (1 - value.flattenAlpha(white)/paper))
 	}
 	if slices.Max(sketch) == 0 {
 		return nil, errors.New("sketch is blank; scan or export it again")
@@ -73,8 +73,8 @@ func (r *reducedImage) measurePaper() float64 {
 	whiteCount := 0
 	for _, value := range r.cells {
 		if value.coverage >= minCoverage {
-			luminances = append(luminances, value.flatten(white))
-			if value.flatten(white) > white-0.5 {
+			luminances = append(luminances, value.flattenAlpha(white))
+			if value.flattenAlpha(white) > white-0.5 {
 				whiteCount++
 			}
 		}
@@ -96,7 +96,7 @@ func (r *reducedImage) measureBorder(backdrop float64) float64 {
 	for y := range r.size {
 		for x := range r.size {
 			if !isAbsent(x, y) && (isAbsent(x-1, y) || isAbsent(x+1, y) || isAbsent(x, y-1) || isAbsent(x, y+1)) {
-				luminances = append(luminances, r.cells[y*r.size+x].flatten(backdrop))
+				luminances = append(luminances, r.cells[y*r.size+x].flattenAlpha(backdrop))
 			}
 		}
 	}

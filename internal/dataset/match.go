@@ -33,12 +33,12 @@ func getName(file imageFile) string {
 
 func getStem(file imageFile) string { return strings.TrimSuffix(getName(file), path.Ext(file.path)) }
 
-// caseFolder is stateless, so concurrent use is safe.
-var caseFolder = cases.Fold()
+// caseFolding is stateless, so concurrent use is safe.
+var caseFolding = cases.Fold()
 
 // getKey returns the name without its extension, case and Unicode normalization form.
 func getKey(file imageFile) string {
-	return norm.NFD.String(caseFolder.String(norm.NFD.String(getStem(file))))
+	return norm.NFD.String(caseFolding.String(norm.NFD.String(getStem(file))))
 }
 
 func groupFiles(files fileGroup, computeKey func(imageFile) string) map[string]*fileGroup {
@@ -76,11 +76,11 @@ func matchFiles(files fileGroup) (pairs []filePair, problems []Problem) {
 			if groupsByBase == nil {
 				groupsByBase = groupFiles(files, getBaseKey)
 			}
-			namesakes := groupsByBase[path.Base(key)]
-			if !namesakes.isPair() || !isNested(namesakes.getPair()) {
-				problems = append(problems, describeUnpaired(group, namesakes)...)
+			sameNameGroup := groupsByBase[path.Base(key)]
+			if !sameNameGroup.isPair() || !isNested(sameNameGroup.getPair()) {
+				problems = append(problems, describeUnpaired(group, sameNameGroup)...)
 			} else if len(group[photoSide]) > 0 {
-				pairs = append(pairs, namesakes.getPair())
+				pairs = append(pairs, sameNameGroup.getPair())
 			}
 		}
 	}
@@ -117,13 +117,13 @@ func matchExactNames(group *fileGroup) (pairs []filePair, problems []Problem) {
 	return nil, problems
 }
 
-func describeUnpaired(group, namesakes *fileGroup) (problems []Problem) {
+func describeUnpaired(group, sameNameGroup *fileGroup) (problems []Problem) {
 	for side := range group {
 		otherSide := sideCount - 1 - side
 		for _, file := range group[side] {
 			reason := fmt.Sprintf("unpaired: no %s is named %q", sideNames[otherSide], getStem(file))
-			if len(namesakes[otherSide]) > 0 {
-				reason += "; the same file name in another subdirectory is ambiguous: " + formatPaths(namesakes[otherSide])
+			if len(sameNameGroup[otherSide]) > 0 {
+				reason += "; the same file name in another subdirectory is ambiguous: " + formatPaths(sameNameGroup[otherSide])
 			}
 			problems = append(problems, Problem{file.path, reason})
 		}

@@ -160,7 +160,7 @@ func TestMalformedDeltaGetsASpecificRefusal(t *testing.T) {
 
 func TestNormBoundIsExactAndCannotOverflow(t *testing.T) {
 	layout := newFlatLayout(t, 3*blockSize, 1000)
-	validate := func(stepCode int, levels ...int32) apiv1.RefusalCode {
+	validateLevels := func(stepCode int, levels ...int32) apiv1.RefusalCode {
 		vector := make([]int32, 3*blockSize)
 		copy(vector[len(vector)-len(levels):], levels)
 		payload := layout.shared.encodeExact(vector)
@@ -168,13 +168,13 @@ func TestNormBoundIsExactAndCannotOverflow(t *testing.T) {
 		return layout.ValidateDelta(0, payload).GetCode()
 	}
 	const exceeded = apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED
-	require.Zero(t, validate(1, MaxDeltaNorm))
-	require.Zero(t, validate(4, -MaxDeltaNorm/4))
-	require.Equal(t, exceeded, validate(1, MaxDeltaNorm, 1))
-	require.Equal(t, exceeded, validate(maxStepCode, 1, 1))
-	require.Equal(t, exceeded, validate(maxStepCode, maxMagnitude))
-	require.Equal(t, exceeded, validate(1, slices.Repeat([]int32{maxMagnitude}, blockSize)...), "the squares sum to 0 modulo 2^64")
-	require.Equal(t, exceeded, validate(1, slices.Repeat([]int32{MaxDeltaNorm / 128}, 2*blockSize+1)...), "each block alone is within the bound")
+	require.Zero(t, validateLevels(1, MaxDeltaNorm))
+	require.Zero(t, validateLevels(4, -MaxDeltaNorm/4))
+	require.Equal(t, exceeded, validateLevels(1, MaxDeltaNorm, 1))
+	require.Equal(t, exceeded, validateLevels(maxStepCode, 1, 1))
+	require.Equal(t, exceeded, validateLevels(maxStepCode, maxMagnitude))
+	require.Equal(t, exceeded, validateLevels(1, slices.Repeat([]int32{maxMagnitude}, blockSize)...), "the squares sum to 0 modulo 2^64")
+	require.Equal(t, exceeded, validateLevels(1, slices.Repeat([]int32{MaxDeltaNorm / 128}, 2*blockSize+1)...), "each block alone is within the bound")
 }
 
 func TestAverageIsUnbiasedAndIndependentOfOrder(t *testing.T) {

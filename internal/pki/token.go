@@ -99,7 +99,7 @@ func (t *Token) GetClientTLS() (*tls.Config, error) {
 }
 
 // PrepareKey returns the private key that the studio enrolls with this token. The key is stored in home before it
-// is returned, so that an interrupted enrolment can be repeated; every other token gets a new key. A home that
+// is returned, so that an interrupted enrollment can be repeated; every other token gets a new key. A home that
 // belongs to another identity is refused.
 func (t *Token) PrepareKey(home string) (crypto.Signer, error) {
 	if existing, err := OpenCredentials(home); err == nil {
@@ -110,7 +110,7 @@ func (t *Token) PrepareKey(home string) (crypto.Signer, error) {
 	} else if !errors.Is(err, ErrNoIdentity) {
 		return nil, err
 	}
-	path := filepath.Join(GetIdentityDirectory(home), fmt.Sprintf("enrolment-%x.pem", t.GetFingerprint()[:8]))
+	path := filepath.Join(GetIdentityDirectory(home), fmt.Sprintf("enrollment-%x.pem", t.GetFingerprint()[:8]))
 	keyPair, err := readKeyPair(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if keyPair, err = generateCertificate(newTemplate(RoleRenewal, t.Studio, 0), nil); err != nil {

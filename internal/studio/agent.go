@@ -1,7 +1,7 @@
 // Package studio is a studio's agent. It owns the studio's data set, generators and uplink, holds one session to the
 // coordinator, and serves the local API.
 //
-// The agent is level-triggered. Each event replaces a mix's status, and reconcile compares the work that this status asks
+// The agent is level-triggered. Each event replaces a mix's status, and reconcileWork compares the work that this status asks
 // for with the work in progress. Nothing depends on having seen earlier events, so a restart, a wiped or rolled-back state
 // directory and a cloned agent all take the normal path.
 package studio
@@ -130,7 +130,7 @@ func (a *Agent) openComponents() (err error) {
 	if err := a.loadLiveMixes(); err != nil {
 		return err
 	}
-	return a.listen()
+	return a.openListeners()
 }
 
 // Run serves until ctx ends, and then returns nil, or until the data set or the store fails.

@@ -52,7 +52,7 @@ func (a *Agent) applyConsent(next consent) {
 	defer a.mutex.Unlock()
 	a.consent = next
 	for _, mix := range a.liveMixes {
-		mix.reconcile()
+		mix.reconcileWork()
 	}
 }
 

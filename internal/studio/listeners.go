@@ -20,8 +20,8 @@ type lanEndpoint struct {
 	fingerprint string
 }
 
-// listen opens the listeners of the local API and publishes its loopback URL and the owner's session token.
-func (a *Agent) listen() (err error) {
+// openListeners opens the listeners of the local API and publishes its loopback URL and the owner's session token.
+func (a *Agent) openListeners() (err error) {
 	if a.listener, err = listenOnLoopback(a.config.ListenAddress); err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ func (m *liveMix) applyEvent(event client.Event) error {
 		err = errors.Join(err, m.agent.saveRecord(record))
 		m.updatePace()
 	}
-	m.reconcile()
+	m.reconcileWork()
 	return err
 }
 
@@ -135,9 +135,9 @@ func (m *liveMix) updatePace() {
 	}
 }
 
-// reconcile aborts the work that the mix no longer needs and starts the work that it does. The caller holds the mutex.
+// reconcileWork aborts the work that the mix no longer needs and starts the work that it does. The caller holds the mutex.
 // So a goroutine that holds the mutex and whose ctx is not done knows that its work is still needed.
-func (m *liveMix) reconcile() {
+func (m *liveMix) reconcileWork() {
 	key, cause := m.selectWork()
 	m.reconcileUpload(key)
 	if m.layout != nil {
@@ -193,7 +193,7 @@ func (m *liveMix) startWork(ctx context.Context, work func() error) {
 		if err := work(); err != nil {
 			_ = m.agent.runLocked(ctx, func() error {
 				m.failure = withdrawal{reasonWorkFailed, err.Error()}
-				m.reconcile()
+				m.reconcileWork()
 				return nil
 			})
 		}

@@ -91,7 +91,7 @@ func (s *agentService) DisableModel(_ context.Context, request *connect.Request[
 	for _, mix := range s.liveMixes {
 		if mix.spec.GetRequest().GetModel() == name {
 			mix.failure = withdrawal{reason: reasonModelDisabled}
-			mix.reconcile()
+			mix.reconcileWork()
 		}
 	}
 	return connect.NewResponse(&apiv1.EmptyResponse{}), nil

@@ -84,7 +84,7 @@ func (s *agentService) VetoMix(ctx context.Context, request *connect.Request[api
 	}
 	s.mutex.Lock()
 	if mix := s.liveMixes[number]; mix != nil {
-		mix.reconcile()
+		mix.reconcileWork()
 	}
 	s.mutex.Unlock()
 	drop := &apiv1.DropMembersRequest{Mix: number, Studios: []string{s.studio}, Reason: string(reasonVetoed)}

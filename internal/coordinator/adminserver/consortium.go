@@ -104,7 +104,7 @@ func (s *Server) ListAuditEvents(ctx context.Context, request *connect.Request[a
 
 // proposeAsAdmin replicates the command of an administrator's request, and logs it if it succeeds.
 func (s *Server) proposeAsAdmin(ctx context.Context, request connect.AnyRequest, command *statepb.Command) (state.Result, error) {
-	result, err := s.propose(ctx, command)
+	result, err := s.proposeCommand(ctx, command)
 	if err == nil {
 		s.logChange(request, "studio", command.GetStudio())
 	}

@@ -34,7 +34,7 @@ func (s *Server) enrollStudio(ctx context.Context, caller pki.Identity, request 
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.propose(ctx, &statepb.Command{Studio: caller.Name, Operation: &statepb.Command_Enroll{Enroll: enroll}}); err != nil {
+	if _, err := s.proposeCommand(ctx, &statepb.Command{Studio: caller.Name, Operation: &statepb.Command_Enroll{Enroll: enroll}}); err != nil {
 		return nil, err
 	}
 	return s.certifyStudio(ctx, caller.Name, request.GetPublicKey())

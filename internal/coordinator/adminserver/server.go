@@ -124,8 +124,8 @@ func (s *Server) checkServing() error {
 	}
 }
 
-// propose replicates command. A refusal is returned as the error.
-func (s *Server) propose(ctx context.Context, command *statepb.Command) (state.Result, error) {
+// proposeCommand replicates command. A refusal is returned as the error.
+func (s *Server) proposeCommand(ctx context.Context, command *statepb.Command) (state.Result, error) {
 	if err := s.checkServing(); err != nil {
 		return state.Result{}, err
 	}

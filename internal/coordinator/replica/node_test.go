@@ -147,10 +147,10 @@ func TestNodeWithDamagedDiskRejoinsByItself(t *testing.T) {
 		paths, _ := filepath.Glob(filepath.Join(node.directory, "replica", "log", "*.log"))
 		return os.WriteFile(paths[len(paths)-1], []byte("damaged"), 0o600)
 	}
-	wipe := func() error { return os.RemoveAll(node.directory) }
+	wipeDirectory := func() error { return os.RemoveAll(node.directory) }
 	keyCount := uint64(0)
 	// The second rollback restores a Raft ID that the wipe has retired.
-	for _, damageDisk := range []func() error{rollBack, wipe, rollBack, corruptLog} {
+	for _, damageDisk := range []func() error{rollBack, wipeDirectory, rollBack, corruptLog} {
 		cluster.writeKeys(node, keyCount, keyCount+5)
 		keyCount += 5
 		cluster.killNode(node)

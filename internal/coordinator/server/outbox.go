@@ -82,7 +82,7 @@ func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
 		o.versionBytes += sizeBytes
 	}
 	if o.unansweredCounts[number] == 0 {
-		notify(o.hasContent)
+		sendSignal(o.hasContent)
 	}
 }
 
@@ -94,7 +94,7 @@ func (o *outbox) finishSnapshot(unknownMixes []uint64) {
 		o.initialMixes[number] = true
 	}
 	o.isSnapshotDone, o.unknownMixes = true, unknownMixes
-	notify(o.hasContent)
+	sendSignal(o.hasContent)
 }
 
 // expectReply holds back the events of mix until the matching addReply.
@@ -111,7 +111,7 @@ func (o *outbox) addReply(mix uint64, reply *apiv1.Reply) {
 		delete(o.unansweredCounts, mix)
 	}
 	o.replies = append(o.replies, reply)
-	notify(o.hasContent)
+	sendSignal(o.hasContent)
 }
 
 func (o *outbox) isFull() bool {
@@ -126,7 +126,7 @@ func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 	defer o.mutex.Unlock()
 	response := &apiv1.SessionResponse{Replies: o.replies}
 	o.replies = nil
-	notify(o.hasCapacity)
+	sendSignal(o.hasCapacity)
 	for number, dirty := range o.dirtyMixes {
 		if o.unansweredCounts[number] == 0 {
 			response.Events = append(response.Events, o.takeEvent(number, dirty))

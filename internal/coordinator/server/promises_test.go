@@ -119,29 +119,29 @@ func TestPromise2RepeatIsAcknowledgedAndOtherBytesConflict(t *testing.T) {
 func TestPromise2StudioOutsideCohortSeesAndChangesNothing(t *testing.T) {
 	runForBothSizes(t, func(t *testing.T, deltaBytes int) {
 		cluster, mix := startMix(t, 1, 2, deltaBytes)
-		outsider, ctx := cluster.startStudios(1)[0], cluster.ctx
+		nonMember, ctx := cluster.startStudios(1)[0], cluster.ctx
 		mix.runRounds(1, 1)
 		header, payload := mix.newDelta(2, 7)
-		_, getErr := outsider.GetMix(ctx, mix.number)
-		_, cancelErr := outsider.CancelMix(ctx, mix.number)
+		_, getErr := nonMember.GetMix(ctx, mix.number)
+		_, cancelErr := nonMember.CancelMix(ctx, mix.number)
 		for _, err := range []error{
-			getErr, cancelErr, outsider.UploadDelta(ctx, header, payload), outsider.Skip(ctx, mix.number, 2),
-			outsider.GetVersions(ctx, client.KnownMix{Mix: mix.number}, func(*apiv1.GetVersionsResponse) error { return nil }),
+			getErr, cancelErr, nonMember.UploadDelta(ctx, header, payload), nonMember.Skip(ctx, mix.number, 2),
+			nonMember.GetVersions(ctx, client.KnownMix{Mix: mix.number}, func(*apiv1.GetVersionsResponse) error { return nil }),
 		} {
 			requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN, err)
 		}
-		listed, err := outsider.ListMixes(ctx, 0)
+		listed, err := nonMember.ListMixes(ctx, 0)
 		require.NoError(t, err)
 		require.Empty(t, listed)
 
-		stream := openRawSession(t, outsider, &apiv1.Hello{IsSubscribed: true, KnownMixes: []*apiv1.VersionReference{{Mix: mix.number}}})
+		stream := openRawSession(t, nonMember, &apiv1.Hello{IsSubscribed: true, KnownMixes: []*apiv1.VersionReference{{Mix: mix.number}}})
 		response := receiveUntil(t, stream, func(response *apiv1.SessionResponse) bool {
 			require.Empty(t, response.GetEvents())
 			return response.GetIsSynchronized()
 		})
 		require.Equal(t, []uint64{mix.number}, response.GetUnknownMixes())
 		mix.requireFullRounds(1)
-		require.Nil(t, outsider.getView(mix).status)
+		require.Nil(t, nonMember.getView(mix).status)
 	})
 }
 

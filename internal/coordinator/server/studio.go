@@ -184,13 +184,13 @@ func (s *studio) wakeOffers(mix uint64, status *apiv1.MixStatus) {
 	for _, watch := range s.offerWatches {
 		isOpen := status != nil && status.GetRound() == watch.header.GetRound() && !status.GetHasFinishedRounds() && !status.GetState().IsFinal()
 		if watch.header.GetMix() == mix && !isOpen {
-			notify(watch.hasChanged)
+			sendSignal(watch.hasChanged)
 		}
 	}
 }
 
-// notify wakes the receiver of a channel of capacity 1.
-func notify(signal chan<- struct{}) {
+// sendSignal wakes the receiver of a channel of capacity 1.
+func sendSignal(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:

@@ -30,7 +30,7 @@ const (
 	noRole    = apiv1.MemberRole_MEMBER_ROLE_UNSPECIFIED
 )
 
-var studioIDs = []string{"a", "b", "c", "d", "e", "f", "outsider"}
+var studioIDs = []string{"a", "b", "c", "d", "e", "f", "non-member"}
 
 // fixture is a machine with one model and enrolled studios. It plays the leader and one serving node.
 type fixture struct {

@@ -131,7 +131,7 @@ func TestRowIsServedToOwnerAndRequesterOnly(t *testing.T) {
 	require.InDelta(t, 40, f.readWeights("a", mix).GetRow(1)[0], 1)
 	require.InDelta(t, 40, f.readWeights("b", mix).GetRow(1)[0], 1)
 	require.Zero(t, f.readWeights("c", mix).GetRow(1)[0])
-	_, err := f.machine.GetVersion(f.store, "outsider", mix, 41)
+	_, err := f.machine.GetVersion(f.store, "non-member", mix, 41)
 	require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN, apiv1.FindRefusal(err).GetCode())
 
 	f.requireApplied(f.newComplete(mix))

@@ -50,7 +50,7 @@ func TestPromise2FirstDeltaWins(t *testing.T) {
 func TestPromise2OnlyTheCohortContributes(t *testing.T) {
 	f := newFixture(t, 2, 1)
 	mix := f.createMix("a", "b", "c")
-	f.requireRefused(f.newUpload("outsider", mix, 1), apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN)
+	f.requireRefused(f.newUpload("non-member", mix, 1), apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN)
 	f.requireRefused(f.newUpload("", mix, 1), apiv1.RefusalCode_REFUSAL_CODE_STUDIO_UNKNOWN)
 	f.requireApplied(newDrop("c", mix, "c"))
 	f.requireRefused(f.newUpload("c", mix, 1), apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE)

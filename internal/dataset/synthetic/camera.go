@@ -39,32 +39,32 @@ const (
 )
 
 func sampleCamera(random *rand.Rand, variation PhotoVariation) Camera {
-	draw := func(low, high float64) float64 { return sampleUniform(random, low, high) }
+	sampleRange := func(low, high float64) float64 { return sampleUniform(random, low, high) }
 	if variation == PlainPhotos {
 		return Camera{}
 	}
 	camera := Camera{
-		HasLightBackdrop: random.IntN(2) == 1, BackdropGray: draw(0, 0.25), PrintProbability: draw(0.2, 0.7),
-		Lighting: draw(0, 0.2), Vignette: draw(0, 0.2), Blur: max(0, draw(-0.3, 0.3)), ExtraNoise: draw(-0.02, 0.015),
+		HasLightBackdrop: random.IntN(2) == 1, BackdropGray: sampleRange(0, 0.25), PrintProbability: sampleRange(0.2, 0.7),
+		Lighting: sampleRange(0, 0.2), Vignette: sampleRange(0, 0.2), Blur: max(0, sampleRange(-0.3, 0.3)), ExtraNoise: sampleRange(-0.02, 0.015),
 	}
 	if variation == ClutteredPhotos {
-		camera.Clutter = draw(0.1, 0.25)
+		camera.Clutter = sampleRange(0.1, 0.25)
 	}
 	return camera
 }
 
 // shadeGarment fills the Tone of a procedural garment.
 func (camera Camera) shadeGarment(c canvas) {
-	draw := func(low, high float64) float64 { return sampleUniform(c.random, low, high) }
-	shade, slope := draw(0.4, 0.85), draw(-0.015, 0.015)
+	sampleRange := func(low, high float64) float64 { return sampleUniform(c.random, low, high) }
+	shade, slope := sampleRange(0.4, 0.85), sampleRange(-0.015, 0.015)
 	printContrast, fabric := 0.0, drawFlat(c)
 	if c.random.Float64() < camera.PrintProbability {
 		prints := []pattern{
-			newStripes(45*float64(c.random.IntN(4)), draw(3, 5), draw(1, 2)),
-			newStripes(90, FrameUnits, draw(4, 8)),
+			newStripes(45*float64(c.random.IntN(4)), sampleRange(3, 5), sampleRange(1, 2)),
+			newStripes(90, FrameUnits, sampleRange(4, 8)),
 			mapPattern(newNoise(9), func(noise float64) float64 { return clampToUnit(3 * noise) }),
 		}
-		printContrast, fabric = draw(0.25, 0.5), prints[c.random.IntN(len(prints))](c)
+		printContrast, fabric = sampleRange(0.25, 0.5), prints[c.random.IntN(len(prints))](c)
 	}
 	for index, mask := range c.Mask {
 		if mask > 0 {

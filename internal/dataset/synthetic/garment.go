@@ -67,23 +67,23 @@ func (g *Garment) CoverLine(distance, width float64) float64 {
 
 // sampleHalfOutline returns the right half of a symmetric outline, from the top of the axis to its bottom.
 func sampleHalfOutline(random *rand.Rand, category int) []point {
-	uniform := func(low, high float64) float64 { return sampleUniform(random, low, high) }
-	top, bottom := uniform(1.5, 3.5), uniform(12.5, 14.5)
+	sampleRange := func(low, high float64) float64 { return sampleUniform(random, low, high) }
+	top, bottom := sampleRange(1.5, 3.5), sampleRange(12.5, 14.5)
 	switch category {
 	case 0: // T-shirt
 		return []point{
-			{0, top}, {1.2, top}, {uniform(5.5, 6.8), top + uniform(1, 2.5)}, {uniform(5, 6), top + 5},
-			{3.4, top + 4.5}, {uniform(3, 4), bottom}, {0, bottom},
+			{0, top}, {1.2, top}, {sampleRange(5.5, 6.8), top + sampleRange(1, 2.5)}, {sampleRange(5, 6), top + 5},
+			{3.4, top + 4.5}, {sampleRange(3, 4), bottom}, {0, bottom},
 		}
 	case 1: // dress
-		return []point{{0, top}, {uniform(1.8, 2.8), top}, {uniform(2, 2.8), top + 4}, {uniform(4.5, 6.5), bottom}, {0, bottom}}
+		return []point{{0, top}, {sampleRange(1.8, 2.8), top}, {sampleRange(2, 2.8), top + 4}, {sampleRange(4.5, 6.5), bottom}, {0, bottom}}
 	case 2: // trousers
-		return []point{{0, top}, {uniform(3.2, 4.2), top}, {uniform(4.5, 6), bottom}, {uniform(1, 1.8), bottom}, {0, top + uniform(4, 6)}}
+		return []point{{0, top}, {sampleRange(3.2, 4.2), top}, {sampleRange(4.5, 6), bottom}, {sampleRange(1, 1.8), bottom}, {0, top + sampleRange(4, 6)}}
 	case 3: // skirt
-		return []point{{0, top + 2}, {uniform(2.2, 3.5), top + 2}, {uniform(4.5, 6.5), bottom - 1}, {0, bottom - 1}}
+		return []point{{0, top + 2}, {sampleRange(2.2, 3.5), top + 2}, {sampleRange(4.5, 6.5), bottom - 1}, {0, bottom - 1}}
 	default: // jacket
 		return []point{
-			{0, top + 2}, {2, top}, {uniform(4.5, 5.5), top + 1}, {uniform(5.8, 6.8), bottom - 2},
+			{0, top + 2}, {2, top}, {sampleRange(4.5, 5.5), top + 1}, {sampleRange(5.8, 6.8), bottom - 2},
 			{4, bottom - 2}, {4, bottom}, {0, bottom},
 		}
 	}

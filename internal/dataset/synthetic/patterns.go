@@ -6,12 +6,12 @@ func drawFlat(canvas) field { return func(pixel) float64 { return 1 } }
 
 // coverStripes returns the fraction of a pixel at coordinate that lies in [k*period, k*period+width) for some k.
 func (c canvas) coverStripes(coordinate, period, width float64) float64 {
-	integrate := func(end float64) float64 {
+	integrateCoverage := func(end float64) float64 {
 		periodCount := math.Floor(end / period)
 		return periodCount*width + min(end-periodCount*period, width)
 	}
 	pixelWidth := c.getPixelWidth()
-	return (integrate(coordinate+pixelWidth/2) - integrate(coordinate-pixelWidth/2)) / pixelWidth
+	return (integrateCoverage(coordinate+pixelWidth/2) - integrateCoverage(coordinate-pixelWidth/2)) / pixelWidth
 }
 
 // newLattice returns stripes along stepX*x + stepY*y whose random phase keeps them aligned with the unit grid.
@@ -165,9 +165,9 @@ func newFolds(foldCount int, width float64) pattern {
 // drawSegment raises coverage to that of a line with round ends.
 func (g *Garment) drawSegment(coverage []float64, start, end point, width float64) {
 	line, reach := newSegment(start, end), width/2+g.getPixelWidth()
-	locate := func(position float64) int { return min(max(int(position/g.getPixelWidth()), 0), g.Size-1) }
-	for row := locate(min(start.y, end.y) - reach); row <= locate(max(start.y, end.y)+reach); row++ {
-		for column := locate(min(start.x, end.x) - reach); column <= locate(max(start.x, end.x)+reach); column++ {
+	findPixelIndex := func(position float64) int { return min(max(int(position/g.getPixelWidth()), 0), g.Size-1) }
+	for row := findPixelIndex(min(start.y, end.y) - reach); row <= findPixelIndex(max(start.y, end.y)+reach); row++ {
+		for column := findPixelIndex(min(start.x, end.x) - reach); column <= findPixelIndex(max(start.x, end.x)+reach); column++ {
 			index := row*g.Size + column
 			squaredDistance, _ := line.projectPoint(g.getPixelCenter(index))
 			coverage[index] = max(coverage[index], g.CoverLine(math.Sqrt(squaredDistance), width))

@@ -47,7 +47,7 @@ func runValidMix(s *script) {
 	s.acceptDeltas(0, 1, 2)
 	header, payload := s.getHeader(), s.accepted[1]
 	s.sendDelta(1, header, s.generateDelta(), apiv1.RefusalCode_REFUSAL_CODE_CONFLICT)
-	s.sendDelta(outsiderIndex, header, payload, apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN)
+	s.sendDelta(nonMemberIndex, header, payload, apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN)
 	s.readStatus(1, s.status)
 	slowStatus, slowStart := s.copyStatus(), time.Now()
 	s.publishVersion(s.hashVersion(s.buildVersion(0, 1, 2)))
@@ -158,7 +158,7 @@ var seededFaults = map[string]seededFault{
 		receipt := &apiv1.Receipt{Version: 3, Round: 2, Phase: 1}
 		s.recorders[0].ObserveVersion(s.spec.GetNumber(), &apiv1.Version{Receipt: receipt})
 	}},
-	"outsider's delta is acknowledged": {RuleForeignDelta, func(s *script) { s.sendDelta(outsiderIndex, s.getHeader(), s.generateDelta(), 0) }},
+	"non-member's delta is acknowledged": {RuleForeignDelta, func(s *script) { s.sendDelta(nonMemberIndex, s.getHeader(), s.generateDelta(), 0) }},
 	"delta of a refused round is committed": {RuleForeignDelta, func(s *script) {
 		s.acceptDeltas(0)
 		outdated := s.accepted[0]
@@ -204,7 +204,7 @@ var seededFaults = map[string]seededFault{
 		s.commitPlan()
 		s.recorders[1].ObserveVersion(s.spec.GetNumber(), s.versions[2])
 	}},
-	"outsider reads the mix": {RuleDisclosure, func(s *script) { s.readStatus(outsiderIndex, s.status) }},
+	"non-member reads the mix": {RuleDisclosure, func(s *script) { s.readStatus(nonMemberIndex, s.status) }},
 	"requester lacks a row": {RuleMissingRow, func(s *script) {
 		s.commitPlan()
 		s.recorders[0].ObserveVersion(s.spec.GetNumber(), &apiv1.Version{Receipt: s.versions[2].GetReceipt(), Rows: s.versions[2].GetRows()[1:]})
@@ -273,7 +273,7 @@ func TestLargeBodyMayNotFollowItsAcknowledgement(t *testing.T) {
 	})).Violations)
 }
 
-func TestClockToleranceExcusesOnlySmallerDifferences(t *testing.T) {
+func TestClockToleranceAllowsOnlySmallerDifferences(t *testing.T) {
 	path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, readStaleStatus)
 	for tolerance, expectedCount := range map[time.Duration]int{time.Millisecond: 1, time.Second: 0} {
 		result, err := Checker{ClockTolerance: tolerance}.CheckFile(t.Context(), path)

@@ -104,16 +104,16 @@ func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVis
 	if weights.version != version {
 		return
 	}
-	compare := func(payload *history.Payload, kind apiv1.TensorKind, expected tensorValues) {
+	comparePayload := func(payload *history.Payload, kind apiv1.TensorKind, expected tensorValues) {
 		for name, values := range m.decodeValues(observed, payload, kind) {
 			if !slices.Equal(values, expected[name]) {
 				m.reportViolation(RuleWrongWeights, []*event{observed}, "tensor %q in the checkpoint of version %d is not the sum of its updates", name, version)
 			}
 		}
 	}
-	compare(observed.Payload, apiv1.TensorKind_TENSOR_KIND_AVERAGED, weights.shared)
+	comparePayload(observed.Payload, apiv1.TensorKind_TENSOR_KIND_AVERAGED, weights.shared)
 	for _, row := range observed.Rows {
-		compare(row.Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, m.recomputeRow(weights.rows[int(row.MemberIndex)]))
+		comparePayload(row.Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, m.recomputeRow(weights.rows[int(row.MemberIndex)]))
 	}
 	for i := range m.getCohort() {
 		isPresent := slices.ContainsFunc(observed.Rows, func(row history.Row) bool { return int(row.MemberIndex) == i })

@@ -18,8 +18,8 @@ import (
 
 const (
 	cohortSize = 4
-	// outsiderIndex is the index of a studio that is not in the cohort.
-	outsiderIndex = cohortSize
+	// nonMemberIndex is the index of a studio that is not in the cohort.
+	nonMemberIndex = cohortSize
 )
 
 // script acts as the coordinator and the studios of one mix, and records what each studio observes.

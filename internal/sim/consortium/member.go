@@ -30,7 +30,7 @@ type Member struct {
 	activeFaults []*scenario.Fault
 }
 
-func (m *Member) initialize(target, name, home string, link shaper.Link) {
+func (m *Member) initializeMember(target, name, home string, link shaper.Link) {
 	m.Target, m.Name, m.Home, m.link, m.Host = target, name, home, link, shaper.NewHost(link)
 	m.lost = make(chan struct{})
 	m.markLost = sync.OnceFunc(func() { close(m.lost) })

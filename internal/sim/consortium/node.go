@@ -45,7 +45,7 @@ func (c *Consortium) startNodes(ctx, networkCtx context.Context) error {
 	for i := range c.config.Scenario.CoordinatorNodes {
 		name := "node-" + strconv.Itoa(i)
 		node := &Node{}
-		node.initialize(scenario.NodePrefix+strconv.Itoa(i), name, filepath.Join(clusterDirectory, name), shaper.Link{})
+		node.initializeMember(scenario.NodePrefix+strconv.Itoa(i), name, filepath.Join(clusterDirectory, name), shaper.Link{})
 		c.Nodes = append(c.Nodes, node)
 		clientAddress, peerAddress := process.FormatLoopbackAddress(c.ports.Ports[2*i]), process.FormatLoopbackAddress(c.ports.Ports[2*i+1])
 		addresses = append(addresses, pki.Node{Name: name, ClientAddress: clientAddress, PeerAddress: peerAddress})

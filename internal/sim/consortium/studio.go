@@ -39,7 +39,7 @@ func (c *Consortium) newStudio(studioIndex int, name string) *Studio {
 	description := c.config.Scenario.Studios[studioIndex]
 	home := filepath.Join(c.config.StateDirectory, "studios", name)
 	studio := &Studio{HistoryPath: home + ".history.jsonl", statuses: []*apiv1.AgentStatus{nil}}
-	studio.initialize(description.ID, name, home, shaper.Link{
+	studio.initializeMember(description.ID, name, home, shaper.Link{
 		UplinkKbps: description.UplinkKbps, DownlinkKbps: description.DownlinkKbps,
 		RoundTrip: clock.ConvertSeconds(description.RoundTripMs / 1000),
 	})

@@ -98,12 +98,12 @@ func (s *Store) checkHeader() error {
 	}
 	if version == 0 {
 		// Flush also replaces the first log file, which Pebble creates before it raises the format.
-		return errors.Join(s.put([]byte{prefixOwner}, []byte(s.owner)), s.putNumber([]byte{prefixFormat}, FormatVersion), s.database.Flush())
+		return errors.Join(s.putValue([]byte{prefixOwner}, []byte(s.owner)), s.putNumber([]byte{prefixFormat}, FormatVersion), s.database.Flush())
 	}
 	if version > FormatVersion {
 		return fmt.Errorf("format version %d is newer than %d; install a newer sketchmix", version, FormatVersion)
 	}
-	storedOwner, err := s.get([]byte{prefixOwner})
+	storedOwner, err := s.getValue([]byte{prefixOwner})
 	if err == nil && string(storedOwner) != s.owner {
 		return fmt.Errorf("it belongs to %s, but the identity is %s; use another --home", storedOwner, s.owner)
 	}
@@ -129,27 +129,29 @@ func (s *Store) ExportRecords(visit func(key, value []byte) error) error {
 }
 
 // ImportRecord stores a record of ExportRecords.
-func (s *Store) ImportRecord(key, value []byte) error { return s.put(key, value) }
+func (s *Store) ImportRecord(key, value []byte) error { return s.putValue(key, value) }
 
 // GetOwner returns the owner that Open was given.
 func (s *Store) GetOwner() string { return s.owner }
 
 // GetBase returns the pretrained base generator of model.
-func (s *Store) GetBase(model string) ([]byte, error) { return s.get(makeTextKey(prefixBase, model)) }
+func (s *Store) GetBase(model string) ([]byte, error) {
+	return s.getValue(makeTextKey(prefixBase, model))
+}
 
 // PutBase stores the pretrained base generator of model.
 func (s *Store) PutBase(model string, base []byte) error {
-	return s.put(makeTextKey(prefixBase, model), base)
+	return s.putValue(makeTextKey(prefixBase, model), base)
 }
 
 // GetWarmStart returns what was last learned of studio's style with model.
 func (s *Store) GetWarmStart(model, studio string) ([]byte, error) {
-	return s.get(makeTextKey(prefixWarmStart, model+"\x00"+studio))
+	return s.getValue(makeTextKey(prefixWarmStart, model+"\x00"+studio))
 }
 
 // PutWarmStart stores what was learned of studio's style with model.
 func (s *Store) PutWarmStart(model, studio string, warmStart []byte) error {
-	return s.put(makeTextKey(prefixWarmStart, model+"\x00"+studio), warmStart)
+	return s.putValue(makeTextKey(prefixWarmStart, model+"\x00"+studio), warmStart)
 }
 
 func makeTextKey(prefix byte, text string) []byte { return append([]byte{prefix}, text...) }
@@ -162,7 +164,7 @@ func makeKey(prefix byte, numbers ...uint64) []byte {
 	return key
 }
 
-func (s *Store) get(key []byte) ([]byte, error) {
+func (s *Store) getValue(key []byte) ([]byte, error) {
 	value, closer, err := s.database.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -188,19 +190,19 @@ func (s *Store) commitBatch(options *pebble.WriteOptions, fill func(*pebble.Batc
 	return errors.Join(err, batch.Close())
 }
 
-func (s *Store) put(key, value []byte) error {
+func (s *Store) putValue(key, value []byte) error {
 	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return batch.Set(key, value, nil) })
 }
 
 // getNumber returns 0 for a key that does not exist.
 func (s *Store) getNumber(key []byte) (uint64, error) {
-	value, err := s.get(key)
+	value, err := s.getValue(key)
 	number, _ := binary.Uvarint(value)
 	return number, err
 }
 
 func (s *Store) putNumber(key []byte, number uint64) error {
-	return s.put(key, binary.AppendUvarint(nil, number))
+	return s.putValue(key, binary.AppendUvarint(nil, number))
 }
 
 // messagePointer is the pointer type of the generated message T.
@@ -210,7 +212,7 @@ type messagePointer[T any] interface {
 }
 
 func getMessage[T any, P messagePointer[T]](store *Store, key []byte) (P, error) {
-	value, err := store.get(key)
+	value, err := store.getValue(key)
 	if value == nil {
 		return nil, err
 	}
@@ -223,7 +225,7 @@ func (s *Store) putMessage(key []byte, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return s.put(key, value)
+	return s.putValue(key, value)
 }
 
 // ErrStop is what a visitor returns to end an iteration without an error.

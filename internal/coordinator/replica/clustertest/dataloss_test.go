@@ -60,7 +60,7 @@ func (s *simulation) rollBackDecidingVoter(*node) {
 	s.separateNodes(lagging, lagDuration, true, true)
 	for _, target := range deciding[:1+s.random.IntN(len(deciding))] {
 		oldDisk := cloneDisk(target.fs)
-		s.schedule(lagDuration, func() {
+		s.scheduleEvent(lagDuration, func() {
 			s.damageDisk("rollback of a deciding voter", target, func() {
 				target.fs = oldDisk
 				s.separateNodes([]*node{leader}, s.drawDuration(maxFaultDuration), true, true)
@@ -84,7 +84,7 @@ func (s *simulation) interceptVote(voter *node, message protocol.Message) {
 		return
 	}
 	s.faults.isVoteIntercepted = false
-	s.schedule(0, func() {
+	s.scheduleEvent(0, func() {
 		if s.drawChance(0.5) {
 			s.pauseProcess(s.findNode(message.To))
 		}

@@ -50,7 +50,7 @@ func (s *simulation) startFaults() {
 		return !s.faults.isHealed
 	})
 	if s.drawChance(0.3) {
-		s.schedule(s.drawDuration(faultDuration*3/4), s.startReplacement)
+		s.scheduleEvent(s.drawDuration(faultDuration*3/4), s.startReplacement)
 	}
 }
 
@@ -107,7 +107,7 @@ func (s *simulation) crashNode(target *node, isPowerLost bool, downtime time.Dur
 	}
 	target.stopProcess()
 	target.fs = survivingDisk
-	s.schedule(downtime, target.startProcess)
+	s.scheduleEvent(downtime, target.startProcess)
 }
 
 func (n *node) findNewestSegment() (path string, sizeBytes int64) {
@@ -251,7 +251,7 @@ func (s *simulation) transferLeadership(target *node) {
 	if p := s.pickTarget().process; p != nil {
 		request := &protocol.Request{OnDone: func(any, error) {}}
 		p.scheduleInput(0, func() { p.core.TransferLeadership(request, target.peer.Name) })
-		s.schedule(time.Second, func() { request.IsCancelled.Store(true) })
+		s.scheduleEvent(time.Second, func() { request.IsCancelled.Store(true) })
 	}
 }
 

@@ -52,7 +52,7 @@ func (s *simulation) deliverMessage(delay time.Duration, message protocol.Messag
 	if message.Raft != nil {
 		message.Raft = proto.CloneOf[*raftpb.Message](message.Raft)
 	}
-	s.schedule(delay, func() {
+	s.scheduleEvent(delay, func() {
 		if receiver := s.findNode(message.To).process; receiver != nil {
 			receiver.scheduleInput(0, func() { receiver.core.HandleMessage(message) })
 		}
@@ -70,7 +70,7 @@ func (s *simulation) sendSnapshot(sender *process, message protocol.Message) {
 		if isTruncated {
 			stream.Truncate(s.random.IntN(stream.Len()))
 		}
-		s.schedule(s.drawSkewedDuration(time.Second), func() {
+		s.scheduleEvent(s.drawSkewedDuration(time.Second), func() {
 			receiver := s.findNode(message.To).process
 			if receiver == nil || receiver.disk == nil {
 				reportResult(false)

@@ -152,7 +152,7 @@ func (p *process) handleFailure(err error) {
 // scheduleInput runs input after delay and any pause, unless the process has ended by then.
 func (p *process) scheduleInput(delay time.Duration, input func()) {
 	s := p.simulation
-	s.schedule(delay, func() {
+	s.scheduleEvent(delay, func() {
 		switch {
 		case p.process != p:
 		case s.now < p.pausedUntil:
@@ -170,7 +170,7 @@ func (p *process) scheduleDrain() {
 		return
 	}
 	p.isDrainScheduled = true
-	p.simulation.schedule(p.simulation.drawDuration(500*time.Microsecond), func() {
+	p.simulation.scheduleEvent(p.simulation.drawDuration(500*time.Microsecond), func() {
 		if p.isDrainScheduled = false; p.process == p {
 			p.performEffects(p.core.TakeEffects())
 		}

@@ -126,14 +126,14 @@ func runSimulation(t *testing.T, seed uint64) *simulation {
 	return s
 }
 
-func (s *simulation) schedule(delay time.Duration, run func()) {
+func (s *simulation) scheduleEvent(delay time.Duration, run func()) {
 	s.eventSequence++
 	heap.Push(&s.events, event{time: s.now + delay, sequence: s.eventSequence, run: run})
 }
 
 // repeatAction runs action at random intervals around meanInterval, until it returns false.
 func (s *simulation) repeatAction(meanInterval time.Duration, action func() bool) {
-	s.schedule(s.drawDuration(2*meanInterval), func() {
+	s.scheduleEvent(s.drawDuration(2*meanInterval), func() {
 		if action() {
 			s.repeatAction(meanInterval, action)
 		}

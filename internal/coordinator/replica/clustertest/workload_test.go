@@ -98,7 +98,7 @@ func (s *simulation) proposeCommand(p *process, command *statepb.Command, onSucc
 		}
 	}}
 	p.scheduleInput(0, func() { p.core.Propose(request) })
-	s.schedule(s.drawDuration(10*time.Second), func() { request.IsCancelled.Store(true) })
+	s.scheduleEvent(s.drawDuration(10*time.Second), func() { request.IsCancelled.Store(true) })
 }
 
 func (s *simulation) proposeMaintenance(p *process) {
@@ -125,7 +125,7 @@ func (s *simulation) startRead(p *process) {
 		}
 	}}
 	p.core.Read(request)
-	s.schedule(s.drawDuration(5*time.Second), func() { request.IsCancelled.Store(true) })
+	s.scheduleEvent(s.drawDuration(5*time.Second), func() { request.IsCancelled.Store(true) })
 }
 
 // advanceMixes proposes the next step for the state that a read returned.

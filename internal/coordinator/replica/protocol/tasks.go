@@ -226,7 +226,7 @@ func (c *Core) isBacklogged() bool {
 		c.applied.Index < c.log.FindTruncationIndex(c.config.Retention.Maximum)
 }
 
-// tickRetention flushes the store, truncates the log behind it and evicts cached entries that nobody needs.
+// tickRetention flushes the store, truncates the log behind it and evicts cached entries that no follower needs.
 func (c *Core) tickRetention() {
 	retention, flushes := c.config.Retention, &c.flushes
 	isFlushDue := flushes.unflushed.Bytes >= retention.FlushInterval.Bytes ||
