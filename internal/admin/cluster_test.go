@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -211,6 +212,7 @@ func TestMixSurvivesReplacedAddedRemovedAndWipedNodes(t *testing.T) {
 	require.ErrorContains(t, f.Admin.AddNode(ctx, f.Nodes[1], t.TempDir()), "conflicts with a member")
 	f.StartNode("node-4")
 	waitForMembers("node-1", "node-2", "node-3", "node-4")
+	require.Contains(t, strings.Join(f.Admin.GetClusterStatus(ctx).Warnings, "\n"), "4 nodes survive no more failures than 3")
 
 	f.StopNode("node-2")
 	require.NoError(t, f.Admin.RemoveNode(ctx, "node-2"))

@@ -104,6 +104,10 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 		reports = c.inspectNodes(ctx, members)
 	}
 	status.Nodes = reports
+	if count := len(reports); count%2 == 0 {
+		status.Warnings = append(status.Warnings, fmt.Sprintf(
+			"%d nodes survive no more failures than %d: finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1))
+	}
 	status.checkExpiry("the administrator", c.credentials.GetExpiry())
 	for _, node := range status.Nodes {
 		status.checkExpiry("node "+node.Name, node.CertificateExpiry)
@@ -124,7 +128,7 @@ func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
 func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeReport) (*apiv1.Overview, error) {
 	index := slices.IndexFunc(reports, func(report NodeReport) bool { return report.Health == "healthy" })
 	if index < 0 {
-		return nil, errors.New("no node can serve: a majority of the nodes must run and reach each other")
+		return nil, errors.New("no node can serve: a majority of the nodes must run and reach each other, and a recovering node also needs the nodes that it waits for")
 	}
 	c.pool.preferAddress(reports[index].ClientAddress)
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
