@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -30,6 +31,7 @@ type agentCall struct {
 // attachAgentCall makes command call the agent, and gives it the flags that select the agent and the account.
 func attachAgentCall(command *cobra.Command, run func(agentCall) error) *cobra.Command {
 	command.Flags().String("agent", "", "`URL` of the agent's local API (default: that of the agent running in --home)")
+	command.Flags().String("agent-fingerprint", "", "SHA-256 `fingerprint` of the certificate of an https --agent, which the owner gets from sketchmix studio page")
 	command.Flags().String("token", "", "`token` of an account; prefer the variable SKETCHMIX_TOKEN (default: that of the owner of the agent running in --home)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		agent, err := openAgent(command)
@@ -60,11 +62,17 @@ func openAgent(command *cobra.Command) (apiv1connect.AgentServiceClient, error) 
 		url, _, err := agentclient.ReadAddress(getHome(command))
 		return agentclient.New(url, token), err
 	}
+	if fingerprint := command.Flag("agent-fingerprint").Value.String(); fingerprint != "" {
+		return agentclient.NewPinned(url, token, fingerprint)
+	}
 	return agentclient.New(url, token), nil
 }
 
 // describeAgentError removes the status code from an agent's message.
 func describeAgentError(err error) error {
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return errors.New("the agent's certificate is not trusted; pass --agent-fingerprint, which the owner gets from `sketchmix studio page`")
+	}
 	if networkErr, isNetwork := errors.AsType[*net.OpError](err); isNetwork {
 		return fmt.Errorf("the agent is not reachable; start it with `sketchmix studio run`: %w", networkErr)
 	}

@@ -175,3 +175,23 @@ func TestJoinRefusesAWrongDataDirectoryBeforeItUsesTheToken(t *testing.T) {
 	studioHome{t, t.TempDir()}.requireFailure(`has no "photos" subdirectory`, "studio", "join", token, "--data", t.TempDir(), "--share-with", "all")
 	require.Contains(t, studioHome{t, t.TempDir()}.requireSuccess("studio", "join", token, "--share-with", "all"), "--data DIR")
 }
+
+func TestCommandsReachTheLANListenerOnlyWithItsFingerprint(t *testing.T) {
+	owner := studioHome{t, coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home}
+	owner.startAgent("--synthetic", "--lan-listen", "127.0.0.1:0")
+	var page pageLinks
+	require.NoError(t, json.Unmarshal([]byte(owner.requireSuccess("studio", "page", "--json")), &page))
+	url, _, _ := strings.Cut(page.Links[0], "/#")
+	token := owner.requireSuccess("studio", "account", "add", "maria")
+	buildArguments := func(url, fingerprint string) []string {
+		return []string{"studio", "status", "--token", token, "--agent", url, "--agent-fingerprint", fingerprint}
+	}
+
+	designer := studioHome{t, t.TempDir()}
+	require.Regexp(t, `Account +maria`, designer.requireSuccess(buildArguments(url, page.CertificateFingerprint)...))
+	designer.requireSuccess(buildArguments(url, strings.ToLower(strings.ReplaceAll(page.CertificateFingerprint, " ", ":")))...)
+	designer.requireFailure("pass --agent-fingerprint", buildArguments(url, "")...)
+	designer.requireFailure("has another fingerprint", buildArguments(url, strings.Repeat("00", 32))...)
+	designer.requireFailure("64 hexadecimal digits", buildArguments(url, "00")...)
+	designer.requireFailure("expected https://", buildArguments(strings.Replace(url, "https", "http", 1), page.CertificateFingerprint)...)
+}

@@ -2,7 +2,11 @@
 package agentclient
 
 import (
+	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -52,7 +56,34 @@ func ReadAddress(home string) (url, token string, err error) {
 
 // New returns a client of the agent at url that authenticates with token.
 func New(url, token string) apiv1connect.AgentServiceClient {
-	transport := bearerTransport{authorization: "Bearer " + strings.TrimSpace(token)}
+	return newClient(url, token, directTransport)
+}
+
+// NewPinned is New for the agent's LAN listener. It accepts only the certificate whose SHA-256 is fingerprint, in
+// hexadecimal with optional spaces or colons.
+func NewPinned(url, token, fingerprint string) (apiv1connect.AgentServiceClient, error) {
+	expected, err := hex.DecodeString(strings.Join(strings.Fields(strings.ReplaceAll(fingerprint, ":", "")), ""))
+	if err != nil || len(expected) != sha256.Size {
+		return nil, fmt.Errorf("fingerprint %q is not the %d hexadecimal digits that `sketchmix studio page` prints", fingerprint, 2*sha256.Size)
+	}
+	if !strings.HasPrefix(url, "https://") {
+		return nil, fmt.Errorf("the agent's URL is %q, expected https:// with a fingerprint", url)
+	}
+	transport := directTransport.Clone()
+	transport.TLSClientConfig = &tls.Config{
+		InsecureSkipVerify: true, // VerifyConnection replaces the check of the chain.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if actual := sha256.Sum256(state.PeerCertificates[0].Raw); !bytes.Equal(actual[:], expected) {
+				return errors.New("the agent's certificate has another fingerprint; ask the owner for the one that `sketchmix studio page` prints")
+			}
+			return nil
+		},
+	}
+	return newClient(url, token, transport), nil
+}
+
+func newClient(url, token string, base http.RoundTripper) apiv1connect.AgentServiceClient {
+	transport := bearerTransport{base: base, authorization: "Bearer " + strings.TrimSpace(token)}
 	return apiv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, url)
 }
 
@@ -60,12 +91,15 @@ func New(url, token string) apiv1connect.AgentServiceClient {
 // which costs more than it saves on loopback.
 var directTransport = &http.Transport{MaxIdleConnsPerHost: 64, DisableCompression: true}
 
-type bearerTransport struct{ authorization string }
+type bearerTransport struct {
+	base          http.RoundTripper
+	authorization string
+}
 
 func (b bearerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set("Authorization", b.authorization)
-	return directTransport.RoundTrip(request)
+	return b.base.RoundTrip(request)
 }
 
 // GenerateMixID returns a random mix ID of 50 bits. A caller that chooses the ID can repeat CreateMix safely.
