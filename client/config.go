@@ -19,6 +19,9 @@ type DialFunc = func(ctx context.Context, address string) (net.Conn, error)
 type Config struct {
 	// Addresses are the HOST:PORT client addresses of the nodes. The coordinator's own list takes precedence.
 	Addresses []string
+	// Studio is the ID in the client certificate. If it is set, the versions that this studio must train on are
+	// downloaded first.
+	Studio string
 	// TLS holds the studio's certificate and the cluster's authority.
 	TLS *tls.Config
 	// Dial is nil for direct connections. See NewDialer.

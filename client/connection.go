@@ -35,6 +35,8 @@ const (
 	connectionWindowBytes = (maxDownloadCount + 2) * streamWindowBytes
 	// maxFrameBytes fits an inline version. Each frame costs the node two goroutine switches and a short TLS record.
 	maxFrameBytes = 64 << 10
+	// pingInterval detects a dead download connection, which has no heartbeats.
+	pingInterval = 15 * time.Second
 	// maxResponseBytes allows for a checkpoint with six rows of the largest model.
 	maxResponseBytes = 256 << 20
 )
@@ -50,6 +52,7 @@ type connection struct {
 	startTime     time.Time
 	roundTripTime time.Duration
 	lastRead      atomic.Int64 // nanoseconds since startTime
+	downloads     downloadRoute
 }
 
 // openConnection dials address and completes the TLS handshake. ctx bounds only the setup.
@@ -93,7 +96,10 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 	transport := &http.Transport{
 		Protocols:          new(http.Protocols),
 		DisableCompression: true,
-		HTTP2:              &http.HTTP2Config{MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: streamWindowBytes, MaxReadFrameSize: maxFrameBytes},
+		HTTP2: &http.HTTP2Config{
+			MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: streamWindowBytes, MaxReadFrameSize: maxFrameBytes,
+			SendPingTimeout: pingInterval,
+		},
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			return &securedSocket{Conn: secured, connection: c}, nil
 		},

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -229,10 +230,22 @@ func (s *subscription) queueDownload(mix *trackedMix) {
 	}
 }
 
-// startDownloads serves the oldest mixes first.
+// compareDownloads puts the mixes that wait for this studio first, and then the oldest.
+func (s *subscription) compareDownloads(first, second *trackedMix) int {
+	getRank := func(mix *trackedMix) int {
+		index := mix.spec.FindMember(s.client.config.Studio)
+		if members := mix.status.GetMembers(); index >= 0 && index < len(members) &&
+			(members[index].GetRole() == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || (index == 0 && mix.status.GetHasFinishedRounds())) {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(getRank(first), getRank(second)), cmp.Compare(first.position.Mix, second.position.Mix))
+}
+
 func (s *subscription) startDownloads() {
 	for s.downloadCount < maxDownloadCount && len(s.queuedMixes) > 0 {
-		mix := s.queuedMixes[slices.Min(slices.Collect(maps.Keys(s.queuedMixes)))]
+		mix := slices.MinFunc(slices.Collect(maps.Values(s.queuedMixes)), s.compareDownloads)
 		position := mix.position
 		delete(s.queuedMixes, position.Mix)
 		if mix.needsDownload() {

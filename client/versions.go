@@ -19,25 +19,33 @@ var ErrBrokenChain = errors.New("the version does not continue the mix's hash ch
 func (c *Client) GetVersions(ctx context.Context, known KnownMix, visit func(*apiv1.GetVersionsResponse) error) error {
 	var visitErr error
 	err := c.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
-		request := &apiv1.GetVersionsRequest{After: &apiv1.VersionReference{Mix: known.Mix, Version: known.Version}}
-		stream, err := conn.service.GetVersions(ctx, connect.NewRequest(request))
-		if err != nil {
-			return err
-		}
-		defer func() { _ = stream.Close() }()
-		for stream.Receive() {
-			c.observeLink(known.Mix, stream.Msg())
-			if err := known.advanceVersion(stream.Msg()); err != nil {
-				// Another node may hold an intact copy.
-				conn.fail(err)
-				visitErr = err
-				return nil
+		download := func(route *connection) error {
+			request := &apiv1.GetVersionsRequest{After: &apiv1.VersionReference{Mix: known.Mix, Version: known.Version}}
+			stream, err := route.service.GetVersions(ctx, connect.NewRequest(request))
+			if err != nil {
+				return err
 			}
-			if visitErr = visit(stream.Msg()); visitErr != nil {
-				return nil
+			defer func() { _ = stream.Close() }()
+			for stream.Receive() {
+				c.observeLink(known.Mix, stream.Msg())
+				if err := known.advanceVersion(stream.Msg()); err != nil {
+					// Another node may hold an intact copy.
+					conn.fail(err)
+					visitErr = err
+					return nil
+				}
+				c.prepareLargeDownloads(conn, stream.Msg())
+				if visitErr = visit(stream.Msg()); visitErr != nil {
+					return nil
+				}
 			}
+			return stream.Err()
 		}
-		return stream.Err()
+		// Only an error on conn itself says anything about the node.
+		if route := conn.selectDownloadConnection(); route != conn && download(route) == nil {
+			return nil
+		}
+		return download(conn)
 	})
 	if err != nil {
 		return err

@@ -113,7 +113,7 @@ func (a *Agent) openComponents() (err error) {
 	}
 	a.ledger = ledger.New(a.store, a.linkBytes.Sent.Load)
 	a.client, err = client.New(client.Config{
-		Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Dial: a.dial, Logger: a.logger,
+		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Dial: a.dial, Logger: a.logger,
 		Observer: a.newLinkObserver(), OnAddressesChanged: a.storeAddresses,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8,
 	})

@@ -61,6 +61,25 @@ func TestLinkCutMidDownloadResumesInOrder(t *testing.T) {
 	cluster.checkHistory()
 }
 
+func TestLossOfTheDownloadConnectionKeepsTheSession(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 1, 2, largeDeltaBytes)
+	var sessionConn atomic.Pointer[faultyConn]
+	var downloadedBytes atomic.Int64
+	mix.cohort[1].link.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
+		sessionConn.CompareAndSwap(nil, conn)
+		if conn != sessionConn.Load() && !isWrite && downloadedBytes.Add(int64(sizeBytes)) > largeDeltaBytes/2 {
+			_ = conn.Close()
+		}
+	}))
+	synchronizationCount := mix.cohort[1].getSynchronizationCount()
+	mix.runRounds(1, 11)
+	mix.requireFullRounds(11)
+	require.Greater(t, downloadedBytes.Load(), int64(largeDeltaBytes/2), "no version used a second connection")
+	require.Equal(t, synchronizationCount, mix.cohort[1].getSynchronizationCount())
+	cluster.checkHistory()
+}
+
 // TCP delivers no later message after a lost one, so the loss of a message is the loss of its connection at that point.
 func TestLosingAnySingleMessageStallsNoMix(t *testing.T) {
 	runForBothSizes(t, func(t *testing.T, deltaBytes int) {

@@ -23,14 +23,15 @@ type studio struct {
 	uplink, downlink link
 	mixes            map[uint64]*liveMix
 	requestTimes     map[string]time.Time
+	isDownloading    bool
 }
 
 type liveMix struct {
 	scheduler.Membership
 	status *apiv1.MixStatus
-	// sentVersion is the last version that the coordinator has put on the downlink, and weightsTime is when it arrives.
-	sentVersion uint32
-	weightsTime time.Time
+	// heldVersion is the last version whose weights have arrived. onWeights runs once that is the status's version.
+	heldVersion, inlineVersion uint32
+	onWeights                  func()
 	// job is the work on top of jobVersion, or nil.
 	job        *scheduler.Job
 	jobVersion uint32
@@ -81,17 +82,52 @@ func (s *studio) receiveEvent(snapshot *apiv1.Mix) {
 		mix = &liveMix{Membership: scheduler.Membership{Spec: spec, Layout: s.layout, MemberIndex: spec.FindMember(s.ID)}}
 		s.mixes[spec.GetNumber()] = mix
 	}
-	s.scheduleEvent(s.computeArrival(&s.downlink, s.DownlinkKbps, eventBytes), func() {
-		mix.status = snapshot.GetStatus()
-		s.reconcileMix(mix)
-	})
-	for ; mix.sentVersion < snapshot.GetStatus().GetVersion(); mix.sentVersion++ {
-		phase, copyCount := s.layout.FindPhase(mix.sentVersion), 1
-		if s.layout.IsPerMember(phase) && mix.MemberIndex == 0 {
-			copyCount = len(spec.GetRequest().GetCohort())
-		}
-		mix.weightsTime = s.computeArrival(&s.downlink, s.DownlinkKbps, copyCount*s.deltaBytes[phase])
+	inlineBytes := 0
+	for ; mix.inlineVersion < snapshot.GetStatus().GetVersion() && s.deltaBytes[0] <= apiv1.MaxInlineBytes; mix.inlineVersion++ {
+		inlineBytes += s.getVersionBytes(mix, mix.inlineVersion)
 	}
+	inlineVersion := mix.inlineVersion
+	s.scheduleEvent(s.computeArrival(&s.downlink, s.DownlinkKbps, eventBytes+inlineBytes), func() {
+		mix.status, mix.heldVersion = snapshot.GetStatus(), max(mix.heldVersion, inlineVersion)
+		s.reconcileMix(mix)
+		s.startDownload()
+	})
+}
+
+func (s *studio) getVersionBytes(mix *liveMix, baseVersion uint32) int {
+	phase := s.layout.FindPhase(baseVersion)
+	if s.layout.IsPerMember(phase) && mix.MemberIndex == 0 {
+		return len(mix.Spec.GetRequest().GetCohort()) * s.deltaBytes[phase]
+	}
+	return s.deltaBytes[phase]
+}
+
+// startDownload fetches the large versions one at a time, in the client's order.
+func (s *studio) startDownload() {
+	var next *liveMix
+	for _, mix := range s.mixes {
+		if mix.heldVersion < mix.status.GetVersion() && !mix.status.GetState().IsFinal() && (next == nil || isDownloadedBefore(mix, next)) {
+			next = mix
+		}
+	}
+	if next == nil || s.isDownloading {
+		return
+	}
+	s.isDownloading = true
+	s.computeArrival(&s.downlink, s.DownlinkKbps, s.getVersionBytes(next, next.heldVersion))
+	s.scheduleEvent(s.downlink.idleTime, func() {
+		s.isDownloading = false
+		next.heldVersion++
+		s.reconcileMix(next)
+		s.startDownload()
+	})
+}
+
+func isDownloadedBefore(first, second *liveMix) bool {
+	if (first.onWeights == nil) != (second.onWeights == nil) {
+		return first.onWeights != nil
+	}
+	return first.Spec.GetNumber() < second.Spec.GetNumber()
 }
 
 func (s *studio) reconcileMix(mix *liveMix) {
@@ -101,12 +137,13 @@ func (s *studio) reconcileMix(mix *liveMix) {
 	role := status.GetMembers()[mix.MemberIndex].GetRole()
 	isNeeded := role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || role == apiv1.MemberRole_MEMBER_ROLE_OPTIONAL || status.GetHasFinishedRounds() && mix.MemberIndex == 0 && !status.GetState().IsFinal()
 	if mix.job != nil && isNeeded && mix.jobVersion == status.GetVersion() {
+		mix.checkWeights()
 		return
 	}
 	if mix.job != nil {
 		s.scheduler.Remove(mix.job)
 	}
-	if mix.job = nil; !isNeeded {
+	if mix.job, mix.onWeights = nil, nil; !isNeeded {
 		return
 	}
 	job, cpuSeconds := mix.NewRoundJob(status, status.GetVersion()), s.roundCPUSeconds[status.GetPhase()]
@@ -116,12 +153,10 @@ func (s *studio) reconcileMix(mix *liveMix) {
 	}
 	mix.job, mix.jobVersion, mix.remainingDuration = job, status.GetVersion(), clock.ConvertSeconds(cpuSeconds*s.ComputeSlowdown)
 	queueJob := func() {
-		s.scheduleEvent(findLater(s.now, mix.weightsTime), func() {
-			if mix.job == job {
-				s.scheduler.QueueCompute(job, s.now)
-				s.dispatchJobs()
-			}
-		})
+		if mix.job == job {
+			mix.onWeights = func() { s.scheduler.QueueCompute(job, s.now) }
+			mix.checkWeights()
+		}
 	}
 	if mix.skipRound == status.GetRound() || !s.scheduler.ShouldSkip(job, s.now) {
 		queueJob()
@@ -137,6 +172,13 @@ func (s *studio) reconcileMix(mix *liveMix) {
 			queueJob()
 		}
 	})
+}
+
+func (m *liveMix) checkWeights() {
+	if run := m.onWeights; run != nil && m.heldVersion >= m.status.GetVersion() {
+		m.onWeights = nil
+		run()
+	}
 }
 
 func findLater(first, second time.Time) time.Time {
