@@ -10,7 +10,9 @@ const (
 	// maxLargeUploadCount keeps one upload on the link and one negotiating its offer. The rest wait here, where a more
 	// urgent mix can still pass them.
 	maxLargeUploadCount = 2
-	// smallUploadWindowBytes does the same for small uploads, which a skip request would otherwise queue behind. It is
+	// largeUploadWindowBytes admits more of them if they are too short to hide two round trips.
+	largeUploadWindowBytes = 160 << 10
+	// smallUploadWindowBytes bounds the small uploads, which a skip request would otherwise queue behind. It is
 	// half a second at 1 Mbit/s.
 	smallUploadWindowBytes = 64 << 10
 	// speculativeWindowBytes admits a delta that may be unnecessary only to a nearly idle uplink.
@@ -83,15 +85,19 @@ func (l uplinkLoad) admitsUpload(job *Job) bool {
 	case job.isSpeculative:
 		return l.largeCount == 0 && l.smallBytes+job.uploadBytes <= speculativeWindowBytes
 	case job.isLarge():
-		return l.largeCount < maxLargeUploadCount
+		return l.largeCount < getLargeUploadLimit(job)
 	default:
 		return l.smallBytes < smallUploadWindowBytes
 	}
+}
+
+func getLargeUploadLimit(job *Job) int {
+	return max(maxLargeUploadCount, largeUploadWindowBytes/job.uploadBytes)
 }
 
 // getLargeDeltaLimit bounds the large deltas between the start of their computation and their acknowledgement. It allows
 // just enough of them in the slots to keep the uplink busy, because a delta that waits may be outdated before it is sent.
 func (s *Scheduler) getLargeDeltaLimit(job *Job) int {
 	computingCount := 1 + int(s.EstimateCompute(job)/max(1, s.estimates.estimateUpload(job.uploadBytes)))
-	return maxLargeUploadCount + min(computingCount, s.slotCounts[job.Pool])
+	return getLargeUploadLimit(job) + min(computingCount, s.slotCounts[job.Pool])
 }
