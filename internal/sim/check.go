@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -18,6 +19,8 @@ import (
 
 // maxReceiptViolations bounds the size of the report of a broken run.
 const maxReceiptViolations = 1000
+
+const maxConcurrentReceiptReads = 8
 
 // resumeRoundTripCount is the number of its own round trips that a studio may take to resume, beyond a fixed time.
 const resumeRoundTripCount = 4
@@ -45,13 +48,20 @@ func (s *Simulation) readCoordinatorRecord(ctx context.Context) *coordinatorReco
 	defer cancel()
 	mixes, err := s.Consortium.ListMixes(ctx)
 	record := &coordinatorRecord{mixes: map[string]*apiv1.Mix{}, receipts: map[roundKey]*apiv1.Receipt{}}
-	for i := 0; i < len(mixes) && err == nil; i++ {
-		spec := mixes[i].GetSpec()
-		record.mixes[spec.GetRequest().GetId()] = mixes[i]
-		var receipts []*apiv1.Receipt
-		receipts, err = s.Consortium.Admin.ListReceipts(ctx, spec.GetNumber())
-		for _, receipt := range receipts {
-			record.receipts[roundKey{spec.GetNumber(), receipt.GetRound()}] = receipt
+	receiptLists := make([][]*apiv1.Receipt, len(mixes))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReceiptReads)
+	for i, mix := range mixes {
+		group.Go(func() (err error) {
+			receiptLists[i], err = s.Consortium.Admin.ListReceipts(groupCtx, mix.GetSpec().GetNumber())
+			return err
+		})
+	}
+	err = cmp.Or(group.Wait(), err)
+	for i, mix := range mixes {
+		record.mixes[mix.GetSpec().GetRequest().GetId()] = mix
+		for _, receipt := range receiptLists[i] {
+			record.receipts[roundKey{mix.GetSpec().GetNumber(), receipt.GetRound()}] = receipt
 		}
 	}
 	if err != nil {
@@ -71,12 +81,18 @@ func (s *Simulation) checkHistory(ctx context.Context, record *coordinatorRecord
 	if err := history.Merge(path, inputPaths...); err != nil {
 		return err
 	}
-	result, err := checker.CheckFile(ctx, path)
-	if err != nil {
+	var result *checker.Result
+	var observed *traffic
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		result, err = checker.CheckFile(ctx, path)
 		return err
-	}
-	observed, err := readTraffic(path)
-	if err != nil {
+	})
+	group.Go(func() (err error) {
+		observed, err = readTraffic(path)
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	s.report.Violations = result.Violations
