@@ -23,9 +23,9 @@ func requireSameReads(t *rapid.T, expected, actual kv.Reader) {
 	readAll := func(reader kv.Reader) []string {
 		value, err := reader.Get(lower)
 		require.NoError(t, err)
-		results := []string{fmt.Sprint(value == nil, value)}
+		results := []string{fmt.Sprintf("%t %x", value == nil, value)}
 		require.NoError(t, reader.Scan(lower, upper, func(key, value []byte) bool {
-			results = append(results, fmt.Sprint(key, value))
+			results = append(results, fmt.Sprintf("%x %x", key, value))
 			return len(results) <= limit
 		}))
 		return results
