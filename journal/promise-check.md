@@ -1,0 +1,116 @@
+# Checking the promises with real processes
+
+The unit tests and the deterministic cluster test passed before this check began. It asks whether the promises also hold for the
+real binary, on separate machines and under load. No run found a violation of promises 1 to 4 within their fault budget. The runs did find eight
+faults, most of them in liveness. Promise 5 is checked elsewhere.
+
+## What is promised
+
+| Source | Promise | Checked by |
+|---|---|---|
+| Brief 1 | An acknowledged delta survives the crash of any minority | `verify`; every acknowledged digest is in the final audit trail |
+| Brief 2 | At most one delta per studio and round, from the cohort only | `verify`; every audited delta was sent by that member for that round |
+| Brief 3 | A studio never receives an older version | `verify`; deliveries and statuses ascend, and every received hash is in the final audit trail |
+| Brief 4 | No commit below quorum, and no delta over budget | `verify`; the quorum of every audited round |
+| Brief | A studio in 50 cohorts stalls or crashes; a failover with 300 mixes; 600 uploads at once | Scenarios and load tests below |
+| architecture.md | No failover or wrong clock refuses a round. A mix waits visibly and resumes. | Refused rounds and states in each run |
+| protocol.md | Calls are idempotent, reads linearizable, and an acknowledged body is not sent again | `verify`; each created mix exists exactly once |
+| operations.md, replication.md | A node with an empty, old or corrupt disk rejoins by itself. A full or stalled disk costs one node. | Every node serves at the end |
+
+Not checked on separate machines: a power loss or a wrong clock at a studio, membership changes, and backup and restore.
+
+## Separate machines
+
+Five machines held the nodes of six consortia: 3 and 5 nodes, each with 400-byte deltas on 120 kbps uplinks, 390,000-byte deltas
+on 2 Mbps uplinks, and real training. Each consortium's 40 agents ran on a machine of their own, which never lost power, 40 ms
+away. A driver replaced each finished mix, so 300 were live. One node machine turned out to receive only 35 MB/s, against 185
+MB/s for another, which made the large consortia a hard case. Beside `verify`, a Python script of 80 lines that shares no code
+with it compared the histories with `admin audit`.
+
+The schedule, 15 to 40 s apart: power loss on each of three nodes, on a majority, and on all; an isolated node; a split that studios can
+cross; both kinds of one-way partition; two pauses; a disk from 40 s earlier; a wipe; corruption of every file; a full disk for 20 s;
+a disk limited to 10 operations per second for 20 s; clocks 3 hours ahead and behind; power loss on all again.
+
+| Run | Outcome |
+|---|---|
+| 1 | `verify` passed for all six. The large 3-node cluster stopped for good (finding 1). Busy studios took 19 s to reconnect (2). Three audit exports timed out (3). |
+| 2, after fixes 1 to 3 | Five passed both checks. The large 3-node cluster lost its data, because the schedule was wrong (below). |
+| 3, corrected schedule | All six passed both checks, and every node served at the end. The large 3-node cluster refused 12 rounds (finding 4). |
+
+| Run 3 | Acknowledged deltas | Versions recomputed | Violations | Refused rounds |
+|---|---|---|---|---|
+| Small, 3 and 5 nodes | 139,424; 142,444 | 38,234; 39,007 | 0 | 0 |
+| Large, 3 and 5 nodes | 7,546; 9,362 | 2,492; 3,234 | 0 | 12; 0 |
+| Real, 3 and 5 nodes | 219,322; 209,063 | 72,320; 69,710 | 0 | 0 |
+
+A single fault stopped acknowledgements for at most 1.5 s with small and real deltas. With large ones it took up to 7.3 s, when
+the slow machine was needed for the majority. The fix for finding 4 has regression tests, but came after run 3.
+
+**The schedule was wrong in run 2.** It damaged the three disks at fixed times, 25 s apart. The slow machine was the leader and
+needed more than 49 s for the first snapshot, so all three disks were lost at once, which no replication survives. The nodes
+stopped and served nothing wrong. Since run 3, each damage waits until every node is a healthy voter, and all 18 were applied. The other faults
+still overlap a recovery. Run 3 also began its faults after 13 s of load instead of 30 s.
+
+## Findings
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | After a 7 s partition a node stayed behind for 2 minutes, so later faults hit a cluster without slack. | Only the leader kept its log for a lagging peer, and followers kept 16 MiB: under 2 s at this load. A new leader had to send a snapshot, and each further election discarded it. | Every node keeps the log for a lagging peer, and a former leader's snapshot is installed. The node then caught up 4 s after the partition. The first version was unsafe under an outdated leader; review added the condition that the leader has committed the snapshot's index. |
+| 2 | After a restart of all nodes, the busiest studios on 120 kbps reconnected after up to 19 s, and the others within 3 s. | The `Hello` shared a message of up to 128 KiB with the unanswered uploads, and a node waits 8 s for it. On a slower link no attempt succeeds. | Messages of 8 KiB |
+| 3 | `admin audit` exported 2,150 mixes in 100 s. | One round trip per mix | 32 requests at once: 14,464 mixes within 45 s |
+| 4 | 12 rounds were refused after a disk stalled while another node was catching up. | The leader kept its term and committed nothing. 20 s of ticks accumulated in its log and applied at once, so all studios were offline and overdue. | One tick in flight, and the reconnection pause after a gap between ticks |
+| 5 | With 600 shaped connections a studio sent 410,963 bytes per round. | Window updates waited behind a body, so downloads exhausted the connection's window and blocked the heartbeats. The client reconnected and sent its body again. | A connection window above the sum of the downloads' windows: 394,100 bytes |
+| 6 | A node that was receiving a snapshot logged the advice to use `--skip-recovery-quorum`. | One message for two situations | It logs that it is catching up |
+| 7 | 2 of 12 simulations failed with `address already in use` on a restart. | The machines' ephemeral ports began at 16,384. | Node ports below that |
+| 8 | Three different nodes all reported 745 MiB. | On Linux, a child's `ru_maxrss` includes its parent's size at the fork. | `VmHWM`, read before the kill |
+
+Fix 5 has a price, since a reply can now wait behind four downloads instead of one window. With 100,000-byte deltas on `small.json`, three runs each:
+
+| Variant | p99 mix duration, s | p99 acknowledgement, s |
+|---|---|---|
+| Old window | 75.2 to 77.9 | 1.52 to 1.54 |
+| New window, 4 downloads (kept) | 78.3 to 78.5 | 1.71 to 1.98 |
+| New window, 2 downloads | 77.7 to 78.7 | 1.66 to 1.72 |
+
+An earlier pair of builds, with and without both fixes 2 and 5, differed more: 6 to 10% on that workload and 1 to 4% with 8,000-byte deltas on `peak.json`.
+
+## Scenarios
+
+The current figures are in [fault-tolerance.md](../docs/fault-tolerance.md). No simulation with a node fault refused a round, and none had a violation.
+
+- **Two scenarios tested nothing at first.** Every fault on "a follower" hit the same node, whose studios had left after the first. Followers now
+  take turns. Later, training became so fast that the mixes ended before the third fault, so the scenarios now slow it down.
+- **A saturated host misses the resume bound.** The earlier, costlier training kept 8 vCPUs at 100%, with 160 to 300 rounds open at each fault after the first. Even without a
+  fault, p99 acknowledgement took 0.6 to 0.7 s. In 12 such runs, 8 of 36 kills exceeded 1 s plus 4 round trips, the worst by 0.8 s. All 24 pauses and
+  partitions met their 3 s. No election began without a fault, and one run used two extra terms within its failovers.
+- **Single mixes are noisy.** Between two fault-free runs with 8,000-byte deltas, 9 or 10 of the 186 mixes differed by more than 1.2 times, and the worst by 1.58.
+  With a studio fault, 2 to 14 did, the worst by 1.48, while the mean was 0.93 to 1.03. So the bound is judged on the mean and the slowest mix.
+- **Overlapping simulations distort the ratio.** Five slowed simulations, started 12 s apart on 32 vCPUs with the reference first, gave means of 0.93 to 1.07,
+  medians of 0.94 to 1.22, and 32 to 77 mixes above 1.2. Alone on 8 vCPUs each, the means were 0.69 to 0.77, but a second fault-free machine also gave 0.77.
+- **The resume times** come from four node scenarios that shared 32 vCPUs and were stopped after 190 s, with 204 to 216 mixes complete. With a smaller slowdown, all 300 completed in every run.
+- **A studio that never returns.** Killed: 97 mixes `partial` and 17 `failed`. Stalled: 65 and 15, after 34 had completed. All name it.
+
+## Seeded bugs
+
+Each bug was built alone into the real binary, which ran 100 mixes under faults in `simulate`. A correct build's `verify` then read the history.
+The correct build passed every one of these fault schedules.
+
+| Bug | Caught by |
+|---|---|
+| One delta is counted twice, in one round of one mix | `wrong-weights`, exactly once |
+| The quorum is one too small | `below-quorum` |
+| Two members' deltas share a storage key | `wrong-weights` |
+| A late delta is counted in the next round | `foreign-delta`, `lost-delta` |
+| A new leader forgets the open rounds' deltas | `lost-delta` |
+| A delta is acknowledged before it commits | `lost-delta` |
+| A node serves without a linearizable read | `stale-read`, `regression` |
+| A rolled-back node votes at once | `fork`, `stale-read`, `regression` and three more rules |
+| A row is served to a third member | `disclosure` |
+| One version is not chained | `broken-chain` |
+| The log is not synced | Deterministic test, 77 of 100 seeds. On separate machines, that cluster never served again after its majority lost power. `verify` passed there, since nothing wrong was served; the missing audit trail failed the run. |
+| Recovery ignores the peers' log positions | Deterministic test, 2 of 100 seeds, so the default 12 seeds can miss it |
+| A read does not wait for its index | Deterministic test, 97 of 100 seeds |
+
+The early acknowledgement and the stale read survived a general schedule of kills, pauses and partitions. The first needed a node
+that loses its majority, keeps its studios and is then wiped. The second needed a node that returns from a partition just as the
+others fail. So a passing history shows only that no violation occurred in that run, and the deterministic test remains necessary.
