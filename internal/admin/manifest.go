@@ -1,10 +1,7 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -13,10 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -57,8 +52,8 @@ type tensorOptions struct {
 // BuildModel combines a manifest file, whose format docs/operations.md describes, with initial weights. It refuses a
 // tensor that the manifest does not name, so that generator weights do not reach the coordinator by accident.
 func BuildModel(manifestJSON []byte, tensors []model.NamedTensor) (*apiv1.Model, error) {
-	file, err := parseManifestFile(manifestJSON)
-	if err != nil {
+	var file manifestFile
+	if err := jsonfile.Decode(manifestJSON, &file, true); err != nil {
 		return nil, err
 	}
 	roundTimeout, err := time.ParseDuration(cmp.Or(file.RoundTimeout, defaultRoundTimeout))
@@ -89,25 +84,6 @@ func BuildModel(manifestJSON []byte, tensors []model.NamedTensor) (*apiv1.Model,
 		values[kind] = append(values[kind], tensor.Values...)
 	}
 	return model.NewModel(manifest, values[apiv1.TensorKind_TENSOR_KIND_AVERAGED], values[apiv1.TensorKind_TENSOR_KIND_PER_MEMBER])
-}
-
-func parseManifestFile(encoded []byte) (*manifestFile, error) {
-	// Windows editors and shells write a byte order mark, and some write UTF-16.
-	encoded, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), encoded)
-	if err != nil {
-		return nil, err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.DisallowUnknownFields()
-	file := &manifestFile{}
-	err = decoder.Decode(file)
-	if syntaxErr, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
-		return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(encoded[:syntaxErr.Offset], []byte("\n")), err)
-	}
-	if err == nil && decoder.More() {
-		err = errors.New("text follows the manifest's closing brace")
-	}
-	return file, err
 }
 
 // resolvePhases adds the phases to manifest, and returns the kind of each tensor that the file names.

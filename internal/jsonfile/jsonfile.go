@@ -1,4 +1,4 @@
-// Package jsonfile stores a JSON object that has the field "format_version" in a file.
+// Package jsonfile stores a JSON object that has the field "format_version" in a file, and decodes the files that users write.
 package jsonfile
 
 import (

@@ -2,7 +2,7 @@
 package scenario
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 )
 
 // Scenario describes a consortium, its mix requests and the faults that it suffers.
@@ -110,7 +112,7 @@ func (s *Scenario) FindStudio(id string) int {
 	return slices.IndexFunc(s.Studios, func(studio Studio) bool { return studio.ID == id })
 }
 
-// ReadFile reads and validates a scenario. It ignores unknown fields and a UTF-8 byte order mark. If the field
+// ReadFile reads and validates a scenario. It ignores unknown fields. If the field
 // "extends" names another scenario file, relative to this one, that file supplies the fields that this one lacks.
 func ReadFile(path string) (*Scenario, error) {
 	fields, err := readFields(path)
@@ -146,7 +148,7 @@ func readFields(path string) (map[string]json.RawMessage, error) {
 		return nil, fmt.Errorf("read the scenario: %w", err)
 	}
 	var fields map[string]json.RawMessage
-	if err := decodeJSON(bytes.TrimPrefix(content, []byte("\xef\xbb\xbf")), &fields); err != nil {
+	if err := jsonfile.Decode(content, &fields, false); err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
 	if fields == nil {
@@ -155,22 +157,13 @@ func readFields(path string) (map[string]json.RawMessage, error) {
 	return fields, nil
 }
 
-func decodeJSON(content []byte, value any) error {
-	err := json.Unmarshal(content, value)
-	if syntaxErr, isSyntaxErr := errors.AsType[*json.SyntaxError](err); isSyntaxErr {
-		return fmt.Errorf("line %d: %w", bytes.Count(content[:syntaxErr.Offset], []byte("\n"))+1, err)
-	}
-	return err
-}
-
 func parseScenario(content []byte) (*Scenario, error) {
 	scenario := &Scenario{CoordinatorNodes: 3}
 	file := struct {
-		*Scenario
 		// SlowdownFactor multiplies every studio's ComputeSlowdown.
 		SlowdownFactor float64 `json:"compute_slowdown_factor"`
-	}{scenario, 1}
-	if err := decodeJSON(content, &file); err != nil {
+	}{1}
+	if err := cmp.Or(jsonfile.Decode(content, scenario, false), jsonfile.Decode(content, &file, false)); err != nil {
 		return nil, err
 	}
 	if file.SlowdownFactor < 1 {
