@@ -66,3 +66,14 @@ func TestBuildModelNamesTheCauseOfAnError(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 }
+
+func FuzzBuildModel(f *testing.F) {
+	f.Add([]byte(exampleManifest))
+	f.Fuzz(func(t *testing.T, manifestJSON []byte) {
+		if built, err := BuildModel(manifestJSON, exampleTensors); err == nil {
+			_, err = model.NewLayout(built)
+			require.NoError(t, err)
+			require.Len(t, built.GetManifest().GetTensors(), len(exampleTensors))
+		}
+	})
+}
