@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -274,4 +276,50 @@ func TestCorruptionFoundWhileRunningMakesNodeRejoin(t *testing.T) {
 	})
 	cluster.waitUntilServing(node)
 	cluster.requireKeyCount(10, node)
+}
+
+// Large commands travel between the followers directly, unless that link is down.
+func TestLargeCommandsReplicateWithAndWithoutTheLinkBetweenFollowers(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 3)
+	_, followers := cluster.findRoles()
+	key := uint64(0)
+	proposeEverywhere := func() {
+		for _, proposer := range cluster.nodes {
+			key++
+			command := append(buildCommand(key, 0), bytes.Repeat([]byte{byte(key)}, 20_000)...)
+			_, err := proposer.Propose(cluster.ctx, command)
+			require.NoError(t, err)
+			for _, reader := range cluster.nodes {
+				require.NoError(t, reader.WaitLinearizable(cluster.ctx))
+				value, err := (*reader.machine.store.Load()).Get(command[:8])
+				require.NoError(t, err)
+				require.Equal(t, command[8:], value)
+			}
+		}
+	}
+	proposeEverywhere()
+
+	cluster.killNode(followers[0])
+	config := cluster.buildConfig(followers[0])
+	config.Dial = func(ctx context.Context, name string) (net.Conn, error) {
+		connection, err := cluster.dialPeer(ctx, name)
+		if err == nil && name == followers[1].peer.Name {
+			connection = smallWriteConnection{connection}
+		}
+		return connection, err
+	}
+	cluster.startWithConfig(followers[0], config)
+	cluster.waitUntilServing(followers[0])
+	proposeEverywhere()
+}
+
+// smallWriteConnection passes handshakes and control messages, and fails on bulk data.
+type smallWriteConnection struct{ net.Conn }
+
+func (c smallWriteConnection) Write(data []byte) (int, error) {
+	if len(data) > 4000 {
+		return 0, errors.Join(net.ErrClosed, c.Close())
+	}
+	return c.Conn.Write(data)
 }

@@ -86,7 +86,10 @@ type Batch struct {
 	Commands [][]byte
 }
 
-const batchHeaderBytes = 16
+// BatchIDBytes is the size of the prefix of an encoded Batch that no other batch has: its proposer and its sequence.
+const BatchIDBytes = 16
+
+const batchHeaderBytes = BatchIDBytes
 
 // EncodeBatch returns the entry payload of batch.
 func EncodeBatch(batch Batch) []byte {

@@ -67,10 +67,17 @@ func (t *Transport) receiveMessages(name string, connection *peerConnection, rea
 		connection.closeConnection()
 		keepalives.Wait()
 	}()
+	decoder := referenceDecoder{cache: t.shared}
 	for {
 		message, err := readFrame(reader)
 		if err != nil {
 			return err
+		}
+		if isForProtocol, err := decoder.decodeMessage(message); err != nil {
+			t.config.Logger.Info("asking the leader for whole entries", "leader", name, "reason", err)
+			return err
+		} else if !isForProtocol {
+			continue
 		}
 		message.From, message.To = name, t.config.Name
 		if message.Raft.GetType() != raftpb.MsgSnap {

@@ -56,12 +56,14 @@ func (o *outbox) takeMessages(previous []protocol.Message) []protocol.Message {
 // refused redial is the evidence of a crash that makes failover fast.
 func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *outbox, shouldReport bool) {
 	delay, isFailing := time.Duration(0), false
+	var referenceDelay time.Duration
 	for clock.Sleep(ctx, delay) == nil {
 		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
 		connection, err := t.connectToPeer(ctx, peer)
 		if err == nil {
 			startTime := time.Now()
-			err = drainOutbox(queue, connection)
+			err = drainOutbox(queue, connection, &referenceEncoder{t.shared, peer.Name, startTime, startTime.Add(referenceDelay)})
+			referenceDelay = wholeEntryDuration
 			if isFailing = false; time.Since(startTime) > maxRedialDelay {
 				delay = 0
 			}
@@ -83,7 +85,7 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 }
 
 // drainOutbox writes until the connection fails, and closes it.
-func drainOutbox(queue *outbox, connection *peerConnection) error {
+func drainOutbox(queue *outbox, connection *peerConnection, encoder *referenceEncoder) error {
 	readFailure := make(chan error, 1)
 	go func() {
 		err := waitForAcknowledgement(connection)
@@ -104,7 +106,7 @@ func drainOutbox(queue *outbox, connection *peerConnection) error {
 		case <-queue.wakeup:
 			messages = queue.takeMessages(messages)
 			for i := 0; i < len(messages) && err == nil; i++ {
-				err = writeFrame(writer, messages[i])
+				err = writeFrame(writer, encoder.encodeMessage(messages[i]))
 			}
 			clear(messages)
 		}

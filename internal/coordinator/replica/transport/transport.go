@@ -61,6 +61,7 @@ type Config struct {
 type Transport struct {
 	config     Config
 	links      map[string]*link
+	shared     *entryCache
 	goroutines sync.WaitGroup
 }
 
@@ -73,7 +74,7 @@ type link struct {
 
 // NewTransport returns a Transport without peers.
 func NewTransport(config Config) *Transport {
-	return &Transport{config: config, links: map[string]*link{}}
+	return &Transport{config: config, links: map[string]*link{}, shared: newEntryCache()}
 }
 
 // Start accepts connections until ctx ends, and then closes the listener.
@@ -123,6 +124,15 @@ func (t *Transport) SendMessage(message protocol.Message) {
 		target.bulk.pushMessage(message)
 	} else {
 		target.control.pushMessage(message)
+	}
+	if proposal := findSharedProposal(message); proposal != nil {
+		t.shared.addCopy(proposal.GetData())
+		message.Raft = &raftpb.Message{Entries: []*raftpb.Entry{{Type: entryCopy.Enum(), Data: proposal.GetData()}}}
+		for _, other := range t.links {
+			if other != target {
+				other.bulk.pushMessage(message)
+			}
+		}
 	}
 }
 
