@@ -122,7 +122,15 @@ func (m *Machine) GetCheckpoint(store kv.Reader, viewer string, number uint64) (
 
 // ListReceipts returns the receipts of a mix's closed rounds, committed and refused, in round order.
 func (m *Machine) ListReceipts(store kv.Reader, number uint64) ([]*apiv1.Receipt, error) {
-	return readRecords[apiv1.Receipt](store, newKey(receiptPrefix, number))
+	// Rounds close in order. A scan would visit every receipt in the store's write buffer.
+	var receipts []*apiv1.Receipt
+	for round := uint64(1); ; round++ {
+		receipt, err := readRecord[apiv1.Receipt](store, newKey(receiptPrefix, number, round))
+		if receipt == nil || err != nil {
+			return receipts, err
+		}
+		receipts = append(receipts, receipt)
+	}
 }
 
 // GetLayout returns the layout of a registered model.
