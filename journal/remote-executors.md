@@ -55,7 +55,8 @@ say little and were not compared with runs without workers.
 
 | Built-in plan | Mixes complete | Rounds refused | Violations | Worker tasks completed, lost | p99 | Memory per worker |
 |---|---|---|---|---|---|---|
-| 12 rounds | 300 | 0 | 0 | 11,997, 13 | 49.9 s | 25 MB (proportional set size) |
-| 5 rounds | 300 | 0 | 0 | 5,499, 2 | 3.9 s | not measured |
+| 12 rounds, a peak scenario of seed 7 | 300 | 0 | 0 | 11,997, 13 | 49.9 s | 25 MB (proportional set size) |
+| 5 rounds, the first scenario again | 300 | 0 | 0 | 5,082, 12 | 12.7 s | not measured |
+| 5 rounds, `scenarios/peak.json` | 300 | 0 | 0 | 5,499, 2 | 3.9 s | not measured |
 
 Most workers are idle at any moment, since they share fewer slots, so most kills hit no task. A generator on a worker cannot be preempted by a round.
