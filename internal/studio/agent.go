@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -86,8 +87,7 @@ func New(config Config) (*Agent, error) {
 		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*watcher]struct{}{},
 	}
-	owner := fmt.Sprintf("%s in consortium %s", studio, credentials.GetAuthorityID())
-	if agent.store, err = store.Open(vfs.Default, store.GetDirectory(config.Home), owner, agent.logger); err != nil {
+	if agent.store, err = store.Open(vfs.Default, store.GetDirectory(config.Home), store.FormatOwner(credentials), agent.logger); err != nil {
 		return nil, err
 	}
 	agent.ctx, agent.stop = context.WithCancelCause(context.Background())
@@ -99,6 +99,10 @@ func New(config Config) (*Agent, error) {
 }
 
 func (a *Agent) openComponents() (err error) {
+	// Pebble creates directories that other users can read, and the home may be one too.
+	if err := os.Chmod(pki.GetStateDirectory(a.config.Home), 0o700); err != nil {
+		return err
+	}
 	if a.accounts, err = account.Open(a.config.Home); err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package studio
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -188,4 +190,19 @@ func TestRemovedAccountLosesItsOpenStream(t *testing.T) {
 	studio.createMix("coats", "b")
 	require.False(t, stream.Receive())
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(stream.Err()))
+}
+
+func TestOtherUsersCannotReadTheHomesContents(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows has no permission bits")
+	}
+	_, studios := enrollStudios(t, 1)
+	studios[0].startAgent()
+	entries, err := os.ReadDir(studios[0].config.Home)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		require.NoError(t, err)
+		require.Zero(t, info.Mode().Perm()&0o077, entry.Name())
+	}
 }

@@ -62,6 +62,11 @@ type Store struct {
 // GetDirectory returns the store's directory in a studio's home.
 func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirectory(home), "store") }
 
+// FormatOwner returns the owner of the store of the studio that has credentials.
+func FormatOwner(credentials *pki.Credentials) string {
+	return fmt.Sprintf("%s in consortium %s", credentials.GetIdentity().Name, credentials.GetAuthorityID())
+}
+
 // Open opens or creates the store in directory, and locks it against other processes. owner identifies the studio and
 // its cluster. Mix numbers are unique only within a cluster, so a store of another owner is refused.
 func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {

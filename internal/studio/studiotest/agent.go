@@ -66,19 +66,13 @@ func (a *Agent) RequestMix(id, name string, partners ...string) {
 	CallMethod(a.t, a.CreateMix, request)
 }
 
-// WaitForStatus returns the mix once its status meets condition.
-func (a *Agent) WaitForStatus(id string, condition func(*apiv1.MixStatus) bool) (mix *apiv1.LocalMix) {
-	a.t.Helper()
-	coordinatortest.WaitUntil(a.t, "mix "+id+" has the expected status", func() bool {
-		mix = CallMethod(a.t, a.GetMix, &apiv1.MixSelector{Mix: id})
-		return condition(mix.GetMix().GetStatus())
-	})
-	return mix
-}
-
 // RequireFinalState waits until the mix has ended.
 func (a *Agent) RequireFinalState(id string, expected apiv1.MixState) {
 	a.t.Helper()
-	mix := a.WaitForStatus(id, func(status *apiv1.MixStatus) bool { return status.GetState().IsFinal() })
+	var mix *apiv1.LocalMix
+	coordinatortest.WaitUntil(a.t, "mix "+id+" has ended", func() bool {
+		mix = CallMethod(a.t, a.GetMix, &apiv1.MixSelector{Mix: id})
+		return mix.GetMix().GetStatus().GetState().IsFinal()
+	})
 	require.Equal(a.t, expected, mix.GetMix().GetStatus().GetState(), mix.GetExplanation())
 }
