@@ -22,7 +22,7 @@ func BenchmarkStep(b *testing.B) {
 	}{
 		{"pretrain", func() { a.runOwnStyleStep(a.probe, a.config.PretrainStepCount/2) }},
 		{"adversarial", func() { a.runStep(true) }},
-		{"head", a.runHeadStep},
+		{"head", func() { a.runHeadStep(0) }},
 		{"style", func() { styles.runStep(a.config.StyleStepCount / 2) }},
 	} {
 		b.Run(kind.name, func(b *testing.B) {

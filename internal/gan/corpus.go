@@ -29,7 +29,8 @@ type batch struct {
 // corpus is a random sample of a studio's pairs, in fixed batches. Each batch is analyzed once, on first use.
 // It is safe for concurrent use.
 type corpus struct {
-	training, heldOut []func() *batch
+	// batches holds heldOut and then training.
+	batches, training, heldOut []func() *batch
 	// checksum is that of the sampled sketches.
 	checksum uint32
 }
@@ -41,7 +42,7 @@ func newCorpus(pairs *dataset.Pairs, maxBatchCount int) *corpus {
 		batches = append(batches, sync.OnceValue(func() *batch { return newBatch(pairs, indices[first:]) }))
 	}
 	heldOutCount := min(maxHeldOutBatchCount, len(batches)/2)
-	c := &corpus{training: batches[heldOutCount:], heldOut: batches[:heldOutCount]}
+	c := &corpus{batches: batches, training: batches[heldOutCount:], heldOut: batches[:heldOutCount]}
 	for _, index := range indices {
 		c.checksum = crc32.Update(c.checksum, crc32.IEEETable, pairs.GetSketch(index))
 	}

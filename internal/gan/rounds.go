@@ -39,7 +39,7 @@ func (t *trainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1
 func (w *workspace) trainHead(ctx context.Context) (*apiv1.RoundResult, error) {
 	w.real.clearStatistics()
 	w.fake.clearStatistics()
-	if err := runSteps(ctx, 0, min(w.config.HeadBatchCount, len(w.corpus.training)), func(int) { w.runHeadStep() }); err != nil {
+	if err := runSteps(ctx, 0, min(w.config.HeadBatchCount, len(w.corpus.batches)), w.runHeadStep); err != nil {
 		return nil, err
 	}
 	head := w.createHead(w.real)
@@ -47,8 +47,9 @@ func (w *workspace) trainHead(ctx context.Context) (*apiv1.RoundResult, error) {
 	return &apiv1.RoundResult{Weights: head}, nil
 }
 
-func (w *workspace) runHeadStep() {
-	w.loadNextBatch()
+// runHeadStep also visits the held-out batches, since a head of more sketches reveals less of each.
+func (w *workspace) runHeadStep(step int) {
+	w.loadBatch(w.corpus.batches[(w.batchIndex+step)%len(w.corpus.batches)](), w.random)
 	w.real.addBatch(w.batch.sketch)
 	w.addReferenceBatch(w.fake)
 }
