@@ -54,7 +54,7 @@ func (s sampler) drawHalfOutline() []point {
 	return append(half, point{0, bottom + s.drawOptional(0.2, -1.5, 1)})
 }
 
-// drawPolygon returns a symmetric shape or, less often, a rounded or irregular one, shifted and perhaps rotated.
+// drawPolygon returns a symmetric shape or, less often, a rounded or irregular one, shifted and perhaps rotated or scaled.
 func (s sampler) drawPolygon() (polygon []point) {
 	if s.drawBool(0.85) {
 		polygon = s.drawHalfOutline()
@@ -70,7 +70,8 @@ func (s sampler) drawPolygon() (polygon []point) {
 		}
 	}
 	sine, cosine := math.Sincos(s.drawOptional(0.3, -0.25, 0.25))
-	shift := point{s.drawUniform(-1.2, 1.2), s.drawUniform(-0.5, 0.5)}
+	shift, scale := point{s.drawUniform(-1.2, 1.2), s.drawUniform(-0.5, 0.5)}, 1+s.drawOptional(0.15, -0.4, 0.1)
+	sine, cosine = scale*sine, scale*cosine
 	for i, vertex := range polygon {
 		polygon[i] = point{shift.x + cosine*vertex.x - sine*vertex.y, shift.y + sine*vertex.x + cosine*vertex.y}
 	}
@@ -165,25 +166,31 @@ func (s sampler) drawFabric() field {
 		mottling, gain := s.drawMottling(1, 4), s.drawUniform(0.5, 5)
 		pattern = func(at point) float64 { return clampToUnit(0.3 + gain*mottling(at)) }
 	}
-	strength, shading := s.drawOptional(0.6, -0.65, 0.35), s.drawSlope(s.drawOptional(0.7, 0, 0.05))
+	strength, shading := s.drawOptional(0.6, -0.72, 0.45), s.drawSlope(s.drawOptional(0.7, 0, 0.07))
 	return func(at point) float64 { return (1 + shading(at)) * (1 + strength*pattern(at)) }
 }
 
-// drawBackdrop returns the backdrop's deviation, relative to the garment's contrast.
-func (s sampler) drawBackdrop() field {
+// drawBackdrop returns the backdrop's deviation, relative to the garment's contrast: lighting, texture, objects
+// and the garment's shadow.
+func (s sampler) drawBackdrop(polygon []point) field {
 	slope, vignette := s.drawSlope(s.drawOptional(0.5, 0, 0.045)), s.drawOptional(0.4, -0.15, 0.5)
 	mottling, mottlingGain := s.drawMottling(1, 6), s.drawOptional(0.3, 0, 0.25)
 	var bars []field
 	for range int(s.drawOptional(0.25, 1, 4)) {
 		bars = append(bars, s.drawBar())
 	}
-	barGain := s.drawUniform(-0.3, 0.55)
+	barGain, stripes, stripeGain := s.drawUniform(-0.3, 0.55), s.drawStripes(2, 8), s.drawOptional(0.08, -0.3, 0.3)
+	shadowOffset, shadowGain := point{s.drawUniform(-2, 2), s.drawUniform(0, 2)}, s.drawOptional(0.1, -0.2, 0.3)
 	return func(at point) float64 {
-		var coverage float64
+		var coverage, shadow float64
+		if shadowGain != 0 {
+			shadow = shadowGain * clampToUnit(0.5-measureDistance(polygon, point{at.x - shadowOffset.x, at.y - shadowOffset.y})/1.5)
+		}
 		for _, bar := range bars {
 			coverage = max(coverage, bar(at))
 		}
-		return slope(at) + vignette*(at.x*at.x+at.y*at.y)/(Size*Size/2) + mottlingGain*mottling(at) + barGain*coverage
+		return slope(at) + vignette*(at.x*at.x+at.y*at.y)/(Size*Size/2) + mottlingGain*mottling(at) + barGain*coverage +
+			stripeGain*stripes(at) + shadow
 	}
 }
 
@@ -191,8 +198,9 @@ func (s sampler) drawBackdrop() field {
 // since SetContrast removes the polarity.
 func renderScene(s sampler) (photo []uint8, distances []float32) {
 	const backdropLuminance, garmentContrast = 0.25, 0.4
-	polygon, fabric, backdrop := s.drawPolygon(), s.drawFabric(), s.drawBackdrop()
-	edgeWidth, noiseDeviation := 1+s.drawOptional(0.4, -0.1, 0.9), s.drawUniform(0, 0.09)+s.drawOptional(0.2, 0, 0.1)
+	polygon := s.drawPolygon()
+	fabric, backdrop := s.drawFabric(), s.drawBackdrop(polygon)
+	edgeWidth, noiseDeviation := 1+s.drawOptional(0.4, -0.1, 0.9), s.drawUniform(0, 0.09)+s.drawOptional(0.2, 0, 0.14)
 	isAreaSampled := s.drawBool(0.4)
 	for index := range Size * Size {
 		at := point{float64(index%Size) + 0.5 - Size/2, float64(index/Size) + 0.5 - Size/2}
