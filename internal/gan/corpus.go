@@ -18,12 +18,21 @@ const (
 
 var detectorPool = sync.Pool{New: func() any { return outline.NewDetector() }}
 
+// analyzer holds the memory in which a batch's regions are computed.
+type analyzer struct {
+	regions *regions
+	pooled  pooledRegions
+}
+
+var analyzerPool = sync.Pool{New: func() any { return &analyzer{regions: newRegions(frameUnits)} }}
+
 // batch holds nn.BatchSize pairs. It is immutable.
 type batch struct {
 	*geometry
-	// reduced is the geometry at one pixel per frame unit, or nil in the model of that size.
-	reduced *geometry
-	sketch  nn.Plane
+	// pooled holds the regions at one pixel per frame unit. They take about 400 KB, and serve every mix.
+	pooled pooledRegions
+	// reference is the drawing of drawReference.
+	sketch, reference nn.Plane
 }
 
 // corpus is a random sample of a studio's pairs, in fixed batches. Each batch is analyzed once, on first use.
@@ -70,15 +79,21 @@ func newBatch(pairs *dataset.Pairs, indices []int) *batch {
 		photos[image], sketches[image] = pairs.GetPhoto(indices[image]), pairs.GetSketch(indices[image])
 	}
 	b := &batch{geometry: newGeometry(pairs.Size), sketch: nn.NewPlane(pairs.Size)}
+	a := analyzerPool.Get().(*analyzer)
+	defer analyzerPool.Put(a)
 	detector := detectorPool.Get().(*outline.Detector)
 	defer detectorPool.Put(detector)
 	b.setPhotos(&photos, detector)
 	b.sketch.SetImages(&sketches)
+	b.reference = drawReference(b.distance)
+	reduced := *b.geometry
 	if pairs.Size > frameUnits {
-		b.reduced = new(*b.geometry)
-		b.reduced.distance, b.reduced.tone = nn.NewPlane(frameUnits), nn.NewPlane(frameUnits)
-		b.reduced.distance.SetReduced(b.distance)
-		b.reduced.tone.SetReduced(b.tone)
+		reduced.distance, reduced.tone = nn.NewPlane(frameUnits), nn.NewPlane(frameUnits)
+		reduced.distance.SetReduced(b.distance)
+		reduced.tone.SetReduced(b.tone)
 	}
+	a.regions.setGeometry(&reduced)
+	a.pooled.setMasks(a.regions.masks)
+	b.pooled = pooledRegions{areas: a.pooled.areas, sparse: a.pooled.sparse.Clone()}
 	return b
 }

@@ -40,9 +40,6 @@ var (
 // regions holds the masks of one batch.
 type regions struct {
 	masks nn.Tensor
-	// areas are the sums of the masks over the batch, in pixels.
-	areas  [regionCount]float32
-	sparse nn.Regions
 
 	x, y            nn.Plane // The coordinates of each pixel.
 	inside, outside nn.Plane
@@ -73,12 +70,18 @@ func (r *regions) setGeometry(g *geometry) {
 	r.setPhotoMasks(r.masks[shapeRegionCount:], g)
 }
 
-// prepareForPooling sets areas and sparse from masks.
-func (r *regions) prepareForPooling() {
-	r.sparse.SetMasks(r.masks)
-	for index, mask := range r.masks {
+// pooledRegions is the form of a batch's masks in which the trunk reads them.
+type pooledRegions struct {
+	// areas are the sums of the masks over the batch, in pixels.
+	areas  [regionCount]float32
+	sparse nn.Regions
+}
+
+func (p *pooledRegions) setMasks(masks nn.Tensor) {
+	p.sparse.SetMasks(masks)
+	for index, mask := range masks {
 		sums, _ := mask.SumMoments(mask)
-		r.areas[index] = max(sums.Sum(), 0) // Rounding can leave an empty region slightly negative.
+		p.areas[index] = max(sums.Sum(), 0) // Rounding can leave an empty region slightly negative.
 	}
 }
 

@@ -49,9 +49,9 @@ func (w *workspace) trainHead(ctx context.Context) (*apiv1.RoundResult, error) {
 
 // runHeadStep also visits the held-out batches, since a head of more sketches reveals less of each.
 func (w *workspace) runHeadStep(step int) {
-	w.loadBatch(w.corpus.batches[(w.batchIndex+step)%len(w.corpus.batches)](), w.random)
+	w.loadBatchForTrunk(w.corpus.batches[(w.batchIndex+step)%len(w.corpus.batches)]())
 	w.real.addBatch(w.batch.sketch)
-	w.addReferenceBatch(w.fake)
+	w.fake.addBatch(w.batch.reference)
 }
 
 // adversary trains the trunk against a probe: a style that learns to match the statistics of the studio's sketches.

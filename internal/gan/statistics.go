@@ -42,8 +42,7 @@ func (s *statistics) clearSums() {
 	s.totalArea = 0
 }
 
-func (s *statistics) addAreas(r *regions) {
-	size := r.masks[0].GetSize()
+func (s *statistics) addAreas(r *pooledRegions, size int) {
 	addScaled(s.areas, r.areas[:len(s.areas)], 1)
 	s.totalArea += float32(nn.BatchSize * size * size)
 }

@@ -137,7 +137,7 @@ func (s *styleTrainer) runStep(step int) {
 	s.loadBatch(s.corpus.training[(s.batchIndex+index)%len(s.corpus.training)](), s.random)
 	if s.referenceHeads[index] == nil {
 		s.real.clearStatistics()
-		s.addReferenceBatch(s.real)
+		s.real.addBatch(s.batch.reference)
 		s.referenceHeads[index] = s.createHead(s.real)
 	}
 	for _, fit := range fits {
@@ -171,7 +171,7 @@ func (s *styleTrainer) measureHeldOutError(fitted *style, head []float32) float6
 		s.renderer.runForward(fitted)
 		s.fake.addBatch(s.renderer.output)
 		if s.heldOutReferenceHead == nil {
-			s.addReferenceBatch(s.real)
+			s.real.addBatch(s.batch.reference)
 		}
 	}
 	if s.heldOutReferenceHead == nil {

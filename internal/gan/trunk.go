@@ -129,13 +129,13 @@ type trunkPass struct {
 type layerPass struct {
 	*statistics
 	pool                    *nn.MomentPool
-	regions                 *regions
+	regions                 *pooledRegions
 	input, preactivation    nn.Tensor
 	inputGradient, gradient nn.Tensor
 }
 
 // newPass returns a pass that pools within the regions of each layer's size.
-func (t *trunk) newPass(imageSize int, regionsBySize map[int]*regions) *trunkPass {
+func (t *trunk) newPass(imageSize int, regionsBySize map[int]*pooledRegions) *trunkPass {
 	pass := &trunkPass{trunk: t, sketchGradient: nn.NewPlane(imageSize)}
 	for _, layer := range t.layers {
 		pass.layers = append(pass.layers, &layerPass{
@@ -160,7 +160,7 @@ func (p *trunkPass) addBatch(sketch nn.Plane) {
 		spreadCenterPlane(layer.input, wideSpacing)
 		p.trunk.convolutions[index].Forward(layer.preactivation, layer.input)
 		layer.pool.Forward(layer.sums, nil, layer.preactivation, &layer.regions.sparse)
-		layer.addAreas(layer.regions)
+		layer.addAreas(layer.regions, layer.preactivation[0].GetSize())
 	}
 }
 

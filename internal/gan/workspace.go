@@ -16,8 +16,8 @@ type workspace struct {
 	renderer  *renderer
 	trunk     *trunk
 	projector *projector
-	// reducedRegions have one pixel per frame unit. In the smallest model they are the renderer's.
-	reducedRegions *regions
+	// reducedRegions are the current batch's, at one pixel per frame unit. Only a larger model uses fullRegions.
+	reducedRegions, fullRegions pooledRegions
 	// real and fake are the passes over the studio's sketches and over the renderer's.
 	real, fake *trunkPass
 	realHead   []float32
@@ -33,10 +33,8 @@ func newWorkspace(t *trainer) *workspace {
 		trainer: t, renderer: newRenderer(size), trunk: newTrunk(t.config),
 		realHead: make([]float32, t.config.getHeadLength()), scratch: nn.NewPlane(size),
 	}
-	if w.reducedRegions = w.renderer.regions; size > frameUnits {
-		w.reducedRegions = newRegions(frameUnits)
-	}
-	regionsBySize := map[int]*regions{frameUnits: w.reducedRegions, size: w.renderer.regions}
+	regionsBySize := map[int]*pooledRegions{size: &w.fullRegions}
+	regionsBySize[frameUnits] = &w.reducedRegions
 	w.real, w.fake = w.trunk.newPass(size, regionsBySize), w.trunk.newPass(size, regionsBySize)
 	return w
 }
@@ -94,12 +92,22 @@ func (w *workspace) loadBatch(b *batch, random *rand.Rand) {
 	for image := range seeds {
 		seeds[image] = random.Uint64()
 	}
-	w.batch = b
 	w.renderer.setBatch(b.geometry, &seeds)
-	w.renderer.regions.prepareForPooling()
-	if b.reduced != nil {
-		w.reducedRegions.setGeometry(b.reduced)
-		w.reducedRegions.prepareForPooling()
+	w.setPooledRegions(b)
+}
+
+// loadBatchForTrunk is loadBatch for a step that draws nothing.
+func (w *workspace) loadBatchForTrunk(b *batch) {
+	if w.config.ImageSize > frameUnits {
+		w.renderer.regions.setGeometry(b.geometry)
+	}
+	w.setPooledRegions(b)
+}
+
+func (w *workspace) setPooledRegions(b *batch) {
+	w.batch, w.reducedRegions = b, b.pooled
+	if w.config.ImageSize > frameUnits {
+		w.fullRegions.setMasks(w.renderer.regions.masks[:coarseRegionCount])
 	}
 }
 

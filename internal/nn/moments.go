@@ -18,6 +18,9 @@ func (r *Regions) SetMasks(masks Tensor) {
 	r.sparse.SetMasks(r.planes, masks[0].getShape())
 }
 
+// Clone returns a compact copy.
+func (r *Regions) Clone() Regions { return Regions{sparse: r.sparse.Clone()} }
+
 // MomentPool is a leaky ReLU, followed by the weighted sums of each channel and of its square within each region, over
 // the whole batch. Sums have the shape [value, square][channel][region].
 //

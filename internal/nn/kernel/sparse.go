@@ -52,6 +52,18 @@ func (s *SparseMasks) SetMasks(masks [][]Vector, shape Shape) {
 	}
 }
 
+// Clone returns a copy without the spare capacity that SetMasks needs.
+func (s *SparseMasks) Clone() SparseMasks {
+	length := entryGroupSize // The start of a last row without entries must be a valid index.
+	for _, groupCount := range s.groupCounts {
+		length += int(groupCount) * entryGroupSize
+	}
+	return SparseMasks{
+		regionCount: s.regionCount, sampleCount: s.sampleCount, groupCounts: slices.Clone(s.groupCounts), rowStarts: slices.Clone(s.rowStarts),
+		offsets: slices.Clone(s.offsets[:length]), weights: slices.Clone(s.weights[:length]),
+	}
+}
+
 // appendEntries stores the nonzero values of a row from index entryCount on, and returns the new count.
 func (s *SparseMasks) appendEntries(entryCount int, row []Vector) int {
 	offsets, weights := s.offsets, s.weights
