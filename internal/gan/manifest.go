@@ -17,7 +17,8 @@ const (
 const (
 	fractionBits      = 20
 	trunkStepPermille = 2000
-	headStepPermille  = 10
+	// A coarse step hides the contribution of any one sketch to a head.
+	headStepPermille = 150
 	// A statistic of ink in [0, 1] under filters of norm 1 has an RMS below 2.
 	maxHeadDeltaRMS = 2
 	// A round moves a trunk weight by at most about the sum of its learning rates, which leaves room for quantization.

@@ -25,7 +25,7 @@ func TestModelsArePinned(t *testing.T) {
 		require.NoError(t, err)
 		digests[definition.GetManifest().GetName()] = hex.EncodeToString(layout.GetDigest()[:8])
 	}
-	require.Equal(t, map[string]string{"sketch16-v1": "1467f9dafed20923", "sketch32-v1": "2ecf3a8d5240aad2", "sketch64-v1": "9789a74a8ef3a1dd"}, digests)
+	require.Equal(t, map[string]string{"sketch16-v1": "6112a00ffd147ae4", "sketch32-v1": "04546808c6a16457", "sketch64-v1": "85ccff10d0b18a04"}, digests)
 }
 
 func TestNewTrainerRefusesUnusableInput(t *testing.T) {

@@ -13,8 +13,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
-//go:generate go run ./train weights.bin
-
 const (
 	// Size is the width and height in pixels of the detector's photos.
 	Size = 16
@@ -22,7 +20,8 @@ const (
 	MaxDistance = 4.5
 )
 
-// encodedWeights holds the network's parameters in order, as little-endian float32 values.
+// encodedWeights holds the network's parameters in order, as little-endian float32 values. The command
+// `go run ./train weights.bin` trains them in about 10 minutes.
 //
 //go:embed weights.bin
 var encodedWeights []byte

@@ -1,6 +1,7 @@
 package outline
 
 import (
+	"hash/crc32"
 	"math"
 	"testing"
 
@@ -37,6 +38,11 @@ func TestDetectorFindsTheTestBedGarments(t *testing.T) {
 		t.Logf("photo variation %d: mean error %.3f pixels", photos, meanError)
 		require.Less(t, meanError, maxError)
 	}
+}
+
+// Heads and stored generators are relative to the detector's regions, so other weights need new model names.
+func TestWeightsArePinned(t *testing.T) {
+	require.Equal(t, uint32(0x4b6615f9), crc32.ChecksumIEEE(encodedWeights))
 }
 
 func TestTrainingReducesTheError(t *testing.T) {
