@@ -87,6 +87,8 @@ The current figures are in [fault-tolerance.md](../docs/fault-tolerance.md). No 
   With a studio fault, 2 to 14 did, the worst by 1.48, while the mean was 0.93 to 1.03. So the bound is judged on the mean and the slowest mix.
 - **Overlapping simulations distort the ratio.** Five slowed simulations, started 12 s apart on 32 vCPUs with the reference first, gave means of 0.93 to 1.07,
   medians of 0.94 to 1.22, and 32 to 77 mixes above 1.2. Alone on 8 vCPUs each, the means were 0.69 to 0.77, but a second fault-free machine also gave 0.77.
+  One at a time and without the slowdown, the means were 0.79 (kill), 0.39, 0.41 and 0.42, with 6, 0, 0 and 1 mixes above 1.2. A second reference gave 0.64 of the first, because
+  other tenants took CPU time. Against that one the kill is 1.23. No set of runs was quiet enough to judge single mixes.
 - **The resume times** come from four node scenarios that shared 32 vCPUs and were stopped after 190 s, with 204 to 216 mixes complete. With a smaller slowdown, all 300 completed in every run.
 - **A studio that never returns.** Killed: 97 mixes `partial` and 17 `failed`. Stalled: 65 and 15, after 34 had completed. All name it.
 
