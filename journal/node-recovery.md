@@ -59,7 +59,8 @@ The seeds refer to the test as it was at the time.
 | 2037, 2658, 2919, 8771 | A healthy voter was replaced and discarded its data. The cause was inferred: a delayed request to join, after the node had recovered from a disk copy. | The leader refuses a join that may predate a proposal of that node |
 
 Seed 7745 was a fault in the workload: it took the last studio's enrollment to mean that the whole setup had applied, although
-concurrent proposals apply in any order. It now checks every studio and the model. No limit or check was changed.
+concurrent proposals apply in any order. It now checks every studio and the model. No limit or check was changed. A second
+review of that change agreed: it only repeats the setup until all of it has applied.
 
 At commit 50275b6, seeds 1 to 10,000 pass (about 4 minutes on 8 cores). They include 45,648 elections, 16,189 wipes, 15,823 rollbacks, 8,181
 corruptions, 37,283 power losses on all nodes, 2,354 torn writes, 26,790 snapshots, 3,045 replacements and 2,086,211 acknowledged deltas.
