@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -14,12 +13,7 @@ import (
 )
 
 func runDatasetCheck(t *testing.T, arguments ...string) (string, error) {
-	var output bytes.Buffer
-	command := newRootCommand()
-	command.SetOut(&output)
-	command.SetArgs(append([]string{"dataset", "check"}, arguments...))
-	err := command.ExecuteContext(t.Context())
-	return output.String(), err
+	return testHome{t, t.TempDir()}.executeCommand(t.Context(), append([]string{"dataset", "check"}, arguments...)...)
 }
 
 func TestDatasetCheck(t *testing.T) {

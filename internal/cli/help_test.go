@@ -27,14 +27,10 @@ var (
 func TestEveryCommandHasHelpWithAValidExample(t *testing.T) {
 	for _, command := range listCommands() {
 		path := command.CommandPath()
-		var help strings.Builder
-		root := newRootCommand()
-		root.SetArgs(append(strings.Fields(path)[1:], "--help"))
-		root.SetOut(&help)
-		require.NoError(t, root.Execute(), path)
+		help := testHome{t, t.TempDir()}.requireSuccess(append(strings.Fields(path)[1:], "--help")...)
 		require.NotEmpty(t, command.Short, path)
 		require.Contains(t, command.Example, path, "%s has no example", path)
-		require.Contains(t, help.String(), command.Example)
+		require.Contains(t, help, command.Example)
 		require.True(t, command.PersistentPreRunE == nil || !command.HasParent(), "%s hides applySettings", path)
 
 		calls := exampleCall.FindAllStringSubmatch(strings.ReplaceAll(command.Example, "\\\n", ""), -1)
@@ -79,7 +75,7 @@ func TestEveryGroupRefusesAMisspelledSubcommand(t *testing.T) {
 		if command.HasParent() && command.HasSubCommands() {
 			name := command.Commands()[0].Name()
 			arguments := append(strings.Fields(command.CommandPath())[1:], name+"x")
-			studioHome{t, t.TempDir()}.requireFailure("did you mean "+name, arguments...)
+			testHome{t, t.TempDir()}.requireFailure("did you mean "+name, arguments...)
 		}
 	}
 }

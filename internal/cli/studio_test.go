@@ -2,15 +2,12 @@ package cli
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"image/png"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,55 +20,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 )
 
-// studioHome runs commands with one --home.
-type studioHome struct {
-	t    *testing.T
-	path string
-}
-
-func (s studioHome) executeCommand(ctx context.Context, arguments ...string) (string, error) {
-	var output bytes.Buffer
-	root := newRootCommand()
-	root.SetArgs(slices.Concat(arguments, []string{"--home", s.path}))
-	root.SetOut(&output)
-	root.SetErr(io.Discard)
-	err := root.ExecuteContext(ctx)
-	return output.String(), err
-}
-
-func (s studioHome) requireSuccess(arguments ...string) string {
-	s.t.Helper()
-	output, err := s.executeCommand(s.t.Context(), arguments...)
-	require.NoError(s.t, err)
-	return output
-}
-
-func (s studioHome) requireFailure(expected string, arguments ...string) {
-	s.t.Helper()
-	_, err := s.executeCommand(s.t.Context(), arguments...)
-	require.ErrorContains(s.t, err, expected)
-}
-
-// startAgent returns once the agent's local API answers.
-func (s studioHome) startAgent(arguments ...string) (stopAgent func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	result := make(chan error, 1)
-	go func() {
-		_, err := s.executeCommand(ctx, append([]string{"studio", "run"}, arguments...)...)
-		result <- err
-	}()
-	stopAgent = sync.OnceFunc(func() {
-		cancel()
-		require.NoError(s.t, <-result)
-	})
-	s.t.Cleanup(stopAgent)
-	coordinatortest.WaitUntil(s.t, "the agent answers", func() bool {
-		_, err := s.executeCommand(ctx, "studio", "status")
-		return err == nil
-	})
-	return stopAgent
-}
-
 func readTestFile(t *testing.T, elements ...string) []byte {
 	contents, err := os.ReadFile(filepath.Join(elements...))
 	require.NoError(t, err)
@@ -80,7 +28,7 @@ func readTestFile(t *testing.T, elements ...string) []byte {
 
 func TestDesignerAndOwnerCommands(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1, gan.GetModels()...)
-	requester, member := studioHome{t, cluster.EnrollStudio("studio-a").Home}, studioHome{t, cluster.EnrollStudio("studio-b").Home}
+	requester, member := testHome{t, cluster.EnrollStudio("studio-a").Home}, testHome{t, cluster.EnrollStudio("studio-b").Home}
 	directory := t.TempDir()
 	data, sketches := filepath.Join(directory, "data"), filepath.Join(directory, "drawn")
 	photos := filepath.Join(data, dataset.PhotosDirectory)
@@ -142,7 +90,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	stopRequester()
 	require.NotContains(t, string(readTestFile(t, archive)), "PRIVATE KEY")
 	require.NoError(t, os.WriteFile(passphrase, []byte("a long passphrase"), 0o600))
-	replacement := studioHome{t, filepath.Join(directory, "replacement")}
+	replacement := testHome{t, filepath.Join(directory, "replacement")}
 	replacement.requireSuccess("studio", "restore", archive, "--passphrase-file", passphrase)
 	cluster.StopNode("node-1")
 	replacement.startAgent("--data", data)
@@ -171,13 +119,13 @@ func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 
 func TestJoinRefusesAWrongDataDirectoryBeforeItUsesTheToken(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
-	token := strings.TrimSpace(studioHome{t, cluster.GetHome(admin.AdminHomeName)}.requireSuccess("admin", "invite", "studio-a"))
-	studioHome{t, t.TempDir()}.requireFailure(`has no "photos" subdirectory`, "studio", "join", token, "--data", t.TempDir(), "--share-with", "all")
-	require.Contains(t, studioHome{t, t.TempDir()}.requireSuccess("studio", "join", token, "--share-with", "all"), "--data DIR")
+	token := strings.TrimSpace(testHome{t, cluster.GetHome(admin.AdminHomeName)}.requireSuccess("admin", "invite", "studio-a"))
+	testHome{t, t.TempDir()}.requireFailure(`has no "photos" subdirectory`, "studio", "join", token, "--data", t.TempDir(), "--share-with", "all")
+	require.Contains(t, testHome{t, t.TempDir()}.requireSuccess("studio", "join", token, "--share-with", "all"), "--data DIR")
 }
 
 func TestCommandsReachTheLANListenerOnlyWithItsFingerprint(t *testing.T) {
-	owner := studioHome{t, coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home}
+	owner := testHome{t, coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home}
 	owner.startAgent("--synthetic", "--lan-listen", "127.0.0.1:0")
 	var page pageLinks
 	require.NoError(t, json.Unmarshal([]byte(owner.requireSuccess("studio", "page", "--json")), &page))
@@ -187,7 +135,7 @@ func TestCommandsReachTheLANListenerOnlyWithItsFingerprint(t *testing.T) {
 		return []string{"studio", "status", "--token", token, "--agent", url, "--agent-fingerprint", fingerprint}
 	}
 
-	designer := studioHome{t, t.TempDir()}
+	designer := testHome{t, t.TempDir()}
 	require.Regexp(t, `Account +maria`, designer.requireSuccess(buildArguments(url, page.CertificateFingerprint)...))
 	designer.requireSuccess(buildArguments(url, strings.ToLower(strings.ReplaceAll(page.CertificateFingerprint, " ", ":")))...)
 	designer.requireFailure("pass --agent-fingerprint", buildArguments(url, "")...)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"path/filepath"
 	"testing"
@@ -29,12 +28,7 @@ func recordSessionVersions(t *testing.T, versions ...uint32) string {
 }
 
 func runVerifyCommand(t *testing.T, arguments ...string) (string, error) {
-	var output bytes.Buffer
-	root := newRootCommand()
-	root.SetOut(&output)
-	root.SetArgs(append([]string{"verify", "--home", t.TempDir()}, arguments...))
-	err := root.ExecuteContext(t.Context())
-	return output.String(), err
+	return testHome{t, t.TempDir()}.executeCommand(t.Context(), append([]string{"verify"}, arguments...)...)
 }
 
 func TestVerifyPrintsTheOffendingEvents(t *testing.T) {
