@@ -50,6 +50,9 @@ That gain comes from who sends the bytes, not from where they are stored. So C t
 - If the copy is 250 ms late, or the waits add up to 1 s, the receiver closes the connection. To Raft that is a lost
   message. The next connection carries whole entries for 30 s.
 
+Where the links are not the limit, C gains nothing. On three machines with faster links, alternating runs at 390 KB gave 133, 145
+and 129 MB/s with C, and 144 and 159 with an earlier build without it, which also flushed half as often.
+
 Its cost: when a follower dies with proposals in flight, or the link between two followers fails, commits can pause for
 250 ms and a reconnection, at most once in 30 s per follower. The deterministic cluster test does not run the transport,
 so C has its own tests, one of which cuts the link between the followers.
