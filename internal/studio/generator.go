@@ -183,7 +183,8 @@ func validateGeneratorResult(task *apiv1.GeneratorTask, result *apiv1.GeneratorR
 	return nil
 }
 
-// publishGenerator makes the stored generator durable, and only then visible in the mix's record.
+// publishGenerator makes the stored generator durable, and only then visible in the mix's record. It also syncs that
+// record: otherwise, after a crash, a mix that was complete could not draw until the coordinator answered.
 func (a *Agent) publishGenerator(ctx context.Context, number uint64, info *apiv1.GeneratorInfo) error {
 	if err := a.checkStoreError(a.store.Sync()); err != nil {
 		return err
@@ -196,5 +197,8 @@ func (a *Agent) publishGenerator(ctx context.Context, number uint64, info *apiv1
 		}
 		return nil
 	})
+	if err == nil {
+		err = a.store.Sync()
+	}
 	return errors.Join(a.checkStoreError(err), ctx.Err())
 }

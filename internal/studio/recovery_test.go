@@ -45,6 +45,22 @@ func TestRestartResumesMixesAndKeepsGenerators(t *testing.T) {
 	require.Equal(t, 1, requester.trainer.pretrainCount)
 }
 
+func TestCompleteMixHasItsGeneratorAfterACrashWithoutTheCoordinator(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	expected := requester.requireFinalState("coats", stateComplete).GetGenerator()
+	crashedHome := copyDirectory(t, requester.config.Home) // Like a SIGKILL, the copy lacks the store's buffered writes.
+	requester.stopAgent()
+	cluster.StopNode("node-1")
+
+	requester.config.Home = crashedHome
+	requester.startAgent()
+	actual := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetGenerator()
+	require.Equal(t, expected.GetDurableUnixMs(), actual.GetDurableUnixMs())
+}
+
 func TestStoredGeneratorCompletesMixAfterRestart(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	requester := studios[0]
