@@ -22,8 +22,8 @@ measure of ink. The second term removes the harm. Weights of 1 to 2.5 for it wer
 A probe that starts from the pretrained style needs no state between rounds. So a round is a pure function of its task.
 
 **The rounds do not earn their cost.** With the final trunk, on 42 development mixes, 0, 2, 3 and 8 steps a round gave blend
-errors of 0.306, 0.304, 0.307 and 0.308 (± 0.002), and style errors of 0.140, 0.138, 0.142 and 0.141. docs/method.md has
-the held-out result. They stay because the contract requires 4 averaged rounds, and are as short as the rule of many
+errors of 0.306, 0.304, 0.307 and 0.308 (± 0.002), and style errors of 0.140, 0.138, 0.142 and 0.141. On 105 held-out
+mixes the frozen initial trunk differs from the trained one by +0.001 ± 0.001 in blend error and -0.005 ± 0.003 in style error. They stay because the contract requires 4 averaged rounds, and are as short as the rule of many
 sketches per delta allows: 3 steps and one batch before them, 64 sketches.
 
 ## Lag filters

@@ -21,6 +21,8 @@ func TestStyleHeadsBlendAndPlainAveragingDoesNot(t *testing.T) {
 	method, renderer, averaging, catchUp := report.Rows[0], report.Rows[1], report.Rows[2], report.Rows[3]
 	for _, row := range []Row{method, catchUp} {
 		require.Less(t, row.Regional.Median, renderer.Regional.Median+0.1)
+		require.Less(t, row.ShareError, 0.1)
+		require.Greater(t, row.Retrieval, renderer.Retrieval-0.1)
 		require.Greater(t, row.BlendedFraction, 0.9)
 		require.Equal(t, 1.0, row.ConvergedFraction)
 	}
@@ -54,19 +56,17 @@ func runMix(t testing.TB, mix *Mix) *gan.Generator {
 	return generator
 }
 
-func TestModelsBlendInTheRequestedShares(t *testing.T) {
-	for modelName, memberCount := range map[string]int{gan.DefaultModelName: 4, "sketch32-v1": 2} {
-		mix, evaluator := createSyntheticMix(t, modelName, memberCount)
-		sketches, err := runMix(t, mix).Draw(evaluator.GetPhotos(), nil, 1)
-		require.NoError(t, err)
-		score, err := evaluator.ScoreSketches(sketches)
-		require.NoError(t, err)
-		require.Less(t, score.BlendError, 0.25, modelName)
-		require.Less(t, score.ShareError, 0.1, modelName)
-		rendererScore, err := evaluator.ScoreSketches(evaluator.RenderInterpolated())
-		require.NoError(t, err)
-		require.Greater(t, score.Retrieval, rendererScore.Retrieval-0.1, modelName)
-	}
+func TestLargerModelBlendsInTheRequestedShares(t *testing.T) {
+	mix, evaluator := createSyntheticMix(t, "sketch32-v1", 2)
+	sketches, err := runMix(t, mix).Draw(evaluator.GetPhotos(), nil, 1)
+	require.NoError(t, err)
+	score, err := evaluator.ScoreSketches(sketches)
+	require.NoError(t, err)
+	require.Less(t, score.BlendError, 0.25)
+	require.Less(t, score.ShareError, 0.1)
+	rendererScore, err := evaluator.ScoreSketches(evaluator.RenderInterpolated())
+	require.NoError(t, err)
+	require.Greater(t, score.Retrieval, rendererScore.Retrieval-0.1)
 }
 
 func TestRunRefusesInvalidOptions(t *testing.T) {

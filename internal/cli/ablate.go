@@ -26,7 +26,7 @@ func newAblateCommand() *cobra.Command {
 		Short: "Compare variants of the training method on procedurally drawn styles",
 		Long: "Runs the same mixes under each variant, in this process and through the real delta codec, and scores the sketches.\n" +
 			"Errors are medians: 0 on the requested blend and 1 at the requester's own style. Differences are paired with the\n" +
-			"default variant, with one standard error. A mix takes about 10 CPU-seconds for all variants at 16x16 pixels.",
+			"default variant, with one standard error. A mix takes about 15 CPU-seconds for all variants at 16x16 pixels.",
 		Example: "  sketchmix ablate --held-out --mixes 105 --sheet sheet.png\n  sketchmix ablate --variants frozen-random-trunk --json",
 		Args:    cobra.NoArgs,
 	}
@@ -86,10 +86,14 @@ func printAblationRows(output io.Writer, rows []ablation.Row) error {
 	formatPercent := func(fraction float64) string { return fmt.Sprintf("%.0f%%", 100*fraction) }
 	var cells [][]any
 	for _, row := range rows {
+		converged := formatPercent(row.ConvergedFraction)
+		if row.UploadBytesPerMember == 0 { // The renderer trains nothing.
+			converged = "-"
+		}
 		cells = append(cells, []any{
 			row.Variant, formatError(&row.Regional), formatPercent(row.Regional.PassingFraction),
 			formatError(&row.Spectral), formatPercent(row.Spectral.PassingFraction), formatError(row.Style),
-			formatPercent(row.Retrieval), fmt.Sprintf("%.3f", row.ShareError), formatPercent(row.BlendedFraction), formatPercent(row.ConvergedFraction),
+			formatPercent(row.Retrieval), fmt.Sprintf("%.3f", row.ShareError), formatPercent(row.BlendedFraction), converged,
 			fmt.Sprintf("%.2f", row.CPUSeconds), fmt.Sprintf("%.0f", row.UploadBytesPerMember),
 		})
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxIdleWorkspaceCount bounds the memory that a trainer keeps between tasks: about 4 MB each at 16 pixels.
+	// maxIdleWorkspaceCount bounds the memory that a trainer keeps between tasks: a few MB each at 16 pixels.
 	maxIdleWorkspaceCount = 8
 	// pixelWeight is that of the squared error per pixel in the fit of a studio's own style.
 	pixelWeight = 5
