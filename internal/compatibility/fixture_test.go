@@ -1,0 +1,208 @@
+package compatibility
+
+import (
+	"archive/zip"
+	"bytes"
+	"image"
+	"image/png"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/history/checker"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
+)
+
+// fixture is an extracted archive. An archive holds no key or certificate, so nothing in it is secret or can expire: each
+// test issues new ones under a new authority.
+type fixture struct {
+	t         *testing.T
+	directory string
+}
+
+func runOnEachFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join("testdata", "*.zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			archive, err := zip.OpenReader(path)
+			require.NoError(t, err)
+			defer archive.Close()
+			f, issued := &fixture{t, t.TempDir()}, t.TempDir()
+			require.NoError(t, os.CopyFS(f.directory, archive))
+			_, err = admin.InitCluster(issued, []pki.Node{node})
+			require.NoError(t, err)
+			for _, name := range []string{node.Name, admin.AdminHomeName} {
+				f.installSecrets(filepath.Join(issued, name), name)
+			}
+			test(t, f)
+		})
+	}
+}
+
+func (f *fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f *fixture) readFile(name string) []byte {
+	contents, err := os.ReadFile(f.getPath(name))
+	require.NoError(f.t, err)
+	return contents
+}
+
+// installSecrets keeps all other files of the named home, such as its profile and accounts.
+func (f *fixture) installSecrets(sourceHome, name string) {
+	for _, path := range listSecrets(f.t, sourceHome) {
+		require.NoError(f.t, os.Rename(path, filepath.Join(pki.GetIdentityDirectory(f.getPath(name)), filepath.Base(path))))
+	}
+}
+
+// startAgent enrolls the studio again, and first assigns its store to the new authority.
+func (f *fixture) startAgent(running *runningNode, studioIndex int) *studiotest.Agent {
+	id, joined := studioIDs[studioIndex], f.t.TempDir()
+	owner := store.FormatOwner(running.enrollStudio(id, joined))
+	f.installSecrets(joined, id)
+	database, err := pebble.Open(store.GetDirectory(f.getPath(id)), &pebble.Options{ErrorIfNotExists: true})
+	require.NoError(f.t, err)
+	require.NoError(f.t, database.Set([]byte("s"), []byte(owner), pebble.Sync))
+	require.NoError(f.t, database.Close())
+	return studiotest.StartAgent(f.t, running.getAgentConfig(f.directory, studioIndex))
+}
+
+// requireMessage compares actual with the answer of the release that wrote the fixture.
+func requireMessage(t *testing.T, expected, actual proto.Message) {
+	t.Helper()
+	require.JSONEq(t, protojson.Format(expected), protojson.Format(actual))
+}
+
+func readMessage[Message proto.Message](f *fixture, name string, message Message) Message {
+	require.NoError(f.t, protojson.Unmarshal(f.readFile(name), message))
+	return message
+}
+
+// requireRequesterData checks the finished mix, its generator, the accounts and the ledger.
+func (f *fixture) requireRequesterData(requester *studiotest.Agent) {
+	t := f.t
+	expected, actual := readMessage(f, expectedMixFile, &apiv1.LocalMix{}), studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: "Spring coats"})
+	requireMessage(t, expected.GetMix(), actual.GetMix())
+	requireMessage(t, expected.GetGenerator(), actual.GetGenerator()) // One that was trained again has another time.
+	const maxRoundingError = 2
+	require.InDeltaSlice(t, decodeSketch(t, f.readFile(expectedSketchFile)), decodeSketch(t, drawSketch(t, requester, finishedMixID, f.readFile(photoFile))), maxRoundingError)
+	requireMessage(t, readMessage(f, expectedAccountsFile, &apiv1.ListAccountsResponse{}), studiotest.CallMethod(t, requester.ListAccounts, &apiv1.ListAccountsRequest{}))
+	expectedLedger, ledger := readMessage(f, expectedLedgerFile, &apiv1.ReadLedgerResponse{}), readDeltaLedger(t, requester)
+	require.Greater(t, len(ledger.GetEntries()), len(expectedLedger.GetEntries()))
+	ledger.Entries = ledger.GetEntries()[:len(expectedLedger.GetEntries())]
+	requireMessage(t, expectedLedger, ledger)
+}
+
+// requireMixes checks the finished mix on the coordinator, and returns the other one's status.
+func (f *fixture) requireMixes(running *runningNode) *apiv1.MixStatus {
+	ctx := coordinatortest.NewContext(f.t)
+	mixes, err := running.admin.ListMixes(ctx, 0)
+	require.NoError(f.t, err)
+	require.Len(f.t, mixes, 2)
+	requireMessage(f.t, readMessage(f, expectedMixFile, &apiv1.LocalMix{}).GetMix(), mixes[0])
+	for _, mix := range mixes {
+		receipts, err := running.admin.ListReceipts(ctx, mix.GetSpec().GetNumber())
+		require.NoError(f.t, err)
+		require.GreaterOrEqual(f.t, len(receipts), int(mix.GetStatus().GetVersion()))
+	}
+	return mixes[1].GetStatus()
+}
+
+func TestDataDirectoriesOpenAndTheUnfinishedMixContinues(t *testing.T) {
+	runOnEachFixture(t, func(t *testing.T, f *fixture) {
+		running := startNode(t, f.directory)
+		require.Equal(t, apiv1.MemberRole_MEMBER_ROLE_DELIVERED, f.requireMixes(running).GetMembers()[0].GetRole())
+		requester := f.startAgent(running, 0)
+		f.requireRequesterData(requester)
+		f.startAgent(running, 1)
+		requester.RequireFinalState(unfinishedMixID, apiv1.MixState_MIX_STATE_COMPLETE)
+		require.NotEmpty(t, drawSketch(t, requester, unfinishedMixID, f.readFile(photoFile)))
+	})
+}
+
+func TestBackupsRestore(t *testing.T) {
+	runOnEachFixture(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, os.RemoveAll(f.getPath(node.Name)))
+		require.NoError(t, admin.RestoreCluster(f.getPath(admin.AdminHomeName), f.getPath(clusterBackupFile), f.directory, []pki.Node{node}))
+		running := startNode(t, f.directory)
+		require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, f.requireMixes(running).GetState())
+
+		// A restore needs an archive with keys.
+		archive, joined := bytes.NewBuffer(f.readFile(studioBackupFile)), t.TempDir()
+		running.enrollStudio(studioIDs[0], joined)
+		for _, path := range listSecrets(t, joined) {
+			contents, err := os.ReadFile(path)
+			require.NoError(t, err)
+			_, err = protodelim.MarshalTo(archive, &storepb.BackupRecord{FileName: filepath.Base(path), Value: contents})
+			require.NoError(t, err)
+		}
+		require.NoError(t, os.RemoveAll(f.getPath(studioIDs[0])))
+		_, err := backup.RestoreArchive(archive, f.getPath(studioIDs[0]))
+		require.NoError(t, err)
+		f.requireRequesterData(f.startAgent(running, 0))
+	})
+}
+
+func TestHistoryVerifies(t *testing.T) {
+	runOnEachFixture(t, func(t *testing.T, f *fixture) {
+		result, err := checker.CheckFile(t.Context(), f.getPath(historyFile))
+		require.NoError(t, err)
+		require.Empty(t, result.Violations)
+		require.Positive(t, result.AcceptedUploadCount)
+	})
+}
+
+func TestFixturesHoldNoKeyOrCertificate(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join("testdata", "*.zip"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		archive, err := zip.OpenReader(path)
+		require.NoError(t, err)
+		for _, file := range archive.File {
+			contents, _ := fs.ReadFile(archive, file.Name) // A directory has none.
+			require.False(t, bytes.Contains(contents, []byte("-----BEGIN")), file.Name)
+		}
+		require.NoError(t, archive.Close())
+	}
+}
+
+func drawSketch(t *testing.T, agent *studiotest.Agent, mixID string, photo []byte) []byte {
+	return studiotest.CallMethod(t, agent.Draw, &apiv1.DrawRequest{Mix: mixID, Photos: [][]byte{photo}}).GetSketches()[0].GetPng()
+}
+
+func decodeSketch(t *testing.T, encoded []byte) []uint8 {
+	decoded, err := png.Decode(bytes.NewReader(encoded))
+	require.NoError(t, err)
+	return decoded.(*image.Gray).Pix
+}
+
+// readDeltaLedger returns the ledger without its overhead entries, which grow.
+func readDeltaLedger(t *testing.T, agent *studiotest.Agent) *apiv1.ReadLedgerResponse {
+	stream, err := agent.ReadLedger(coordinatortest.NewContext(t), connect.NewRequest(&apiv1.ReadLedgerRequest{}))
+	require.NoError(t, err)
+	defer stream.Close()
+	var entries []*apiv1.LedgerEntry
+	for stream.Receive() {
+		entries = append(entries, stream.Msg().GetEntries()...)
+	}
+	require.NoError(t, stream.Err())
+	return &apiv1.ReadLedgerResponse{Entries: slices.DeleteFunc(entries, func(entry *apiv1.LedgerEntry) bool { return entry.GetMix() == 0 })}
+}

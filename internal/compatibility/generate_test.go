@@ -1,0 +1,171 @@
+package compatibility
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"flag"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
+	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+var newFixtureFlag = flag.String("new-fixture", "", "write this release's data to testdata/`NAME`.zip, which must not exist")
+
+// The files of a fixture, besides the homes of the node, the administrator and the studios.
+const (
+	clusterBackupFile = "cluster.backup"
+	studioBackupFile  = "studio.backup"
+	historyFile       = "history.jsonl"
+	photoFile         = "photo.png"
+	// These hold what the release that wrote the fixture answered.
+	expectedMixFile      = "expected-mix.json"
+	expectedAccountsFile = "expected-accounts.json"
+	expectedLedgerFile   = "expected-ledger.json"
+	expectedSketchFile   = "expected-sketch.png"
+)
+
+const finishedMixID, unfinishedMixID = "finished", "unfinished"
+
+// blockingTrainer computes no head while isBlocking is set.
+type blockingTrainer struct {
+	training.Trainer
+	isBlocking *atomic.Bool
+}
+
+func (b blockingTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {
+	if task.GetPhase() > 0 && b.isBlocking.Load() {
+		<-ctx.Done()
+	}
+	return b.Trainer.TrainRound(ctx, task)
+}
+
+func TestWriteNewFixture(t *testing.T) {
+	if *newFixtureFlag == "" {
+		t.Skip("needs -new-fixture")
+	}
+	directory := t.TempDir()
+	writeConsortium(t, directory)
+	writeStudioBackup(t, directory)
+	for _, path := range listSecrets(t, filepath.Join(directory, "*")) {
+		require.NoError(t, os.Remove(path))
+	}
+	file, err := os.OpenFile(filepath.Join("testdata", *newFixtureFlag+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, archive.AddFS(os.DirFS(directory)))
+	require.NoError(t, archive.Close())
+	require.NoError(t, file.Close())
+}
+
+// writeConsortium finishes one mix, and stops everything while a second one has only the requester's head.
+func writeConsortium(t *testing.T, directory string) {
+	_, err := admin.InitCluster(directory, []pki.Node{node})
+	require.NoError(t, err)
+	models, err := studio.FindBuiltInModels()
+	require.NoError(t, err)
+	running := startNode(t, directory, models[0].Definition)
+	var isBlocking atomic.Bool
+	blockingModel := models[0]
+	blockingModel.NewTrainer = func(pairs *dataset.Pairs) (training.Trainer, error) {
+		trainer, err := models[0].NewTrainer(pairs)
+		return blockingTrainer{trainer, &isBlocking}, err
+	}
+	var agents []*studiotest.Agent
+	var historyPaths []string
+	for index, id := range studioIDs {
+		config := running.getAgentConfig(directory, index)
+		running.enrollStudio(id, config.Home)
+		historyPaths = append(historyPaths, filepath.Join(t.TempDir(), historyFile))
+		recorder, err := history.OpenRecorder(historyPaths[index], id)
+		require.NoError(t, err)
+		defer recorder.Close()
+		if config.Observer = recorder; index > 0 {
+			config.Models = []studio.Model{blockingModel}
+		}
+		agents = append(agents, studiotest.StartAgent(t, config))
+	}
+	requester := agents[0]
+	studiotest.CallMethod(t, requester.AddAccount, &apiv1.Account{Name: "designer"})
+	requester.RequestMix(finishedMixID, "Spring coats", studioIDs[1])
+	requester.RequireFinalState(finishedMixID, apiv1.MixState_MIX_STATE_COMPLETE)
+	writeExpectations(t, directory, requester)
+
+	isBlocking.Store(true)
+	requester.RequestMix(unfinishedMixID, "", studioIDs[1])
+	require.Eventually(t, func() bool {
+		mixes, _ := running.admin.ListMixes(t.Context(), 0)
+		return len(mixes) == 2 && mixes[1].GetStatus().GetPhase() > 0 && mixes[1].GetStatus().GetMembers()[0].GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED
+	}, coordinatortest.Timeout, 20*time.Millisecond)
+	for _, agent := range agents {
+		agent.Stop()
+	}
+	require.NoError(t, history.Merge(filepath.Join(directory, historyFile), historyPaths...))
+	require.NoError(t, running.admin.WriteBackup(coordinatortest.NewContext(t), filepath.Join(directory, clusterBackupFile)))
+	running.stopNode()
+}
+
+func writeExpectations(t *testing.T, directory string, requester *studiotest.Agent) {
+	var photo bytes.Buffer
+	require.NoError(t, dataset.WritePhoto(&photo, synthetic.NewStudio(1, 0).RenderEvaluationGarments(1, 16)[0].Photo, 16))
+	files := map[string][]byte{photoFile: photo.Bytes(), expectedSketchFile: drawSketch(t, requester, finishedMixID, photo.Bytes())}
+	for name, message := range map[string]proto.Message{
+		expectedMixFile:      studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: finishedMixID}),
+		expectedAccountsFile: studiotest.CallMethod(t, requester.ListAccounts, &apiv1.ListAccountsRequest{}),
+		expectedLedgerFile:   readDeltaLedger(t, requester),
+	} {
+		files[name] = []byte(protojson.Format(message))
+	}
+	for name, contents := range files {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), contents, 0o644))
+	}
+}
+
+// writeStudioBackup writes the requester's archive without its secrets, and so without encryption.
+func writeStudioBackup(t *testing.T, directory string) {
+	home := filepath.Join(directory, studioIDs[0])
+	credentials, err := pki.OpenCredentials(home)
+	require.NoError(t, err)
+	records, err := store.Open(vfs.Default, store.GetDirectory(home), store.FormatOwner(credentials), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer records.Close()
+	var excludedFiles []string
+	for _, path := range listSecrets(t, home) {
+		excludedFiles = append(excludedFiles, filepath.Base(path))
+	}
+	var archive bytes.Buffer
+	require.NoError(t, backup.WriteArchive(&archive, home, records, excludedFiles...))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, studioBackupFile), archive.Bytes(), 0o644))
+}
+
+// listSecrets returns the keys, certificates and tokens in the homes that match homePattern.
+func listSecrets(t *testing.T, homePattern string) []string {
+	keyPaths, err := filepath.Glob(filepath.Join(pki.GetIdentityDirectory(homePattern), "*.pem"))
+	require.NoError(t, err)
+	tokenPaths, err := filepath.Glob(agentclient.GetOwnerTokenPath(homePattern))
+	require.NoError(t, err)
+	return slices.Concat(keyPaths, tokenPaths)
+}
