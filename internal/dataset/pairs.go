@@ -1,8 +1,9 @@
 // Package dataset reads and writes a studio's photo/sketch pairs.
 package dataset
 
-// MinPairCount is the number of distinct sketches below which an agent uploads nothing.
-const MinPairCount = 200
+// MinPairCount is the number of distinct sketches below which an agent uploads nothing. journal/leakage.md has the
+// measurement behind it.
+const MinPairCount = 64
 
 // Pairs holds aligned square images. Image i occupies [i*Size*Size, (i+1)*Size*Size) in row-major order.
 type Pairs struct {

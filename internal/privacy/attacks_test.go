@@ -57,9 +57,7 @@ func (e *experiment) measureInfluences(referenceCount int) {
 			}
 			return run{replacePair(reference, e.outliers, candidate-e.typicalCount, indices...), seed, true}
 		})
-		for round, sum := range e.influences {
-			influences[round].Add(influences[round], sum)
-		}
+		addMatrices(influences, e.influences)
 		e.influences = influences
 	}
 }
@@ -109,25 +107,44 @@ func (e *experiment) runMatching(pairCount int) (best matchingResult) {
 	return best
 }
 
-// scoreCandidates returns, for each ridge, the sum over rounds of (delta − mean)ᵀ · covariance⁻¹ · influence by victim and
-// candidate, which is the Gaussian likelihood ratio. The Woodbury identity inverts the shadows' covariance.
+// scoreCandidates returns the scores of each variant of the attack, by victim and candidate: for each ridge, with the rounds
+// taken as independent, and with all rounds as one vector.
 func (e *experiment) scoreCandidates(shadows, victims []*mat.Dense) (scores []*mat.Dense) {
-	for range ridges {
-		scores = append(scores, mat.NewDense(e.victimCount, e.typicalCount+e.outlierCount, nil))
-	}
+	var joint *innerProducts
 	for round, shadow := range shadows {
 		influence := mat.DenseCopyOf(e.influences[round])
 		standardizeColumns(shadow, victims[round], influence)
 		centerColumns(influence, e.typicalCount)
-		gram, direct := multiplyRows(shadow, shadow), multiplyRows(victims[round], influence)
-		byVictim, byCandidate := multiplyRows(shadow, victims[round]), multiplyRows(influence, shadow)
-		for index, ridge := range ridges {
-			scores[index].Add(scores[index], direct)
-			scores[index].Sub(scores[index], multiplyRows(solveRidge(gram, ridge*float64(e.shadowCount), byVictim).T(), byCandidate))
+		products := &innerProducts{
+			multiplyRows(shadow, shadow), multiplyRows(shadow, victims[round]), multiplyRows(influence, shadow), multiplyRows(victims[round], influence),
 		}
+		if round == 0 {
+			joint, scores = products, products.computeScores()
+			continue
+		}
+		addMatrices(joint[:], products[:])
+		addMatrices(scores, products.computeScores())
+	}
+	if len(shadows) > 1 {
+		scores = append(scores, joint.computeScores()...)
 	}
 	for _, matrix := range scores {
 		calibrateScores(matrix)
+	}
+	return scores
+}
+
+// innerProducts are those of shadows with shadows, shadows with victims, influences with shadows, and victims with influences.
+type innerProducts [4]*mat.Dense
+
+// computeScores returns, for each ridge, (delta − mean)ᵀ · covariance⁻¹ · influence, which is the Gaussian likelihood ratio.
+// The Woodbury identity inverts the shadows' covariance.
+func (p *innerProducts) computeScores() (scores []*mat.Dense) {
+	gram, byVictim, byCandidate, direct := p[0], p[1], p[2], p[3]
+	for _, ridge := range ridges {
+		matrix := multiplyRows(solveRidge(gram, ridge*float64(gram.RawMatrix().Rows), byVictim).T(), byCandidate)
+		matrix.Sub(direct, matrix)
+		scores = append(scores, matrix)
 	}
 	return scores
 }

@@ -27,8 +27,6 @@ var (
 	headPermilleFlag = flag.Int("head-step-permille", 0, "quantizer step of a head; 0 keeps the model's value")
 )
 
-const populationCount = 16_384
-
 func newObserver(t *testing.T) *observer {
 	config, _ := gan.GetConfig(gan.DefaultModelName)
 	if *headBatchesFlag > 0 {
@@ -58,7 +56,7 @@ func newExperiment(t *testing.T, shadowCount int) *experiment {
 	}
 	_, e.base = e.pretrainStudio(studio)
 	targetCount := e.shadowCount + e.victimCount
-	e.population, e.typical, e.outliers = renderPairs(studio.Style, populationCount), renderPairs(studio.Style, targetCount), dataset.NewPairs(targetCount, e.imageSize)
+	e.population, e.typical, e.outliers = renderPairs(studio.Style, 16*shadowCount), renderPairs(studio.Style, targetCount), dataset.NewPairs(targetCount, e.imageSize)
 	for index := range targetCount {
 		copyPair(e.outliers, index, renderPairs(synthetic.NewStudio(consortiumSeed, *studioFlag+1+index%44).Style, 1), 0)
 	}
@@ -88,4 +86,10 @@ func TestMeasureLeakage(t *testing.T) {
 			result.typical.auc, 100*result.typical.truePositiveRate, result.outlier.auc, 100*result.outlier.truePositiveRate, result.distanceRatio,
 			100*e.runInversion(pairCount, e.typical, false), 100*e.runInversion(pairCount, e.outliers, false), 100*e.runInversion(pairCount, e.typical, true))
 	}
+}
+
+// The attack must work for the measurements to mean anything. This run is too small to give figures.
+func TestAttackDetectsAnOutlierInTheSmallestDataSet(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, newExperiment(t, 64).runMatching(dataset.MinPairCount).outlier.auc, 0.7)
 }

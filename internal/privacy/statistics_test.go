@@ -12,15 +12,19 @@ import (
 // ridges are the regularization strengths that an attack tries, relative to unit variance. It keeps its best result.
 var ridges = []float64{0.003, 0.03, 0.3, 3}
 
-// standardizeColumns gives each column of reference mean 0 and variance 1, and applies the same map to others.
+// varianceFloor is a fraction of the columns' mean variance. Without it, a column that the quantizer rarely changes dominates.
+const varianceFloor = 0.3
+
+// standardizeColumns gives each column of reference mean 0 and a variance of up to 1, and applies the same map to others.
 func standardizeColumns(reference *mat.Dense, others ...*mat.Dense) {
 	_, columnCount := reference.Dims()
+	means, variances := make([]float64, columnCount), make([]float64, columnCount)
 	for column := range columnCount {
-		mean, deviation := stat.MeanStdDev(mat.Col(nil, column, reference), nil)
-		scale := 0.0
-		if deviation > 1e-9 {
-			scale = 1 / deviation
-		}
+		means[column], variances[column] = stat.MeanVariance(mat.Col(nil, column, reference), nil)
+	}
+	floor := varianceFloor*stat.Mean(variances, nil) + 1e-18
+	for column, mean := range means {
+		scale := 1 / math.Sqrt(variances[column]+floor)
 		for _, matrix := range append([]*mat.Dense{reference}, others...) {
 			for row := range matrix.RawMatrix().Rows {
 				matrix.Set(row, column, (matrix.At(row, column)-mean)*scale)
@@ -37,6 +41,13 @@ func centerColumns(matrix *mat.Dense, referenceCount int) {
 		for row := range rowCount {
 			matrix.Set(row, column, matrix.At(row, column)-mean)
 		}
+	}
+}
+
+// addMatrices adds each of terms to the element of sums with the same index.
+func addMatrices(sums, terms []*mat.Dense) {
+	for index, term := range terms {
+		sums[index].Add(sums[index], term)
 	}
 }
 
