@@ -1,0 +1,83 @@
+# What leaves a studio
+
+## Problem
+
+Promise 5 had only an import test, the minimum of 200 sketches was a guess, and nobody had measured what a head or a trunk delta reveals.
+docs/security.md has the final figures and defines the columns.
+
+## The audit
+
+A search for known bytes would miss a quantized image, so the audit allows instead of forbidding: every string and byte string that a node
+receives or stores must be an expected ID, or recomputed from the initial weights and the studios' pairs. The coordinator accepts all three
+negative cases, because they have the right shape and norm. The audit does not prove that the built-in trainer's own output is harmless. That is
+the experiment's job. It also leaves out single integers, such as the backlog, and a last message that a closing connection cuts off.
+
+## Leaks found by reading
+
+| Leak under default settings | Fix | Rejected |
+|---|---|---|
+| A drop reason was an error's text, so it could hold a path, a diverged weight or a worker's output | A fixed list of reasons. The error goes to the agent's log. | Filtering at each source: only external trainers had that. |
+| The page kept the account's token, and polled a port that any local user can take once the agent stops | On `http` it stores a session token, which ends with the agent | `sessionStorage`: the open tab still sends it. |
+| After a crash, a command sent the owner's token to the stale address | The address file holds a session token | |
+| The port was reused, so that user could leave a service worker on the page's origin | A new port at each start. It costs the bookmark; `https` keeps it. | A random name under `.localhost`: it may resolve to `::1`, where the port is free. |
+| In a home that existed with mode 755, the store was readable by all | The state directory has mode 700 | |
+
+The service worker was reasoned about, not demonstrated.
+
+## The attacks
+
+They treat `training.Trainer` as a black box, so they survived a rewrite of the head. The attacker runs the trainer on data sets from the
+studio's exact distribution. Optimizing pixels through the trainer's gradients was not tried; a learned linear inverse and a search over
+candidates stand in for it.
+
+Each of my first versions understated the leak. Member AUC at 64 pairs:
+
+| Mistake | With it | Without | Setting |
+|---|---|---|---|
+| Influences were centered on all candidates, outliers included | 0.61 | 0.71 | An earlier head that used 32 of the 64 pairs, so 0.75 was the maximum |
+| Each column was scaled to variance 1, so one that a coarse quantizer rarely changes dominated | 0.51 | 0.72 | One mix, 512 shadows |
+| The same | 0.60 | 0.78 | 24 mixes |
+
+The second mistake made 24 mixes look safer than one. Doubling the shadows from 1,024 to 2,048 raised the true-positive rate from 17% to 23% and
+informed inversion from 29% to 39% on the earlier head, so the attacks have not converged: every figure is a lower bound. The influence of a
+sketch on a trunk delta is mostly noise. Averaging it over 16 reference data sets moved the outlier AUC from 0.46 to 0.59 and left the member
+AUC at chance, which may say more about the attack than about the delta.
+
+## The head's quantizer step
+
+The step was 1% of the head's RMS, far finer than the sampling noise in most directions. Those directions carry no style, and they are what
+identifies a sketch. Accuracy is from `sketchmix ablate --mixes 28`, on the method shortly before it was final:
+
+| Step | Regional | Spectral | Style | Bytes |
+|---|---|---|---|---|
+| 1% | 0.289 | 0.289 | 0.133 | 2,310 |
+| 5% | 0.285 | 0.284 | 0.134 | 1,922 |
+| **15%** | 0.284 | 0.291 | 0.136 | 1,649 |
+| 30% | 0.285 | 0.292 | 0.142 | 1,482 |
+| 60% | 0.291 | 0.302 | 0.180 | 1,330 |
+
+15% is the largest step that left the style error within 0.003. Its gain by itself, on the final method at 64 pairs:
+
+| Observed | Step | Member AUC | True positives at 1% | Informed inversion |
+|---|---|---|---|---|
+| One head | 1% | 0.93 | 42% | 23% |
+| | 15% | 0.72 | 5% | 13% |
+| 24 heads | 1% | 0.95 | 50% | 44% |
+| | 15% | 0.77 | 4% | 23% |
+
+I expected 24 mixes to average the quantizer's error away. They did not for these attacks; one that models the quantizer may do better.
+
+## Sketches per head
+
+A head first left out the held-out pairs, so at 64 pairs it averaged 32. It now uses them. In a data set of 2,000, heads of 64
+sketches instead of 256 (`-head-batches 4`) doubled informed inversion, from 6% to 12%. Membership stayed near chance (AUC 0.51 against 0.52),
+because a smaller head also includes a given sketch less often.
+
+## The minimum data set
+
+The rule, chosen after the first measurements: an ordinary sketch is detected at most 5% of the time at 1% false positives, also from 24 mixes, and
+inversion without the other sketches recovers nothing. 32 pairs fail it, and 64 meet it with no margin. No size that a trial could have hides an
+outlier, so a higher minimum would not buy that: at 256 pairs it is still detected 45% of the time.
+
+Not tried: clipping each sketch's contribution, or leaving out sketches far from the studio's style, which would address outliers; and calibrated
+noise, whose budget dozens of mixes would use up.
