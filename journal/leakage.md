@@ -79,5 +79,5 @@ The rule, chosen after the first measurements: an ordinary sketch is detected at
 inversion without the other sketches recovers nothing. 32 pairs fail it, and 64 meet it with no margin. No size that a trial could have hides an
 outlier, so a higher minimum would not buy that: at 256 pairs it is still detected 45% of the time.
 
-Not tried: clipping each sketch's contribution, or leaving out sketches far from the studio's style, which would address outliers; and calibrated
+Not tried: the trunk deltas of 24 mixes (about 30 CPU-minutes), heads and trunk deltas together, and the larger models; clipping each sketch's contribution, or leaving out sketches far from the studio's style, which would address outliers; and calibrated
 noise, whose budget dozens of mixes would use up.
