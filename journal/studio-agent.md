@@ -33,7 +33,7 @@ record was written, scanned the store, found nothing and slept, so the lost gene
 
 ## Scheduling policy
 
-The policy in `internal/studio/scheduler/policy.go` is a starting point, and no other order has been measured: rounds before generators, oldest mix
+[scheduling.md](scheduling.md) replaced this first policy, which was chosen without a comparison: rounds before generators, oldest mix
 first, and a skip request when the backlog exceeds 250 ms and twice the new job's duration. The backlog counts only queued work. It ignores the
 generators that a studio's live mixes will need, and a generator task cannot be preempted.
 

@@ -1,0 +1,106 @@
+# Scheduling across mixes
+
+## Problem
+
+At peak a studio is in up to 110 cohorts, and the busiest laptop or uplink sets p99. The first policy (rounds before generators, oldest mix
+first, skips by queued work) had never been compared with another. A run with 390 KB deltas takes 20 to 30 minutes, so policies were
+compared on `internal/sim/policymodel`: the real state machine and the real scheduler, with modelled links and tasks, about a second per run.
+Commit `9e05641` holds every variant.
+
+`peak.json` and the seeds below are those of the specification's generator. Seeds 101 to 108 were used for tuning, and 201 to 204 for reporting.
+"Zen 5" is a host with AVX-512 that ran other jobs, and "Zen 3" an otherwise idle one with AVX2. Each has 32 vCPUs.
+
+## Policies on the model
+
+Mean p99 in seconds over 8 seeds. The busiest laptop needs 70% (light), 170% (medium) or 370% (heavy) of the request window. Heavy resembles
+the baseline's training. Large is 12 rounds of 390 KB. Differences under about 2% change sign between neighboring settings.
+
+| Order, with the first skip rule | Heavy | Light | Large |
+|---|---|---|---|
+| Rounds first, then oldest mix (the first policy) | 34.5 | 3.07 | 1,125 |
+| The same without skips | 65.8 | 5.50 | 4,150 |
+| Oldest mix first, generators included | 39.2 | 3.53 | 1,125 |
+| Earliest round deadline (first in, first out) | 41.2 | 3.43 | 1,273 |
+| Most remaining rounds first | 35.1 | 3.03 | 1,280 |
+
+Each row below adds one change to the row above. All four were kept.
+
+| Change | Heavy | Medium | Light | Large |
+|---|---|---|---|---|
+| The first policy | 34.5 | 10.45 | 3.07 | 1,125 |
+| The backlog includes later work that no other member can do | 33.2 | 10.27 | 3.17 | 1,094 |
+| Train in an idle slot while the skip request is unanswered | 33.1 | 10.13 | 2.90 | |
+| Deadlines: 200 ms earlier per remaining round, a generator later by twice its duration | 32.8 | 9.63 | 2.84 | |
+| Rounds preempt generators | 31.7 | 9.54 | 2.64 | 1,089 |
+
+What failed:
+
+| Attempt | Result | Cause |
+|---|---|---|
+| Deadlines with generators at the request time | Heavy 37.5 | A generator serves one mix, and delays dozens of rounds that other studios wait for. |
+| Preemption with rounds always first | Light 4.83 | A laptop's generators then run only in the gaps. |
+| Bottleneck-aware order: earlier by 0.5, 1 or 2 times the largest backlog in the cohort | Heavy 38.5 to 38.9 against 37.5; light 2.83 to 2.99 against 2.90; large (0.01 and 0.1 times) 1,112 and 1,125 against 1,094 | The bottleneck already has a queue, so serving it sooner gains nothing. It would also have needed a new protocol field. |
+| Skippable future rounds in the backlog, at 50% or at the measured participation | Large 1,112 and 1,093 against 1,094 | No better than counting none. |
+| Train at full priority while the skip is unanswered | Heavy 34.4 against 32.9 | The bottleneck spends its slot on rounds that it is then excused from. |
+| Shortest generator first; fewest remaining rounds first | Within 1%; heavy 34.4 against 33.1 | |
+
+## On real processes
+
+With the same training method, on Zen 3, three alternating runs each:
+
+| Seed | p99, first policy | p99, new policy | p50, first policy | p50, new policy |
+|---|---|---|---|---|
+| 101 | 9.12, 8.61, 8.50 s | 7.36, 7.35, 7.41 s | 2.16 to 2.36 s | 1.93 to 2.00 s |
+| 102 | 8.10, 8.45, 8.18 s | 6.20, 6.70, 5.94 s | 2.38 to 2.52 s | 2.03 to 2.10 s |
+
+`peak.json` with synthetic deltas, one run each on Zen 5. The bound is 944 s with 390 KB and 160 s with 40 KB.
+
+| Version | p99, 390 KB | p50, 390 KB | p99, 40 KB | p50, 40 KB |
+|---|---|---|---|---|
+| The first policy | 1,876 s | 631 s | | |
+| The new policy | 1,149 s | 645 s | 222 s | 111 s |
+| A second connection for downloads, and needed versions first | 991 s | 602 s | 166 s | 88 s |
+| 160 KB of medium-sized uploads in flight instead of two uploads | Does not apply | | 167 s | 72 s |
+
+The model was wrong three times, each time where it had simplified a link.
+
+1. **It gave the first policy 1.11 times the bound, and the real run took 2.0 times.** The busiest studio joined 292 rounds that others could have
+   done. Its downlink was saturated, and a round entered the backlog only once its version had arrived, which probably made it look less busy than
+   its partners. So the forecast, worth 3% on the model, was worth most of 39%.
+2. **It hid a regression.** With 8 KB deltas, p99 went from 24 s to 71 s on real processes. An idle slot trained each delta at once, and it left before
+   the skip was answered, so the busiest uplink skipped nothing. The model let small messages pass each other. Corrected, it showed 87.7 s, and 17.6 s with the fix:
+   a speculative delta needs a nearly idle uplink, and small uploads have a window. The window alone accounts for 18.6 to 17.7 s.
+3. **It had no flow control.** On one HTTP/2 connection, acknowledgements and window updates waited 1.7 to 1.9 s behind downloads. The busiest studio sent 26 deltas
+   per 100 s on a link that carries 32. With downloads on their own connection it sent 31 to 32. The order of downloads was changed in the same step; the model
+   credits it with 2.6%.
+
+The busiest studio's downlink is now the limit: it receives all 11 updates of each mix, also those of rounds that it skips. A checkpoint of their sum would be
+smaller. That was not built, because it needs a node to build checkpoints on demand.
+
+## Work shared between mixes
+
+A profile of a peak run showed a fifth of the training time in computing the regions of a batch, which depend on the photos alone. They are now kept with the
+data set, for 29 MB per agent, with bit-identical results. Microseconds per step in three alternating runs on Zen 5:
+
+| Step | Before | After |
+|---|---|---|
+| Head | 452, 435, 408 | 245, 195, 193 |
+| Style | 527, 862, 673 | 560, 406, 405 |
+| Adversarial | 1,493, 1,374, 1,279 | 1,285, 1,387, 926 |
+
+A head itself cannot be shared, because it depends on the mix's own trunk and projection.
+
+## The lower bound
+
+`total_s` bounds the end of the last mix, not p99. Once training was cheap, p99 fell to half of it, and "within 1.5 times the bound" held for any policy.
+`p99_s` is a true bound on p99, and a test checks it against the model. It is tight when one resource is saturated throughout (1.11 times with 390 KB) or
+none is (1.3 to 1.6 times on Zen 5). It is loose in between (2.4 to 2.7 times on Zen 3): it takes the larger of queueing and the critical path where a real mix
+suffers both, and it allows the three most expensive mixes to starve.
+
+## Wrong guesses
+
+- **The nodes' CPU time is idle spinning.** In a profile of all processes with 500-byte deltas, 46% of the samples were in system calls and 23% in the Go scheduler:
+  thread wake-ups for single small messages. fsync had 6%, and applying commands 5%. The nodes' time fell from 20 to 7 CPU-seconds with the number
+  of uploads. With no training at all, p99 was 2.92 s against a critical path of 2.65 s, so all of this costs about 10%. Nothing was changed.
+- **`dataset check` collects garbage too often.** With `GOGC=400` it took 1.8 to 3.5 s instead of 1.3 to 1.8 s on 20,000 pairs, because page faults cost more than the collections.
+- **An idle host is the faster one.** Zen 3 needs 2.1 to 2.5 times the CPU time of Zen 5 for the same run, so the figures name the processor.
