@@ -36,6 +36,14 @@ One machine of 32 vCPUs (Zen 3), 3 nodes of 8 and one shared disk that took abou
 | 16 KB | 114 MB/s | 148 | 2.5, 1.7 |
 | 390 KB | 178 MB/s | 258 | 2.1, 1.3 |
 
+One machine of 8 vCPUs (Zen 5) for nodes and clients, three alternating runs, in uploads/s:
+
+| Delta | C | B |
+|---|---|---|
+| 1 KB | 18,560, 21,126, 19,912 | 16,571, 16,976, 19,449 |
+| 16 KB | 3,424, 3,888, 3,670 | 4,458, 4,539, 4,324 |
+| 390 KB | 234, 227, 229 | 313, 302, 326 |
+
 ## Decision
 
 Wrong guess: after the runs on one machine, A looked good enough, and B's gain looked like a matter of disk writes alone.
@@ -57,7 +65,7 @@ Its cost: when a follower dies with proposals in flight, or the link between two
 250 ms and a reconnection, at most once in 30 s per follower. The deterministic cluster test does not run the transport,
 so C has its own tests, one of which cuts the link between the followers.
 
-B keeps a gain of 30 to 45% where the disk is the limit, and is no faster at 1 KB. It would need a second recovery protocol:
+B keeps a gain of 17 to 45% at 16 KB and above where the disk or the CPU is the limit, and is no faster at 1 KB. It would need a second recovery protocol:
 a node with an old disk must find every delta that the log names before it votes, a snapshot and a backup must include
 them, a new leader can commit a digest whose holders are down, and a delta that was never proposed must be collected.
 Each is a new way to lose an acknowledged delta, so C is the best overall.

@@ -1,0 +1,77 @@
+# Coordinator throughput
+
+## Problem
+
+The target is 1,000 studios, 7,500 mixes and 125 MB/s, and twice etcd's puts at 1 KB and 16 KB. At the start (62217b5) three
+nodes of 8 vCPUs took 16,300 uploads/s of 1 KB and 4,450 of 16 KB, where etcd took 20,600 and 5,000.
+
+Two kinds of machine appear below. "Large" has 32 vCPUs of AMD EPYC Zen 3, 8 for each node and 8 for the clients, and one
+disk. "Small" has 8 vCPUs of Zen 5 for nodes and clients together. All are virtual machines on shared hosts, whose speed
+varied by up to half between consecutive runs.
+
+## Roofline
+
+Per node, for cohorts of 4. An update is half the bytes of its deltas at 16 KB, and a quarter at 390 KB, where the budget caps it.
+
+| Resource | Floor per upload: 1 KB, 16 KB, 390 KB | Ceiling |
+|---|---|---|
+| Averaging, at 270 MB/s per core | 8, 60, 1,450 µs | |
+| Validating a third, hashing at 2 GB/s | 1, 10, 170 µs | |
+| TLS, socket and file copies at 1 GB/s per core: 3.6 to 4.5 bytes per byte | 5, 72, 1,400 µs | |
+| All three, on 8 cores | 14, 142, 3,000 µs | 570,000/s, 56,000/s, 1,000 MB/s |
+| Disk, with each delta and update written once | 1.5, 1.5, 1.25 bytes per byte | Large: 1.1 GB/s for three nodes, so 240, 240 and 290 MB/s |
+| Network, with one download per member | 1 byte in, and 1 to 1.3 out, per byte | 2.5 Gbit/s for 125 MB/s with slack |
+| Memory | About 1 KB per mix. Weights are never in memory. | |
+
+The copy and hash rates are estimates; the codec and disk rates were measured. So the disk bounds 16 KB (15,000/s) and
+390 KB on the large machine, and at 1 KB the fixed costs per message do, which this table leaves out. We reach 7% of the CPU
+ceiling at 1 KB, about half of the disk's at 16 KB, and 49 to 61% at 390 KB.
+
+## Changes
+
+| Change | Its own gain |
+|---|---|
+| AVX2 kernels for the codec | Averaging 35 to 269 MB/s per core, and validating 442 to 1,783. On the large machine, averaging had been half of a node's CPU at 16 KB. |
+| Parallel decoding, delta reads, encoding and publishing in Apply, with the next row | Small, 1 KB: 12,769, 11,736, 12,708 to 14,110, 13,992, 15,841 uploads/s. Only the reads and the averaging pay. With the other three steps serial, the large machine took 34,018, 33,290 and 41,183 against 30,827, 14,046 (a disturbed run) and 40,163, with 12% less CPU. They should be made serial again. |
+| A tick skips mixes whose timers cannot have expired | A tick had taken 13 ms of Apply at 7,500 mixes. No measurable change of throughput on the small machine: 12,824, 13,586 and 12,447 without it, 11,567 to 13,208 with it. |
+| A write buffer in front of Pebble | Small, 1 KB: 14,110, 13,992, 15,841 to 16,695, 15,493, 15,372 uploads/s, and a third fewer bytes written. It costs 130 MiB. |
+| One batch of proposals per millisecond | None. Large, without it: 34,232, 6,159 (disturbed) and 40,744 against 30,827, 14,046 and 40,163, with at most 3% more CPU. The allocation profile had suggested a quarter. |
+| Heap growth of 256 MiB or 40%, instead of 100% | No measurable change of throughput: 12,897, 14,057 and 12,260 without it. With the flush at 32 MiB instead of 64, it lowered the peak under 600 large uploads from 1,510 to 1,011 MiB. |
+| Large proposals go to every peer ([delta-replication.md](delta-replication.md)) | 1.6 to 3 times on slow links |
+| Frames of 64 KiB, deleting expired versions unread, parsing the key pair once | Not measured alone |
+
+All together, on the small machine at 1 KB: 14,230, 12,547, 13,402 to 18,560, 21,126, 19,912 uploads/s.
+
+## Wrong guesses
+
+- The serial Apply was expected to dominate. The first quiet machine had no AVX-512, and there the codec did. The AVX2
+  kernels replace compress and expand with a table and `VPERMD`, and are about as fast as the AVX-512 ones.
+- The write buffer began as a B-tree, whose string comparisons missed the cache. It is now a map per key prefix. A scan
+  walks its prefix's whole map, which made listing a mix's receipts take 2.8 ms, so receipts are now read by key.
+- The buffer was expected to cost no memory, because it replaces memtables. It exists twice during a flush, and Pebble copies it.
+- Short runs hid the write amplification. Over 20 s, a node wrote 2.1 bytes per uploaded byte; over 10 minutes, 3.3 to 3.6.
+
+## Open: Pebble's blob reference depth
+
+Every flush spans all mixes, so the limit of 32 overlapping blob files makes compactions rewrite live values regularly.
+Each row is one run at 390 KB with 1,500 mixes, on separate machines:
+
+| Depth, garbage ratio | Bytes written per uploaded byte | Disk | `TestLoadDiskAndMemoryAreFlat`, limit 1.25 |
+|---|---|---|---|
+| 32, 0.5 (kept) | 3.3 to 3.6 | 7 to 9 GB, peak 12 | Growth of at most 1.07 |
+| Unlimited, 0.5 | 2.1 | 10 to 11 GB, peak 14 | Failed, 1.27 |
+| Unlimited, 0.4 | 1.7 over 275 s | 9 GB, not yet level | At most 1.22 |
+
+The last row would halve the disk traffic that limits the 10-minute run. It is not the default because the disk's
+flatness has too little margin there. A depth of a few hundred was not tried.
+
+Two runs of 10 minutes at 127 MB/s offered gave 124 MB/s, and then 84 with a later build on the same machines. Short alternating
+runs of the two builds were within about 10% of each other, so load on the hosts is the likely cause, but that is not shown.
+
+## Not tried
+
+- Heartbeats: 15,000 connections exchange 52,000 messages a second, which cost 5 cores over 5 nodes. Connections that
+  are idle and not subscribed could have a longer interval, which needs a change of the protocol.
+- A node could stop serving when its own proposals take seconds, and not only when none is applied. Clients of a
+  lagging node waited for up to 130 s at 390 KB.
+- A delta is still copied 6 times on its way through a node.
