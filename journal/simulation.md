@@ -47,10 +47,14 @@ The children first shared the simulator's process group. A background run with a
 SIGHUP when its shell exited: the kernel hangs up an orphaned group that has a stopped member. On Linux each child now has
 its own group, and the parent-death signal ends it.
 
+A run with 1,000 studios seemed to hang after its last mix: on a loaded host it had no report 2 minutes later. It was decoding 2 GB
+of history on one core, twice. Lines are now decoded in parallel batches and visited in order. `verify` on that history went from
+25.7 s to 8.7 s, with the same CPU time (one run each).
+
 ## Known limits
 
 - `max_ack_delay_ms` includes an upload's transmission, which is 3 s for 390,000 bytes. It measures failover only with small deltas.
 - The compute bound uses measured CPU time, which grows when hardware threads share a core: 38 to 45 s for the same peak
   scenario and commit.
 - Linux carries a process's peak RSS across `exec`, so a node's `peak_rss_bytes` is at least the simulator's RSS when the node started.
-- Every studio is its own process, also with synthetic deltas. Scenarios above 40 studios have not been run.
+- Every studio is its own process, also with synthetic deltas.

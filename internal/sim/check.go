@@ -89,7 +89,7 @@ func (s *Simulation) checkHistory(ctx context.Context, record *coordinatorRecord
 		return err
 	})
 	group.Go(func() (err error) {
-		observed, err = readTraffic(path)
+		observed, err = readTraffic(ctx, path)
 		return err
 	})
 	if err := group.Wait(); err != nil {

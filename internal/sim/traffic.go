@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"encoding/json"
+	"context"
 	"fmt"
 	"os"
 	"time"
@@ -38,7 +38,7 @@ type traffic struct {
 	deltaBytes, updateBytes map[uint32][]int
 }
 
-func readTraffic(path string) (*traffic, error) {
+func readTraffic(ctx context.Context, path string) (*traffic, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -48,12 +48,12 @@ func readTraffic(path string) (*traffic, error) {
 		uploads: map[uploadKey]uploadTimes{}, receipts: map[roundKey]*apiv1.Receipt{},
 		deltaBytes: map[uint32][]int{}, updateBytes: map[uint32][]int{},
 	}
-	for decoder := json.NewDecoder(file); decoder.More(); {
-		var record history.Record
-		if err := decoder.Decode(&record); err != nil {
-			return nil, fmt.Errorf("read %s: %w", path, err)
-		}
-		observed.addRecord(&record)
+	err = history.DecodeLines(ctx, file, func(record *history.Record, _ history.Location) error {
+		observed.addRecord(record)
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	return observed, nil
 }

@@ -1,10 +1,8 @@
 package checker
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,21 +10,12 @@ import (
 	"github.com/sketchmix/sketchmix/internal/history"
 )
 
-const (
-	maxLineBytes    = 16 << 20
-	maxExcerptBytes = 600
-)
-
-// lineLocation is all that stays in memory of a record until its mix is checked.
-type lineLocation struct {
-	offset            int64
-	sizeBytes, number int32
-}
+const maxExcerptBytes = 600
 
 // event is a parsed line.
 type event struct {
 	history.Record
-	location lineLocation
+	location history.Location
 }
 
 // historyIndex is a history whose structure has been validated.
@@ -35,7 +24,8 @@ type historyIndex struct {
 	payloads    history.PayloadStore
 	recordCount int
 	isMerged    bool
-	linesByMix  map[uint64][]lineLocation
+	// linesByMix is all that stays in memory of a record until its mix is checked.
+	linesByMix map[uint64][]history.Location
 	// models holds the first record of each model with distinct contents, by name.
 	models map[string][]*event
 	// sequences holds the latest sequence number of each source.
@@ -45,31 +35,16 @@ type historyIndex struct {
 func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 	index := &historyIndex{
 		file: file, payloads: history.NewPayloadStore(file.Name()),
-		linesByMix: map[uint64][]lineLocation{}, models: map[string][]*event{}, sequences: map[string]uint64{},
+		linesByMix: map[uint64][]history.Location{}, models: map[string][]*event{}, sequences: map[string]uint64{},
 	}
-	scanner := bufio.NewScanner(file)
-	scanner.Buffer(make([]byte, 1<<20), maxLineBytes)
-	var offset, nextOffset int64
-	scanner.Split(func(data []byte, isAtEnd bool) (int, []byte, error) {
-		advance, line, err := bufio.ScanLines(data, isAtEnd)
-		offset, nextOffset = nextOffset, nextOffset+int64(advance)
-		return advance, line, err
-	})
 	var last history.Envelope
-	for scanner.Scan() && ctx.Err() == nil {
-		index.recordCount++
-		last = history.Envelope{}
-		err := json.Unmarshal(scanner.Bytes(), &last)
-		if err == nil {
-			err = index.addLine(last, lineLocation{offset, int32(len(scanner.Bytes())), int32(index.recordCount)})
-		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d is not a valid record: %w", index.recordCount, err)
-		}
-	}
-	switch err := errors.Join(scanner.Err(), ctx.Err()); {
+	err := history.DecodeLines(ctx, file, func(envelope *history.Envelope, location history.Location) error {
+		index.recordCount, last = int(location.Number), *envelope
+		return index.addLine(last, location)
+	})
+	switch {
 	case err != nil:
-		return nil, fmt.Errorf("after line %d: %w", index.recordCount, err)
+		return nil, err
 	case len(index.linesByMix) == 0:
 		return nil, fmt.Errorf("the history is empty: none of its %d records is about a mix", index.recordCount)
 	case last.Kind != history.KindEnd || index.isMerged && last.Source != "":
@@ -80,7 +55,7 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 	return index, nil
 }
 
-func (x *historyIndex) addLine(envelope history.Envelope, location lineLocation) error {
+func (x *historyIndex) addLine(envelope history.Envelope, location history.Location) error {
 	if envelope.Kind == history.KindOpen && envelope.FormatVersion != history.FormatVersion {
 		return fmt.Errorf("it has format version %d, and this build reads version %d", envelope.FormatVersion, history.FormatVersion)
 	}
@@ -108,13 +83,13 @@ func (x *historyIndex) addLine(envelope history.Envelope, location lineLocation)
 	return nil
 }
 
-func (x *historyIndex) readLine(location lineLocation) ([]byte, error) {
-	line := make([]byte, location.sizeBytes)
-	_, err := x.file.ReadAt(line, location.offset)
+func (x *historyIndex) readLine(location history.Location) ([]byte, error) {
+	line := make([]byte, location.SizeBytes)
+	_, err := x.file.ReadAt(line, location.Offset)
 	return line, err
 }
 
-func (x *historyIndex) readEvent(location lineLocation) (*event, error) {
+func (x *historyIndex) readEvent(location history.Location) (*event, error) {
 	parsed := &event{location: location}
 	line, err := x.readLine(location)
 	if err == nil {
@@ -150,10 +125,10 @@ func hasRequiredFields(record *history.Record) bool {
 // quoteEvent returns the start of an event's line.
 func (x *historyIndex) quoteEvent(quoted *event) Event {
 	location := quoted.location
-	location.sizeBytes = min(location.sizeBytes, maxExcerptBytes)
+	location.SizeBytes = min(location.SizeBytes, maxExcerptBytes)
 	line, err := x.readLine(location)
 	if err != nil {
 		line = []byte(err.Error())
 	}
-	return Event{Line: int(location.number), Record: string(line)}
+	return Event{Line: int(location.Number), Record: string(line)}
 }

@@ -56,7 +56,7 @@ func (m *mixChecker) loadEvents(ctx context.Context) error {
 	for _, location := range m.index.linesByMix[m.number] {
 		parsed, err := m.index.readEvent(location)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return fmt.Errorf("line %d: %w", location.number, err)
+			return fmt.Errorf("line %d: %w", location.Number, err)
 		}
 		m.events = append(m.events, parsed)
 	}
