@@ -225,6 +225,9 @@ func (d *Disk) WriteSnapshot(writer io.Writer) error {
 
 // ReceiveSnapshot stores a stream durably beside the current store. An AppendTask installs it, or RemoveStore deletes it.
 func (d *Disk) ReceiveSnapshot(reader io.Reader) (protocol.Snapshot, error) {
+	if err := reclaimDiscardedReplicas(d.options); err != nil {
+		return protocol.Snapshot{}, err
+	}
 	snapshot := protocol.Snapshot{Generation: d.lastGeneration.Add(1)}
 	err := createStore(d.options, d.getStorePath(snapshot.Generation), func(db *pebble.DB) (err error) {
 		if _, err = loadStream(db, reader); err == nil {
