@@ -94,7 +94,7 @@ A head itself cannot be shared, because it depends on the mix's own trunk and pr
 
 `total_s` bounds the end of the last mix, not p99. Once training was cheap, p99 fell to half of it, and "within 1.5 times the bound" held for any policy.
 `p99_s` is a true bound on p99, and a test checks it against the model. It is tight when one resource is saturated throughout (1.11 times with 390 KB) or
-none is (1.3 to 1.6 times on Zen 5). It is loose in between (2.4 to 2.7 times on Zen 3): it takes the larger of queueing and the critical path where a real mix
+none is (1.3 to 1.6 times on Zen 5). It is loose in between (2.4 to 2.8 times on Zen 3): it takes the larger of queueing and the critical path where a real mix
 suffers both, and it allows the three most expensive mixes to starve.
 
 ## Wrong guesses
