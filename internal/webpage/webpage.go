@@ -1,5 +1,5 @@
 // Package webpage holds what the designer's page and the administrator's dashboard share: the serving of embedded
-// files, the security headers, and the ES modules under /shared/.
+// files, the security headers, and the ES modules under /modules/.
 package webpage
 
 import (
@@ -8,20 +8,20 @@ import (
 	"net/http"
 )
 
-//go:embed shared
-var sharedFiles embed.FS
+//go:embed modules
+var moduleFiles embed.FS
 
 // contentSecurityPolicy allows no request to another origin and no inline code. With Trusted Types and no policy, the
 // browser also refuses to parse any string as markup.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data: blob:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
-// NewServeMux returns a mux that serves the directory "static" of files at /, and the shared modules at /shared/.
+// NewServeMux returns a mux that serves the directory "static" of files at /, and the shared modules at /modules/.
 func NewServeMux(files embed.FS) *http.ServeMux {
 	staticFiles, _ := fs.Sub(files, "static") // cannot fail for a valid name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(staticFiles))
-	mux.Handle("GET /shared/", http.FileServerFS(sharedFiles))
+	mux.Handle("GET /modules/", http.FileServerFS(moduleFiles))
 	return mux
 }
 

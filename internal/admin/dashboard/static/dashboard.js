@@ -1,7 +1,7 @@
 // Renders /status. All text enters the page as text nodes, never as markup.
 
-import { createElement } from "./shared/dom.js";
-import { formatDuration } from "./shared/format.js";
+import { createElement } from "./modules/dom.js";
+import { formatDuration } from "./modules/format.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const UPLINK_WINDOW_MS = 30000;

@@ -1,7 +1,7 @@
 // The blend: a bar of shares, and one slider per studio.
 
-import { cloneTemplate, createElement } from "../shared/dom.js";
-import { computePercentages } from "../shared/format.js";
+import { cloneTemplate, createElement } from "../modules/dom.js";
+import { computePercentages } from "../modules/format.js";
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 

@@ -1,6 +1,6 @@
 // Drawing with a mix: photos, sketches, and the sliders that change the blend.
 
-import { cloneTemplate, createElement, setMessage, setText } from "../shared/dom.js";
+import { cloneTemplate, createElement, setMessage, setText } from "../modules/dom.js";
 import { callAgent } from "./api.js";
 import { createBlendControl } from "./blend.js";
 import { formatPngUrl } from "./files.js";

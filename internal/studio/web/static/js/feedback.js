@@ -1,6 +1,6 @@
 // Dialogs, toasts, and the busy and error states of a control.
 
-import { cloneTemplate, setMessage } from "../shared/dom.js";
+import { cloneTemplate, setMessage } from "../modules/dom.js";
 import { requestRefresh } from "./tasks.js";
 
 const TOAST_DURATION_MS = 7000;

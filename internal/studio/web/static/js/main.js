@@ -1,6 +1,6 @@
 // Entry point: signing in and out.
 
-import { cloneTemplate, setMessage } from "../shared/dom.js";
+import { cloneTemplate, setMessage } from "../modules/dom.js";
 import { callAgent, clearToken, getToken, sessionEvents, storeToken } from "./api.js";
 import { handleSubmit } from "./feedback.js";
 import { showShell } from "./shell.js";

@@ -1,6 +1,6 @@
 // A searchable list of mixes. The agent filters and pages it, so the page holds PAGE_SIZE mixes however many exist.
 
-import { cloneTemplate, createElement, createRowUpdater, setMessage, setText } from "../shared/dom.js";
+import { cloneTemplate, createElement, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { callAgent } from "./api.js";
 import { renderBlendBar } from "./blend.js";
 import { formatShares, parseMix, renderState } from "./mix.js";

@@ -1,7 +1,7 @@
 // One mix: its title and actions, its progress, and its sketches.
 
-import { cloneTemplate, createElement, setMessage, setText } from "../shared/dom.js";
-import { formatTime } from "../shared/format.js";
+import { cloneTemplate, createElement, setMessage, setText } from "../modules/dom.js";
+import { formatTime } from "../modules/format.js";
 import { callAgent, isOwner } from "./api.js";
 import { createBoard } from "./board.js";
 import { openDialog, runAction, showToast } from "./feedback.js";

@@ -1,7 +1,7 @@
 // The page's view of a LocalMix.
 
-import { setText } from "../shared/dom.js";
-import { computePercentages, formatList } from "../shared/format.js";
+import { setText } from "../modules/dom.js";
+import { computePercentages, formatList } from "../modules/format.js";
 
 const STATE_LABELS = {
   queued: "Queued", running: "Learning", waiting: "Waiting", complete: "Ready", partial: "Ready, in part", failed: "Failed", cancelled: "Cancelled",

@@ -1,6 +1,6 @@
 // The form that requests a mix.
 
-import { cloneTemplate, createRowUpdater, setMessage, setText } from "../shared/dom.js";
+import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { callAgent } from "./api.js";
 import { createBlendControl } from "./blend.js";
 import { handleSubmit } from "./feedback.js";

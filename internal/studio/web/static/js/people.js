@@ -1,6 +1,6 @@
 // For owners: the accounts of the studio.
 
-import { cloneTemplate, createRowUpdater, setMessage, setText } from "../shared/dom.js";
+import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { callAgent, isOwner } from "./api.js";
 import { handleSubmit, openDialog, runAction, showToast } from "./feedback.js";
 import { startPolling } from "./tasks.js";

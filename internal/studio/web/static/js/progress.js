@@ -1,7 +1,7 @@
 // The progress of a live mix: rounds, the ETA, and whom it waits for.
 
-import { cloneTemplate, createElement, createRowUpdater, setText } from "../shared/dom.js";
-import { formatDuration, formatList } from "../shared/format.js";
+import { cloneTemplate, createElement, createRowUpdater, setText } from "../modules/dom.js";
+import { formatDuration, formatList } from "../modules/format.js";
 import { callAgent } from "./api.js";
 import { openDialog } from "./feedback.js";
 

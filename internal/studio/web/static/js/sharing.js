@@ -1,7 +1,7 @@
 // For owners: the studio's consent, and every mix that uses its style.
 
-import { cloneTemplate, createElement, setMessage, setText } from "../shared/dom.js";
-import { formatTime } from "../shared/format.js";
+import { cloneTemplate, createElement, setMessage, setText } from "../modules/dom.js";
+import { formatTime } from "../modules/format.js";
 import { callAgent } from "./api.js";
 import { renderBlendBar } from "./blend.js";
 import { handleSubmit, openDialog, runAction, showToast } from "./feedback.js";

@@ -1,6 +1,6 @@
 // The frame of a signed-in page: the header, the agent's condition, and routing by the URL's fragment.
 
-import { cloneTemplate, setMessage } from "../shared/dom.js";
+import { cloneTemplate, setMessage } from "../modules/dom.js";
 import { callAgent, isOwner } from "./api.js";
 import { createMixSidebar } from "./mix-list.js";
 import { createMixView } from "./mix-view.js";

@@ -1,6 +1,6 @@
 // The grid of photos and their sketches, and the downloads of sketches.
 
-import { cloneTemplate, createRowUpdater, setMessage } from "../shared/dom.js";
+import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
 import { decodeBase64, formatPngUrl, sanitizeFileName, saveFile } from "./files.js";
 import { encodeZip } from "./zip.js";
 
