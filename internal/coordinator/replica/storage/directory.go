@@ -4,7 +4,7 @@
 //	replica/identity.json      format version, cluster ID, name, Raft ID
 //	replica/log/N.log          log segments (see record.go); the last write names the current store
 //	replica/state-N/           Pebble stores: the current one, and snapshots being received
-//	replica-discarded-N/       data that was corrupt or superseded; never read, and deleted only if a snapshot needs the space
+//	replica-discarded-N/       data that was corrupt or superseded; never read, and deleted only if the new copy needs the space
 //
 // All access goes through vfs.FS, so that tests can drop unsynced writes and fail calls.
 package storage

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,7 +13,7 @@ const requiredFreeSpaceFactor = 2
 
 // reclaimDiscardedReplicas deletes the discarded replicas if the disk may be too small for a snapshot beside them.
 // Otherwise every transfer would end with a full disk, and the node would never rejoin. It is called only once a leader
-// sends a snapshot, which shows that the cluster has the data.
+// sends a snapshot or one is installed, which shows that the cluster has the data.
 func reclaimDiscardedReplicas(options Options) error {
 	numbers, err := listNumberedFiles(options.FS, options.Directory, discardedNameFormat)
 	if err != nil {
@@ -31,6 +32,12 @@ func reclaimDiscardedReplicas(options Options) error {
 		}
 	}
 	return nil
+}
+
+// hasInstalledSnapshot reports whether a snapshot has replaced the replica's first store.
+func hasInstalledSnapshot(options Options) bool {
+	generations, err := listNumberedFiles(options.FS, options.joinPath(replicaName), storeNameFormat)
+	return err == nil && len(generations) > 0 && slices.Min(generations) > firstGeneration
 }
 
 // measureBytes returns the size of a file, or of all files under a directory.

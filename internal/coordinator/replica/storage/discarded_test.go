@@ -37,3 +37,19 @@ func TestSnapshotDeletesDiscardedDataOnlyIfItNeedsTheSpace(t *testing.T) {
 		require.NoError(t, disk.Close())
 	}
 }
+
+func TestOpenOnFullDiskDeletesDiscardedDataOnlyAfterASnapshot(t *testing.T) {
+	for storeName, expectedNumbers := range map[string][]uint64{"state-1": {1}, "state-2": nil} {
+		options := buildOptions(&fixedUsageFS{FS: vfs.NewMem()}, "/data")
+		createTestReplica(t, options)
+		_, err := DiscardReplica(options)
+		require.NoError(t, err)
+		require.NoError(t, options.FS.MkdirAll("/data/replica/"+storeName, 0o700))
+
+		_, err = Open(options, testName, &setMachine{})
+		require.Error(t, err) // The replica has only a store directory. The deletion precedes every read and write.
+		numbers, err := listNumberedFiles(options.FS, options.Directory, discardedNameFormat)
+		require.NoError(t, err)
+		require.Equal(t, expectedNumbers, numbers, "with %s", storeName)
+	}
+}

@@ -45,6 +45,11 @@ type Disk struct {
 // Open opens and verifies the replica of the named node, and loads stateMachine from it. The caller holds the lock
 // of the directory. The error wraps ErrEmpty or ErrCorrupt if it is one of those.
 func Open(options Options, name string, stateMachine StateMachine) (*Disk, error) {
+	if hasInstalledSnapshot(options) {
+		if err := reclaimDiscardedReplicas(options); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := options.FS.Stat(options.joinPath(replicaName)); errors.Is(err, iofs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", options.Directory, ErrEmpty)
 	}
