@@ -1,7 +1,7 @@
 # Checking the promises with real processes
 
 The unit tests and the deterministic cluster test passed before this check began. It asks whether the promises also hold for the
-real binary, on separate machines and under load. No run found a violation of promises 1 to 4 within their fault budget. The runs did find eight
+real binary, on separate machines and under load. No run found a violation of promises 1 to 4 within their fault budget. The runs did find eleven
 faults, most of them in liveness. Promise 5 is checked elsewhere.
 
 ## What is promised
@@ -17,7 +17,8 @@ faults, most of them in liveness. Promise 5 is checked elsewhere.
 | protocol.md | Calls are idempotent, reads linearizable, and an acknowledged body is not sent again | `verify`; each created mix exists exactly once |
 | operations.md, replication.md | A node with an empty, old or corrupt disk rejoins by itself. A full or stalled disk costs one node. | Every node serves at the end |
 
-Not checked on separate machines: a power loss or a wrong clock at a studio, membership changes, and backup and restore.
+A power loss or a wrong clock at a studio, membership changes, and backup and restore joined the [final check](#the-final-check).
+Not checked on separate machines: consent and vetoes under faults, workers, and a studio's own backup.
 
 ## Separate machines
 
@@ -73,6 +74,47 @@ Fix 5 has a price, since a reply can now wait behind four downloads instead of o
 | New window, 2 downloads | 77.7 to 78.7 | 1.66 to 1.72 |
 
 An earlier pair of builds, with and without both fixes 2 and 5, differed more: 6 to 10% on that workload and 1 to 4% with 8,000-byte deltas on `peak.json`.
+
+## The final check
+
+It was repeated, independently of the first, after the logical clock, the write buffer, parallel Apply, the scheduler, consent and the agent's store had changed.
+
+**Review of the corrected schedule.** The logs of run 2 confirm that the original was outside the promises. The rolled-back node was still
+receiving its snapshot when the second disk was wiped 26 s later and the third corrupted after 50 s. The last acknowledgement fell in the second of the wipe, every
+node then refused to serve, and `verify` had found no violation in the 57,109 records. So the cluster stopped and gave no wrong answer. The replacement applies the
+same damage, but was weaker in three ways:
+
+| Weakness | Remedy |
+|---|---|
+| Two of five disks could no longer be lost together, which the promises cover | An added step wipes one node and rolls back another in the same second |
+| A damage that is still waiting is dropped by the next power loss, and nothing fails | The list of applied damages is part of the result |
+| The faults began after 13 s | The first fault is again 30 s into the schedule |
+
+**Three more consortia** of 3 nodes took the whole schedule, and also:
+
+| Consortium | Added faults | Added checks |
+|---|---|---|
+| Studios, real training | Four power losses of all 40 agents, and their clock 3 hours ahead and then behind. The histories were on a disk that lost nothing, and the offsets were subtracted before checking. | After each restart, every finished mix has the same generator |
+| Membership | A machine is lost and replaced during the partitions. A fourth node is added and the first removed. | All voters are healthy at the end |
+| Restore | A backup under load, and a restore about 160 s later | Nothing from before the backup is lost, no version forks, no mix number is reused, every old mix ends, and finished generators stay. Both checkers skip what the restore discards by design. |
+
+| Run | Commit | Acknowledged deltas | Violations | Refused rounds under load | Nodes serving at the end |
+|---|---|---|---|---|---|
+| 4 | 380e638 | 2,325,368 | 0 | 0 | Not node 0 of the two large clusters (finding 10). The large 5-node cluster missed the double damage. |
+| 5 | 5ca1c17 | 2,272,397 | 0 | 0 | Not node 0 of eight clusters (finding 11). Every damage was applied. |
+
+So both runs kept promises 1 to 4, and both failed the check that every node serves at the end. The build without fsync failed both, as it must.
+Acknowledgements stopped for up to 20 s where a full or stalled disk hit a cluster whose other nodes were still recovering.
+The deterministic test passed 10,000 seeds on f353edd and on 5ca1c17. `small.json` and `peak-faults.json` completed every mix on both, without a violation.
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 9 | In a rehearsal on one machine, 8 of 195 complete mixes had a new generator timestamp after a SIGKILL. Without the coordinator, such a mix could not draw. | The generator was synced, but the record that shows it was not. | A second sync before the mix is completed |
+| 10 | In run 4, the large 3-node cluster's corrupt node never rejoined. It exited with a full disk once a minute. | `replica-discarded-1` kept 1.7 GB of an 8 GB disk that all consortia shared, and the snapshot did not fit beside it. | When a leader sends a snapshot, the node deletes discarded data if less than twice its size is free. Deleting it at once would destroy the last copy if the peers were lost too. |
+| 11 | In run 5 the corrupt nodes rejoined, but their machine's disk filled up later, and all its nodes kept exiting. | Fix 10 was incomplete: 3.5 GB of discarded data stayed, because there was space when the snapshots arrived. Once it was deleted by hand, all eight clusters were healthy within 18 s. | The same deletion at each start after a snapshot was installed. It has a regression test, but came after run 5. |
+
+After a restore, a status reports an older version for a mix that advanced after the backup, and `verify` rightly reports it: 1,497 violations in the rehearsal.
+No older version was delivered, and complete mixes kept their generators. operations.md now says so.
 
 ## Scenarios
 
