@@ -102,8 +102,12 @@ same damage, but was weaker in three ways:
 |---|---|---|---|---|---|
 | 4 | 380e638 | 2,325,368 | 0 | 0 | Not node 0 of the two large clusters (finding 10). The large 5-node cluster missed the double damage. |
 | 5 | 5ca1c17 | 2,272,397 | 0 | 0 | Not node 0 of eight clusters (finding 11). Every damage was applied. |
+| 6 | 30de5f5 | 1,766,683 | 0 | 0 | Yes, in the eight clusters that were checked. The restored cluster's check exceeded a 135 s limit and has no result. |
 
-So both runs kept promises 1 to 4, and both failed the check that every node serves at the end. The build without fsync failed both, as it must.
+Run 6 was made after fix 11, with the same schedule. It did not record whether a disk filled up, so it may not have exercised that fix. With power losses at the
+studios, it counted 3 deliveries of an older version to a restarted agent, which neither checker treats as a violation; they were not examined.
+
+Runs 4 and 5 kept promises 1 to 4, and both failed the check that every node serves at the end. The build without fsync failed both, as it must.
 Acknowledgements stopped for up to 20 s where a full or stalled disk hit a cluster whose other nodes were still recovering.
 The deterministic test passed 10,000 seeds on f353edd and on 5ca1c17. `small.json` and `peak-faults.json` completed every mix on both, without a violation.
 
@@ -111,7 +115,7 @@ The deterministic test passed 10,000 seeds on f353edd and on 5ca1c17. `small.jso
 |---|---|---|---|
 | 9 | In a rehearsal on one machine, 8 of 195 complete mixes had a new generator timestamp after a SIGKILL. Without the coordinator, such a mix could not draw. | The generator was synced, but the record that shows it was not. | A second sync before the mix is completed |
 | 10 | In run 4, the large 3-node cluster's corrupt node never rejoined. It exited with a full disk once a minute. | `replica-discarded-1` kept 1.7 GB of an 8 GB disk that all consortia shared, and the snapshot did not fit beside it. | When a leader sends a snapshot, the node deletes discarded data if less than twice its size is free. Deleting it at once would destroy the last copy if the peers were lost too. |
-| 11 | In run 5 the corrupt nodes rejoined, but their machine's disk filled up later, and all its nodes kept exiting. | Fix 10 was incomplete: 3.5 GB of discarded data stayed, because there was space when the snapshots arrived. Once it was deleted by hand, all eight clusters were healthy within 18 s. | The same deletion at each start after a snapshot was installed. It has a regression test, but came after run 5. |
+| 11 | In run 5 the corrupt nodes rejoined, but their machine's disk filled up later, and all its nodes kept exiting. | Fix 10 was incomplete: 3.5 GB of discarded data stayed, because there was space when the snapshots arrived. Once it was deleted by hand, all eight clusters were healthy within 18 s. | The same deletion at each start after a snapshot was installed. It has a regression test. |
 
 After a restore, a status reports an older version for a mix that advanced after the backup, and `verify` rightly reports it: 1,497 violations in the rehearsal.
 No older version was delivered, and complete mixes kept their generators. operations.md now says so.
