@@ -89,19 +89,162 @@ func (AuditAction) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
+type GetRevisionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the revision of the settings.
+	Studio        string `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRevisionRequest) Reset() {
+	*x = GetRevisionRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRevisionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRevisionRequest) ProtoMessage() {}
+
+func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
+func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetRevisionRequest) GetStudio() string {
+	if x != nil {
+		return x.Studio
+	}
+	return ""
+}
+
+type GetRevisionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRevisionResponse) Reset() {
+	*x = GetRevisionResponse{}
+	mi := &file_api_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRevisionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRevisionResponse) ProtoMessage() {}
+
+func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
+func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetRevisionResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type UpdateSettingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty to only read the settings.
+	Settings      *Settings `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	BaseRevision  uint64    `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateSettingsRequest) Reset() {
+	*x = UpdateSettingsRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateSettingsRequest) ProtoMessage() {}
+
+func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
+func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UpdateSettingsRequest) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *UpdateSettingsRequest) GetBaseRevision() uint64 {
+	if x != nil {
+		return x.BaseRevision
+	}
+	return 0
+}
+
 type InviteRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Studio                string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	InvitationFingerprint []byte                 `protobuf:"bytes,2,opt,name=invitation_fingerprint,json=invitationFingerprint,proto3" json:"invitation_fingerprint,omitempty"`
 	// The node adds this to its own clock, so the administrator's clock plays no part.
 	LifetimeMs    uint64 `protobuf:"varint,3,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	BaseRevision  uint64 `protobuf:"varint,4,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[0]
+	mi := &file_api_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +256,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[0]
+	mi := &file_api_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +269,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InviteRequest) GetStudio() string {
@@ -150,6 +293,13 @@ func (x *InviteRequest) GetLifetimeMs() uint64 {
 	return 0
 }
 
+func (x *InviteRequest) GetBaseRevision() uint64 {
+	if x != nil {
+		return x.BaseRevision
+	}
+	return 0
+}
+
 type InviteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExpiresUnixMs int64                  `protobuf:"varint,1,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
@@ -161,7 +311,7 @@ type InviteResponse struct {
 
 func (x *InviteResponse) Reset() {
 	*x = InviteResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[1]
+	mi := &file_api_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +323,7 @@ func (x *InviteResponse) String() string {
 func (*InviteResponse) ProtoMessage() {}
 
 func (x *InviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[1]
+	mi := &file_api_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +336,7 @@ func (x *InviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteResponse.ProtoReflect.Descriptor instead.
 func (*InviteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InviteResponse) GetExpiresUnixMs() int64 {
@@ -206,13 +356,14 @@ func (x *InviteResponse) GetNodeAddresses() []string {
 type StudioReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	BaseRevision  uint64                 `protobuf:"varint,2,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StudioReference) Reset() {
 	*x = StudioReference{}
-	mi := &file_api_v1_admin_proto_msgTypes[2]
+	mi := &file_api_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +375,7 @@ func (x *StudioReference) String() string {
 func (*StudioReference) ProtoMessage() {}
 
 func (x *StudioReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[2]
+	mi := &file_api_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +388,7 @@ func (x *StudioReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudioReference.ProtoReflect.Descriptor instead.
 func (*StudioReference) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StudioReference) GetStudio() string {
@@ -245,6 +396,13 @@ func (x *StudioReference) GetStudio() string {
 		return x.Studio
 	}
 	return ""
+}
+
+func (x *StudioReference) GetBaseRevision() uint64 {
+	if x != nil {
+		return x.BaseRevision
+	}
+	return 0
 }
 
 type RevokeStudioResponse struct {
@@ -255,7 +413,7 @@ type RevokeStudioResponse struct {
 
 func (x *RevokeStudioResponse) Reset() {
 	*x = RevokeStudioResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[3]
+	mi := &file_api_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +425,7 @@ func (x *RevokeStudioResponse) String() string {
 func (*RevokeStudioResponse) ProtoMessage() {}
 
 func (x *RevokeStudioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[3]
+	mi := &file_api_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +438,7 @@ func (x *RevokeStudioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudioResponse.ProtoReflect.Descriptor instead.
 func (*RevokeStudioResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type RegisterModelResponse struct {
@@ -291,7 +449,7 @@ type RegisterModelResponse struct {
 
 func (x *RegisterModelResponse) Reset() {
 	*x = RegisterModelResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[4]
+	mi := &file_api_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +461,7 @@ func (x *RegisterModelResponse) String() string {
 func (*RegisterModelResponse) ProtoMessage() {}
 
 func (x *RegisterModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[4]
+	mi := &file_api_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +474,7 @@ func (x *RegisterModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterModelResponse.ProtoReflect.Descriptor instead.
 func (*RegisterModelResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 // AuditEvent is one change of the consortium. A repeated request that changes nothing has none.
@@ -339,7 +497,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_api_v1_admin_proto_msgTypes[5]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +509,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[5]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +522,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AuditEvent) GetNumber() uint64 {
@@ -418,7 +576,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[6]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +588,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[6]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +601,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListAuditEventsRequest) GetAfterNumber() uint64 {
@@ -463,7 +621,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +633,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +646,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -506,7 +664,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +676,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +689,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 // Overview is the replicated state without its history.
@@ -550,7 +708,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +720,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +733,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Overview) GetStudios() []*Studio {
@@ -630,7 +788,7 @@ type ManifestList struct {
 
 func (x *ManifestList) Reset() {
 	*x = ManifestList{}
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +800,7 @@ func (x *ManifestList) String() string {
 func (*ManifestList) ProtoMessage() {}
 
 func (x *ManifestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +813,7 @@ func (x *ManifestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestList.ProtoReflect.Descriptor instead.
 func (*ManifestList) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManifestList) GetManifests() []*Manifest {
@@ -674,7 +832,7 @@ type ListReceiptsResponse struct {
 
 func (x *ListReceiptsResponse) Reset() {
 	*x = ListReceiptsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +844,7 @@ func (x *ListReceiptsResponse) String() string {
 func (*ListReceiptsResponse) ProtoMessage() {}
 
 func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +857,7 @@ func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListReceiptsResponse) GetReceipts() []*Receipt {
@@ -717,7 +875,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +887,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +900,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 // NodeAddress names a node and its addresses, as HOST:PORT.
@@ -757,7 +915,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +927,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +940,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -830,7 +988,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1000,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1013,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -937,7 +1095,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1107,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1120,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -981,7 +1139,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1151,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1164,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -1026,7 +1184,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[17]
+	mi := &file_api_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1196,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[17]
+	mi := &file_api_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1209,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -1069,7 +1227,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[18]
+	mi := &file_api_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1239,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[18]
+	mi := &file_api_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1252,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type GetBackupRequest struct {
@@ -1105,7 +1263,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[19]
+	mi := &file_api_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1275,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[19]
+	mi := &file_api_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1288,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type GetBackupResponse struct {
@@ -1142,7 +1300,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1312,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1325,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -1181,17 +1339,26 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x7f\n" +
+	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\",\n" +
+	"\x12GetRevisionRequest\x12\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\"1\n" +
+	"\x13GetRevisionResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"p\n" +
+	"\x15UpdateSettingsRequest\x122\n" +
+	"\bsettings\x18\x01 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12#\n" +
+	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\xa4\x01\n" +
 	"\rInviteRequest\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x125\n" +
 	"\x16invitation_fingerprint\x18\x02 \x01(\fR\x15invitationFingerprint\x12\x1f\n" +
 	"\vlifetime_ms\x18\x03 \x01(\x04R\n" +
-	"lifetimeMs\"_\n" +
+	"lifetimeMs\x12#\n" +
+	"\rbase_revision\x18\x04 \x01(\x04R\fbaseRevision\"_\n" +
 	"\x0eInviteResponse\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x01 \x01(\x03R\rexpiresUnixMs\x12%\n" +
-	"\x0enode_addresses\x18\x02 \x03(\tR\rnodeAddresses\")\n" +
+	"\x0enode_addresses\x18\x02 \x03(\tR\rnodeAddresses\"N\n" +
 	"\x0fStudioReference\x12\x16\n" +
-	"\x06studio\x18\x01 \x01(\tR\x06studio\"\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12#\n" +
+	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\x16\n" +
 	"\x14RevokeStudioResponse\"\x17\n" +
 	"\x15RegisterModelResponse\"\xe7\x01\n" +
 	"\n" +
@@ -1259,12 +1426,13 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x12AUDIT_ACTION_LEAVE\x10\x05\x12 \n" +
 	"\x1cAUDIT_ACTION_UPDATE_SETTINGS\x10\x06\x12\x1f\n" +
 	"\x1bAUDIT_ACTION_REGISTER_MODEL\x10\a\x12\x18\n" +
-	"\x14AUDIT_ACTION_RESTORE\x10\b2\xe7\b\n" +
-	"\fAdminService\x12C\n" +
+	"\x14AUDIT_ACTION_RESTORE\x10\b2\xc8\t\n" +
+	"\fAdminService\x12R\n" +
+	"\vGetRevision\x12 .sketchmix.v1.GetRevisionRequest\x1a!.sketchmix.v1.GetRevisionResponse\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +
 	"\fRevokeStudio\x12\x1d.sketchmix.v1.StudioReference\x1a\".sketchmix.v1.RevokeStudioResponse\x12J\n" +
-	"\fRemoveStudio\x12\x1d.sketchmix.v1.StudioReference\x1a\x1b.sketchmix.v1.LeaveResponse\x12@\n" +
-	"\x0eUpdateSettings\x12\x16.sketchmix.v1.Settings\x1a\x16.sketchmix.v1.Settings\x12I\n" +
+	"\fRemoveStudio\x12\x1d.sketchmix.v1.StudioReference\x1a\x1b.sketchmix.v1.LeaveResponse\x12M\n" +
+	"\x0eUpdateSettings\x12#.sketchmix.v1.UpdateSettingsRequest\x1a\x16.sketchmix.v1.Settings\x12I\n" +
 	"\rRegisterModel\x12\x13.sketchmix.v1.Model\x1a#.sketchmix.v1.RegisterModelResponse\x12G\n" +
 	"\vGetOverview\x12 .sketchmix.v1.GetOverviewRequest\x1a\x16.sketchmix.v1.Overview\x12L\n" +
 	"\tListMixes\x12\x1e.sketchmix.v1.ListMixesRequest\x1a\x1f.sketchmix.v1.ListMixesResponse\x12N\n" +
@@ -1290,89 +1458,95 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
-	(*InviteRequest)(nil),              // 1: sketchmix.v1.InviteRequest
-	(*InviteResponse)(nil),             // 2: sketchmix.v1.InviteResponse
-	(*StudioReference)(nil),            // 3: sketchmix.v1.StudioReference
-	(*RevokeStudioResponse)(nil),       // 4: sketchmix.v1.RevokeStudioResponse
-	(*RegisterModelResponse)(nil),      // 5: sketchmix.v1.RegisterModelResponse
-	(*AuditEvent)(nil),                 // 6: sketchmix.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),     // 7: sketchmix.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil),    // 8: sketchmix.v1.ListAuditEventsResponse
-	(*GetOverviewRequest)(nil),         // 9: sketchmix.v1.GetOverviewRequest
-	(*Overview)(nil),                   // 10: sketchmix.v1.Overview
-	(*ManifestList)(nil),               // 11: sketchmix.v1.ManifestList
-	(*ListReceiptsResponse)(nil),       // 12: sketchmix.v1.ListReceiptsResponse
-	(*GetNodeStatusRequest)(nil),       // 13: sketchmix.v1.GetNodeStatusRequest
-	(*NodeAddress)(nil),                // 14: sketchmix.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 15: sketchmix.v1.NodeStatus
-	(*RemoveNodeRequest)(nil),          // 16: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 17: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 18: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 19: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 20: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 21: sketchmix.v1.GetBackupResponse
-	nil,                                // 22: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Settings)(nil),                   // 23: sketchmix.v1.Settings
-	(*Studio)(nil),                     // 24: sketchmix.v1.Studio
-	(*Mix)(nil),                        // 25: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 26: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 27: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 28: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 29: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 30: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 31: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 32: sketchmix.v1.ListMixesResponse
+	(*GetRevisionRequest)(nil),         // 1: sketchmix.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 2: sketchmix.v1.GetRevisionResponse
+	(*UpdateSettingsRequest)(nil),      // 3: sketchmix.v1.UpdateSettingsRequest
+	(*InviteRequest)(nil),              // 4: sketchmix.v1.InviteRequest
+	(*InviteResponse)(nil),             // 5: sketchmix.v1.InviteResponse
+	(*StudioReference)(nil),            // 6: sketchmix.v1.StudioReference
+	(*RevokeStudioResponse)(nil),       // 7: sketchmix.v1.RevokeStudioResponse
+	(*RegisterModelResponse)(nil),      // 8: sketchmix.v1.RegisterModelResponse
+	(*AuditEvent)(nil),                 // 9: sketchmix.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),     // 10: sketchmix.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),    // 11: sketchmix.v1.ListAuditEventsResponse
+	(*GetOverviewRequest)(nil),         // 12: sketchmix.v1.GetOverviewRequest
+	(*Overview)(nil),                   // 13: sketchmix.v1.Overview
+	(*ManifestList)(nil),               // 14: sketchmix.v1.ManifestList
+	(*ListReceiptsResponse)(nil),       // 15: sketchmix.v1.ListReceiptsResponse
+	(*GetNodeStatusRequest)(nil),       // 16: sketchmix.v1.GetNodeStatusRequest
+	(*NodeAddress)(nil),                // 17: sketchmix.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 18: sketchmix.v1.NodeStatus
+	(*RemoveNodeRequest)(nil),          // 19: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 20: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 21: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 22: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 23: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 24: sketchmix.v1.GetBackupResponse
+	nil,                                // 25: sketchmix.v1.Overview.EndedMixCountsEntry
+	(*Settings)(nil),                   // 26: sketchmix.v1.Settings
+	(*Studio)(nil),                     // 27: sketchmix.v1.Studio
+	(*Mix)(nil),                        // 28: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 29: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 30: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 31: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 32: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 33: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 34: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 35: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	0,  // 0: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	23, // 1: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
-	6,  // 2: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	24, // 3: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	25, // 4: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	22, // 5: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	23, // 6: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	26, // 7: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	14, // 8: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	26, // 9: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	27, // 10: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	14, // 11: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	14, // 12: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	1,  // 13: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	3,  // 14: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	3,  // 15: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	23, // 16: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.Settings
-	28, // 17: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	9,  // 18: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	29, // 19: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	30, // 20: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	7,  // 21: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	13, // 22: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	14, // 23: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
-	16, // 24: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	18, // 25: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	20, // 26: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	2,  // 27: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	4,  // 28: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	31, // 29: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	23, // 30: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	5,  // 31: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	10, // 32: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	32, // 33: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	12, // 34: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	8,  // 35: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	15, // 36: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	17, // 37: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	17, // 38: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	19, // 39: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	21, // 40: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	27, // [27:41] is the sub-list for method output_type
-	13, // [13:27] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	26, // 0: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	0,  // 1: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
+	26, // 2: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	9,  // 3: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
+	27, // 4: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	28, // 5: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	25, // 6: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	26, // 7: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	29, // 8: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	17, // 9: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	29, // 10: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	30, // 11: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	17, // 12: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	17, // 13: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	1,  // 14: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	4,  // 15: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	6,  // 16: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	6,  // 17: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	3,  // 18: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	31, // 19: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	12, // 20: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	32, // 21: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	33, // 22: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	10, // 23: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	16, // 24: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	17, // 25: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
+	19, // 26: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	21, // 27: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	23, // 28: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	2,  // 29: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	5,  // 30: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	7,  // 31: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	34, // 32: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	26, // 33: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	8,  // 34: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	13, // 35: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	35, // 36: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	15, // 37: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	11, // 38: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	18, // 39: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	20, // 40: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	20, // 41: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	22, // 42: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	24, // 43: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	29, // [29:44] is the sub-list for method output_type
+	14, // [14:29] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -1390,7 +1564,7 @@ func file_api_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

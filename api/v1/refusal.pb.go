@@ -42,7 +42,7 @@ const (
 	RefusalCode_REFUSAL_CODE_ROUND_CLOSED RefusalCode = 10
 	// The base version or the phase is not that of the open round.
 	RefusalCode_REFUSAL_CODE_WRONG_BASE_VERSION RefusalCode = 11
-	// The studio has delivered different bytes for this round, or its consent has another revision.
+	// The studio has delivered different bytes for this round, or base_revision is outdated.
 	RefusalCode_REFUSAL_CODE_CONFLICT RefusalCode = 12
 	// The payload does not decode against the manifest, or does not match its declared size or digest.
 	RefusalCode_REFUSAL_CODE_MALFORMED_DELTA RefusalCode = 13

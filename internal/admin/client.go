@@ -66,7 +66,7 @@ func (c *Client) Invite(ctx context.Context, studio string, lifetime time.Durati
 	}
 	token := c.credentials.NewToken(studio, nil)
 	request := &apiv1.InviteRequest{Studio: studio, InvitationFingerprint: token.GetFingerprint(), LifetimeMs: uint64(lifetime.Milliseconds())}
-	response, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.Invite, request)
+	response, err := changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.Invite, request, studio, &request.BaseRevision)
 	if err != nil {
 		return nil, err
 	}
@@ -76,19 +76,22 @@ func (c *Client) Invite(ctx context.Context, studio string, lifetime time.Durati
 
 // RevokeStudio invalidates the studio's key and closes its connections. Its mixes wait until it enrolls again.
 func (c *Client) RevokeStudio(ctx context.Context, studio string) error {
-	_, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.RevokeStudio, &apiv1.StudioReference{Studio: studio})
+	request := &apiv1.StudioReference{Studio: studio}
+	_, err := changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.RevokeStudio, request, studio, &request.BaseRevision)
 	return err
 }
 
 // RemoveStudio revokes the studio, drops it from its mixes and deletes its style heads. It returns the requesters
 // that have already received one.
 func (c *Client) RemoveStudio(ctx context.Context, studio string) (*apiv1.LeaveResponse, error) {
-	return callAdmin(ctx, c, apiv1connect.AdminServiceClient.RemoveStudio, &apiv1.StudioReference{Studio: studio})
+	request := &apiv1.StudioReference{Studio: studio}
+	return changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.RemoveStudio, request, studio, &request.BaseRevision)
 }
 
 // UpdateSettings changes the nonzero fields of update and returns all settings.
 func (c *Client) UpdateSettings(ctx context.Context, update *apiv1.Settings) (*apiv1.Settings, error) {
-	return callAdmin(ctx, c, apiv1connect.AdminServiceClient.UpdateSettings, update)
+	request := &apiv1.UpdateSettingsRequest{Settings: update}
+	return changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.UpdateSettings, request, "", &request.BaseRevision)
 }
 
 // RegisterModel makes a model available to new mixes.
@@ -143,6 +146,23 @@ func (c *Client) downloadBackup(ctx context.Context, url string, writer io.Write
 		}
 	}
 	return stream.Err()
+}
+
+// changeAtRevision sends request with the current revision of studio in its field baseRevision. It repeats both steps
+// after a conflict, which an earlier attempt of the same call can cause. Once it has succeeded, no earlier request can apply.
+func changeAtRevision[Request, Response any](
+	ctx context.Context, c *Client, method unaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request, studio string, baseRevision *uint64,
+) (*Response, error) {
+	for {
+		current, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRevision, &apiv1.GetRevisionRequest{Studio: studio})
+		if err != nil {
+			return nil, err
+		}
+		*baseRevision = current.GetRevision()
+		if response, err := callAdmin(ctx, c, method, request); apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+			return response, err
+		}
+	}
 }
 
 func callAdmin[Request, Response any](ctx context.Context, c *Client, method unaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request) (*Response, error) {

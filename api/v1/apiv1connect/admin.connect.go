@@ -33,6 +33,9 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// AdminServiceGetRevisionProcedure is the fully-qualified name of the AdminService's GetRevision
+	// RPC.
+	AdminServiceGetRevisionProcedure = "/sketchmix.v1.AdminService/GetRevision"
 	// AdminServiceInviteProcedure is the fully-qualified name of the AdminService's Invite RPC.
 	AdminServiceInviteProcedure = "/sketchmix.v1.AdminService/Invite"
 	// AdminServiceRevokeStudioProcedure is the fully-qualified name of the AdminService's RevokeStudio
@@ -74,6 +77,7 @@ const (
 
 // AdminServiceClient is a client for the sketchmix.v1.AdminService service.
 type AdminServiceClient interface {
+	GetRevision(context.Context, *connect.Request[v1.GetRevisionRequest]) (*connect.Response[v1.GetRevisionResponse], error)
 	// Invite registers the key of an invitation token, and replaces the studio's earlier invitation.
 	Invite(context.Context, *connect.Request[v1.InviteRequest]) (*connect.Response[v1.InviteResponse], error)
 	// RevokeStudio invalidates the studio's key and invitation, and closes its connections.
@@ -81,7 +85,7 @@ type AdminServiceClient interface {
 	// RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
 	RemoveStudio(context.Context, *connect.Request[v1.StudioReference]) (*connect.Response[v1.LeaveResponse], error)
 	// UpdateSettings changes the nonzero fields and returns all settings.
-	UpdateSettings(context.Context, *connect.Request[v1.Settings]) (*connect.Response[v1.Settings], error)
+	UpdateSettings(context.Context, *connect.Request[v1.UpdateSettingsRequest]) (*connect.Response[v1.Settings], error)
 	RegisterModel(context.Context, *connect.Request[v1.Model]) (*connect.Response[v1.RegisterModelResponse], error)
 	GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.Overview], error)
 	// ListMixes pages through all mixes, oldest first.
@@ -111,6 +115,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 	baseURL = strings.TrimRight(baseURL, "/")
 	adminServiceMethods := v1.File_api_v1_admin_proto.Services().ByName("AdminService").Methods()
 	return &adminServiceClient{
+		getRevision: connect.NewClient[v1.GetRevisionRequest, v1.GetRevisionResponse](
+			httpClient,
+			baseURL+AdminServiceGetRevisionProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetRevision")),
+			connect.WithClientOptions(opts...),
+		),
 		invite: connect.NewClient[v1.InviteRequest, v1.InviteResponse](
 			httpClient,
 			baseURL+AdminServiceInviteProcedure,
@@ -129,7 +139,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RemoveStudio")),
 			connect.WithClientOptions(opts...),
 		),
-		updateSettings: connect.NewClient[v1.Settings, v1.Settings](
+		updateSettings: connect.NewClient[v1.UpdateSettingsRequest, v1.Settings](
 			httpClient,
 			baseURL+AdminServiceUpdateSettingsProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("UpdateSettings")),
@@ -200,10 +210,11 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
+	getRevision        *connect.Client[v1.GetRevisionRequest, v1.GetRevisionResponse]
 	invite             *connect.Client[v1.InviteRequest, v1.InviteResponse]
 	revokeStudio       *connect.Client[v1.StudioReference, v1.RevokeStudioResponse]
 	removeStudio       *connect.Client[v1.StudioReference, v1.LeaveResponse]
-	updateSettings     *connect.Client[v1.Settings, v1.Settings]
+	updateSettings     *connect.Client[v1.UpdateSettingsRequest, v1.Settings]
 	registerModel      *connect.Client[v1.Model, v1.RegisterModelResponse]
 	getOverview        *connect.Client[v1.GetOverviewRequest, v1.Overview]
 	listMixes          *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
@@ -214,6 +225,11 @@ type adminServiceClient struct {
 	removeNode         *connect.Client[v1.RemoveNodeRequest, v1.MembershipResponse]
 	installCertificate *connect.Client[v1.InstallCertificateRequest, v1.InstallCertificateResponse]
 	getBackup          *connect.Client[v1.GetBackupRequest, v1.GetBackupResponse]
+}
+
+// GetRevision calls sketchmix.v1.AdminService.GetRevision.
+func (c *adminServiceClient) GetRevision(ctx context.Context, req *connect.Request[v1.GetRevisionRequest]) (*connect.Response[v1.GetRevisionResponse], error) {
+	return c.getRevision.CallUnary(ctx, req)
 }
 
 // Invite calls sketchmix.v1.AdminService.Invite.
@@ -232,7 +248,7 @@ func (c *adminServiceClient) RemoveStudio(ctx context.Context, req *connect.Requ
 }
 
 // UpdateSettings calls sketchmix.v1.AdminService.UpdateSettings.
-func (c *adminServiceClient) UpdateSettings(ctx context.Context, req *connect.Request[v1.Settings]) (*connect.Response[v1.Settings], error) {
+func (c *adminServiceClient) UpdateSettings(ctx context.Context, req *connect.Request[v1.UpdateSettingsRequest]) (*connect.Response[v1.Settings], error) {
 	return c.updateSettings.CallUnary(ctx, req)
 }
 
@@ -288,6 +304,7 @@ func (c *adminServiceClient) GetBackup(ctx context.Context, req *connect.Request
 
 // AdminServiceHandler is an implementation of the sketchmix.v1.AdminService service.
 type AdminServiceHandler interface {
+	GetRevision(context.Context, *connect.Request[v1.GetRevisionRequest]) (*connect.Response[v1.GetRevisionResponse], error)
 	// Invite registers the key of an invitation token, and replaces the studio's earlier invitation.
 	Invite(context.Context, *connect.Request[v1.InviteRequest]) (*connect.Response[v1.InviteResponse], error)
 	// RevokeStudio invalidates the studio's key and invitation, and closes its connections.
@@ -295,7 +312,7 @@ type AdminServiceHandler interface {
 	// RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
 	RemoveStudio(context.Context, *connect.Request[v1.StudioReference]) (*connect.Response[v1.LeaveResponse], error)
 	// UpdateSettings changes the nonzero fields and returns all settings.
-	UpdateSettings(context.Context, *connect.Request[v1.Settings]) (*connect.Response[v1.Settings], error)
+	UpdateSettings(context.Context, *connect.Request[v1.UpdateSettingsRequest]) (*connect.Response[v1.Settings], error)
 	RegisterModel(context.Context, *connect.Request[v1.Model]) (*connect.Response[v1.RegisterModelResponse], error)
 	GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.Overview], error)
 	// ListMixes pages through all mixes, oldest first.
@@ -321,6 +338,12 @@ type AdminServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	adminServiceMethods := v1.File_api_v1_admin_proto.Services().ByName("AdminService").Methods()
+	adminServiceGetRevisionHandler := connect.NewUnaryHandler(
+		AdminServiceGetRevisionProcedure,
+		svc.GetRevision,
+		connect.WithSchema(adminServiceMethods.ByName("GetRevision")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceInviteHandler := connect.NewUnaryHandler(
 		AdminServiceInviteProcedure,
 		svc.Invite,
@@ -407,6 +430,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 	)
 	return "/sketchmix.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case AdminServiceGetRevisionProcedure:
+			adminServiceGetRevisionHandler.ServeHTTP(w, r)
 		case AdminServiceInviteProcedure:
 			adminServiceInviteHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeStudioProcedure:
@@ -444,6 +469,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 // UnimplementedAdminServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedAdminServiceHandler struct{}
 
+func (UnimplementedAdminServiceHandler) GetRevision(context.Context, *connect.Request[v1.GetRevisionRequest]) (*connect.Response[v1.GetRevisionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.GetRevision is not implemented"))
+}
+
 func (UnimplementedAdminServiceHandler) Invite(context.Context, *connect.Request[v1.InviteRequest]) (*connect.Response[v1.InviteResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.Invite is not implemented"))
 }
@@ -456,7 +485,7 @@ func (UnimplementedAdminServiceHandler) RemoveStudio(context.Context, *connect.R
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.RemoveStudio is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) UpdateSettings(context.Context, *connect.Request[v1.Settings]) (*connect.Response[v1.Settings], error) {
+func (UnimplementedAdminServiceHandler) UpdateSettings(context.Context, *connect.Request[v1.UpdateSettingsRequest]) (*connect.Response[v1.Settings], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.UpdateSettings is not implemented"))
 }
 

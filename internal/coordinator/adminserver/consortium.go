@@ -15,34 +15,45 @@ import (
 
 const mixPageSize, auditEventPageSize = 500, 500
 
+// GetRevision implements AdminService.
+func (s *Server) GetRevision(ctx context.Context, request *connect.Request[apiv1.GetRevisionRequest]) (*connect.Response[apiv1.GetRevisionResponse], error) {
+	response := &apiv1.GetRevisionResponse{}
+	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
+		response.Revision = machine.GetRevision(request.Msg.GetStudio())
+		return nil
+	}))
+}
+
 // Invite implements AdminService.
 func (s *Server) Invite(ctx context.Context, request *connect.Request[apiv1.InviteRequest]) (*connect.Response[apiv1.InviteResponse], error) {
 	invite := &statepb.Invite{
 		InvitationFingerprint: request.Msg.GetInvitationFingerprint(),
 		ExpiresUnixMs:         time.Now().UnixMilli() + int64(request.Msg.GetLifetimeMs()),
 	}
-	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), Operation: &statepb.Command_Invite{Invite: invite}})
+	operation := &statepb.Command_Invite{Invite: invite}
+	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation})
 	return buildResponse(&apiv1.InviteResponse{ExpiresUnixMs: invite.GetExpiresUnixMs(), NodeAddresses: s.listClientAddresses()}, err)
 }
 
 // RevokeStudio implements AdminService.
 func (s *Server) RevokeStudio(ctx context.Context, request *connect.Request[apiv1.StudioReference]) (*connect.Response[apiv1.RevokeStudioResponse], error) {
 	operation := &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{}}
-	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), Operation: operation})
+	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation})
 	return buildResponse(&apiv1.RevokeStudioResponse{}, err)
 }
 
 // RemoveStudio implements AdminService.
 func (s *Server) RemoveStudio(ctx context.Context, request *connect.Request[apiv1.StudioReference]) (*connect.Response[apiv1.LeaveResponse], error) {
 	operation := &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{}}
-	result, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), Operation: operation})
+	result, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation})
 	return buildResponse(&apiv1.LeaveResponse{StyleHolders: result.StyleHolders}, err)
 }
 
 // UpdateSettings implements AdminService.
-func (s *Server) UpdateSettings(ctx context.Context, request *connect.Request[apiv1.Settings]) (*connect.Response[apiv1.Settings], error) {
-	if proto.Size(request.Msg) > 0 {
-		if _, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Operation: &statepb.Command_UpdateSettings{UpdateSettings: request.Msg}}); err != nil {
+func (s *Server) UpdateSettings(ctx context.Context, request *connect.Request[apiv1.UpdateSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+	if update := request.Msg.GetSettings(); proto.Size(update) > 0 {
+		operation := &statepb.Command_UpdateSettings{UpdateSettings: update}
+		if _, err := s.proposeAsAdmin(ctx, request, &statepb.Command{BaseRevision: &request.Msg.BaseRevision, Operation: operation}); err != nil {
 			return nil, encodeError(err)
 		}
 	}

@@ -52,7 +52,7 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 	t := &transaction{Machine: m, batch: batch, dirtyMixes: map[*mix]bool{}, dirtyStudios: map[*studio]struct{}{}}
 	results := make([]Result, len(commands))
 	for index, command := range commands {
-		err := t.applyCommand(command, &results[index])
+		err := t.applyAtRevision(command, &results[index])
 		if results[index].Refusal = apiv1.FindRefusal(err); results[index].Refusal == nil {
 			t.recordError(err)
 		}

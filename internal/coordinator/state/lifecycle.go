@@ -3,6 +3,8 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -165,6 +167,11 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 	for _, live := range sortMixes(t.liveMixes) {
 		if !live.Status.State.IsFinal() {
 			t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was restored from a backup; request the mix again")
+		}
+	}
+	if epoch.RevokesStudios {
+		for _, studioID := range slices.Sorted(maps.Keys(t.studios)) {
+			t.recordError(t.revokeStudio(studioID))
 		}
 	}
 }

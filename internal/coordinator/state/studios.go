@@ -157,6 +157,7 @@ func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudi
 		return newUnknownStudio(studioID)
 	case removed.Studio.IsRemoved && removed.Invitation == nil:
 	case removal.IsRequestedByStudio:
+		removed.AdministrationRevision++
 		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_LEAVE, Subject: studioID})
 	default:
 		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REMOVE, Subject: studioID})

@@ -27,6 +27,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The authenticated caller, or the subject of an administrator's command.
 	Studio string `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	// If present, the command is refused unless this is the administration revision of its studio or, without one, of the settings.
+	BaseRevision *uint64 `protobuf:"varint,22,opt,name=base_revision,json=baseRevision,proto3,oneof" json:"base_revision,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Upload
@@ -88,6 +90,13 @@ func (x *Command) GetStudio() string {
 		return x.Studio
 	}
 	return ""
+}
+
+func (x *Command) GetBaseRevision() uint64 {
+	if x != nil && x.BaseRevision != nil {
+		return *x.BaseRevision
+	}
+	return 0
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -828,9 +837,11 @@ func (x *RemoveStudio) GetIsRequestedByStudio() bool {
 type StartEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Mix numbers continue from a value derived from this time, above any that the old cluster assigned after the backup.
-	UnixMs        int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Invalidates every studio's key and invitation, which the holder of a stolen key may have replaced.
+	RevokesStudios bool `protobuf:"varint,2,opt,name=revokes_studios,json=revokesStudios,proto3" json:"revokes_studios,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StartEpoch) Reset() {
@@ -870,13 +881,21 @@ func (x *StartEpoch) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *StartEpoch) GetRevokesStudios() bool {
+	if x != nil {
+		return x.RevokesStudios
+	}
+	return false
+}
+
 var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xb4\t\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xf0\t\n" +
 	"\aCommand\x12\x16\n" +
-	"\x06studio\x18\x01 \x01(\tR\x06studio\x124\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
+	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x124\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1a.sketchmix.state.v1.UploadH\x00R\x06upload\x12+\n" +
 	"\x05claim\x18\x03 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\x05claim\x12:\n" +
 	"\rrelease_claim\x18\x04 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\freleaseClaim\x12(\n" +
@@ -902,7 +921,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x0fupdate_settings\x18\x13 \x01(\v2\x16.sketchmix.v1.SettingsH\x00R\x0eupdateSettings\x12A\n" +
 	"\vstart_epoch\x18\x14 \x01(\v2\x1e.sketchmix.state.v1.StartEpochH\x00R\n" +
 	"startEpochB\v\n" +
-	"\toperationJ\x04\b\r\x10\x0e\"m\n" +
+	"\toperationB\x10\n" +
+	"\x0e_base_revisionJ\x04\b\r\x10\x0e\"m\n" +
 	"\x06Upload\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.sketchmix.v1.DeltaHeaderR\x06header\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +
@@ -931,10 +951,11 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x0e\n" +
 	"\fRevokeStudio\"C\n" +
 	"\fRemoveStudio\x123\n" +
-	"\x16is_requested_by_studio\x18\x01 \x01(\bR\x13isRequestedByStudio\"%\n" +
+	"\x16is_requested_by_studio\x18\x01 \x01(\bR\x13isRequestedByStudio\"N\n" +
 	"\n" +
 	"StartEpoch\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMsBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12'\n" +
+	"\x0frevokes_studios\x18\x02 \x01(\bR\x0erevokesStudiosBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_command_proto_rawDescOnce sync.Once

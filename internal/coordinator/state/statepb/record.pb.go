@@ -37,8 +37,10 @@ type Globals struct {
 	Nodes           []*NodeRecord `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	NextSweepMs     uint64        `protobuf:"varint,8,opt,name=next_sweep_ms,json=nextSweepMs,proto3" json:"next_sweep_ms,omitempty"`
 	AuditEventCount uint64        `protobuf:"varint,9,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// See Command.base_revision.
+	SettingsRevision uint64 `protobuf:"varint,10,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Globals) Reset() {
@@ -134,6 +136,13 @@ func (x *Globals) GetAuditEventCount() uint64 {
 	return 0
 }
 
+func (x *Globals) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
+}
+
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -199,8 +208,10 @@ type StudioRecord struct {
 	// While the studio is removed: the key that it had, and the answer to a repeated Leave with that key.
 	RemovedKeyFingerprint []byte   `protobuf:"bytes,6,opt,name=removed_key_fingerprint,json=removedKeyFingerprint,proto3" json:"removed_key_fingerprint,omitempty"`
 	StyleHolders          []string `protobuf:"bytes,7,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// See Command.base_revision. It also increases when the studio leaves.
+	AdministrationRevision uint64 `protobuf:"varint,8,opt,name=administration_revision,json=administrationRevision,proto3" json:"administration_revision,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
@@ -280,6 +291,13 @@ func (x *StudioRecord) GetStyleHolders() []string {
 		return x.StyleHolders
 	}
 	return nil
+}
+
+func (x *StudioRecord) GetAdministrationRevision() uint64 {
+	if x != nil {
+		return x.AdministrationRevision
+	}
+	return 0
 }
 
 type MixRecord struct {
@@ -480,7 +498,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xfb\x02\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xa8\x03\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -490,11 +508,13 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\tlast_tick\x18\x06 \x01(\v2\x18.sketchmix.state.v1.TickR\blastTick\x124\n" +
 	"\x05nodes\x18\a \x03(\v2\x1e.sketchmix.state.v1.NodeRecordR\x05nodes\x12\"\n" +
 	"\rnext_sweep_ms\x18\b \x01(\x04R\vnextSweepMs\x12*\n" +
-	"\x11audit_event_count\x18\t \x01(\x04R\x0fauditEventCount\"D\n" +
+	"\x11audit_event_count\x18\t \x01(\x04R\x0fauditEventCount\x12+\n" +
+	"\x11settings_revision\x18\n" +
+	" \x01(\x04R\x10settingsRevision\"D\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xd6\x02\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\x8f\x03\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -504,7 +524,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\rlast_heard_ms\x18\x04 \x01(\x04R\vlastHeardMs\x12(\n" +
 	"\x10last_progress_ms\x18\x05 \x01(\x04R\x0elastProgressMs\x126\n" +
 	"\x17removed_key_fingerprint\x18\x06 \x01(\fR\x15removedKeyFingerprint\x12#\n" +
-	"\rstyle_holders\x18\a \x03(\tR\fstyleHolders\"\xf9\x02\n" +
+	"\rstyle_holders\x18\a \x03(\tR\fstyleHolders\x127\n" +
+	"\x17administration_revision\x18\b \x01(\x04R\x16administrationRevision\"\xf9\x02\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
