@@ -117,9 +117,11 @@ type CertificateResponse struct {
 	// Client addresses of all nodes.
 	NodeAddresses []string `protobuf:"bytes,2,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
 	// The studio's replicated consent.
-	Sharing       *Sharing `protobuf:"bytes,3,opt,name=sharing,proto3" json:"sharing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sharing *Sharing `protobuf:"bytes,3,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	// The studios in that consent that were never invited, or were removed.
+	UnknownStudios []string `protobuf:"bytes,4,rep,name=unknown_studios,json=unknownStudios,proto3" json:"unknown_studios,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CertificateResponse) Reset() {
@@ -173,6 +175,13 @@ func (x *CertificateResponse) GetSharing() *Sharing {
 	return nil
 }
 
+func (x *CertificateResponse) GetUnknownStudios() []string {
+	if x != nil {
+		return x.UnknownStudios
+	}
+	return nil
+}
+
 var File_api_v1_identity_proto protoreflect.FileDescriptor
 
 const file_api_v1_identity_proto_rawDesc = "" +
@@ -182,11 +191,12 @@ const file_api_v1_identity_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\x19\n" +
-	"\x17RenewCertificateRequest\"\x83\x01\n" +
+	"\x17RenewCertificateRequest\"\xac\x01\n" +
 	"\x13CertificateResponse\x12\x14\n" +
 	"\x05chain\x18\x01 \x03(\fR\x05chain\x12%\n" +
 	"\x0enode_addresses\x18\x02 \x03(\tR\rnodeAddresses\x12/\n" +
-	"\asharing\x18\x03 \x01(\v2\x15.sketchmix.v1.SharingR\asharing2\xb9\x01\n" +
+	"\asharing\x18\x03 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +
+	"\x0funknown_studios\x18\x04 \x03(\tR\x0eunknownStudios2\xb9\x01\n" +
 	"\x0fIdentityService\x12H\n" +
 	"\x06Enroll\x12\x1b.sketchmix.v1.EnrollRequest\x1a!.sketchmix.v1.CertificateResponse\x12\\\n" +
 	"\x10RenewCertificate\x12%.sketchmix.v1.RenewCertificateRequest\x1a!.sketchmix.v1.CertificateResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"

@@ -91,6 +91,9 @@ func (c *Client) RemoveStudio(ctx context.Context, studio string) (*apiv1.LeaveR
 // UpdateSettings changes the nonzero fields of update and returns all settings.
 func (c *Client) UpdateSettings(ctx context.Context, update *apiv1.Settings) (*apiv1.Settings, error) {
 	request := &apiv1.UpdateSettingsRequest{Settings: update}
+	if proto.Size(update) == 0 {
+		return callAdmin(ctx, c, apiv1connect.AdminServiceClient.UpdateSettings, request)
+	}
 	return changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.UpdateSettings, request, "", &request.BaseRevision)
 }
 
@@ -159,7 +162,10 @@ func changeAtRevision[Request, Response any](
 			return nil, err
 		}
 		*baseRevision = current.GetRevision()
-		if response, err := callAdmin(ctx, c, method, request); apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+		response, err := callAdmin(ctx, c, method, request)
+		if refusal := apiv1.FindRefusal(err); err != nil && refusal == nil {
+			return nil, fmt.Errorf("the change may or may not have taken effect, so repeat it: %w", err)
+		} else if refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
 			return response, err
 		}
 	}

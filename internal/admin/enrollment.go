@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -32,12 +35,16 @@ type JoinRequest struct {
 	Sharing *apiv1.Sharing
 	// DataDirectory holds the studio's photos and sketches. If it is empty, the home's earlier value is kept.
 	DataDirectory string
+	// AcceptsNewAuthority lets the token have another authority than the home, whose state it keeps.
+	AcceptsNewAuthority bool
 	// Dial is nil for a direct connection.
 	Dial client.DialFunc
+	// ReportUnknownStudio, if set, is called for each studio in Sharing that was never invited or was removed.
+	ReportUnknownStudio func(studio string)
 }
 
 // Join redeems an invitation and stores the studio's identity in its home. The private key is generated there and
-// is never sent. Join can be repeated with the same token and home after any interruption, and after success.
+// is never sent. Join can be repeated with the same request after any interruption, and after success.
 func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	if request.Sharing == nil {
 		return nil, errors.New("sharing has no default: state with whom the studio shares its style")
@@ -46,45 +53,83 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	dataDirectory, err := resolveDataDirectory(request)
+	profile, previousKey, err := prepareProfile(request, token)
 	if err != nil {
 		return nil, err
 	}
-	key, err := token.PrepareKey(request.Home)
+	credentials, response, err := enrollKey(ctx, request, token)
 	if err != nil {
 		return nil, err
+	}
+	// After a repeated enrollment, the home's consent may be newer than the coordinator's.
+	if !bytes.Equal(previousKey, credentials.GetIdentity().PublicKey) {
+		profile.Sharing = response.GetSharing()
+	}
+	profile.Addresses = response.GetNodeAddresses()
+	if err := credentials.Save(request.Home, profile); err != nil {
+		return nil, err
+	}
+	if !proto.Equal(profile.Sharing, request.Sharing) {
+		return nil, fmt.Errorf("%s has already joined with this token, and still shares with %s: change that with `sketchmix studio share`",
+			token.Studio, DescribeSharing(profile.Sharing))
+	}
+	if request.ReportUnknownStudio != nil {
+		for _, studio := range response.GetUnknownStudios() {
+			request.ReportUnknownStudio(studio)
+		}
+	}
+	return credentials, nil
+}
+
+// prepareProfile returns the home's profile with the request's data directory, and the home's public key if it has one.
+// It refuses a home that belongs to another identity.
+func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile, publicKey []byte, err error) {
+	if existing, err := pki.OpenCredentials(request.Home); err == nil {
+		identity := existing.GetIdentity()
+		profile, publicKey = existing.GetProfile(), identity.PublicKey
+		switch {
+		case identity.Role != pki.RoleStudio || identity.Name != token.Studio:
+			return profile, nil, fmt.Errorf("home %q already belongs to %s %q: pass another --home", request.Home, identity.Role, identity.Name)
+		case token.HasAuthority(existing):
+		case request.AcceptsNewAuthority:
+			profile.ConsortiumID = existing.GetConsortiumID()
+		default:
+			return profile, nil, fmt.Errorf("the token has another authority than home %q: pass --new-authority if your administrator "+
+				"has replaced it, or another --home for another consortium", request.Home)
+		}
+	} else if !errors.Is(err, pki.ErrNoIdentity) {
+		return profile, nil, err
+	}
+	if request.DataDirectory != "" {
+		if info, err := os.Stat(request.DataDirectory); err != nil || !info.IsDir() {
+			return profile, nil, fmt.Errorf("data directory %q is not a readable directory: pass the directory that holds photos/ and sketches/", request.DataDirectory)
+		}
+		profile.DataDirectory, err = filepath.Abs(request.DataDirectory)
+	}
+	return profile, publicKey, err
+}
+
+// enrollKey returns credentials without a home.
+func enrollKey(ctx context.Context, request JoinRequest, token *pki.Token) (*pki.Credentials, *apiv1.CertificateResponse, error) {
+	key, err := token.PrepareKey(request.Home)
+	if err != nil {
+		return nil, nil, err
 	}
 	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	config, err := token.GetClientTLS()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	pool := &nodePool{httpClient: newHTTPClient(config, request.Dial), getAddresses: func() []string { return token.Addresses }}
 	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, &apiv1.EnrollRequest{PublicKey: publicKey, Sharing: request.Sharing})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	credentials, err := pki.NewCredentials(response.GetChain(), key)
-	if err != nil {
-		return nil, err
-	}
-	return credentials, credentials.Save(request.Home, pki.Profile{Addresses: response.GetNodeAddresses(), DataDirectory: dataDirectory, Sharing: response.GetSharing()})
-}
-
-func resolveDataDirectory(request JoinRequest) (string, error) {
-	if request.DataDirectory == "" {
-		if existing, err := pki.OpenCredentials(request.Home); err == nil {
-			return existing.GetProfile().DataDirectory, nil
-		}
-		return "", nil
-	}
-	if info, err := os.Stat(request.DataDirectory); err != nil || !info.IsDir() {
-		return "", fmt.Errorf("data directory %q is not a readable directory: pass the directory that holds photos/ and sketches/", request.DataDirectory)
-	}
-	return filepath.Abs(request.DataDirectory)
+	return credentials, response, err
 }
 
 // RenewStudioCertificate replaces a studio's certificate, also one that has expired. It fails with a refusal if the

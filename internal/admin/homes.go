@@ -8,13 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
-	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -50,45 +46,6 @@ func InitCluster(outputDirectory string, nodes []pki.Node) (isCreated bool, err 
 		return replica.Bootstrap(pki.GetStateDirectory(home), name, clusterID, convertToPeers(nodes))
 	})
 	return err == nil, err
-}
-
-// RestoreCluster creates the home outputDirectory/NAME of each node of a new cluster that has the state of a backup
-// and the authority of adminHome, and points adminHome at it. The new cluster fails every mix that was live.
-func RestoreCluster(adminHome, backupPath, outputDirectory string, nodes []pki.Node) error {
-	if err := validateInitialNodes(nodes); err != nil {
-		return err
-	}
-	credentials, err := pki.OpenRoleCredentials(adminHome, pki.RoleAdmin)
-	if err != nil {
-		return err
-	}
-	authority, err := pki.OpenAuthority(adminHome)
-	if err != nil {
-		return err
-	}
-	startEpoch, err := proto.Marshal(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: &statepb.StartEpoch{UnixMs: time.Now().UnixMilli()}}})
-	if err != nil {
-		return err
-	}
-	clusterID := rand.Text()
-	err = createHomes(outputDirectory, listNames(nodes), func(name, home string) error {
-		backup, err := os.Open(backupPath)
-		if err != nil {
-			return err
-		}
-		defer backup.Close()
-		if err := saveNodeHome(authority, home, name, nodes); err != nil {
-			return err
-		}
-		if err := replica.Restore(backup, pki.GetStateDirectory(home), name, clusterID, convertToPeers(nodes), startEpoch); err != nil {
-			return fmt.Errorf("restore %s: %w", backupPath, err)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return credentials.UpdateProfile(func(profile *pki.Profile) { profile.Nodes = sortNodes(nodes) })
 }
 
 // IssueMonitor writes credentials that may only read metrics and health into home, or renews those that it holds.

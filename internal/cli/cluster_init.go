@@ -31,12 +31,12 @@ Move each node's home to its machine. Running the command again changes nothing.
 		if err != nil {
 			return err
 		}
-		output, adminHome := command.OutOrStdout(), filepath.Join(homes.outputDirectory, admin.AdminHomeName)
+		output := command.OutOrStdout()
 		if !isCreated {
 			fmt.Fprintf(output, "%s already holds this cluster. Nothing was changed.\n", homes.outputDirectory)
 			return nil
 		}
-		fmt.Fprintf(output, "Created the administrator's home %s. Back it up: it holds the only copy of the authority's key.\n", adminHome)
+		homes.printAdminHome(output)
 		homes.printStartInstructions(output, nodes)
 		return nil
 	}
@@ -67,6 +67,11 @@ func (f *homeFlags) parseNodes() ([]pki.Node, error) {
 		nodes = append(nodes, node)
 	}
 	return nodes, nil
+}
+
+func (f *homeFlags) printAdminHome(output io.Writer) {
+	fmt.Fprintf(output, "Created the administrator's home %s. Back it up: it holds the only copy of the authority's key.\n",
+		filepath.Join(f.outputDirectory, admin.AdminHomeName))
 }
 
 func (f *homeFlags) printStartInstructions(output io.Writer, nodes []pki.Node) {

@@ -43,6 +43,14 @@ func (s testHome) requireSuccess(arguments ...string) string {
 	return output
 }
 
+// requireWarnings returns the standard error of a command that must succeed.
+func (s testHome) requireWarnings(arguments ...string) string {
+	s.t.Helper()
+	_, warnings, err := executeInHome(s.t.Context(), s.path, "", arguments...)
+	require.NoError(s.t, err)
+	return warnings
+}
+
 func (s testHome) requireFailure(expected string, arguments ...string) {
 	s.t.Helper()
 	_, err := s.executeCommand(s.t.Context(), arguments...)

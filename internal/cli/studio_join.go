@@ -1,30 +1,19 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
-
-// sharingNotice tells an owner what consent means, before the owner gives it.
-const sharingNotice = `Your photos, sketches and generators stay on your machines.
-
-When you share your style with other studios, their designers can request mixes that include you. In each such mix
-your studio sends a learned summary of how you draw. The consortium's coordinator and the requesting studio can read
-that summary. With it the requesting studio can draw new sketches in your style, also unmixed, and it can keep doing
-so after you stop sharing or leave. A mix includes you only if you share with every other studio in it.
-`
 
 func newStudioJoinCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -38,15 +27,22 @@ func newStudioJoinCommand() *cobra.Command {
 	dataDirectory := command.Flags().String("data", "", "`directory` that holds the studio's photos/ and sketches/")
 	shareWith := command.Flags().String("share-with", "", "who may use the studio's style: all, none, or a `list` of studio IDs (no default: the command asks)")
 	requiresApproval := command.Flags().Bool("require-approval", false, "take part in another studio's mix only after the owner approves it")
+	acceptsNewAuthority := command.Flags().Bool("new-authority", false, "keep this home's mixes although the administrator has replaced the consortium's authority")
 	timeout := command.Flags().Duration("timeout", time.Minute, "how long to keep trying the nodes")
 	addProxyFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		request := admin.JoinRequest{Token: strings.Join(arguments, ""), Home: getHome(command), DataDirectory: *dataDirectory}
+		request := admin.JoinRequest{Token: strings.Join(arguments, ""), Home: getHome(command), DataDirectory: *dataDirectory, AcceptsNewAuthority: *acceptsNewAuthority}
+		request.ReportUnknownStudio = func(studio string) {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: --share-with names %s, which is neither a member nor invited. %s\n", studio, unknownStudioAdvice)
+		}
 		_, err := pki.ParseToken(request.Token)
 		if err != nil && len(arguments) > 1 {
 			return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes", err, len(arguments))
 		} else if err != nil {
 			return err
+		}
+		if *acceptsNewAuthority && isAgentRunning(command.Context(), request.Home) {
+			return errors.New("stop the agent before you pass --new-authority: it trusts the old authority until it restarts")
 		}
 		if *dataDirectory != "" {
 			if err := dataset.CheckLayout(*dataDirectory); err != nil {
@@ -77,43 +73,10 @@ func newStudioJoinCommand() *cobra.Command {
 	return command
 }
 
-// requestSharing shows the notice and parses answer. If answer is empty, it reads one from standard input.
-func requestSharing(command *cobra.Command, answer string) (*apiv1.Sharing, error) {
-	fmt.Fprint(command.ErrOrStderr(), sharingNotice, "\n")
-	if answer == "" {
-		fmt.Fprint(command.ErrOrStderr(), "Share your style with (all, none, or studio IDs separated by commas): ")
-		lines := make(chan string, 1)
-		go func() {
-			line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
-			lines <- line
-		}()
-		select {
-		case answer = <-lines:
-		case <-command.Context().Done():
-			return nil, context.Cause(command.Context())
-		}
+func isAgentRunning(ctx context.Context, home string) bool {
+	agent, err := agentclient.Open(home)
+	if err == nil {
+		_, err = agentCall{ctx: ctx, agent: agent}.getStatus()
 	}
-	return parseSharing(answer)
-}
-
-// parseSharing parses "all", "none" or a list of studio IDs.
-func parseSharing(text string) (*apiv1.Sharing, error) {
-	studios := splitList(strings.ToLower(text))
-	slices.Sort(studios)
-	studios = slices.Compact(studios)
-	if len(studios) == 0 {
-		return nil, errors.New("sharing has no default: pass --share-with all, none or a list of studio IDs")
-	}
-	for _, studio := range studios {
-		if studio == "all" || studio == "none" {
-			if len(studios) > 1 {
-				return nil, fmt.Errorf("--share-with %q combines %q with other values: pass either it or a list of studio IDs", text, studio)
-			}
-			return &apiv1.Sharing{IsSharedWithAll: studio == "all"}, nil
-		}
-		if err := pki.ValidateName("--share-with: studio ID", studio); err != nil {
-			return nil, err
-		}
-	}
-	return &apiv1.Sharing{Studios: studios}, nil
+	return err == nil
 }

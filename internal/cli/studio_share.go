@@ -40,28 +40,28 @@ func newStudioShareCommand() *cobra.Command {
 		fmt.Fprintf(call.output, "Now sharing with %s.\n", admin.DescribeSharing(sharing))
 		if !response.Msg.GetIsConfirmed() {
 			fmt.Fprintln(call.output, "The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.")
-			return nil
 		}
-		warnOfUnknownStudios(call, slices.DeleteFunc(sharing.GetStudios(), func(studio string) bool { return studio == status.GetStudio() }))
+		partners := slices.DeleteFunc(sharing.GetStudios(), func(studio string) bool { return studio == status.GetStudio() })
+		// The change has taken effect, so a failure to check it is not an error.
+		if len(partners) > 0 && (!response.Msg.GetIsConfirmed() || warnOfUnknownStudios(call, partners) != nil) {
+			fmt.Fprintln(call.command.ErrOrStderr(), "Warning: the spelling of the studio IDs is not checked. Compare them with `sketchmix mix partners` later.")
+		}
 		return nil
 	})
 	command.Flags().BoolVar(&requiresApproval, "require-approval", false, "take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
 	return command
 }
 
-// warnOfUnknownStudios names the studios that are misspelled or have not joined yet. The change has taken effect, so a
-// failure to list the partners is not an error.
-func warnOfUnknownStudios(call agentCall, studios []string) {
-	if len(studios) == 0 {
-		return
-	}
+// warnOfUnknownStudios names the studios that are misspelled or have not joined yet.
+func warnOfUnknownStudios(call agentCall, studios []string) error {
 	response, err := call.agent.ListPartners(call.ctx, connect.NewRequest(&apiv1.ListPartnersRequest{}))
 	if err != nil {
-		return
+		return err
 	}
 	for _, studio := range studios {
 		if !slices.ContainsFunc(response.Msg.GetPartners(), func(partner *apiv1.Partner) bool { return partner.GetStudio() == studio }) {
-			fmt.Fprintf(call.output, "Warning: %s is not in the consortium. Check its spelling with `sketchmix mix partners`.\n", studio)
+			fmt.Fprintf(call.command.ErrOrStderr(), "Warning: %s has not joined the consortium. %s\n", studio, unknownStudioAdvice)
 		}
 	}
+	return nil
 }

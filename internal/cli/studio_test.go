@@ -49,7 +49,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	require.Regexp(t, `Total: \d+ bytes \([1-9]\d* in deltas`, member.requireSuccess("studio", "ledger"))
 	line, _, _ := strings.Cut(member.requireSuccess("studio", "ledger", "--json", "--since", "1d"), "\n")
 	require.True(t, json.Valid([]byte(line)), line)
-	require.Regexp(t, `^Now sharing with .*\nWarning: studoi-c is not .*\n$`, member.requireSuccess("studio", "share", "studio-a,studio-b,studoi-c"))
+	require.Regexp(t, `^Warning: studoi-c has not joined .*\n$`, member.requireWarnings("studio", "share", "studio-a,studio-b,studoi-c"))
 	require.Contains(t, member.requireSuccess("studio", "share", "none"), "Now sharing with")
 
 	token := strings.TrimSpace(requester.requireSuccess("studio", "account", "add", "maria"))
@@ -96,6 +96,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	replacement.startAgent("--data", data)
 	replacement.requireSuccess("draw", "spring coats", photo, "--output", filepath.Join(directory, "restored"), "--token", token)
 	require.Equal(t, blend, readTestFile(t, directory, "restored", "000256.png"))
+	require.Contains(t, replacement.requireWarnings("studio", "share", "studoi-b"), "the spelling of the studio IDs is not checked")
 }
 
 func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {

@@ -196,7 +196,7 @@ func TestTokenSurvivesMailAndDetectsDamage(t *testing.T) {
 	require.ErrorContains(t, err, "truncated or mistyped")
 }
 
-func TestPrepareKeyIsStablePerTokenAndProtectsOtherHomes(t *testing.T) {
+func TestPrepareKeyIsStablePerToken(t *testing.T) {
 	f, home := newFixture(t), t.TempDir()
 	token := f.admin.NewToken("studio-07", nil)
 	first, err := token.PrepareKey(home)
@@ -207,10 +207,6 @@ func TestPrepareKeyIsStablePerTokenAndProtectsOtherHomes(t *testing.T) {
 	next, err := f.admin.NewToken("studio-07", nil).PrepareKey(home)
 	require.NoError(t, err)
 	require.NotEqual(t, first.Public(), next.Public())
-
-	require.NoError(t, f.admin.Save(home, Profile{}))
-	_, err = token.PrepareKey(home)
-	require.ErrorContains(t, err, "already belongs to admin")
 }
 
 func FuzzParseToken(f *testing.F) {

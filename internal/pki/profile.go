@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 
@@ -29,6 +30,8 @@ type Profile struct {
 	Addresses []string `json:"addresses,omitempty"`
 	// DataDirectory is the absolute path of the studio's photos and sketches. It may be empty.
 	DataDirectory string `json:"data_directory,omitempty"`
+	// ConsortiumID is empty unless the consortium has replaced its authority. See GetConsortiumID.
+	ConsortiumID string `json:"consortium_id,omitempty"`
 	// Sharing is the owner's consent.
 	Sharing *apiv1.Sharing `json:"sharing,omitempty"`
 }
@@ -54,6 +57,12 @@ func (c *Credentials) UpdateProfile(update func(*Profile)) error {
 	}
 	c.profile = profile
 	return nil
+}
+
+// GetConsortiumID identifies the consortium to which a studio's state belongs: it is the ID of the first authority
+// that the studio joined.
+func (c *Credentials) GetConsortiumID() string {
+	return cmp.Or(c.GetProfile().ConsortiumID, c.GetAuthorityID())
 }
 
 // GetAddresses returns the last known client addresses of the nodes.

@@ -98,18 +98,14 @@ func (t *Token) GetClientTLS() (*tls.Config, error) {
 	return config, nil
 }
 
+// HasAuthority reports whether the token and credentials belong to the same authority.
+func (t *Token) HasAuthority(credentials *Credentials) bool {
+	return bytes.Equal(hashAuthority(credentials.authority), t.authorityHash)
+}
+
 // PrepareKey returns the private key that the studio enrolls with this token. The key is stored in home before it
-// is returned, so that an interrupted enrollment can be repeated; every other token gets a new key. A home that
-// belongs to another identity is refused.
+// is returned, so that an interrupted enrollment can be repeated; every other token gets a new key.
 func (t *Token) PrepareKey(home string) (crypto.Signer, error) {
-	if existing, err := OpenCredentials(home); err == nil {
-		identity := existing.GetIdentity()
-		if identity.Role != RoleStudio || identity.Name != t.Studio || !bytes.Equal(hashAuthority(existing.authority), t.authorityHash) {
-			return nil, fmt.Errorf("home %q already belongs to %s %q of authority %s: pass another --home", home, identity.Role, identity.Name, existing.GetAuthorityID())
-		}
-	} else if !errors.Is(err, ErrNoIdentity) {
-		return nil, err
-	}
 	path := filepath.Join(GetIdentityDirectory(home), fmt.Sprintf("enrollment-%x.pem", t.GetFingerprint()[:8]))
 	keyPair, err := readKeyPair(path)
 	if errors.Is(err, fs.ErrNotExist) {

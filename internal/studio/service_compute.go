@@ -47,7 +47,7 @@ func (s *agentService) EnableModel(ctx context.Context, request *connect.Request
 		return nil, err
 	}
 	// The initial weights can take minutes to download, so only the check of the connection has a timeout.
-	if _, err := callCoordinator(ctx, s.client.ListPartners); err != nil {
+	if _, err := callCoordinator(ctx, readTimeoutAdvice, s.client.ListPartners); err != nil {
 		return nil, err
 	}
 	definition, err := s.client.GetModel(ctx, name)

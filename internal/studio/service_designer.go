@@ -31,7 +31,14 @@ func buildResponse[T any](message *T, err error) (*connect.Response[T], error) {
 	return connect.NewResponse(message), nil
 }
 
-func callCoordinator[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
+// The texts that follow "the coordinator did not answer".
+const (
+	readTimeoutAdvice   = "; check `sketchmix studio status` and repeat the request"
+	changeTimeoutAdvice = ", so the request may or may not have taken effect; check `sketchmix studio status` and repeat it"
+	vetoTimeoutAdvice   = "; the agent already enforces the veto, and sends it when it reconnects"
+)
+
+func callCoordinator[T any](ctx context.Context, timeoutAdvice string, call func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
 	result, err := call(ctx)
@@ -40,15 +47,14 @@ func callCoordinator[T any](ctx context.Context, call func(context.Context) (T, 
 		return result, connect.NewError(connect.CodeFailedPrecondition, errors.New(err.Error()))
 	}
 	if err != nil && apiv1.FindRefusal(err) == nil {
-		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf(
-			"the coordinator did not answer, so the request may or may not have taken effect; check `sketchmix studio status` and repeat it: %w", err))
+		err = connect.NewError(connect.CodeUnavailable, fmt.Errorf("the coordinator did not answer%s: %w", timeoutAdvice, err))
 	}
 	return result, err
 }
 
 // changeMix makes a coordinator call that returns a mix, and returns the view of that state.
-func (a *Agent) changeMix(ctx context.Context, call func(context.Context) (*apiv1.Mix, error)) (*apiv1.LocalMix, error) {
-	mix, err := callCoordinator(ctx, call)
+func (a *Agent) changeMix(ctx context.Context, timeoutAdvice string, call func(context.Context) (*apiv1.Mix, error)) (*apiv1.LocalMix, error) {
+	mix, err := callCoordinator(ctx, timeoutAdvice, call)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +110,7 @@ func (s *agentService) CreateMix(ctx context.Context, request *connect.Request[a
 	if err != nil {
 		return nil, err
 	}
-	view, err := s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.CreateMix(ctx, mixRequest) })
+	view, err := s.changeMix(ctx, changeTimeoutAdvice, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.CreateMix(ctx, mixRequest) })
 	if name := request.Msg.GetName(); err == nil && view.GetName() == "" && name != "" {
 		view.Name, err = name, s.storeName(view.GetMix().GetSpec().GetNumber(), name)
 	}
@@ -132,7 +138,7 @@ func (s *agentService) CancelMix(ctx context.Context, request *connect.Request[a
 	if err != nil {
 		return nil, err
 	}
-	return buildResponse(s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.CancelMix(ctx, number) }))
+	return buildResponse(s.changeMix(ctx, changeTimeoutAdvice, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.CancelMix(ctx, number) }))
 }
 
 func (s *agentService) FinishMix(ctx context.Context, request *connect.Request[apiv1.FinishMixRequest]) (*localMixResponse, error) {
@@ -145,7 +151,7 @@ func (s *agentService) FinishMix(ctx context.Context, request *connect.Request[a
 		return nil, apiv1.NewInvalidRequest("--without is %q, expected one or more members other than the requester %s", studios, s.studio)
 	}
 	drop := &apiv1.DropMembersRequest{Mix: number, Studios: studios, Reason: "the requester chose to finish without it"}
-	return buildResponse(s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) }))
+	return buildResponse(s.changeMix(ctx, changeTimeoutAdvice, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) }))
 }
 
 func (s *agentService) RenameMix(ctx context.Context, request *connect.Request[apiv1.RenameMixRequest]) (*localMixResponse, error) {
@@ -224,5 +230,5 @@ func (s *agentService) ExportGenerator(ctx context.Context, request *connect.Req
 }
 
 func (s *agentService) ListPartners(ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest]) (*connect.Response[apiv1.ListPartnersResponse], error) {
-	return buildResponse(callCoordinator(ctx, s.client.ListPartners))
+	return buildResponse(callCoordinator(ctx, readTimeoutAdvice, s.client.ListPartners))
 }

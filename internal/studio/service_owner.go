@@ -66,7 +66,7 @@ func (s *agentService) ApproveMix(ctx context.Context, request *connect.Request[
 	if err != nil {
 		return nil, err
 	}
-	return buildResponse(s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.ApproveMix(ctx, number) }))
+	return buildResponse(s.changeMix(ctx, changeTimeoutAdvice, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.ApproveMix(ctx, number) }))
 }
 
 // VetoMix records the veto first, so that uploads stop at once and the veto reaches a coordinator that is unreachable now.
@@ -88,7 +88,7 @@ func (s *agentService) VetoMix(ctx context.Context, request *connect.Request[api
 	}
 	s.mutex.Unlock()
 	drop := &apiv1.DropMembersRequest{Mix: number, Studios: []string{s.studio}, Reason: string(reasonVetoed)}
-	return buildResponse(s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) }))
+	return buildResponse(s.changeMix(ctx, vetoTimeoutAdvice, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) }))
 }
 
 // Leave withdraws the consent first, so that nothing is uploaded for another studio even if the call fails.
@@ -96,7 +96,7 @@ func (s *agentService) Leave(ctx context.Context, _ *connect.Request[apiv1.Leave
 	if err := s.changeConsent(&apiv1.Sharing{}); err != nil {
 		return nil, err
 	}
-	holders, err := callCoordinator(ctx, s.client.Leave)
+	holders, err := callCoordinator(ctx, changeTimeoutAdvice, s.client.Leave)
 	if err != nil {
 		sendTrigger(s.historyTrigger)
 		return nil, err

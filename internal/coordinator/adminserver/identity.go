@@ -49,8 +49,14 @@ func (s *Server) RenewCertificate(ctx context.Context, _ *connect.Request[apiv1.
 // certifyStudio issues a certificate if publicKey is the studio's registered key.
 func (s *Server) certifyStudio(ctx context.Context, studioID string, publicKey []byte) (*apiv1.CertificateResponse, error) {
 	var studio *apiv1.Studio
+	var unknownStudios []string
 	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
 		studio = machine.GetStudio(studioID)
+		for _, partnerID := range studio.GetSharing().GetStudios() {
+			if partner := machine.GetStudio(partnerID); partner == nil || partner.GetIsRemoved() {
+				unknownStudios = append(unknownStudios, partnerID)
+			}
+		}
 		return nil
 	})
 	if err != nil {
@@ -65,5 +71,5 @@ func (s *Server) certifyStudio(ctx context.Context, studioID string, publicKey [
 		return nil, err
 	}
 	s.config.Logger.Info("issued a studio certificate", "studio", studioID)
-	return &apiv1.CertificateResponse{Chain: chain, NodeAddresses: s.listClientAddresses(), Sharing: studio.GetSharing()}, nil
+	return &apiv1.CertificateResponse{Chain: chain, NodeAddresses: s.listClientAddresses(), Sharing: studio.GetSharing(), UnknownStudios: unknownStudios}, nil
 }

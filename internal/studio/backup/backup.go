@@ -86,9 +86,9 @@ func installIdentity(staging, home string) (bool, error) {
 	if errors.Is(err, pki.ErrNoIdentity) {
 		return true, atomicfile.Rename(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home))
 	}
-	if err == nil && (existing.GetIdentity().Name != archived.GetIdentity().Name || existing.GetAuthorityID() != archived.GetAuthorityID()) {
+	if err == nil && (existing.GetIdentity().Name != archived.GetIdentity().Name || existing.GetConsortiumID() != archived.GetConsortiumID()) {
 		err = fmt.Errorf("the backup is of %s in consortium %s, but %s belongs to %s in consortium %s; use another --home",
-			archived.GetIdentity().Name, archived.GetAuthorityID(), home, existing.GetIdentity().Name, existing.GetAuthorityID())
+			archived.GetIdentity().Name, archived.GetConsortiumID(), home, existing.GetIdentity().Name, existing.GetConsortiumID())
 	}
 	return false, err
 }

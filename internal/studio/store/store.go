@@ -64,7 +64,7 @@ func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirecto
 
 // FormatOwner returns the owner of the store of the studio that has credentials.
 func FormatOwner(credentials *pki.Credentials) string {
-	return fmt.Sprintf("%s in consortium %s", credentials.GetIdentity().Name, credentials.GetAuthorityID())
+	return fmt.Sprintf("%s in consortium %s", credentials.GetIdentity().Name, credentials.GetConsortiumID())
 }
 
 // Open opens or creates the store in directory, and locks it against other processes. owner identifies the studio and

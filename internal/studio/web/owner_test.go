@@ -155,7 +155,7 @@ func TestListenersRefuseAForeignOrigin(t *testing.T) {
 func storeEndedMixes(t *testing.T, home string, count int) {
 	credentials, err := pki.OpenCredentials(home)
 	require.NoError(t, err)
-	mixes, err := store.Open(vfs.Default, store.GetDirectory(home), "paris in consortium "+credentials.GetAuthorityID(), slog.New(slog.DiscardHandler))
+	mixes, err := store.Open(vfs.Default, store.GetDirectory(home), store.FormatOwner(credentials), slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	for number := 1; number <= count; number++ {
 		request := &apiv1.MixRequest{

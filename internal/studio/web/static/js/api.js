@@ -5,7 +5,7 @@ const TOKEN_KEY = "sketchmix-token";
 const REQUEST_TIMEOUT_MS = 45000;
 const UNREACHABLE_MESSAGE = "Your studio’s sketchmix agent is not answering. Check your network, or ask your studio’s owner whether it is running." +
   (location.protocol === "https:" ? "" : " After a restart, sign in with a new link.");
-const UNAVAILABLE_MESSAGE = "The consortium did not answer, so this may or may not have taken effect. Try again in a moment.";
+const READ_METHOD_PATTERN = /^(Get|List|Draw|Export)/;
 
 /** Receives the event "unauthenticated" when the agent refuses the stored token. */
 export const sessionEvents = new EventTarget();
@@ -24,8 +24,11 @@ class AgentError extends Error {
 }
 
 /** Turns the agent's message into a sentence, without its advice about commands. */
-function describeFailure({ code, message = code }) {
-  if (code === "unavailable") return UNAVAILABLE_MESSAGE;
+function describeFailure(method, { code, message = code }) {
+  if (code === "unavailable" && method === "VetoMix") return "The veto is in force in your studio. The consortium learns of it when the connection is back.";
+  if (code === "unavailable") {
+    return `The consortium did not answer${READ_METHOD_PATTERN.test(method) ? "" : ", so this may or may not have taken effect"}. Try again in a moment.`;
+  }
   const text = message.replace(/; [^;]*`sketchmix [^`]*`$/, "");
   return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
 }
@@ -45,7 +48,7 @@ export async function callAgent(method, request = {}, token = getToken()) {
   }
   if (response.ok) return body;
   if (body.code === "unauthenticated" && token === getToken()) sessionEvents.dispatchEvent(new Event("unauthenticated"));
-  throw new AgentError(body.code, describeFailure(body));
+  throw new AgentError(body.code, describeFailure(method, body));
 }
 
 export const isOwner = (account) => account.role === "ACCOUNT_ROLE_OWNER";

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// sharingNotice tells an owner what consent means, before the owner gives it.
+const sharingNotice = `Your photos, sketches and generators stay on your machines.
+
+When you share your style with other studios, their designers can request mixes that include you. In each such mix
+your studio sends a learned summary of how you draw. The consortium's coordinator and the requesting studio can read
+that summary. With it the requesting studio can draw new sketches in your style, also unmixed, and it can keep doing
+so after you stop sharing or leave. A mix includes you only if you share with every other studio in it.
+`
+
+// unknownStudioAdvice follows a warning. Such a name is not refused, because studios join in any order.
+const unknownStudioAdvice = "Whoever joins under that ID may use your style. If it is misspelled, see `sketchmix mix partners` and run `sketchmix studio share`."
+
+// requestSharing shows the notice and parses answer. If answer is empty, it reads one from standard input.
+func requestSharing(command *cobra.Command, answer string) (*apiv1.Sharing, error) {
+	fmt.Fprint(command.ErrOrStderr(), sharingNotice, "\n")
+	if answer == "" {
+		fmt.Fprint(command.ErrOrStderr(), "Share your style with (all, none, or studio IDs separated by commas): ")
+		lines := make(chan string, 1)
+		go func() {
+			line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
+			lines <- line
+		}()
+		select {
+		case answer = <-lines:
+		case <-command.Context().Done():
+			return nil, context.Cause(command.Context())
+		}
+	}
+	return parseSharing(answer)
+}
+
+// parseSharing parses "all", "none" or a list of studio IDs.
+func parseSharing(text string) (*apiv1.Sharing, error) {
+	studios := splitList(strings.ToLower(text))
+	slices.Sort(studios)
+	studios = slices.Compact(studios)
+	if len(studios) == 0 {
+		return nil, errors.New("sharing has no default: pass --share-with all, none or a list of studio IDs")
+	}
+	for _, studio := range studios {
+		if studio == "all" || studio == "none" {
+			if len(studios) > 1 {
+				return nil, fmt.Errorf("the list %q combines %q with other values: pass either it or a list of studio IDs", text, studio)
+			}
+			return &apiv1.Sharing{IsSharedWithAll: studio == "all"}, nil
+		}
+		if err := pki.ValidateName("studio ID", studio); err != nil {
+			return nil, err
+		}
+	}
+	return &apiv1.Sharing{Studios: studios}, nil
+}

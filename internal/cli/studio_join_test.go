@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+func TestJoinNamesOnlyTheStudiosThatAreNeitherMembersNorInvited(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	administrator, owner := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	cluster.EnrollStudio("member")
+	administrator.requireSuccess("admin", "invite", "invited")
+	token := administrator.requireSuccess("admin", "invite", "studio-a")
+	administrator.requireFailure("already belongs to admin", "studio", "join", token, "--share-with", "all")
+
+	warnings := owner.requireWarnings("studio", "join", token, "--share-with", "member,invited,memebr")
+	require.Contains(t, warnings, "Warning: --share-with names memebr, which is neither a member nor invited")
+	require.Equal(t, 1, strings.Count(warnings, "Warning"))
+	owner.requireFailure("still shares with invited,member,memebr", "studio", "join", token, "--share-with", "member")
+}
+
+func TestRepeatedJoinKeepsAWithdrawalThatTheCoordinatorLacks(t *testing.T) {
+	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}
+	owner.requireSuccess(join...)
+	credentials, err := pki.OpenCredentials(owner.path)
+	require.NoError(t, err)
+	require.NoError(t, credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = &apiv1.Sharing{} }))
+	owner.requireFailure("still shares with none", join...)
+	require.False(t, credentials.GetProfile().Sharing.GetIsSharedWithAll())
+}
+
+func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
+	cluster, backupPath := coordinatortest.StartCluster(t, 1, gan.GetModels()...), filepath.Join(t.TempDir(), "backup")
+	owners := []testHome{{t, cluster.EnrollStudio("studio-0").Home}, {t, cluster.EnrollStudio("studio-1").Home}}
+	startAgent := func(index int) func() {
+		return owners[index].startAgent("--drawn-data", fmt.Sprintf("1:%d:200", index))
+	}
+	stopFuncs := []func(){startAgent(0), startAgent(1)}
+	owners[0].requireSuccess("mix", "create", "--with", "studio-1", "--id", "before", "--wait")
+	administrator, stolen := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, filepath.Join(t.TempDir(), "stolen")}
+	oldStudio, oldToken := cluster.EnrollStudio("studio-2"), administrator.requireSuccess("admin", "invite", "studio-3")
+	administrator.requireSuccess("cluster", "backup", backupPath)
+	cluster.StopNode("node-1")
+	require.NoError(t, os.Rename(administrator.path, stolen.path))
+
+	_, peerPort, err := net.SplitHostPort(cluster.Nodes[0].PeerAddress)
+	require.NoError(t, err)
+	testHome{t, t.TempDir()}.requireSuccess("cluster", "restore", backupPath, "--new-authority", "--output", cluster.Directory,
+		"--node", "restored="+cluster.Nodes[0].ClientAddress+":"+peerPort)
+	cluster.StartNode("restored")
+	require.Regexp(t, `(?s)studio-0 +revoked.*studio-2 +revoked.*1 complete`, administrator.requireSuccess("cluster", "status", "--wait", "2m"))
+
+	// A client that trusts the new authority is still refused with an old key.
+	current, err := pki.OpenCredentials(administrator.path)
+	require.NoError(t, err)
+	for _, home := range []string{stolen.path, cluster.GetHome("node-1"), oldStudio.Home} {
+		old, err := pki.OpenCredentials(home)
+		require.NoError(t, err)
+		config := old.GetClientTLS()
+		config.RootCAs = current.GetClientTLS().RootCAs
+		_, err = requestHealth(t, cluster.Nodes[0].ClientAddress, config)
+		require.Error(t, err, home)
+	}
+	statusCode, err := requestHealth(t, cluster.Nodes[0].ClientAddress, current.GetClientTLS())
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, statusCode)
+	testHome{t, t.TempDir()}.requireFailure("belongs to authority", "studio", "join", oldToken, "--share-with", "all")
+	require.Regexp(t, `restore,,\n(.*revoke,studio-\d,\n){4}$`, administrator.requireSuccess("admin", "audit", "--events", "--format", "csv"))
+
+	for i, owner := range owners {
+		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", fmt.Sprintf("studio-%d", i)), "--share-with", "all"}
+		owner.requireFailure("pass --new-authority", join...)
+		owner.requireFailure("stop the agent", append(join, "--new-authority")...)
+		stopFuncs[i]()
+		owner.requireSuccess(append(join, "--new-authority")...)
+		startAgent(i)
+	}
+	owners[0].requireSuccess("mix", "export", "before", filepath.Join(t.TempDir(), "before.safetensors"))
+	owners[0].requireSuccess("mix", "create", "--with", "studio-1", "--id", "after", "--wait")
+}
+
+func requestHealth(t *testing.T, address string, config *tls.Config) (statusCode int, err error) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+address+"/healthz", nil)
+	require.NoError(t, err)
+	response, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
+}

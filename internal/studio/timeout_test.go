@@ -1,0 +1,35 @@
+package studio
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func callWithShortTimeout[Request, Response any](t *testing.T, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) string {
+	owner := &apiv1.Account{Name: "owner", Role: apiv1.AccountRole_ACCOUNT_ROLE_OWNER}
+	ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), accountKey{}, owner), 10*time.Millisecond)
+	defer cancel()
+	_, err := method(ctx, connect.NewRequest(request))
+	require.ErrorContains(t, err, "the coordinator did not answer")
+	return err.Error()
+}
+
+func TestOnlyAChangeHasAnUnknownOutcomeWithoutTheCoordinator(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	blocker := studios[1].blockRounds(0)
+	startAgents(studios...)
+	mix := studios[0].createMix("coats", "b")
+	blocker.waitUntilReached(t)
+	cluster.StopNode("node-1")
+	service := &agentService{studios[1].agent}
+	require.NotContains(t, callWithShortTimeout(t, service.ListPartners, &apiv1.ListPartnersRequest{}), "taken effect")
+	require.NotContains(t, callWithShortTimeout(t, service.EnableModel, &apiv1.ModelSelector{Name: "external"}), "taken effect")
+	require.Contains(t, callWithShortTimeout(t, service.CreateMix, newCreateRequest("own", "a")), "may or may not have taken effect")
+	require.Contains(t, callWithShortTimeout(t, service.VetoMix, getNumberSelector(mix)), "already enforces the veto")
+}
