@@ -6,3 +6,17 @@ plugins:
   - local: protoc-gen-connect-go
     out: .
     opt: paths=source_relative
+  # Methods without reflection, for the messages that every upload passes through.
+  - local: protoc-gen-go-vtproto
+    out: .
+    opt: paths=source_relative,features=size+marshal+unmarshal_unsafe+clone
+    strategy: all
+    types:
+      - sketchmix.v1.SessionRequest
+      - sketchmix.v1.SessionResponse
+      - sketchmix.v1.UploadDeltaRequest
+      - sketchmix.v1.GetVersionsResponse
+      - sketchmix.state.v1.Command
+      - sketchmix.state.v1.MixRecord
+      - sketchmix.state.v1.StudioRecord
+      - sketchmix.state.v1.Globals
