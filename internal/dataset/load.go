@@ -25,20 +25,6 @@ type Contents struct {
 	DecodedFileCount int
 }
 
-// Load reads the pairs below directory/photos and directory/sketches at size×size pixels, in the order of their
-// names. An unusable file is a Problem and not an error. Load is Scan followed by Listing.Load without a cache.
-func Load(ctx context.Context, directory string, size int) (*Pairs, []Problem, error) {
-	listing, err := Scan(ctx, directory)
-	if err != nil {
-		return nil, nil, err
-	}
-	contents, err := listing.Load(ctx, size, "")
-	if err != nil {
-		return nil, nil, err
-	}
-	return contents.Pairs, contents.Problems, nil
-}
-
 // slot is the destination of one file's pixels.
 type slot struct {
 	file        imageFile
@@ -51,9 +37,9 @@ func (s *slot) isFilled() bool { return s.aspectRatio != 0 }
 
 var converters = [sideCount]func(*reducedImage) ([]uint8, error){convertToPhoto, convertToSketch}
 
-// Load decodes the listed pairs in parallel. If cacheDirectory is not empty, it keeps the decoded images there and
-// decodes only new and changed files. Each data set needs its own cacheDirectory. A lost, corrupt or unwritable
-// cache costs only time.
+// Load decodes the listed pairs in parallel, at size×size pixels and in the order of their names. An unusable file is a
+// Problem and not an error. If cacheDirectory is not empty, it keeps the decoded images there and decodes only new and
+// changed files. Each data set needs its own cacheDirectory. A lost, corrupt or unwritable cache costs only time.
 func (l *Listing) Load(ctx context.Context, size int, cacheDirectory string) (*Contents, error) {
 	if err := validateSize(size); err != nil {
 		return nil, err

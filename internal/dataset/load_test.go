@@ -72,10 +72,12 @@ func createRandomPairs(count int) *Pairs {
 func TestWrittenPairsLoadUnchanged(t *testing.T) {
 	directory, expected := t.TempDir(), createRandomPairs(20)
 	require.NoError(t, WritePairs(directory, expected))
-	actual, problems, err := Load(t.Context(), directory, 16)
+	listing, err := Scan(t.Context(), directory)
 	require.NoError(t, err)
-	require.Empty(t, problems)
-	require.Equal(t, expected, actual)
+	contents, err := listing.Load(t.Context(), 16, "")
+	require.NoError(t, err)
+	require.Empty(t, contents.Problems)
+	require.Equal(t, expected, contents.Pairs)
 }
 
 func TestCopiesOfOneSketchCountOnce(t *testing.T) {
@@ -140,7 +142,7 @@ func TestSymbolicLinksAreFollowedOnce(t *testing.T) {
 }
 
 func TestMissingSubdirectoryIsAnError(t *testing.T) {
-	_, _, err := Load(t.Context(), writeMarkedFiles(t, map[string]uint8{"photos/a.png": 0}), 4)
+	_, err := Scan(t.Context(), writeMarkedFiles(t, map[string]uint8{"photos/a.png": 0}))
 	require.ErrorContains(t, err, `no "sketches" subdirectory`)
 }
 

@@ -159,14 +159,14 @@ func (p *trunkPass) addBatch(sketch nn.Plane) {
 		layer.input[len(layer.input)/2].SetReduced(sketch)
 		spreadCenterPlane(layer.input, wideSpacing)
 		p.trunk.convolutions[index].Forward(layer.preactivation, layer.input)
-		layer.pool.Forward(layer.sums, nil, layer.preactivation, &layer.regions.sparse)
+		layer.pool.Forward(layer.sums, layer.preactivation, &layer.regions.sparse)
 		layer.addAreas(layer.regions, layer.preactivation[0].GetSize())
 	}
 }
 
 // runPoolBackward sets gradient from the gradients of the moments of one batch.
 func (l *layerPass) runPoolBackward() {
-	l.pool.Backward(l.gradient, nil, l.convertGradients(), l.preactivation, &l.regions.sparse)
+	l.pool.Backward(l.gradient, l.convertGradients(), l.preactivation, &l.regions.sparse)
 }
 
 // runBackwardToWeights adds to the gradients of the trunk's weights.

@@ -43,8 +43,8 @@ func NewMomentPool(channelCount, regionCount, size int, slope float32) *MomentPo
 	}
 }
 
-// Forward adds to sums and, unless it is nil, sets output to the activation of input.
-func (p *MomentPool) Forward(sums []float32, output, input Tensor, regions *Regions) {
+// Forward adds to sums.
+func (p *MomentPool) Forward(sums []float32, input Tensor, regions *Regions) {
 	p.checkOperands(sums, input)
 	for first := 0; first < p.channelCount; first += kernel.LaneCount {
 		clear(p.moments)
@@ -60,21 +60,12 @@ func (p *MomentPool) Forward(sums []float32, output, input Tensor, regions *Regi
 			}
 		}
 	}
-	for channel, plane := range output {
-		kernel.Activate(plane.getPixels(), input[channel].getPixels(), Broadcast(1), Vector{}, p.slope, plane.getShape())
-	}
 }
 
-// Backward sets inputGradient from sumGradients and outputGradient, which may be nil or inputGradient itself.
-func (p *MomentPool) Backward(inputGradient, outputGradient Tensor, sumGradients []float32, input Tensor, regions *Regions) {
+// Backward sets inputGradient from sumGradients.
+func (p *MomentPool) Backward(inputGradient Tensor, sumGradients []float32, input Tensor, regions *Regions) {
 	p.checkOperands(sumGradients, input)
-	for channel, plane := range inputGradient {
-		if outputGradient == nil {
-			plane.Clear()
-		} else {
-			plane.Set(outputGradient[channel])
-		}
-	}
+	inputGradient.Clear()
 	for first := 0; first < p.channelCount; first += kernel.LaneCount {
 		clear(p.moments)
 		for lane := range min(kernel.LaneCount, p.channelCount-first) {

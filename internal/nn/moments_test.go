@@ -8,7 +8,7 @@ import (
 
 func TestMomentPoolSumsAndGradient(t *testing.T) {
 	const size, maskCount, slope = 8, 6, -0.5
-	for index, shape := range [][2]int{{16, 6}, {16, 2}, {5, 6}, {19, 3}} {
+	for _, shape := range [][2]int{{16, 6}, {16, 2}, {5, 6}, {19, 3}} {
 		channelCount, regionCount := shape[0], shape[1]
 		random, pool := createRandom(), NewMomentPool(channelCount, regionCount, size, slope)
 		input, gradient, masks := createRandomTensor(random, channelCount, size), createRandomTensor(random, channelCount, size), createRandomTensor(random, maskCount, size)
@@ -19,12 +19,7 @@ func TestMomentPoolSumsAndGradient(t *testing.T) {
 		regions.SetMasks(masks)
 		sums, sumGradients := make([]float32, 2*channelCount*regionCount), make([]float32, 2*channelCount*regionCount)
 		fillUniform(random, listValues(sumGradients), -1, 1)
-		var output, outputGradient Tensor
-		if index%2 == 0 {
-			output, outputGradient = NewTensor(channelCount, size), gradient
-		}
-		computeLoss := createLinearLoss(func() { clear(sums); pool.Forward(sums, output, input, &regions) },
-			append(listValues(sums), listTensorValues(output)...), append(listValues(sumGradients), listTensorValues(outputGradient)...))
+		computeLoss := createLinearLoss(func() { clear(sums); pool.Forward(sums, input, &regions) }, listValues(sums), listValues(sumGradients))
 		computeLoss()
 
 		expected := make([]float32, len(sums))
@@ -38,7 +33,7 @@ func TestMomentPoolSumsAndGradient(t *testing.T) {
 		}
 		require.InDeltaSlice(t, expected, sums, 1e-3)
 
-		pool.Backward(gradient, outputGradient, sumGradients, input, &regions)
+		pool.Backward(gradient, sumGradients, input, &regions)
 		requireGradient(t, "input", computeLoss, listTensorValues(input), listTensorValues(gradient))
 	}
 }

@@ -205,9 +205,11 @@ func TestWorkerFollowsTheDataSet(t *testing.T) {
 	desk.waitUntilOnline()
 	writePairs(dataset.MinPairCount + 1)
 	coordinatortest.WaitUntil(t, "the worker has the new pair", func() bool { return desk.pairs.Load().GetCount() == dataset.MinPairCount+1 })
-	expected, _, err := dataset.Load(studio.ctx, directory, 128)
+	listing, err := dataset.Scan(studio.ctx, directory)
 	require.NoError(t, err)
-	require.Equal(t, expected, desk.pairs.Load())
+	expected, err := listing.Load(studio.ctx, 128, "")
+	require.NoError(t, err)
+	require.Equal(t, expected.Pairs, desk.pairs.Load())
 }
 
 func TestWorkerOfAnotherReleaseIsRefused(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package worker lends a workstation's cores to its studio's agent. A worker writes no file: its token is its whole
+// Package worker adds a workstation's cores to its studio's agent. A worker writes no file: its token is its whole
 // identity, and it holds the data set only in memory.
 package worker
 
