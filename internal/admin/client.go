@@ -45,6 +45,14 @@ func NewClient(home string, dial client.DialFunc) (*Client, error) {
 // Close closes the client's idle connections.
 func (c *Client) Close() { c.pool.httpClient.CloseIdleConnections() }
 
+// ValidateStudioID checks the ID of a new studio.
+func ValidateStudioID(studio string) error {
+	if studio == "all" || studio == "none" {
+		return fmt.Errorf("studio ID %q is a keyword of --share-with: choose another ID", studio)
+	}
+	return pki.ValidateName("studio ID", studio)
+}
+
 // Invitation is the result of Invite.
 type Invitation struct {
 	Studio string `json:"studio"`
@@ -55,11 +63,8 @@ type Invitation struct {
 
 // Invite returns a single-use token that enrolls studio, or replaces the key of an enrolled studio.
 func (c *Client) Invite(ctx context.Context, studio string, lifetime time.Duration) (*Invitation, error) {
-	if err := pki.ValidateName("studio ID", studio); err != nil {
+	if err := ValidateStudioID(studio); err != nil {
 		return nil, err
-	}
-	if studio == "all" || studio == "none" {
-		return nil, fmt.Errorf("studio ID %q is a keyword of --share-with: choose another ID", studio)
 	}
 	if lifetime < time.Millisecond {
 		return nil, fmt.Errorf("the invitation's lifetime is %s, expected a positive duration", lifetime)

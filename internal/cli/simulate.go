@@ -34,6 +34,9 @@ func newSimulateCommand() *cobra.Command {
 			if config.Scenario, err = scenario.ReadFile(arguments[0]); err != nil {
 				return err
 			}
+			if ignored := config.Scenario.IgnoredFields; len(ignored) > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: ignored the scenario's unknown fields %q.\n", ignored)
+			}
 			if err := configureExecutors(&config, manifestPath, weightsPath, arguments[1:]); err != nil {
 				return err
 			}
@@ -65,7 +68,7 @@ func newSimulateCommand() *cobra.Command {
 	flags.DurationVar(&config.Timeout, "timeout", 3*time.Hour, "limit on the setup and the timed part together")
 	flags.BoolVar(&config.KeepsState, "keep-state", false, "keep the homes of all processes in OUTPUT/state-*")
 	flags.BoolVar(&isJSON, "json", false, "print the report instead of its summary")
-	_ = command.MarkFlagRequired("output") // cannot fail: the flag exists
+	markFlagsRequired(command, "output")
 	return command
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"image"
 	"image/png"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -40,11 +41,15 @@ type photo struct {
 	path, name string
 }
 
-// listPhotos decodes every photo, so that an unreadable one is refused before the simulation starts.
-func listPhotos(directory string) ([]photo, error) {
-	paths, _, err := dataset.ListImages(directory)
+// listPhotos decodes every photo, so that an unreadable one is refused before the simulation starts. It names the
+// files of other types on warnings.
+func listPhotos(directory string, warnings io.Writer) ([]photo, error) {
+	paths, problems, err := dataset.ListImages(directory)
 	if err != nil {
 		return nil, fmt.Errorf("--photos: %w", err)
+	}
+	for _, problem := range problems {
+		_, _ = fmt.Fprintf(warnings, "--photos: ignored %q: %s\n", problem.Path, problem.Reason)
 	}
 	if len(paths) == 0 {
 		return nil, fmt.Errorf("--photos %s holds no image file", directory)

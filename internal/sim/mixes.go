@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/sim/scenario"
 )
@@ -130,7 +131,7 @@ func (m *mixTracker) createAndWatch(ctx context.Context, modelName string) error
 }
 
 func isPermanentError(err error) bool {
-	if refusal := apiv1.FindRefusal(err); refusal != nil {
+	if refusal := rpc.DecodeRefusal(err); refusal != nil {
 		return refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED
 	}
 	return connect.CodeOf(err) == connect.CodeInvalidArgument

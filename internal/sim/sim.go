@@ -117,7 +117,7 @@ func (s *Simulation) prepareFiles() (err error) {
 		}
 	}
 	if config.PhotosDirectory != "" {
-		if s.photos, err = listPhotos(config.PhotosDirectory); err != nil {
+		if s.photos, err = listPhotos(config.PhotosDirectory, config.Progress); err != nil {
 			return err
 		}
 	}

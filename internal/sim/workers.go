@@ -32,10 +32,10 @@ func (s *Simulation) killWorkers(ctx context.Context) {
 	}
 	report := &s.report.Workers
 	report.ProcessCount = len(workers)
-	victimCount := int(math.Round(s.config.KilledWorkerFraction * float64(len(workers))))
+	killCount := int(math.Round(s.config.KilledWorkerFraction * float64(len(workers))))
 	plannedRoundCount := float64(len(s.mixes)) * float64(admin.CountRounds(s.Consortium.Manifest))
-	for _, index := range rand.New(rand.NewPCG(uint64(s.config.Scenario.Seed), 0)).Perm(len(workers))[:victimCount] {
-		dueRoundCount := int(lastKillProgress * plannedRoundCount * float64(report.KilledCount+1) / float64(victimCount))
+	for _, index := range rand.New(rand.NewPCG(uint64(s.config.Scenario.Seed), 0)).Perm(len(workers))[:killCount] {
+		dueRoundCount := int(lastKillProgress * plannedRoundCount * float64(report.KilledCount+1) / float64(killCount))
 		for committedCount, _ := s.countRounds(); committedCount < dueRoundCount; committedCount, _ = s.countRounds() {
 			if clock.SleepUntil(ctx, time.Now().Add(roundPollInterval)) != nil {
 				return

@@ -18,7 +18,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/sim/process"
 	"github.com/sketchmix/sketchmix/internal/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/sim/shaper"
@@ -191,7 +190,7 @@ func (c *Consortium) selectDefaultModel(ctx context.Context, enabledModels []str
 	return fmt.Errorf("the cluster lacks the first of the agents' models %q", enabledModels)
 }
 
-// assignStudioNames returns the ID under which each studio enrolls: its scenario ID if a certificate can hold that,
+// assignStudioNames returns the ID under which each studio enrolls: its scenario ID if that is a valid studio ID,
 // and otherwise an unused one.
 func assignStudioNames(studios []scenario.Studio) []string {
 	isUsed := map[string]bool{}
@@ -201,7 +200,7 @@ func assignStudioNames(studios []scenario.Studio) []string {
 	names := make([]string, len(studios))
 	for i, studio := range studios {
 		names[i] = studio.ID
-		if pki.ValidateName("id", studio.ID) == nil {
+		if admin.ValidateStudioID(studio.ID) == nil {
 			continue
 		}
 		for number := i + 1; isUsed[names[i]]; number++ {

@@ -13,8 +13,8 @@ import (
 )
 
 func TestStudioNamesAreValidAndDistinct(t *testing.T) {
-	studios := []scenario.Studio{{ID: "Atelier É"}, {ID: "studio_b"}, {ID: "studio-01"}, {ID: "paris"}}
-	require.Equal(t, []string{"studio-02", "studio-03", "studio-01", "paris"}, assignStudioNames(studios))
+	studios := []scenario.Studio{{ID: "Atelier É"}, {ID: "studio_b"}, {ID: "studio-01"}, {ID: "paris"}, {ID: "all"}}
+	require.Equal(t, []string{"studio-02", "studio-03", "studio-01", "paris", "studio-05"}, assignStudioNames(studios))
 }
 
 func TestSecondCopyReflectsChangesSinceTheDraft(t *testing.T) {

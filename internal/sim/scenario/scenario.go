@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,8 @@ type Scenario struct {
 	Studios          []Studio `json:"studios"`
 	Mixes            []Mix    `json:"mixes"`
 	Faults           []Fault  `json:"faults"`
+	// IgnoredFields names the unknown fields of the file's studios, mixes and faults, such as "faults[].duration".
+	IgnoredFields []string `json:"-"`
 }
 
 // Studio describes one studio's data, compute and link. A rate of 0 is unlimited.
@@ -139,7 +142,27 @@ func ReadFile(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
+	scenario.IgnoredFields = slices.Concat(listUnknownFields[Studio](fields, "studios"), listUnknownFields[Mix](fields, "mixes"), listUnknownFields[Fault](fields, "faults"))
 	return scenario, nil
+}
+
+// listUnknownFields returns the keys that Item lacks among the objects of the array fields[arrayName].
+func listUnknownFields[Item any](fields map[string]json.RawMessage, arrayName string) []string {
+	var items []map[string]json.RawMessage
+	_ = json.Unmarshal(fields[arrayName], &items) // An absent array has no items, and parseScenario refuses another type.
+	isKnown, unknown := map[string]bool{}, map[string]bool{}
+	for field := range reflect.TypeFor[Item]().Fields() {
+		key, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		isKnown[key] = true
+	}
+	for _, item := range items {
+		for key := range item {
+			if !isKnown[strings.ToLower(key)] {
+				unknown[arrayName+"[]."+key] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(unknown))
 }
 
 func readFields(path string) (map[string]json.RawMessage, error) {

@@ -27,6 +27,15 @@ func TestReadFileAppliesDefaultsAndIgnoresUnknownFields(t *testing.T) {
 	require.Nil(t, scenario.Faults[0].DurationSeconds)
 }
 
+func TestReadFileNamesMisspelledFields(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "scenario.json")
+	misspelled := strings.NewReplacer(`"compute_slots"`, `"uplink_kpbs"`, `"action"`, `"duration": 5, "action"`).Replace(validScenario)
+	require.NoError(t, os.WriteFile(path, []byte(misspelled), 0o600))
+	scenario, err := ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, []string{"studios[].uplink_kpbs", "faults[].duration"}, scenario.IgnoredFields)
+}
+
 func TestScenarioTakesAbsentFieldsFromTheOneItExtends(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
