@@ -58,6 +58,8 @@ func openAgent(command *cobra.Command) (apiv1connect.AgentServiceClient, error) 
 		return nil, errors.New("--agent needs --token; the studio's owner creates one with `sketchmix studio account add`")
 	case url != "" && !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://"):
 		return nil, fmt.Errorf("--agent is %q, expected a URL such as http://127.0.0.1:7460", url)
+	case isRemoteCleartext(url):
+		return nil, fmt.Errorf("--agent is %q, which would send the token unencrypted to another machine; use https:// and the agent's --lan-listen address", url)
 	case url == "":
 		url, _, err := agentclient.ReadAddress(getHome(command))
 		return agentclient.New(url, token), err
@@ -66,6 +68,12 @@ func openAgent(command *cobra.Command) (apiv1connect.AgentServiceClient, error) 
 		return agentclient.NewPinned(url, token, fingerprint)
 	}
 	return agentclient.New(url, token), nil
+}
+
+func isRemoteCleartext(url string) bool {
+	address, isCleartext := strings.CutPrefix(url, "http://")
+	address, _, _ = strings.Cut(address, "/")
+	return isCleartext && !agentclient.IsLoopbackHost(address)
 }
 
 // describeAgentError removes the status code from an agent's message.

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -75,14 +77,30 @@ func applyConfigFile(command *cobra.Command) error {
 	} else if err != nil {
 		return fmt.Errorf("configuration file: %w", err)
 	}
-	var settings map[string]yaml.Node
-	if err = yaml.Unmarshal(encoded, &settings); err == nil {
+	settings, err := decodeConfig(encoded)
+	if err == nil {
 		err = applyConfig(command, settings)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// decodeConfig refuses a second document, which yaml.Unmarshal would ignore.
+func decodeConfig(encoded []byte) (settings map[string]yaml.Node, err error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(encoded))
+	var further map[string]yaml.Node
+	for err = decoder.Decode(&settings); err == nil && len(further) == 0; {
+		err = decoder.Decode(&further)
+	}
+	switch {
+	case len(further) > 0:
+		return nil, errors.New(`the file has several documents: remove the line "---" between them`)
+	case errors.Is(err, io.EOF):
+		return settings, nil
+	}
+	return nil, err
 }
 
 func applyConfig(command *cobra.Command, settings map[string]yaml.Node) error {
@@ -94,7 +112,7 @@ func applyConfig(command *cobra.Command, settings map[string]yaml.Node) error {
 			continue
 		}
 		target, rest, err := root.Find(strings.Fields(key))
-		if err != nil || len(rest) > 0 || target.HasSubCommands() {
+		if err != nil || len(rest) > 0 || target == root || target.HasSubCommands() && !hasOwnFlags(target) {
 			return fmt.Errorf("line %d: key %q is neither a global flag nor a whole command such as \"studio run\"", node.Line, key)
 		}
 		if target == command {
@@ -110,6 +128,12 @@ func applyConfig(command *cobra.Command, settings map[string]yaml.Node) error {
 		}
 	}
 	return nil
+}
+
+// hasOwnFlags distinguishes `studio worker` from a command that only holds subcommands.
+func hasOwnFlags(command *cobra.Command) (isFound bool) {
+	command.LocalFlags().VisitAll(func(flag *pflag.Flag) { isFound = isFound || flag.Name != "help" })
+	return isFound
 }
 
 func setFlagFromNode(command *cobra.Command, name string, node yaml.Node) error {

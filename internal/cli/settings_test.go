@@ -33,13 +33,23 @@ func TestFlagsOverrideTheEnvironmentWhichOverridesTheFile(t *testing.T) {
 	require.NoError(t, command.ValidateRequiredFlags())
 }
 
+func TestFileConfiguresACommandThatHasSubcommands(t *testing.T) {
+	const config = "---\nstudio worker:\n  slots: 3\n---\n"
+	command, err := parseSettings(t, config, "studio", "worker")
+	require.NoError(t, err)
+	require.Equal(t, "3", command.Flag("slots").Value.String())
+	_, err = parseSettings(t, config, "studio", "worker", "list")
+	require.NoError(t, err)
+}
+
 func TestInvalidSettingsNameTheirSource(t *testing.T) {
 	for config, expected := range map[string]string{
-		"verbosity: debug":                 `line 1: key "verbosity"`,
-		"cluster:\n  status: {}":           `key "cluster" is neither`,
-		"cluster status:\n  wiat: 1s":      "line 2: `sketchmix cluster status` has no flag --wiat",
-		"cluster status:\n  wait: forever": `line 2: invalid argument "forever"`,
-		"log-format: xml":                  `--log-format is "xml"`,
+		"verbosity: debug":                       `line 1: key "verbosity"`,
+		"cluster:\n  status: {}":                 `key "cluster" is neither`,
+		"cluster status:\n  wiat: 1s":            "line 2: `sketchmix cluster status` has no flag --wiat",
+		"cluster status:\n  wait: forever":       `line 2: invalid argument "forever"`,
+		"log-level: warn\n---\nlog-format: json": "several documents",
+		"log-format: xml":                        `--log-format is "xml"`,
 	} {
 		_, err := parseSettings(t, config, "cluster", "status")
 		require.ErrorContains(t, err, expected)

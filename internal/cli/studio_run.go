@@ -35,7 +35,7 @@ func newStudioRunCommand() *cobra.Command {
 	flags.IntVar(&options.maxCoreCount, "max-cores", 0, "cap on the cores of all work, including image decoding and drawing (default: no cap)")
 	flags.IntVar(&config.MaxUplinkKbps, "max-uplink-kbps", 0, "cap on the uplink, in 1,000 bit/s (default: no cap)")
 	addProxyFlag(command)
-	flags.StringVar(&config.ListenAddress, "listen", "", "loopback `address` of the local API and the designer's page (default: 127.0.0.1 and the previous port, or a free one)")
+	flags.StringVar(&config.ListenAddress, "listen", "", "loopback `address` of the local API and the designer's page (default: 127.0.0.1 and a free port)")
 	flags.StringVar(&config.LANListenAddress, "lan-listen", "", "`address`, such as :7443, at which the designer's page is also served with TLS (default: none)")
 	flags.StringVar(&config.WorkerListenAddress, "worker-listen", "", "`address` of the TLS port for workers, such as :7461 (default: none)")
 	flags.StringVar(&options.historyPath, "history", "", "`file` to which the traffic with the coordinator is appended, for sketchmix verify")

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
@@ -143,4 +144,16 @@ func TestCommandsReachTheLANListenerOnlyWithItsFingerprint(t *testing.T) {
 	designer.requireFailure("has another fingerprint", buildArguments(url, strings.Repeat("00", 32))...)
 	designer.requireFailure("64 hexadecimal digits", buildArguments(url, "00")...)
 	designer.requireFailure("expected https://", buildArguments(strings.Replace(url, "https", "http", 1), page.CertificateFingerprint)...)
+}
+
+func TestTokenIsNotSentUnencryptedToAnotherMachine(t *testing.T) {
+	for url, expected := range map[string]bool{
+		"http://agent.example.org:7443": true, "http://192.0.2.1:7443/": true,
+		"https://agent.example.org:7443": false, "http://127.0.0.1:7460/": false, "http://localhost:7460": false, "http://[::1]:7460": false,
+	} {
+		command := attachAgentCall(&cobra.Command{}, nil)
+		require.NoError(t, command.ParseFlags([]string{"--agent", url, "--token", "token"}))
+		_, err := openAgent(command)
+		require.Equal(t, expected, err != nil, url)
+	}
 }

@@ -43,7 +43,7 @@ func (a *Agent) openListeners() (err error) {
 // listenOnLoopback takes a new port at each start if address is empty. Another local user can listen on the previous one
 // in the meantime, and leave a script in the browser that outlives them on that origin.
 func listenOnLoopback(address string) (net.Listener, error) {
-	if address = cmp.Or(address, "127.0.0.1:0"); !isLoopbackHost(address) {
+	if address = cmp.Or(address, "127.0.0.1:0"); !agentclient.IsLoopbackHost(address) {
 		return nil, fmt.Errorf("--listen is %q, expected a loopback address such as 127.0.0.1:7460, because it is not encrypted; "+
 			"--lan-listen serves other machines", address)
 	}

@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"os"
 	"strings"
 	"sync"
@@ -57,19 +55,13 @@ func isOwner(caller *apiv1.Account) bool {
 	return caller.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER
 }
 
-func isLoopbackHost(hostAndPort string) bool {
-	host := (&url.URL{Host: hostAndPort}).Hostname()
-	address, err := netip.ParseAddr(host)
-	return host == "localhost" || (err == nil && address.IsLoopback())
-}
-
 // isOwnOrigin refuses the requests of another site's page. Without TLS, only the Host header reveals DNS rebinding.
 func isOwnOrigin(request *http.Request) bool {
 	origin := request.Header.Get("Origin")
 	if request.TLS != nil {
 		return origin == "" || origin == "https://"+request.Host
 	}
-	return isLoopbackHost(request.Host) && (origin == "" || origin == "http://"+request.Host)
+	return agentclient.IsLoopbackHost(request.Host) && (origin == "" || origin == "http://"+request.Host)
 }
 
 // GetURL returns the URL of the local API.

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -52,6 +54,13 @@ func ReadAddress(home string) (url, token string, err error) {
 	}
 	url, token, _ = strings.Cut(strings.TrimSpace(string(published)), "\n")
 	return url, token, err
+}
+
+// IsLoopbackHost reports whether HOST or HOST:PORT is on this machine. Only there does an agent serve without TLS.
+func IsLoopbackHost(hostAndPort string) bool {
+	host := (&url.URL{Host: hostAndPort}).Hostname()
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || (err == nil && address.IsLoopback())
 }
 
 // New returns a client of the agent at url that authenticates with token.
