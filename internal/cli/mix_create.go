@@ -28,7 +28,12 @@ func newMixCreateCommand() *cobra.Command {
 			"leave out your own studio, it gets the remainder when they sum to less than 1 (100%), and their mean otherwise.",
 		Example: "  sketchmix mix create --with studio-07,studio-19 --name \"Spring coats\" --wait\n" +
 			"  sketchmix mix create --with studio-07=30%,studio-19=20% --id spring-1",
-		Args: cobra.NoArgs,
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 {
+				return fmt.Errorf("unexpected argument %q: separate the studios of --with by commas without spaces, and put a --name with spaces in quotes", arguments[0])
+			}
+			return nil
+		},
 	}, func(call agentCall) error {
 		weights, err := parseWeights("--with", cohort)
 		if err != nil {

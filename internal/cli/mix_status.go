@@ -35,7 +35,7 @@ func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
 		{"Requested", fmt.Sprintf("%s by %s of %s, model %s", formatLocalTime(spec.GetCreatedUnixMs()), spec.GetRequest().GetDesigner(), spec.GetRequester(), spec.GetRequest().GetModel())},
 		{"State", formatLocalMixState(mix)},
 		{"Details", mix.GetExplanation()},
-		{"Rounds", fmt.Sprintf("%d committed of %d planned, %d refused", status.GetVersion(), mix.GetPlannedRoundCount(), status.GetRefusedRoundCount())},
+		{"Rounds", formatRoundCounts(status, mix.GetPlannedRoundCount())},
 	}
 	if !status.GetState().IsFinal() {
 		fields = append(fields, []any{"ETA", formatETA(mix)})
@@ -54,6 +54,14 @@ func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
 		return err
 	}
 	return writeTable(output, "\nSTUDIO\tREQUESTED\tACTUAL\tROUNDS\tHELD-OUT ERROR", listMemberRows(mix))
+}
+
+func formatRoundCounts(status *apiv1.MixStatus, plannedCount uint32) string {
+	text := fmt.Sprintf("%d committed of %d planned", min(status.GetVersion(), plannedCount), plannedCount)
+	if status.GetVersion() > plannedCount {
+		text += fmt.Sprintf(", %d more for late members", status.GetVersion()-plannedCount)
+	}
+	return fmt.Sprintf("%s, %d refused", text, status.GetRefusedRoundCount())
 }
 
 func listMemberRows(mix *apiv1.LocalMix) [][]any {

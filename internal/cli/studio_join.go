@@ -26,7 +26,7 @@ func newStudioJoinCommand() *cobra.Command {
 	}
 	dataDirectory := command.Flags().String("data", "", "`directory` that holds the studio's photos/ and sketches/")
 	shareWith := command.Flags().String("share-with", "", "who may use the studio's style: all, none, or a `list` of studio IDs (no default: the command asks)")
-	requiresApproval := command.Flags().Bool("require-approval", false, "take part in another studio's mix only after the owner approves it")
+	requiresApproval := command.Flags().Bool("require-approval", false, "take part in another studio's mix only after the owner approves it (default: as before in this home)")
 	acceptsNewAuthority := command.Flags().Bool("new-authority", false, "keep this home's mixes although the administrator has replaced the consortium's authority")
 	timeout := command.Flags().Duration("timeout", time.Minute, "how long to keep trying the nodes")
 	addProxyFlag(command)
@@ -56,6 +56,9 @@ func newStudioJoinCommand() *cobra.Command {
 			return err
 		}
 		request.Sharing.RequiresApproval = *requiresApproval
+		if previous, err := pki.OpenCredentials(request.Home); err == nil && !command.Flag("require-approval").Changed {
+			request.Sharing.RequiresApproval = previous.GetProfile().Sharing.GetRequiresApproval()
+		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		credentials, err := admin.Join(ctx, request)

@@ -44,6 +44,16 @@ func TestRepeatedJoinKeepsAWithdrawalThatTheCoordinatorLacks(t *testing.T) {
 	require.False(t, credentials.GetProfile().Sharing.GetIsSharedWithAll())
 }
 
+func TestJoinWithANewTokenKeepsTheNeedForApproval(t *testing.T) {
+	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	joinStudio := func(flags ...string) string {
+		return owner.requireSuccess(append([]string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all"}, flags...)...)
+	}
+	joinStudio("--require-approval")
+	require.Contains(t, joinStudio(), "after approval")
+	require.NotContains(t, joinStudio("--require-approval=false"), "after approval")
+}
+
 func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
 	cluster, backupPath := coordinatortest.StartCluster(t, 1, gan.GetModels()...), filepath.Join(t.TempDir(), "backup")
 	owners := []testHome{{t, cluster.EnrollStudio("studio-0").Home}, {t, cluster.EnrollStudio("studio-1").Home}}

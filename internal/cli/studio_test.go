@@ -41,6 +41,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 
 	requester.requireFailure("leave nothing for your own studio", "mix", "create", "--with", "studio-b=100%")
 	requester.requireFailure("see `sketchmix mix partners`", "mix", "create", "--with", "studoi-b")
+	requester.requireFailure("by commas without spaces", "mix", "create", "--with", "studio-b,", "studio-c")
 	requester.requireFailure("expected a URL", "mix", "list", "--agent", "127.0.0.1:7460", "--token", "token")
 	status := requester.requireSuccess("mix", "create", "--with", "Studio-B = 25%", "--id", "coats", "--name", "Spring coats", "--wait")
 	require.Regexp(t, `State +complete`, status)
