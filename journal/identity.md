@@ -39,6 +39,30 @@ while another is lost for good. It costs promise 1 if the restarted node's disk 
 know. With real processes, after SIGKILL of two nodes and a restart of one, the status named the awaited peer; with the
 override the cluster served again within the 6 s that the script waited, and `cluster replace` restored three voters.
 
+## Stolen keys of the administrator or a node
+
+At first the only remedy was a new consortium. That lost the audit trail, and no studio's store opened under another authority.
+
+| Option | Result |
+|---|---|
+| A replicated list of revoked keys | Rejected. The administrator's home holds the authority's key by default, so its thief issues new certificates. |
+| A replicated list of allowed keys | Rejected. It stops a thief at the nodes, but a stolen node key still passes as the coordinator to studios, who need the list before they connect. Peers would need it before they have a state. |
+| A new authority at a restore | Chosen. It covers every role, and also a lost authority key. It costs the unfinished mixes and one invitation per studio. |
+
+A new authority alone is not enough. Renewal accepts any self-signed certificate of a registered studio key, and a thief may have
+registered one. So the restore also revokes every studio. A studio's store is bound to the ID of the first authority that it joined.
+
+## Late changes
+
+The replica guarantees that no copy of a proposal applies after it has succeeded, but the administrator's client repeats a
+request on another node when one is silent. The first request can wait in a paused node and apply after later changes. The
+node usually sees the closed connection first, but nothing orders the two. Tests that hold back the first request gave three
+wrong results: a removed studio joined again with its old token, a studio that had joined again was removed, and newer settings were replaced.
+
+Each studio and the settings now have a revision, which a change must name. The count of audit events was considered as the revision
+and rejected: a change without effect records no event, so it would not invalidate an earlier request. One global revision
+would make parallel invitations conflict.
+
 ## Mistakes
 
 - The status first asked for the replicated state and then inspected the nodes, both with a timeout of 5 s. A paused first
@@ -48,11 +72,14 @@ override the cluster served again within the 6 s that the script waited, and `cl
   would have failed with "not a member". A node now leaves its own removal to a peer, and a repeated removal succeeds.
 - Anyone can present a self-signed invitation certificate, so each guess would have become a log entry. A linearizable read
   now refuses it first.
+- A repeated `studio join` with the same token ignored `--share-with` without a message, and replaced the home's consent with the
+  coordinator's, which could undo a withdrawal that had not been sent yet. A join with a new token turned off `--require-approval`.
 
 ## Known limits
 
-- Administrator and node certificates cannot be revoked, and the authority cannot be rotated. A removed node's certificate
-  stays valid until it expires.
+- Administrator and node certificates cannot be revoked singly. A removed node's certificate stays valid until it expires.
+- Additions and removals of nodes have no revision. A late one can remove a node that was added again under its name, or
+  list a removed one as a member. Neither loses data.
 - A restore undoes the revocations that are newer than the backup.
 - A node's count of ended mixes starts from the retained mixes when the node starts, and does not decrease while it runs.
 
