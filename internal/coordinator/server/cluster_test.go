@@ -61,16 +61,20 @@ type testNode struct {
 	stop     func()
 	// applyGate, while locked, keeps the node's state stale.
 	applyGate sync.Mutex
+	// applyDelay is added to the duration of each Apply, in nanoseconds.
+	applyDelay atomic.Int64
 	// interceptProposal, if set, runs before each proposal. Its error replaces the result of the applied command.
 	interceptProposal atomic.Pointer[func(command []byte) error]
 }
 
 type gatedStateMachine struct {
 	*server.StateMachine
-	gate *sync.Mutex
+	gate  *sync.Mutex
+	delay *atomic.Int64
 }
 
 func (m gatedStateMachine) Apply(batch kv.Batch, commands [][]byte, commit func() error) ([]any, error) {
+	time.Sleep(time.Duration(m.delay.Load()))
 	m.gate.Lock()
 	defer m.gate.Unlock()
 	return m.StateMachine.Apply(batch, commands, commit)
@@ -137,7 +141,7 @@ func (c *testCluster) startNode(peers []replica.Peer, peer replica.Peer, peerLis
 	node.Node, err = replica.Open(replica.Config{
 		Name: peer.Name, DataDirectory: directory, Seeds: peers, Listener: faultyListener{peerListener, node.peerLink}, Dial: node.peerLink.dialAddress,
 		ServerTLS: credentials.GetServerTLS(), GetClientTLS: credentials.GetNodeClientTLS, GetPeerName: pki.GetNodeName,
-		StateMachine: gatedStateMachine{node.stateMachine, &node.applyGate}, Logger: slog.New(slog.DiscardHandler),
+		StateMachine: gatedStateMachine{node.stateMachine, &node.applyGate, &node.applyDelay}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(c.t, err)
 	node.server = server.New(server.Config{Node: node, StateMachine: node.stateMachine, Registerer: node.registry, BodyTimeout: c.bodyTimeout})

@@ -17,9 +17,9 @@ import (
 const (
 	// maintenanceInterval divides state.TickInterval and state.PresenceInterval.
 	maintenanceInterval = 50 * time.Millisecond
-	// stallTimeout is the time without an applied proposal of its own after which a node stops serving. This one test
-	// covers a missing leader, a partition in either direction and a stalled disk. It exceeds state.PresenceInterval
-	// plus an election, and leaves clients time to move within 3 s.
+	// stallTimeout is the time without an applied proposal of its own after which a node stops serving, unless the whole
+	// cluster is slow. This one test covers a missing leader, a partition in either direction and a stalled disk. It
+	// exceeds state.PresenceInterval plus an election, and leaves clients time to move within 3 s.
 	stallTimeout = 2400 * time.Millisecond
 )
 
@@ -28,6 +28,7 @@ const (
 func (s *Server) Run(ctx context.Context) error {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
+	var lag lagDetector
 	for step := time.Duration(0); ; step += maintenanceInterval {
 		status := s.node.GetStatus()
 		s.updateAddresses(status)
@@ -38,7 +39,10 @@ func (s *Server) Run(ctx context.Context) error {
 			s.proposeInBackground(newPresenceCommand(status.Name, s.collectHeartbeats()))
 		}
 		lastApplied := time.Duration(s.lastApplied.Load())
-		s.setCanServe(!status.IsRecovering && lastApplied > 0 && time.Since(s.startTime)-lastApplied < stallTimeout)
+		hasApplied := lastApplied > 0 && time.Since(s.startTime)-lastApplied < stallTimeout
+		isLagging, isKeepingUp := lag.updateState(status)
+		s.isLagging.Store(isLagging)
+		s.setCanServe(!status.IsRecovering && !isLagging && (hasApplied || s.CanServe() && isKeepingUp))
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -74,6 +78,8 @@ func (s *Server) explainUnavailability() error {
 		return newUnavailableError(fmt.Sprintf("node %q is recovering", status.Name))
 	case !status.CanServe:
 		return newUnavailableError(fmt.Sprintf("node %q has no contact with a leader", status.Name))
+	case s.isLagging.Load():
+		return newUnavailableError(fmt.Sprintf("node %q applies its proposals seconds later than its peers apply theirs", status.Name))
 	default:
 		return newUnavailableError(fmt.Sprintf("node %q is starting, stopping or unable to commit", status.Name))
 	}

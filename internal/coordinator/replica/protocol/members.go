@@ -31,8 +31,8 @@ type memberState struct {
 	warningTick uint64
 }
 
-// peerCommit is the commit index in a peer's latest ping.
-type peerCommit struct{ index, activeUntilTick uint64 }
+// peerCommit is the commit index and the proposal age in a peer's latest ping.
+type peerCommit struct{ index, activeUntilTick, proposalAgeTicks uint64 }
 
 // findNeededIndex returns the index after which some peer may need this node's log. Followers keep that part too, so
 // that a change of leader does not turn a short lag into a snapshot.
@@ -69,7 +69,7 @@ func (c *Core) ListPeers() []Peer {
 }
 
 func (c *Core) sendPings() {
-	ping := &Ping{CanServe: c.canServe(), CommitIndex: c.hardState.Commit}
+	ping := &Ping{CanServe: c.canServe(), CommitIndex: c.hardState.Commit, ProposalAgeTicks: c.getProposalAgeTicks(c.config.Name)}
 	if c.raft != nil {
 		ping.MembershipIndex = c.latestMembership.Position.Index
 	}
@@ -87,7 +87,7 @@ func (c *Core) announceMembership(to string, membership Membership) {
 }
 
 func (c *Core) handlePing(from string, ping Ping) {
-	c.members.peerCommits[from] = peerCommit{index: ping.CommitIndex, activeUntilTick: c.tick + healthTicks}
+	c.members.peerCommits[from] = peerCommit{index: ping.CommitIndex, activeUntilTick: c.tick + healthTicks, proposalAgeTicks: ping.ProposalAgeTicks}
 	if ping.CanServe {
 		c.members.healthyUntilTick[from] = c.tick + healthTicks
 	} else {

@@ -44,6 +44,8 @@ type Ping struct {
 	CanServe        bool
 	// CommitIndex is the index after which the sender may need entries from the log of a future leader.
 	CommitIndex uint64
+	// ProposalAgeTicks is the age of the sender's oldest proposal that it has not applied.
+	ProposalAgeTicks uint64 `json:",omitempty"`
 }
 
 // Announcement tells a peer the sender's latest membership.

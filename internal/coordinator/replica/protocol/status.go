@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -23,6 +24,8 @@ type MemberStatus struct {
 	IsHealthy bool
 	// MatchIndex is the member's last durable log index. Only the leader reports it.
 	MatchIndex uint64
+	// ProposalAge is how long the member's oldest proposal has waited to be applied there, as of its latest ping.
+	ProposalAge time.Duration
 }
 
 // Status is a node's view of the cluster.
@@ -43,6 +46,16 @@ type Status struct {
 const FingerprintSeparator = "#"
 
 func (c *Core) canServe() bool { return c.canSendRequests() && !c.isStalled() }
+
+func (c *Core) getProposalAgeTicks(name string) uint64 {
+	switch {
+	case name != c.config.Name:
+		return c.members.peerCommits[name].proposalAgeTicks
+	case len(c.proposals.sent) == 0:
+		return 0
+	}
+	return c.tick - c.proposals.sent[0].sentTick
+}
 
 // GetStatus returns the status as of the latest TakeEffects.
 func (c *Core) GetStatus() Status {
@@ -72,6 +85,7 @@ func (c *Core) GetStatus() Status {
 		}
 		status.Members = append(status.Members, MemberStatus{
 			Peer: member.Peer, ID: member.ID, Role: role, IsHealthy: c.isHealthy(member.Name), MatchIndex: matchIndexes[member.ID],
+			ProposalAge: time.Duration(c.getProposalAgeTicks(member.Name)) * TickInterval,
 		})
 	}
 	return status
