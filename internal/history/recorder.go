@@ -189,7 +189,7 @@ func (r *Recorder) ObserveCheckpoint(mix uint64, checkpoint *apiv1.Checkpoint) {
 	r.writeRecord(KindCheckpoint, mix, &Record{Receipt: checkpoint.GetReceipt(), Payload: r.storePayload(checkpoint.GetShared()), Rows: r.storeRows(checkpoint.GetRows())})
 }
 
-// ObserveDelivery records that the session handed the version or checkpoint with this receipt to the application.
+// ObserveDelivery records that the version with this receipt became available for training.
 func (r *Recorder) ObserveDelivery(mix uint64, receipt *apiv1.Receipt) {
 	r.writeRecord(KindDelivery, mix, &Record{Version: receipt.GetVersion(), Digest: receipt.GetHash()})
 }

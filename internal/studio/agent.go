@@ -16,8 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
@@ -67,6 +65,8 @@ type Agent struct {
 	watchers  map[*watcher]struct{}
 	consent   consent
 	deletions deletions
+	// progressWriteCount is the store's write count after the latest record that is new, has ended or has a newer version.
+	progressWriteCount uint64
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized bool
 	sessionProblem               string
@@ -87,7 +87,7 @@ func New(config Config) (*Agent, error) {
 		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*watcher]struct{}{},
 	}
-	if agent.store, err = store.Open(vfs.Default, store.GetDirectory(config.Home), store.FormatOwner(credentials), agent.logger); err != nil {
+	if agent.store, err = store.Open(config.fileSystem, store.GetDirectory(config.Home), store.FormatOwner(credentials), agent.logger); err != nil {
 		return nil, err
 	}
 	agent.ctx, agent.stop = context.WithCancelCause(context.Background())
@@ -118,7 +118,7 @@ func (a *Agent) openComponents() (err error) {
 	a.ledger = ledger.New(a.store, a.linkBytes.Sent.Load)
 	a.client, err = client.New(client.Config{
 		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Dial: a.dial, Logger: a.logger,
-		Observer: a.newLinkObserver(), OnAddressesChanged: a.storeAddresses,
+		Observer: linkObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8,
 	})
 	if err != nil {

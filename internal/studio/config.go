@@ -8,6 +8,8 @@ import (
 	"math"
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 )
@@ -53,6 +55,9 @@ type Config struct {
 	DrawnData *DrawnData
 	// IsSynthetic serves the "synthetic-N" models instead of Models, and loads no images.
 	IsSynthetic bool
+
+	// fileSystem holds the store. Tests replace it with one that drops unsynced writes.
+	fileSystem vfs.FS
 }
 
 // DrawnData selects the pairs of one simulated studio.
@@ -73,6 +78,10 @@ func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	c.DataDirectory = cmp.Or(c.DataDirectory, joinedDataDirectory)
 	c.SlotCount = cmp.Or(c.SlotCount, max(1, runtime.GOMAXPROCS(0)/2))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
+	if c.Observer == nil {
+		c.Observer = client.NopObserver{}
+	}
 	switch {
 	case c.SlotCount < 1 || c.SlotCount > maxSlotCount:
 		return fmt.Errorf("--slots is %d, expected 1 to %d", c.SlotCount, maxSlotCount)

@@ -70,7 +70,7 @@ func (a *Agent) GetURL() string { return "http://" + a.listener.Addr().String() 
 // serveLocalAPI returns once the agent has stopped and every request has ended.
 func (a *Agent) serveLocalAPI() {
 	path, service := apiv1connect.NewAgentServiceHandler(&agentService{a},
-		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(refusalEncoder{}))
+		connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(refusalEncoder{}, viewSyncer{a}))
 	mux := http.NewServeMux()
 	mux.Handle(path, a.requireAccount(service))
 	mux.Handle("/", web.NewHandler())

@@ -47,7 +47,11 @@ type liveMix struct {
 	record *storepb.MixRecord
 	// isCurrent is set once this process has received a status that is no older than the stored one.
 	isCurrent bool
-	chain     *chain
+	// resumeVersion is the version of the first such status.
+	resumeVersion uint32
+	chain         *chain
+	// deliveredVersion is the version that work may use. It is 0 until the chain has reached resumeVersion.
+	deliveredVersion uint32
 	// changed is closed and replaced whenever the status or the chain changes.
 	changed chan struct{}
 	// failure says why this studio cannot take part any longer.
@@ -93,8 +97,7 @@ func (m *liveMix) getMembership() scheduler.Membership {
 }
 
 func (m *liveMix) applyEvent(event client.Event) error {
-	latest := &apiv1.Mix{Spec: m.spec, Status: event.Status}
-	if err := m.agent.validateMix(latest); err != nil {
+	if err := m.agent.validateMix(&apiv1.Mix{Spec: m.spec, Status: event.Status}); err != nil {
 		return err
 	}
 	var err error
@@ -105,14 +108,22 @@ func (m *liveMix) applyEvent(event client.Event) error {
 		err = errors.Join(err, m.applyLink(&apiv1.GetVersionsResponse{Version: version}))
 	}
 	if held := m.getStatus(); event.Status.GetVersion() >= held.GetVersion() && event.Status.GetRound() >= held.GetRound() {
-		m.isCurrent = true
-		record := proto.CloneOf(m.record)
-		record.Mix = latest
-		err = errors.Join(err, m.agent.saveRecord(record))
-		m.updatePace()
+		if !m.isCurrent {
+			m.isCurrent, m.resumeVersion = true, event.Status.GetVersion()
+		}
+		err = errors.Join(err, m.saveStatus(event.Status))
 	}
+	m.deliverVersion()
 	m.reconcileWork()
 	return err
+}
+
+// saveStatus replaces the status. The caller then calls reconcileWork.
+func (m *liveMix) saveStatus(status *apiv1.MixStatus) error {
+	record := proto.CloneOf(m.record)
+	record.Mix.Status = status
+	defer m.updatePace()
+	return m.agent.saveRecord(record)
 }
 
 // applyLink returns only errors of the store. A link that does not verify makes the studio leave the mix.
@@ -215,10 +226,10 @@ func (m *liveMix) waitUntil(ctx context.Context, condition func() bool) error {
 	}
 }
 
-// waitForWeights returns once the versions up to the one in the current status have arrived.
+// waitForWeights returns once the version in the current status, or a newer one, has been delivered.
 func (m *liveMix) waitForWeights(ctx context.Context) error {
 	m.agent.mutex.Lock()
 	version := m.getStatus().GetVersion()
 	m.agent.mutex.Unlock()
-	return m.waitUntil(ctx, func() bool { return m.chain.version >= version })
+	return m.waitUntil(ctx, func() bool { return m.deliveredVersion >= version })
 }

@@ -32,12 +32,20 @@ func (a *Agent) loadLiveMixes() error {
 func (a *Agent) recordResponse(mix *apiv1.Mix) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	_, err := a.trackMix(mix)
-	return err
+	live, err := a.trackMix(mix)
+	// Two statuses of one version have no known order. A newer version is stored, because the caller may show it.
+	if live == nil || err != nil || mix.GetStatus().GetVersion() <= live.getStatus().GetVersion() {
+		return err
+	}
+	if err := a.validateMix(mix); err != nil {
+		return err
+	}
+	defer live.reconcileWork()
+	return live.saveStatus(mix.GetStatus())
 }
 
-// trackMix records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status:
-// only the session's events are ordered. A final record never changes its status again. The caller holds the mutex.
+// trackMix records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status.
+// A final record never changes its status again. The caller holds the mutex.
 func (a *Agent) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	number, isFinal := latest.GetSpec().GetNumber(), latest.GetStatus().GetState().IsFinal()
 	mix := a.liveMixes[number]
@@ -49,7 +57,7 @@ func (a *Agent) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	}
 	record := &storepb.MixRecord{}
 	if mix != nil {
-		record = proto.CloneOf(mix.record)
+		record, latest = proto.CloneOf(mix.record), keepHighWaterMark(latest, mix.getStatus())
 		mix.cancel()
 		delete(a.liveMixes, number)
 		a.dispatcher.setForecast(number, nil)
@@ -87,12 +95,18 @@ func (a *Agent) validateMix(mix *apiv1.Mix) error {
 // saveRecord stores record, which must not change afterwards, and notifies the watchers. The caller holds the mutex.
 func (a *Agent) saveRecord(record *storepb.MixRecord) error {
 	spec := record.GetMix().GetSpec()
+	isProgress := true
 	if mix := a.liveMixes[spec.GetNumber()]; mix != nil {
-		mix.record = record
+		isNew := mix.record == record
+		isProgress, mix.record = isNew || record.GetMix().GetStatus().GetVersion() > mix.getStatus().GetVersion(), record
 	}
 	defer a.notifyWatchers(spec)
 	a.deletions.markIfDeleted(record)
-	return a.store.PutMix(record, a.isRequester(spec))
+	err := a.store.PutMix(record, a.isRequester(spec))
+	if isProgress {
+		a.progressWriteCount = a.store.GetWriteCount()
+	}
+	return err
 }
 
 // updateRecord applies update to a copy of an existing record, and saves it unless update fails.

@@ -68,7 +68,9 @@ func (a *Agent) changeMix(ctx context.Context, timeoutAdvice string, call func(c
 	if record.GetIsDeleted() {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED, "mix %q was deleted; choose another ID", mix.GetSpec().GetRequest().GetId())
 	}
-	record.Mix = mix
+	if mix.GetStatus().GetVersion() >= record.GetMix().GetStatus().GetVersion() {
+		record.Mix = mix
+	}
 	return a.buildView(record), nil
 }
 

@@ -111,18 +111,14 @@ func (a *Agent) runLedgerLoop(ctx context.Context) error {
 	return nil
 }
 
-// linkObserver tells the ledger about each transmission of a delta, and passes every call on.
+// linkObserver tells the ledger about each transmission of a delta, and passes the traffic on to Config.Observer.
 type linkObserver struct {
 	client.Observer
 	agent *Agent
 }
 
-func (a *Agent) newLinkObserver() client.Observer {
-	if a.config.Observer == nil {
-		return linkObserver{client.NopObserver{}, a}
-	}
-	return linkObserver{a.config.Observer, a}
-}
+// ObserveDelivery does nothing: the client's links only extend a chain, and deliverVersion reports the deliveries.
+func (linkObserver) ObserveDelivery(uint64, *apiv1.Receipt) {}
 
 func (l linkObserver) ObserveUploadSent(header *apiv1.DeltaHeader, digest []byte) {
 	_ = l.agent.checkStoreError(l.agent.ledger.RecordTransmission(header, time.Now()))

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -59,7 +60,7 @@ func runValidMix(s *script) {
 	s.commitPlan()
 	s.restartStudio(2) // It has lost its state, and downloads the chain again.
 	s.recorders[2].ObserveVersion(s.spec.GetNumber(), s.versions[0])
-	s.recorders[2].ObserveDelivery(s.spec.GetNumber(), s.versions[0].GetReceipt())
+	s.recorders[2].ObserveDelivery(s.spec.GetNumber(), s.versions[len(s.versions)-1].GetReceipt())
 	s.commitRound(3) // catch-up
 	s.recorders[0].ObserveCheckpoint(s.spec.GetNumber(), s.weights.EncodeCheckpoint())
 	s.endMix(apiv1.MixState_MIX_STATE_COMPLETE)
@@ -88,6 +89,17 @@ func TestDropsAndCancellationPass(t *testing.T) {
 		s.startMix(10, apiv1.MaxBudgetBytes)
 		s.acceptDeltas(0, 1, 2)
 		s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
+	})).Violations)
+}
+
+func TestConcurrentProcessesOfOneStudioAreNotOrdered(t *testing.T) {
+	require.Empty(t, checkHistory(t, recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
+		path := filepath.Join(s.directory, "clone.jsonl")
+		clone, err := history.OpenRecorder(path, "studio-1")
+		require.NoError(s.t, err)
+		s.commitPlan()
+		clone.ObserveDelivery(s.spec.GetNumber(), s.versions[0].GetReceipt())
+		s.paths, s.recorders = append(s.paths, path), append(s.recorders, clone)
 	})).Violations)
 }
 
@@ -194,6 +206,11 @@ var seededFaults = map[string]seededFault{
 	"application gets an older version": {RuleRegression, func(s *script) {
 		s.commitPlan()
 		s.recorders[1].ObserveDelivery(s.spec.GetNumber(), s.versions[0].GetReceipt())
+	}},
+	"application gets an older version after a restart": {RuleRegression, func(s *script) {
+		s.commitPlan()
+		s.restartStudio(1)
+		s.recorders[1].ObserveDelivery(s.spec.GetNumber(), s.versions[1].GetReceipt())
 	}},
 	"read after a restart is stale": {RuleStaleRead, readStaleStatus},
 	"commit is below the quorum":    {RuleBelowQuorum, func(s *script) { s.commitRound(0, 1) }},

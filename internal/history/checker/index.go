@@ -30,12 +30,15 @@ type historyIndex struct {
 	models map[string][]*event
 	// sequences holds the latest sequence number of each source.
 	sequences map[string]uint64
+	// openTimesNs holds the time at which each source began.
+	openTimesNs map[string]int64
 }
 
 func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 	index := &historyIndex{
 		file: file, payloads: history.NewPayloadStore(file.Name()),
 		linesByMix: map[uint64][]history.Location{}, models: map[string][]*event{}, sequences: map[string]uint64{},
+		openTimesNs: map[string]int64{},
 	}
 	var last history.Envelope
 	err := history.DecodeLines(ctx, file, func(envelope *history.Envelope, location history.Location) error {
@@ -67,7 +70,9 @@ func (x *historyIndex) addLine(envelope history.Envelope, location history.Locat
 		return fmt.Errorf("it has sequence number %d of source %q, expected %d: a line is missing or repeated", envelope.Sequence, envelope.Source, x.sequences[envelope.Source])
 	}
 	switch envelope.Kind {
-	case history.KindOpen, history.KindEnd:
+	case history.KindOpen:
+		x.openTimesNs[envelope.Source] = envelope.TimeNs
+	case history.KindEnd:
 	case history.KindModel:
 		model, err := x.readEvent(location)
 		if err != nil {

@@ -19,6 +19,8 @@ func (e *event) getProgress() progress {
 	switch {
 	case e.Kind == history.KindStatus:
 		return progress{e.Status.GetVersion(), e.Status.GetRound(), e.Status.GetState().IsFinal()}
+	case e.Kind == history.KindDelivery:
+		return progress{version: e.Version}
 	case e.Receipt != nil:
 		return progress{version: e.Receipt.GetVersion(), round: e.Receipt.GetRound()}
 	case e.Kind == history.KindUploadResult && e.Refusal == nil:
@@ -141,18 +143,23 @@ func findContribution(receipt *apiv1.Receipt, memberIndex int) *apiv1.Contributi
 	return receipt.GetContributions()[i]
 }
 
-// checkDeliveries checks the order in which each process handed versions to its application. A process may download
-// any version that it asks for, and after a restart it resumes from the version that it has stored.
+// checkDeliveries checks that the versions delivered to a studio ascend, within a process and across its restarts. Two
+// processes of one studio that run at once are not ordered, so a process is compared with what preceded its start.
 func (m *mixChecker) checkDeliveries() {
 	latestBySource := map[string]*event{}
+	logsByStudio := map[string]progressLog{}
 	for _, current := range m.events {
 		if current.Kind != history.KindDelivery {
 			continue
 		}
+		studioLog := logsByStudio[current.Studio]
 		if previous := latestBySource[current.Source]; previous != nil && current.Version < previous.Version {
 			m.reportViolation(RuleRegression, []*event{previous, current}, "studio %s was given version %d after version %d", current.Studio, current.Version, previous.Version)
+		} else if ahead := studioLog.findEventAhead(current.getProgress(), m.index.openTimesNs[current.Source]-m.toleranceNs); ahead != nil {
+			m.reportViolation(RuleRegression, []*event{ahead, current}, "studio %s was given version %d after a restart, and version %d before it", current.Studio, current.Version, ahead.Version)
 		}
-		latestBySource[current.Source] = current
+		studioLog.addEvent(current)
+		latestBySource[current.Source], logsByStudio[current.Studio] = current, studioLog
 		if observed := m.findReceipt(current.Version); observed == nil || !bytes.Equal(observed.Receipt.GetHash(), current.Digest) {
 			m.reportViolation(RuleFork, []*event{current}, "studio %s was given version %d with hash %x, which is not in the chain", current.Studio, current.Version, current.Digest)
 		}

@@ -26,6 +26,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +58,8 @@ type Store struct {
 	database *pebble.DB
 	owner    string
 	logger   pebbleLogger
+	// writeCount counts the completed writes. The first syncedCount of them are durable.
+	writeCount, syncedCount atomic.Uint64
 }
 
 // GetDirectory returns the store's directory in a studio's home.
@@ -117,7 +120,23 @@ func (s *Store) checkHeader() error {
 
 // Sync makes all earlier writes durable.
 func (s *Store) Sync() error {
-	return s.commitBatch(pebble.Sync, func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })
+	writeCount := s.writeCount.Load()
+	err := s.commitBatch(pebble.Sync, func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })
+	if err == nil {
+		s.syncedCount.Store(writeCount) // A concurrent Sync may lower the count, which only costs SyncThrough an fsync.
+	}
+	return err
+}
+
+// GetWriteCount returns the number of writes that have completed since Open.
+func (s *Store) GetWriteCount() uint64 { return s.writeCount.Load() }
+
+// SyncThrough makes the first writeCount writes durable. It needs no fsync if an earlier Sync has covered them.
+func (s *Store) SyncThrough(writeCount uint64) error {
+	if s.syncedCount.Load() >= writeCount {
+		return nil
+	}
+	return s.Sync()
 }
 
 // Close syncs and closes the store.
@@ -191,6 +210,7 @@ func (s *Store) commitBatch(options *pebble.WriteOptions, fill func(*pebble.Batc
 	err := fill(batch)
 	if err == nil {
 		err = batch.Commit(options)
+		s.writeCount.Add(1)
 	}
 	return errors.Join(err, batch.Close())
 }

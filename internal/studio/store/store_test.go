@@ -45,6 +45,17 @@ func listPrefixes(t *testing.T, store *Store) (prefixes string) {
 	return prefixes
 }
 
+func TestSyncThroughSyncsOnlyWhatNoEarlierSyncCovered(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	store := openTestStore(t, fileSystem)
+	fillLiveMix(t, store)
+	writeCount := store.GetWriteCount()
+	require.NoError(t, store.SyncThrough(writeCount))
+	require.NoError(t, store.PutBase("model", []byte("unsynced")))
+	require.NoError(t, store.SyncThrough(writeCount))
+	require.Equal(t, "dgilmv", listPrefixes(t, openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))))
+}
+
 func TestSyncedWritesSurvivePowerLoss(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	store := openTestStore(t, fileSystem)
