@@ -16,6 +16,9 @@ type Batch interface {
 	Reader
 	// Set stores value under key. value must not be empty, and must not be modified afterwards.
 	Set(key, value []byte)
+	// InsertFromCommand is Set for a short-lived value with which the batch's command at commandIndex ends. The store may
+	// refer to its copy of the command instead of writing the value again. key must be absent.
+	InsertFromCommand(key, value []byte, commandIndex int)
 	// Delete removes key if it is present.
 	Delete(key []byte)
 }

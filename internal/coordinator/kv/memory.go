@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 )
 
@@ -30,6 +31,14 @@ func (m Memory) Scan(lower, upper []byte, visit func(key, value []byte) bool) er
 
 // Set implements Batch.
 func (m Memory) Set(key, value []byte) { m[string(key)] = bytes.Clone(value) }
+
+// InsertFromCommand implements Batch. It panics if key is present.
+func (m Memory) InsertFromCommand(key, value []byte, _ int) {
+	if m[string(key)] != nil {
+		panic(fmt.Sprintf("InsertFromCommand: key %q is present", key))
+	}
+	m.Set(key, value)
+}
 
 // Delete implements Batch.
 func (m Memory) Delete(key []byte) { delete(m, string(key)) }

@@ -37,7 +37,8 @@ type Changes struct {
 // transaction applies one batch.
 type transaction struct {
 	*Machine
-	batch kv.Batch
+	batch        kv.Batch
+	commandIndex int
 	// dirtyMixes maps each live mix that must be written to whether its members must be notified.
 	dirtyMixes      map[*mix]bool
 	dirtyStudios    map[*studio]struct{}
@@ -52,6 +53,7 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 	t := &transaction{Machine: m, batch: batch, dirtyMixes: map[*mix]bool{}, dirtyStudios: map[*studio]struct{}{}}
 	results := make([]Result, len(commands))
 	for index, command := range commands {
+		t.commandIndex = index
 		err := t.applyAtRevision(command, &results[index])
 		if results[index].Refusal = apiv1.FindRefusal(err); results[index].Refusal == nil {
 			t.recordError(err)

@@ -99,7 +99,7 @@ func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload) error 
 	}
 	x.Slots[slot.index].Digest = upload.Digest
 	x.Status.Members[slot.index].Role = roleDelivered
-	t.batch.Set(x.getDeltaKey(slot.index), upload.Payload)
+	t.batch.InsertFromCommand(x.getDeltaKey(slot.index), upload.Payload, t.commandIndex)
 	t.markDirty(x)
 	caller.Studio.AcceptedDeltaBytes += uint64(len(upload.Payload))
 	t.recordProgress(caller)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Position identifies a log entry.
@@ -106,6 +107,16 @@ func EncodeBatch(batch Batch) []byte {
 		data = append(binary.AppendUvarint(data, uint64(len(command))), command...)
 	}
 	return data
+}
+
+// ListCommandEnds returns the offset at which each command ends in the entry payload.
+func (b Batch) ListCommandEnds() []int {
+	ends, end := make([]int, len(b.Commands)), batchHeaderBytes
+	for i, command := range b.Commands {
+		end += protowire.SizeBytes(len(command))
+		ends[i] = end
+	}
+	return ends
 }
 
 // DecodeBatch parses an entry payload. The commands alias data.

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -11,12 +10,15 @@ import (
 // writeBuffer holds the latest write of each user key. A nil value is a deletion. Reads may be concurrent.
 type writeBuffer struct {
 	// partitions is by a key's first byte. A write costs less than in a tree, and a scan reads only its own partitions.
-	partitions [256]map[string][]byte
+	partitions [partitionCount]map[string][]byte
 	sizeBytes  int
 }
 
-// writeOverheadBytes is the memory of a write beyond its key and value.
-const writeOverheadBytes = 64
+const (
+	partitionCount = 256
+	// writeOverheadBytes is the memory of a write beyond its key and value.
+	writeOverheadBytes = 64
+)
 
 func findPartition[Key string | []byte](key Key) int {
 	if len(key) == 0 {
@@ -54,11 +56,24 @@ func (b *writeBuffer) visitWrites(visit func(key string, value []byte) bool) {
 	}
 }
 
-// copyRange adds the writes in [lower, upper) to target. A nil upper is unbounded.
+// findPartitionRange returns the partitions that hold [lower, upper). A nil upper is unbounded.
+func findPartitionRange(lower, upper []byte) (start, end int) {
+	if start = findPartition(lower); upper == nil {
+		return start, partitionCount
+	}
+	return start, max(start, findPartition(upper)+1)
+}
+
+func isInRange(key string, lower, upper []byte) bool {
+	return key >= string(lower) && (upper == nil || key < string(upper))
+}
+
+// copyRange adds the writes in [lower, upper) to target.
 func (b *writeBuffer) copyRange(target map[string][]byte, lower, upper []byte) {
-	for index := findPartition(lower); index < len(b.partitions) && (upper == nil || index <= findPartition(upper)); index++ {
-		for key, value := range b.partitions[index] {
-			if key >= string(lower) && (upper == nil || key < string(upper)) {
+	start, end := findPartitionRange(lower, upper)
+	for _, partition := range b.partitions[start:end] {
+		for key, value := range partition {
+			if isInRange(key, lower, upper) {
 				target[key] = value
 			}
 		}
@@ -106,34 +121,3 @@ func mergeScan(writes map[string][]byte, scan func(visit func(key, value []byte)
 	}
 	return err
 }
-
-// storeBatch implements kv.Batch.
-type storeBatch struct {
-	store *store
-	writeBuffer
-	// err is the first error of a write. It fails the commit.
-	err error
-}
-
-func (b *storeBatch) Get(key []byte) ([]byte, error) {
-	if value, isWritten := b.findWrite(key); isWritten {
-		return value, nil
-	}
-	return b.store.Get(key)
-}
-
-func (b *storeBatch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	writes := map[string][]byte{}
-	b.copyRange(writes, lower, upper)
-	return mergeScan(writes, func(visit func(key, value []byte) bool) error { return b.store.Scan(lower, upper, visit) }, visit)
-}
-
-func (b *storeBatch) Set(key, value []byte) {
-	if len(key) >= maxKeyBytes || len(value) == 0 || len(value) > maxValueBytes {
-		b.err = fmt.Errorf("a write has a key of %d bytes and a value of %d, expected at most %d and 1 to %d", len(key), len(value), maxKeyBytes-1, maxValueBytes)
-		return
-	}
-	b.addWrite(string(key), value)
-}
-
-func (b *storeBatch) Delete(key []byte) { b.addWrite(string(key), nil) }

@@ -54,7 +54,7 @@ func TestBufferedStoreMatchesMap(t *testing.T) {
 			},
 			"commit": func(t *rapid.T) {
 				checkpoint.Applied.Index++
-				require.NoError(t, tested.commitWrites(&batch.writeBuffer, checkpoint))
+				require.NoError(t, tested.commitBatch(batch, checkpoint))
 				batch, committed = &storeBatch{store: tested}, maps.Clone(pending)
 			},
 			"drain": func(t *rapid.T) {

@@ -2,7 +2,8 @@
 //
 //	LOCK                       held by the running process
 //	replica/identity.json      format version, cluster ID, name, Raft ID
-//	replica/log/N.log          log segments (see record.go); the last write names the current store
+//	replica/log/N.log          log segments (see record.go); the last write names the current store,
+//	                           which refers to values in them (see logvalues.go)
 //	replica/state-N/           Pebble stores: the current one, and snapshots being received
 //	replica-discarded-N/       data that was corrupt or superseded; never read, and deleted only if the new copy needs the space
 //
@@ -225,11 +226,11 @@ func createStore(options Options, path string, fill func(*pebble.DB) error) erro
 
 func createLog(options Options, directory string, base protocol.Position, committed []*raftpb.Entry) error {
 	state := logState{HardState: protocol.HardState{Term: base.Term, Commit: base.Index}, Base: base, Generation: firstGeneration}
-	writer, err := createSegment(options.FS, directory, segmentHeader{Sequence: 1}, state)
+	writer, err := createSegment(options.FS, directory, segmentHeader{Sequence: 1}, state, 0)
 	if err != nil {
 		return err
 	}
-	log := &segmentLog{fs: options.FS, directory: directory, segmentBytes: options.SegmentBytes, writer: writer, oldestSegment: 1, state: state}
+	log := &segmentLog{fs: options.FS, directory: directory, segmentBytes: options.SegmentBytes, writer: writer, pool: &segmentPool{firstSequence: 1}, state: state}
 	state.HardState.Commit += uint64(len(committed))
 	err = log.appendTask(protocol.AppendTask{Entries: committed, HardState: state.HardState})
 	return errors.Join(err, log.writer.file.Close())

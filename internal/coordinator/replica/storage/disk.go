@@ -96,7 +96,10 @@ func (d *Disk) switchStore(generation uint64) error {
 		})
 	}
 	d.generation = generation
-	if d.checkpoint, err = readCheckpoint(next.db); err != nil {
+	if d.checkpoint, err = readCheckpoint(next.db); err == nil {
+		err = next.loadLogValues(d.log)
+	}
+	if err != nil {
 		return classifyError(err)
 	}
 	if term, err := d.log.Term(d.checkpoint.Applied.Index); err != nil || term != d.checkpoint.Applied.Term {
@@ -115,7 +118,7 @@ func (d *Disk) removeLeftovers() error {
 			err = errors.Join(err, d.RemoveStore(generation))
 		}
 	}
-	return errors.Join(err, d.log.removeLeftoverSegments())
+	return errors.Join(err, d.log.pool.removeExcessSegments())
 }
 
 // GetState returns the contents of the replica. It is valid before the first task.
@@ -144,7 +147,7 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 		}
 	}
 	var result protocol.ApplyResult
-	var commands [][]byte
+	writes := &storeBatch{store: d.store.Load()}
 	var commandCounts []int
 	for _, entry := range task.Entries {
 		if entry.GetIndex() != d.checkpoint.Applied.Index+1 {
@@ -163,11 +166,12 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 			if err != nil {
 				return result, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 			}
-			commands, commandCounts = append(commands, batch.Commands...), append(commandCounts, len(batch.Commands))
+			writes.addCommands(d.checkpoint.Applied, batch)
+			commandCounts = append(commandCounts, len(batch.Commands))
 			result.Batches = append(result.Batches, protocol.AppliedBatch{Proposer: batch.Proposer, Sequence: batch.Sequence})
 		}
 	}
-	results, err := d.applyCommands(commands)
+	results, err := d.applyCommands(writes)
 	if err != nil {
 		return result, fmt.Errorf("apply the entries up to index %d: %w", d.checkpoint.Applied.Index, err)
 	}
@@ -178,15 +182,14 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 	return result, nil
 }
 
-func (d *Disk) applyCommands(commands [][]byte) ([]any, error) {
-	batch := &storeBatch{store: d.store.Load()}
-	commitCount := 0
+func (d *Disk) applyCommands(batch *storeBatch) ([]any, error) {
+	commands, commitCount := batch.commands, 0
 	commit := func() error {
 		if commitCount++; commitCount > 1 {
 			return errors.New("the state machine committed a batch twice")
 		}
 		if batch.err == nil {
-			batch.err = batch.store.commitWrites(&batch.writeBuffer, d.checkpoint)
+			batch.err = batch.store.commitBatch(batch, d.checkpoint)
 		}
 		return batch.err
 	}
@@ -203,17 +206,12 @@ func (d *Disk) applyCommands(commands [][]byte) ([]any, error) {
 	return results, err
 }
 
-// useStore calls use with a database that holds everything that was applied before the call, even if a snapshot
+// useStore calls use with a store that holds everything that was applied before the call, even if a snapshot
 // replaces the store at that moment.
-func (d *Disk) useStore(use func(*pebble.DB) error) error {
+func (d *Disk) useStore(use func(*store) error) error {
 	for {
 		current := d.store.Load()
-		err := current.useDatabase(func(db *pebble.DB) error {
-			if err := current.drainBuffer(); err != nil {
-				return err
-			}
-			return use(db)
-		})
+		err := current.useDatabase(func(*pebble.DB) error { return use(current) })
 		if !errors.Is(err, ErrStoreClosed) || current == d.store.Load() {
 			return err
 		}
@@ -221,11 +219,11 @@ func (d *Disk) useStore(use func(*pebble.DB) error) error {
 }
 
 // FlushStore makes everything that was applied before the call durable.
-func (d *Disk) FlushStore() error { return d.useStore((*pebble.DB).Flush) }
+func (d *Disk) FlushStore() error { return d.useStore((*store).flushWrites) }
 
 // WriteSnapshot streams a consistent copy of the store while tasks continue.
 func (d *Disk) WriteSnapshot(writer io.Writer) error {
-	return d.useStore(func(db *pebble.DB) error { return writeStream(db, writer) })
+	return d.useStore(func(current *store) error { return writeStream(current.scanSnapshot, writer) })
 }
 
 // ReceiveSnapshot stores a stream durably beside the current store. An AppendTask installs it, or RemoveStore deletes it.

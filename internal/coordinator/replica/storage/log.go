@@ -30,9 +30,9 @@ type segmentLog struct {
 	fs           vfs.FS
 	directory    string
 	segmentBytes int64
-	// writer and oldestSegment belong to the writing goroutine.
-	writer        *segmentWriter
-	oldestSegment uint64
+	// writer belongs to the writing goroutine.
+	writer *segmentWriter
+	pool   *segmentPool
 
 	// mutex guards the fields below. A reader holds it while it reads a segment, which delays the deletion.
 	mutex sync.RWMutex
@@ -68,14 +68,15 @@ func (l *segmentLog) appendTask(task protocol.AppendTask) error {
 			kind: kindEntry, term: entry.GetTerm(), index: entry.GetIndex(), entryType: uint16(entry.GetType()), payload: entry.GetData(),
 		}
 		locations[i] = entryLocation{
-			term: next.term, segment: l.writer.sequence, offset: l.writer.offset, sizeBytes: next.getSizeBytes(), cached: entry,
+			term: next.term, segment: l.writer.Sequence, offset: l.writer.offset, sizeBytes: next.getSizeBytes(), cached: entry,
 		}
 		l.writer.writeRecord(next)
 	}
 	if err := l.writer.commitGroup(state); err != nil {
 		return err
 	}
-	return l.removeSegmentsBefore(l.publishGroup(state, task.Snapshot != nil, locations))
+	l.pool.retireSegments(l.publishGroup(state, task.Snapshot != nil, locations))
+	return l.pool.removeExcessSegments()
 }
 
 // publishGroup updates the index and returns the oldest segment that is still needed.
@@ -97,7 +98,7 @@ func (l *segmentLog) publishGroup(state logState, isReset bool, locations []entr
 	}
 	l.evictLocked(l.findIndexLocked(protocol.LogSize{Bytes: maxCacheBytes, Entries: uint64(len(l.entries))}))
 	if len(l.entries) == 0 {
-		return l.writer.sequence
+		return l.writer.Sequence
 	}
 	return l.entries[0].segment
 }
@@ -111,22 +112,26 @@ func appendLocation(entries []entryLocation, location entryLocation) []entryLoca
 }
 
 func (l *segmentLog) rotateSegment() error {
-	next, err := createSegment(l.fs, l.directory, segmentHeader{Sequence: l.writer.sequence + 1, PreviousBytes: l.writer.offset}, l.state)
+	previous := l.writer
+	header := segmentHeader{Sequence: previous.Sequence + 1, PreviousBytes: previous.offset, FirstSequence: l.pool.getFirstSequence()}
+	// After a power loss, a spare can have its old name and its new contents, so it must be one that a replay skips.
+	next, err := createSegment(l.fs, l.directory, header, l.state, l.pool.takeSpare(previous.FirstSequence))
 	if err != nil {
 		return err
 	}
-	previous := l.writer
 	l.writer = next
 	return previous.file.Close()
 }
 
-func (l *segmentLog) removeSegmentsBefore(sequence uint64) error {
-	for ; l.oldestSegment < sequence; l.oldestSegment++ {
-		if err := l.fs.Remove(getSegmentPath(l.fs, l.directory, l.oldestSegment)); err != nil {
-			return err
-		}
+// locateEntryData returns the segment and the offset of the data of an applied entry, unless a snapshot has replaced the log.
+func (l *segmentLog) locateEntryData(position protocol.Position) (segment uint64, offset int64, isPresent bool) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if position.Index <= l.state.Base.Index || position.Index > l.getLastIndexLocked() {
+		return 0, 0, false
 	}
-	return nil
+	location := l.entries[position.Index-l.state.Base.Index-1]
+	return location.segment, location.offset + recordHeaderBytes, location.term == position.Term
 }
 
 func (l *segmentLog) getLastIndexLocked() uint64 { return l.state.Base.Index + uint64(len(l.entries)) }

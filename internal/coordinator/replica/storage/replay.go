@@ -25,6 +25,10 @@ func openLog(fs vfs.FS, directory string, segmentBytes int64) (*segmentLog, erro
 	if err != nil {
 		return nil, err
 	}
+	pool, err := newSegmentPool(fs, directory, oldest)
+	if err != nil {
+		return nil, err
+	}
 	var replay logReplay
 	for sequence := oldest; sequence <= newest; sequence++ {
 		path := getSegmentPath(fs, directory, sequence)
@@ -48,17 +52,18 @@ func openLog(fs vfs.FS, directory string, segmentBytes int64) (*segmentLog, erro
 	if err := errors.Join(file.Sync(), file.Close(), syncDirectory(fs, directory)); err != nil {
 		return nil, err
 	}
-	writer, err := createSegment(fs, directory, segmentHeader{Sequence: newest + 1, PreviousBytes: replay.intactBytes}, replay.state)
+	header := segmentHeader{Sequence: newest + 1, PreviousBytes: replay.intactBytes, FirstSequence: oldest}
+	writer, err := createSegment(fs, directory, header, replay.state, 0)
 	if err != nil {
 		return nil, err
 	}
 	return &segmentLog{
-		fs: fs, directory: directory, segmentBytes: segmentBytes, writer: writer, oldestSegment: oldest, state: replay.state, entries: entries,
+		fs: fs, directory: directory, segmentBytes: segmentBytes, writer: writer, pool: pool, state: replay.state, entries: entries,
 	}, nil
 }
 
-// findSegments returns the contiguous run of segments that ends with the newest. Older ones may be left over from
-// deletions that a power loss undid in part; they are deleted again once the gap before the run is confirmed harmless.
+// findSegments returns the contiguous run of segments that ends with the newest and that its header requires. A gap
+// ends the run, because a power loss can undo deletions in part.
 func findSegments(fs vfs.FS, directory string) (oldest, newest uint64, err error) {
 	sequences, err := listNumberedFiles(fs, directory, segmentNameFormat)
 	if err != nil {
@@ -68,21 +73,28 @@ func findSegments(fs vfs.FS, directory string) (oldest, newest uint64, err error
 		return 0, 0, fmt.Errorf("%s holds no log segment", directory)
 	}
 	newest = slices.Max(sequences)
-	for oldest = newest; slices.Contains(sequences, oldest-1); {
+	path := getSegmentPath(fs, directory, newest)
+	data, err := readFileRange(fs, path, 0, recordHeaderBytes+int64(binary.Size(segmentHeader{})))
+	var header segmentHeader
+	if err == nil {
+		header, _, err = parseSegmentHeader(data, newest)
+	}
+	if err != nil {
+		return 0, 0, fmt.Errorf("log segment %s: %w", path, err)
+	}
+	for oldest = newest; oldest > header.FirstSequence && slices.Contains(sequences, oldest-1); {
 		oldest--
 	}
 	return oldest, newest, nil
 }
 
-// removeLeftoverSegments deletes the segments that findSegments skipped.
-func (l *segmentLog) removeLeftoverSegments() error {
-	sequences, err := listNumberedFiles(l.fs, l.directory, segmentNameFormat)
-	for _, sequence := range sequences {
-		if sequence < l.oldestSegment {
-			err = errors.Join(err, l.fs.Remove(getSegmentPath(l.fs, l.directory, sequence)))
-		}
+// parseSegmentHeader takes a missing FirstSequence as 0.
+func parseSegmentHeader(data []byte, sequence uint64) (header segmentHeader, salt uint64, err error) {
+	first, isValid := parseRecord(data)
+	if _, err := binary.Decode(slices.Concat(first.payload, make([]byte, 8)), binary.LittleEndian, &header); err != nil || !isValid || header.Sequence != sequence {
+		return header, 0, errors.New("the segment header is damaged")
 	}
-	return err
+	return header, first.salt, nil
 }
 
 // listNumberedFiles returns the numbers of the names in directory that format produces.
@@ -99,10 +111,9 @@ func listNumberedFiles(fs vfs.FS, directory, format string) ([]uint64, error) {
 }
 
 func (r *logReplay) replaySegment(data []byte, sequence uint64, isOldest bool) error {
-	first, isValid := parseRecord(data)
-	var header segmentHeader
-	if _, err := binary.Decode(first.payload, binary.LittleEndian, &header); err != nil || !isValid || header.Sequence != sequence {
-		return errors.New("the segment header is damaged")
+	header, salt, err := parseSegmentHeader(data, sequence)
+	if err != nil {
+		return err
 	}
 	if !isOldest && header.PreviousBytes != r.intactBytes {
 		return fmt.Errorf("the previous segment has %d intact bytes, expected %d", r.intactBytes, header.PreviousBytes)
@@ -111,7 +122,7 @@ func (r *logReplay) replaySegment(data []byte, sequence uint64, isOldest bool) e
 	var group []record
 	for offset := int64(0); ; {
 		next, isValid := parseRecord(data[offset:])
-		if !isValid || next.salt != first.salt || next.groupOffset != uint64(r.intactBytes) {
+		if !isValid || next.salt != salt || next.groupOffset != uint64(r.intactBytes) {
 			break
 		}
 		offset += next.getSizeBytes()
@@ -122,7 +133,7 @@ func (r *logReplay) replaySegment(data []byte, sequence uint64, isOldest bool) e
 			group, r.intactBytes = group[:0], offset
 		}
 	}
-	if r.intactBytes == 0 || hasLaterGroup(data, first.salt, r.intactBytes) {
+	if r.intactBytes == 0 || hasLaterGroup(data, salt, r.intactBytes) {
 		return fmt.Errorf("the write at offset %d was durable and fails its checksum", r.intactBytes)
 	}
 	return nil

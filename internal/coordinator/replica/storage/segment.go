@@ -24,6 +24,8 @@ type segmentHeader struct {
 	Sequence uint64
 	// PreviousBytes is the length of the intact part of the previous segment, which is never written again.
 	PreviousBytes int64
+	// FirstSequence is the oldest segment that a replay can need. Older ones are spares, or hold values of the store.
+	FirstSequence uint64
 }
 
 // logState is everything besides entries that a log write makes durable.
@@ -37,10 +39,11 @@ type logState struct {
 
 // segmentWriter appends groups to the newest segment.
 type segmentWriter struct {
-	file           vfs.File
-	buffer         *bufio.Writer
-	header         []byte
-	sequence, salt uint64
+	segmentHeader
+	file   vfs.File
+	buffer *bufio.Writer
+	header []byte
+	salt   uint64
 	// groupOffset is the durable length of the segment, and offset its length including the open group.
 	groupOffset, offset int64
 }
@@ -50,17 +53,22 @@ func getSegmentPath(fs vfs.FS, directory string, sequence uint64) string {
 }
 
 // createSegment creates a segment whose first group holds state. The segment appears complete or not at all.
-func createSegment(fs vfs.FS, directory string, header segmentHeader, state logState) (*segmentWriter, error) {
+// It overwrites the segment spareSequence unless that is 0. The old records have another salt, so a replay ignores them.
+func createSegment(fs vfs.FS, directory string, header segmentHeader, state logState, spareSequence uint64) (_ *segmentWriter, err error) {
 	temporaryPath, path := fs.PathJoin(directory, temporarySegmentName), getSegmentPath(fs, directory, header.Sequence)
-	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	var file vfs.File
+	if spareSequence == 0 {
+		file, err = fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	} else {
+		file, err = fs.ReuseForWrite(getSegmentPath(fs, directory, spareSequence), temporaryPath, vfs.WriteCategoryUnspecified)
+	}
 	if err != nil {
 		return nil, err
 	}
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // crypto/rand never returns an error.
 	writer := &segmentWriter{
-		file: file, buffer: bufio.NewWriterSize(file, writeBufferBytes),
-		sequence: header.Sequence, salt: binary.LittleEndian.Uint64(salt[:]),
+		segmentHeader: header, file: file, buffer: bufio.NewWriterSize(file, writeBufferBytes), salt: binary.LittleEndian.Uint64(salt[:]),
 	}
 	writer.writeRecord(record{kind: kindSegment, payload: encodeFixed(header)})
 	if err := errors.Join(writer.commitGroup(state), file.Close()); err != nil {

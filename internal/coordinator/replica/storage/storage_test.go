@@ -210,7 +210,7 @@ func TestLogMatchesModelAcrossPowerLoss(t *testing.T) {
 				var err error
 				log, err = openLog(fs, "/log", 600)
 				require.NoError(t, err)
-				require.NoError(t, log.removeLeftoverSegments())
+				require.NoError(t, log.pool.removeExcessSegments())
 			}
 			term++
 			task := protocol.AppendTask{HardState: protocol.HardState{Term: term}}

@@ -33,14 +33,14 @@ type streamHeader struct {
 	Version uint32
 }
 
-// writeStream streams the store as of one instant, while writes continue.
-func writeStream(db *pebble.DB, writer io.Writer) error {
+// writeStream streams the keys that scan produces.
+func writeStream(scan func(visit func(key, value []byte) bool) error, writer io.Writer) error {
 	digest := sha256.New()
 	// The buffer keeps its first error, so only the last write of a record and the flush are checked.
 	buffer := bufio.NewWriterSize(io.MultiWriter(writer, digest), streamBufferBytes)
 	_, _ = buffer.Write(encodeFixed(streamHeader{Magic: [len(streamMagic)]byte([]byte(streamMagic)), Version: streamVersion}))
 	var lengths [8]byte
-	err := scanKeys(db, nil, func(key, value []byte) bool {
+	err := scan(func(key, value []byte) bool {
 		binary.LittleEndian.PutUint32(lengths[:], uint32(len(key)))
 		binary.LittleEndian.PutUint32(lengths[4:], uint32(len(value)))
 		_, _ = buffer.Write(lengths[:])

@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The callers of this file's functions hold a reference to the store.
+
+// flushWrites makes every write that was committed before the call durable, and unpins the segments that no longer hold
+// a value. Calls must not overlap.
+func (s *store) flushWrites() error {
+	if err := errors.Join(s.moveSparseValues(), s.drainBuffer()); err != nil {
+		return err
+	}
+	s.drainMutex.Lock()
+	unusedCount := len(s.unusedSegments)
+	s.drainMutex.Unlock()
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
+	s.drainMutex.Lock()
+	defer s.drainMutex.Unlock()
+	for _, segment := range s.unusedSegments[:unusedCount] {
+		segment.releasePin()
+	}
+	s.unusedSegments = slices.Delete(s.unusedSegments, 0, unusedCount)
+	return nil
+}
+
+// moveSparseValues copies values from the log to the write buffer. Only flushWrites releases a pin, so it reads without a lock.
+func (s *store) moveSparseValues() error {
+	type move struct {
+		logValue
+		key     string
+		segment *pinnedSegment
+	}
+	var moves []move
+	s.bufferMutex.RLock()
+	for _, key := range s.logValues.selectSparseValues(s.log.segmentBytes) {
+		value := s.logValues.values[key]
+		moves = append(moves, move{logValue: value, key: key, segment: s.logValues.segments[value.segment].pinnedSegment})
+	}
+	s.bufferMutex.RUnlock()
+	for _, next := range moves {
+		data, err := next.readBytes(next.segment)
+		if err != nil {
+			return err
+		}
+		s.bufferMutex.Lock()
+		if s.logValues.values[next.key] == next.logValue {
+			s.logValues.removeValue(next.key)
+			s.active.addWrite(next.key, data)
+		}
+		s.bufferMutex.Unlock()
+	}
+	return nil
+}
+
+// drainBuffer moves every write that was committed before the call to db.
+func (s *store) drainBuffer() error {
+	s.drainMutex.Lock()
+	defer s.drainMutex.Unlock()
+	return s.drainBufferLocked()
+}
+
+func (s *store) drainBufferLocked() error {
+	s.bufferMutex.Lock()
+	writes, checkpoint := s.active, s.checkpoint
+	if s.drainErr != nil || checkpoint == nil {
+		s.bufferMutex.Unlock()
+		return s.drainErr
+	}
+	s.active, s.draining, s.checkpoint = new(writeBuffer), writes, nil
+	logValues := s.logValues.encodeValues()
+	s.unusedSegments = append(s.unusedSegments, s.logValues.takeEmptySegments()...)
+	s.bufferMutex.Unlock()
+
+	batch := s.db.NewBatchWithSize(writes.sizeBytes + len(logValues) + 4<<10)
+	s.drainErr = errors.Join(writes.encodeWrites(batch), batch.Set([]byte(logValuesKey), logValues, nil), writeCheckpoint(batch, *checkpoint))
+	if s.drainErr == nil {
+		s.drainErr = batch.Commit(pebble.NoSync)
+	}
+	if s.drainErr = errors.Join(s.drainErr, batch.Close()); s.drainErr == nil {
+		s.bufferMutex.Lock()
+		s.draining = new(writeBuffer)
+		s.bufferMutex.Unlock()
+	}
+	return s.drainErr
+}
+
+// scanSnapshot visits the keys of db and of the log as of one instant after the call began, while writes continue.
+func (s *store) scanSnapshot(visit func(key, value []byte) bool) error {
+	s.drainMutex.Lock()
+	err := s.drainBufferLocked()
+	logValues, readErr := s.readLogValues()
+	snapshot := s.db.NewSnapshot()
+	s.drainMutex.Unlock()
+	defer snapshot.Close()
+	shouldContinue := true
+	if err = errors.Join(err, readErr); err == nil {
+		shouldContinue, err = scanLogValues(logValues, visit)
+	}
+	logValues.releasePins()
+	if err != nil || !shouldContinue {
+		return err
+	}
+	return scanKeys(snapshot, nil, func(key, value []byte) bool { return string(key) == logValuesKey || visit(key, value) })
+}
+
+func scanLogValues(index *logValueIndex, visit func(key, value []byte) bool) (shouldContinue bool, err error) {
+	for _, key := range slices.Sorted(maps.Keys(index.values)) {
+		value, err := index.readValue([]byte(key))
+		if err != nil || !visit(buildUserKey([]byte(key)), value) {
+			return false, err
+		}
+	}
+	return true, nil
+}

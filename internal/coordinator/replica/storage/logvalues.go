@@ -1,0 +1,187 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+)
+
+// A delta lives until its round closes, and its bytes are in the log already. So the store only records where they are,
+// and pins that segment. When the pinned segments are mostly garbage, the values of the emptiest move into Pebble.
+// See journal/delta-storage.md.
+//
+// The store's key logValuesKey holds all records, in little-endian:
+//
+//	(segment uint64 | offset uint64 | sizeBytes uint32 | CRC-32C uint32 | keyBytes uint16 | key)*
+const logValueHeaderBytes = 26
+
+const (
+	// Values move while more segments are pinned than pinnedPercent of the values' size plus extraPinnedCount.
+	pinnedPercent    = 250
+	extraPinnedCount = 4
+	// maxMovedBytes bounds the values that one flush moves.
+	maxMovedBytes = 32 << 20
+)
+
+// logValue locates a value in the log.
+type logValue struct {
+	segment, offset     uint64
+	sizeBytes, checksum uint32
+}
+
+func (v logValue) readBytes(segment *pinnedSegment) ([]byte, error) {
+	data := make([]byte, v.sizeBytes)
+	_, err := segment.ReadAt(data, int64(v.offset))
+	if err == nil && crc32.Checksum(data, crcTable) != v.checksum {
+		err = errors.New("it fails its checksum")
+	}
+	if err != nil {
+		return nil, classifyError(fmt.Errorf("read the value of %d bytes at offset %d of log segment %d: %w", v.sizeBytes, v.offset, v.segment, err))
+	}
+	return data, nil
+}
+
+type segmentUsage struct {
+	*pinnedSegment
+	liveBytes int64
+}
+
+// logValueIndex holds the values that are only in the log. Its reads may be concurrent.
+type logValueIndex struct {
+	pool     *segmentPool
+	values   map[string]logValue
+	segments map[uint64]*segmentUsage
+	// isPartitionUsed spares the scans of other partitions from visiting all values.
+	isPartitionUsed [partitionCount]bool
+}
+
+func newLogValueIndex(pool *segmentPool) *logValueIndex {
+	return &logValueIndex{pool: pool, values: map[string]logValue{}, segments: map[uint64]*segmentUsage{}}
+}
+
+// addValue requires that key is absent.
+func (x *logValueIndex) addValue(key string, value logValue) error {
+	usage := x.segments[value.segment]
+	if usage == nil {
+		pinned, err := x.pool.pinSegment(value.segment)
+		if err != nil {
+			return err
+		}
+		usage = &segmentUsage{pinnedSegment: pinned}
+		x.segments[value.segment] = usage
+	}
+	usage.liveBytes += int64(value.sizeBytes)
+	x.values[key], x.isPartitionUsed[findPartition(key)] = value, true
+	return nil
+}
+
+// removeValue reports whether key was present.
+func (x *logValueIndex) removeValue(key string) bool {
+	value, isPresent := x.values[key]
+	if isPresent {
+		delete(x.values, key)
+		x.segments[value.segment].liveBytes -= int64(value.sizeBytes)
+	}
+	return isPresent
+}
+
+// readValue returns nil if key is absent.
+func (x *logValueIndex) readValue(key []byte) ([]byte, error) {
+	value, isPresent := x.values[string(key)]
+	if !isPresent {
+		return nil, nil
+	}
+	return value.readBytes(x.segments[value.segment].pinnedSegment)
+}
+
+// copyRange adds the values in [lower, upper) to target.
+func (x *logValueIndex) copyRange(target map[string][]byte, lower, upper []byte) (err error) {
+	if start, end := findPartitionRange(lower, upper); !slices.Contains(x.isPartitionUsed[start:end], true) {
+		return nil
+	}
+	for key := range x.values {
+		if err == nil && isInRange(key, lower, upper) {
+			target[key], err = x.readValue([]byte(key))
+		}
+	}
+	return err
+}
+
+// takeEmptySegments removes the segments without values, and passes their pins to the caller.
+func (x *logValueIndex) takeEmptySegments() (empty []*pinnedSegment) {
+	for sequence, usage := range x.segments {
+		if usage.liveBytes == 0 {
+			empty = append(empty, usage.pinnedSegment)
+			delete(x.segments, sequence)
+		}
+	}
+	return empty
+}
+
+func (x *logValueIndex) releasePins() {
+	for _, usage := range x.segments {
+		usage.releasePin()
+	}
+}
+
+// selectSparseValues returns the keys whose values should move into Pebble.
+func (x *logValueIndex) selectSparseValues(segmentBytes int64) (keys []string) {
+	var liveBytes, movedBytes int64
+	for _, usage := range x.segments {
+		liveBytes += usage.liveBytes
+	}
+	excessCount := len(x.segments) - extraPinnedCount - int(liveBytes*pinnedPercent/100/segmentBytes)
+	if excessCount <= 0 {
+		return nil
+	}
+	bySize := slices.SortedFunc(maps.Values(x.segments), func(a, b *segmentUsage) int {
+		return cmp.Or(cmp.Compare(a.liveBytes, b.liveBytes), cmp.Compare(a.sequence, b.sequence))
+	})
+	isSelected := map[uint64]bool{}
+	for _, usage := range bySize[:excessCount] {
+		isSelected[usage.sequence] = movedBytes < maxMovedBytes
+		movedBytes += usage.liveBytes
+	}
+	for key, value := range x.values {
+		if isSelected[value.segment] {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (x *logValueIndex) encodeValues() []byte {
+	data := make([]byte, 0, 2*logValueHeaderBytes*len(x.values))
+	for key, value := range x.values {
+		data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, value.segment), value.offset)
+		data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(data, value.sizeBytes), value.checksum)
+		data = append(binary.LittleEndian.AppendUint16(data, uint16(len(key))), key...)
+	}
+	return data
+}
+
+// loadValues adds the result of encodeValues, which Pebble's checksum has covered.
+func (x *logValueIndex) loadValues(data []byte) error {
+	for len(data) > 0 {
+		end := logValueHeaderBytes
+		if len(data) >= end {
+			end += int(binary.LittleEndian.Uint16(data[24:]))
+		}
+		if len(data) < end {
+			return fmt.Errorf("the last record of the values in the log has %d bytes, expected %d", len(data), end)
+		}
+		err := x.addValue(string(data[logValueHeaderBytes:end]), logValue{
+			segment: binary.LittleEndian.Uint64(data), offset: binary.LittleEndian.Uint64(data[8:]),
+			sizeBytes: binary.LittleEndian.Uint32(data[16:]), checksum: binary.LittleEndian.Uint32(data[20:]),
+		})
+		if err != nil {
+			return err
+		}
+		data = data[end:]
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package storage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+)
+
+const (
+	// userKeyPrefix precedes the state machine's keys, which separates them from the two below.
+	userKeyPrefix = 'u'
+	checkpointKey = "checkpoint"
+	logValuesKey  = "log-values"
+
+	memTableBytes = 16 << 20
+	// Pebble subtracts its memtables and the batch that it is flushing from the block cache.
+	blockCacheBytes = 80 << 20
+	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it.
+	separatedValueBytes = 2 << 10
+)
+
+func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, error) {
+	pebbleOptions := &pebble.Options{
+		FS:                          options.FS,
+		ErrorIfExists:               shouldCreate,
+		ErrorIfNotExists:            !shouldCreate,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   blockCacheBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 8,
+		L0StopWritesThreshold:       64,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		Logger:                      pebbleLogger{options.Logger},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) {
+					err = classifyError(err)
+				}
+				options.OnBackgroundError(err)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				options.OnBackgroundError(classifyError(fmt.Errorf("%s: %w", info.Path, info.Details)))
+			},
+		},
+	}
+	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The bulk of the data is entropy-coded already.
+	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	pebbleOptions.Experimental.FileCacheShards = 2
+	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 32, TargetGarbageRatio: 0.5}
+	}
+	scheduler := &gatedScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+	pebbleOptions.Experimental.CompactionScheduler = scheduler
+	db, err := pebble.Open(path, pebbleOptions)
+	if err != nil {
+		return nil, fmt.Errorf("open the state store %s: %w", path, err)
+	}
+	scheduler.enableCompactions()
+	return db, nil
+}
+
+// gatedScheduler holds compactions back until Open has succeeded, because one that outlives a failed Open panics.
+// It wraps Pebble's default scheduler, whose only exported constructor omits a timer that is not needed here: a
+// compaction waits only while another runs, and the end of that one starts it.
+type gatedScheduler struct {
+	*pebble.ConcurrencyLimitScheduler
+	isEnabled atomic.Bool
+}
+
+func (s *gatedScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.isEnabled.Load() {
+		return false, nil
+	}
+	return s.ConcurrencyLimitScheduler.TrySchedule()
+}
+
+func (s *gatedScheduler) enableCompactions() {
+	s.isEnabled.Store(true)
+	// Returning a grant starts the compaction that was held back.
+	if isGranted, grant := s.TrySchedule(); isGranted {
+		grant.Done()
+	}
+}
+
+func buildUserKey(key []byte) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), userKeyPrefix), key...)
+}
+
+func getValue(reader pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	value = slices.Clone(value)
+	return value, closer.Close()
+}
+
+func scanUserKeys(reader pebble.Reader, lower, upper []byte, visit func(key, value []byte) bool) error {
+	bounds := &pebble.IterOptions{LowerBound: buildUserKey(lower), UpperBound: []byte{userKeyPrefix + 1}}
+	if upper != nil {
+		bounds.UpperBound = buildUserKey(upper)
+	}
+	return scanKeys(reader, bounds, func(key, value []byte) bool { return visit(key[1:], value) })
+}
+
+func scanKeys(reader pebble.Reader, bounds *pebble.IterOptions, visit func(key, value []byte) bool) error {
+	iterator, err := reader.NewIter(bounds)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return classifyError(errors.Join(err, iterator.Close()))
+}
+
+func readCheckpoint(reader pebble.Reader) (checkpoint protocol.Checkpoint, err error) {
+	data, err := getValue(reader, []byte(checkpointKey))
+	if err == nil {
+		err = json.Unmarshal(data, &checkpoint)
+	}
+	if err != nil {
+		return checkpoint, fmt.Errorf("read the checkpoint of the state store: %w", err)
+	}
+	return checkpoint, nil
+}
+
+func writeCheckpoint(writer pebble.Writer, checkpoint protocol.Checkpoint) error {
+	data, err := json.Marshal(checkpoint)
+	if err != nil {
+		return err
+	}
+	return writer.Set([]byte(checkpointKey), data, pebble.NoSync)
+}
+
+// pebbleLogger adapts slog to pebble.Logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, values ...any) {
+	l.logger.Debug("pebble: " + fmt.Sprintf(format, values...))
+}
+
+func (l pebbleLogger) Errorf(format string, values ...any) {
+	l.logger.Error("pebble: " + fmt.Sprintf(format, values...))
+}
+
+// Fatalf must not return: Pebble calls it when it cannot write its manifest.
+func (l pebbleLogger) Fatalf(format string, values ...any) {
+	l.Errorf(format, values...)
+	panic(fmt.Sprintf(format, values...))
+}
