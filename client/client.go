@@ -45,6 +45,7 @@ type Client struct {
 	byteCounts           ByteCounts
 	backlogMs            atomic.Int64 // -1 until SetBacklog
 	requests             *requestQueue
+	pending              pendingCalls
 	offerSlots, bodySlot *semaphore.Weighted
 
 	mutex        sync.Mutex // guards the fields below
@@ -85,6 +86,7 @@ func New(config Config) (*Client, error) {
 		client.uplinkLimiter = rate.NewLimiter(rate.Limit(limit), max(uplinkBurstBytes, limit/50))
 	}
 	client.backlogMs.Store(-1)
+	client.pending.overdue = time.NewTimer(probeInterval)
 	client.ctx, client.stop = context.WithCancelCause(context.Background())
 	return client, nil
 }
@@ -159,6 +161,8 @@ func (c *Client) explainTimeout(ctx context.Context) error {
 
 // callWithFailover repeats attempt, on whichever connection is open, until it succeeds or fails for a lasting reason.
 func (c *Client) callWithFailover(ctx context.Context, attempt func(context.Context, *connection) error) error {
+	c.pending.addCall()
+	defer c.pending.endCall(ctx)
 	supervisor := c.startSupervisor()
 	for {
 		conn, err := supervisor.waitForConnection(ctx)

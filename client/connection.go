@@ -20,12 +20,6 @@ import (
 
 const (
 	connectTimeout = 5 * time.Second
-	// A connection has failed after silenceTimeout plus silenceRoundTripCount round trips without a byte from the node,
-	// which sends a heartbeat every 400 ms.
-	silenceTimeout        = 1400 * time.Millisecond
-	silenceRoundTripCount = 2
-	// silenceRecheckDelay lets the reader drain the socket when this process, not the node, was suspended.
-	silenceRecheckDelay = 100 * time.Millisecond
 	// maxRoundTripTime caps the estimate, which one slow handshake would otherwise inflate.
 	maxRoundTripTime = 400 * time.Millisecond
 	// streamWindowBytes bounds the data of one download that a reply can queue behind.
@@ -35,8 +29,6 @@ const (
 	connectionWindowBytes = (maxDownloadCount + 2) * streamWindowBytes
 	// maxFrameBytes fits an inline version. Each frame costs the node two goroutine switches and a short TLS record.
 	maxFrameBytes = 64 << 10
-	// pingInterval detects a dead download connection, which has no heartbeats.
-	pingInterval = 15 * time.Second
 	// maxResponseBytes allows for a checkpoint with six rows of the largest model.
 	maxResponseBytes = 256 << 20
 )
@@ -51,12 +43,14 @@ type connection struct {
 	http          *http.ClientConn
 	startTime     time.Time
 	roundTripTime time.Duration
-	lastRead      atomic.Int64 // nanoseconds since startTime
-	downloads     downloadRoute
+	// lastRead and lastMessage, which is that of the session to the node, are in nanoseconds since startTime.
+	lastRead, lastMessage atomic.Int64
+	isHeartbeatDue        atomic.Bool
+	downloads             downloadRoute
 }
 
-// openConnection dials address and completes the TLS handshake. ctx bounds only the setup.
-func (c *Client) openConnection(ctx context.Context, address string) (*connection, error) {
+// openConnection dials address and completes the TLS handshake. ctx bounds only the setup. A pingInterval of 0 sends no pings.
+func (c *Client) openConnection(ctx context.Context, address string, pingInterval time.Duration) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	socket, err := c.config.Dial(ctx, address)
@@ -70,14 +64,14 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 		<-conn.ctx.Done()
 		_ = socket.Close()
 	})
-	if err := conn.performHandshake(ctx, &meteredSocket{Conn: socket, client: c, connection: conn}, c.config.TLS); err != nil {
+	if err := conn.performHandshake(ctx, &meteredSocket{Conn: socket, client: c, connection: conn}, c.config.TLS, pingInterval); err != nil {
 		conn.fail(err)
 		return nil, err
 	}
 	return conn, nil
 }
 
-func (c *connection) performHandshake(ctx context.Context, socket net.Conn, config *tls.Config) error {
+func (c *connection) performHandshake(ctx context.Context, socket net.Conn, config *tls.Config, pingInterval time.Duration) error {
 	config = config.Clone()
 	config.NextProtos = []string{"h2"}
 	if config.ServerName == "" {
@@ -125,19 +119,7 @@ func (c *connection) Do(request *http.Request) (*http.Response, error) {
 	return c.http.RoundTrip(request)
 }
 
-// watchSilence fails the connection once the node has been silent for too long.
-func (c *connection) watchSilence() {
-	timeout := silenceTimeout + silenceRoundTripCount*c.roundTripTime
-	for {
-		lastRead := c.lastRead.Load()
-		if clock.Sleep(c.ctx, time.Duration(lastRead)+timeout-time.Since(c.startTime)) != nil {
-			return
-		}
-		if c.lastRead.Load() == lastRead && clock.Sleep(c.ctx, silenceRecheckDelay) == nil && c.lastRead.Load() == lastRead {
-			c.fail(fmt.Errorf("no data received for %v", timeout.Round(time.Millisecond)))
-		}
-	}
-}
+func (c *connection) getAge() time.Duration { return time.Since(c.startTime) }
 
 // meteredSocket lies below TLS. It records liveness and applies the uplink cap.
 type meteredSocket struct {
@@ -148,7 +130,7 @@ type meteredSocket struct {
 
 func (s *meteredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
-	s.connection.lastRead.Store(int64(time.Since(s.connection.startTime)))
+	s.connection.lastRead.Store(int64(s.connection.getAge()))
 	return count, err
 }
 

@@ -11,8 +11,12 @@ import (
 	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
-// downloadDialInterval is the least time between two attempts to open a download connection.
-const downloadDialInterval = 5 * time.Second
+const (
+	// downloadDialInterval is the least time between two attempts to open a download connection.
+	downloadDialInterval = 5 * time.Second
+	// downloadPingInterval detects a dead download connection, which has no heartbeats.
+	downloadPingInterval = 15 * time.Second
+)
 
 // downloadRoute holds a connection's optional second connection to the same node, for large versions. On one connection,
 // acknowledgements and window updates queue behind the downloads, and the uplink idles meanwhile. The node closes the
@@ -49,7 +53,7 @@ func (c *Client) prepareLargeDownloads(conn *connection, link *apiv1.GetVersions
 	}
 	route.isDialing = true
 	c.goroutines.Go(func() {
-		second, err := c.openConnection(conn.ctx, conn.address)
+		second, err := c.openConnection(conn.ctx, conn.address, downloadPingInterval)
 		if err == nil {
 			stop := context.AfterFunc(conn.ctx, func() { second.fail(context.Cause(conn.ctx)) })
 			context.AfterFunc(second.ctx, func() { stop() })

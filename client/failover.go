@@ -37,7 +37,7 @@ type supervisor struct {
 	connection  *connection
 	reconnected chan struct{} // closed and replaced when connection changes
 
-	// Only run uses these.
+	// Only run, or the watchSilence that it waits for, uses these.
 	failures      map[string]error // by address, since the last backoff or stable connection
 	lastAddress   string
 	roundTripTime time.Duration
@@ -80,8 +80,12 @@ func (s *supervisor) waitForConnection(ctx context.Context) (*connection, error)
 // run tries every node once, without a delay, before each backoff.
 func (s *supervisor) run() error {
 	backoff := minBackoff
+	var replacement *connection
 	for s.ctx.Err() == nil {
-		conn := s.dialAnyNode()
+		conn := replacement
+		if conn == nil {
+			conn = s.dialAnyNode(s.ctx)
+		}
 		if conn == nil {
 			if err := s.findPermanentFailure(); err != nil {
 				return err
@@ -92,12 +96,16 @@ func (s *supervisor) run() error {
 			clear(s.failures)
 			continue
 		}
+		s.lastAddress, s.roundTripTime = conn.address, conn.roundTripTime
+		replacements := make(chan *connection, 1)
+		s.client.goroutines.Go(func() { replacements <- s.watchSilence(conn) })
 		err := s.useConnection(conn)
 		if errors.Is(err, errKeyRejected) {
 			time.AfterFunc(drainDelay, func() { conn.fail(err) })
 			return err
 		}
 		conn.fail(err)
+		replacement = <-replacements
 		s.client.reportDisconnect(fmt.Errorf("node %s: %w", conn.address, err))
 		if time.Since(conn.startTime) < stableLifetime {
 			s.failures[conn.address] = err
@@ -111,13 +119,11 @@ func (s *supervisor) run() error {
 
 // useConnection publishes conn to the calls, and runs the session on it until it fails.
 func (s *supervisor) useConnection(conn *connection) error {
-	s.lastAddress, s.roundTripTime = conn.address, conn.roundTripTime
 	s.client.mutex.Lock()
 	s.connection = conn
 	close(s.reconnected)
 	s.reconnected = make(chan struct{})
 	s.client.mutex.Unlock()
-	s.client.goroutines.Go(conn.watchSilence)
 	for {
 		if err := s.client.runStream(conn); !errors.Is(err, errResubscribe) {
 			return err
@@ -147,8 +153,8 @@ func (s *supervisor) listCandidates() []string {
 }
 
 // dialAnyNode returns the first connection that completes its handshake, or nil if every candidate has failed.
-func (s *supervisor) dialAnyNode() *connection {
-	ctx, cancel := context.WithCancel(s.ctx)
+func (s *supervisor) dialAnyNode(ctx context.Context) *connection {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	attempts := make(chan dialAttempt)
 	candidates := s.listCandidates()
@@ -171,7 +177,9 @@ func (s *supervisor) dialAnyNode() *connection {
 			if attempt.err == nil {
 				return attempt.connection
 			}
-			s.failures[attempt.address] = attempt.err
+			if ctx.Err() == nil {
+				s.failures[attempt.address] = attempt.err
+			}
 			runningCount--
 		case <-timeout:
 			if len(candidates) == 0 {
@@ -191,7 +199,7 @@ type dialAttempt struct {
 }
 
 func (c *Client) attemptDial(ctx context.Context, address string, attempts chan<- dialAttempt) {
-	conn, err := c.openConnection(ctx, address)
+	conn, err := c.openConnection(ctx, address, 0)
 	select {
 	case attempts <- dialAttempt{address, conn, err}:
 	case <-ctx.Done():

@@ -114,6 +114,8 @@ func (c *Client) Skip(ctx context.Context, mix uint64, round uint32) error {
 
 // submitRequest sends a request in the session and waits for its final reply.
 func (c *Client) submitRequest(ctx context.Context, entry request) error {
+	c.pending.addCall()
+	defer c.pending.endCall(ctx)
 	supervisor := c.startSupervisor()
 	costBytes := int64(entry.getCostBytes())
 	if c.requests.capacity.Acquire(ctx, costBytes) != nil {

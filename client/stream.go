@@ -11,9 +11,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-// heartbeatInterval is the longest time between two messages to the node.
-const heartbeatInterval = time.Second
-
 // errResubscribe ends a stream so that the next one, on the same connection, has another Hello.
 var errResubscribe = errors.New("the subscription has changed")
 
@@ -34,7 +31,7 @@ func (c *Client) runStream(conn *connection) error {
 	senderDone := make(chan struct{})
 	go func() {
 		defer close(senderDone)
-		c.sendRequests(ctx, stream, hello)
+		c.sendRequests(ctx, conn, stream, hello)
 	}()
 	for {
 		response, err := stream.Receive()
@@ -58,11 +55,9 @@ func (c *Client) runStream(conn *connection) error {
 }
 
 // sendRequests returns when the stream has ended. The receiver learns the reason.
-func (c *Client) sendRequests(ctx context.Context, stream *sessionStream, hello *apiv1.Hello) {
-	heartbeat := time.NewTimer(heartbeatInterval)
-	defer heartbeat.Stop()
+func (c *Client) sendRequests(ctx context.Context, conn *connection, stream *sessionStream, hello *apiv1.Hello) {
 	sentBacklogMs := int64(-1)
-	for isDue := true; ; {
+	for {
 		message := &apiv1.SessionRequest{Hello: hello}
 		batch := c.requests.takeBatch(maxBatchBytes - proto.Size(hello))
 		for _, entry := range batch {
@@ -73,7 +68,7 @@ func (c *Client) sendRequests(ctx context.Context, stream *sessionStream, hello 
 			message.Uploads = append(message.Uploads, entry.upload)
 			c.config.Observer.ObserveUploadSent(entry.upload.GetHeader(), entry.digest)
 		}
-		if isDue || len(batch) > 0 {
+		if conn.isHeartbeatDue.Swap(false) || hello != nil || len(batch) > 0 {
 			if backlogMs := c.backlogMs.Load(); backlogMs != sentBacklogMs {
 				message.BacklogMs, sentBacklogMs = new(uint32(backlogMs)), backlogMs
 			}
@@ -81,13 +76,10 @@ func (c *Client) sendRequests(ctx context.Context, stream *sessionStream, hello 
 				return
 			}
 			hello = nil
-			heartbeat.Reset(heartbeatInterval)
+			conn.lastMessage.Store(int64(conn.getAge()))
 		}
 		select {
 		case <-c.requests.hasUnsent:
-			isDue = false
-		case <-heartbeat.C:
-			isDue = true
 		case <-ctx.Done():
 			return
 		}

@@ -66,6 +66,8 @@ func (c *Client) RunSession(ctx context.Context, handler SessionHandler) error {
 			c.swapSubscription(started, nil)
 		}()
 	}
+	c.pending.addCall()
+	defer c.pending.removeCall()
 	supervisor := c.startSupervisor()
 	select {
 	case <-ctx.Done():

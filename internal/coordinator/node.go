@@ -148,7 +148,6 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	if n.config.WrapHandler != nil {
 		httpServer.Handler = n.config.WrapHandler(mux)
 	}
-	server.ConfigureHTTPServer(httpServer)
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	startTask := func(name string, run func(context.Context) error) {
@@ -161,7 +160,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	}
 	startTask("replica", n.replica.Run)
 	startTask("server", n.server.Run)
-	startTask("client port", func(context.Context) error { return httpServer.ServeTLS(listener, "", "") })
+	startTask("client port", func(context.Context) error { return server.ServeTLS(httpServer, listener) })
 	startTask("shutdown", func(ctx context.Context) error {
 		n.storeMembers(ctx)
 		_ = httpServer.Close() // Sessions never end by themselves; their clients move to another node.

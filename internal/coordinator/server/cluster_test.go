@@ -148,13 +148,12 @@ func (c *testCluster) startNode(peers []replica.Peer, peer replica.Peer, peerLis
 	mux := http.NewServeMux()
 	node.server.Register(mux)
 	httpServer := &http.Server{Handler: mux, TLSConfig: credentials.GetServerTLS(), ErrorLog: log.New(io.Discard, "", 0)}
-	server.ConfigureHTTPServer(httpServer)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { assert.NoError(c.t, node.Run(ctx)) })
 	goroutines.Go(func() { assert.NoError(c.t, node.server.Run(ctx)) })
-	goroutines.Go(func() { _ = httpServer.ServeTLS(clientListener, "", "") })
+	goroutines.Go(func() { _ = server.ServeTLS(httpServer, clientListener) })
 	// The links are cut first, so that the peers and the clients see a crash and not a handover.
 	node.stop = sync.OnceFunc(func() {
 		_ = peerListener.Close()

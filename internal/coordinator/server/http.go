@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,56 +17,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
-
-// receiveWindowBytes is one second of a 1 Mbps uplink. It bounds both the queue that a small upload waits in behind a
-// large one, and the unread data of a connection.
-const receiveWindowBytes = 128 << 10
-
-// connection is one client's TCP connection.
-type connection struct {
-	socket net.Conn
-	// ctx ends when the socket is closed.
-	ctx context.Context
-	// lastChunkTime is when any body on this connection last progressed.
-	lastChunkTime atomic.Pointer[time.Time]
-}
-
-type connectionKey struct{}
-
-// closeSocket bypasses TLS, whose closing alert can block on a client that does not read.
-func (c *connection) closeSocket() {
-	socket := c.socket
-	if secured, isSecured := socket.(interface{ NetConn() net.Conn }); isSecured {
-		socket = secured.NetConn()
-	}
-	_ = socket.Close()
-}
-
-// ConfigureHTTPServer sets the limits, the timeouts and the connection hooks that Register's handlers require.
-func ConfigureHTTPServer(server *http.Server) {
-	server.ReadHeaderTimeout = 10 * time.Second
-	server.IdleTimeout = 10 * time.Second
-	server.MaxHeaderBytes = 16 << 10
-	server.HTTP2 = &http.HTTP2Config{
-		MaxConcurrentStreams: 128, MaxReadFrameSize: 16 << 10,
-		MaxReceiveBufferPerConnection: receiveWindowBytes, MaxReceiveBufferPerStream: receiveWindowBytes,
-		// A client sends a heartbeat every second, so only a dead connection is pinged.
-		SendPingTimeout: 5 * time.Second, PingTimeout: 10 * time.Second, WriteByteTimeout: 30 * time.Second,
-	}
-	var cancelBySocket sync.Map
-	server.ConnContext = func(ctx context.Context, socket net.Conn) context.Context {
-		lifetime, cancel := context.WithCancel(context.Background())
-		cancelBySocket.Store(socket, cancel)
-		return context.WithValue(ctx, connectionKey{}, &connection{socket: socket, ctx: lifetime})
-	}
-	server.ConnState = func(socket net.Conn, state http.ConnState) {
-		if state == http.StateClosed || state == http.StateHijacked {
-			if cancel, isPresent := cancelBySocket.LoadAndDelete(socket); isPresent {
-				cancel.(context.CancelFunc)()
-			}
-		}
-	}
-}
 
 // schemaCodec is the binary Protobuf codec without unknown fields, so that the log holds only what the schema defines.
 type schemaCodec struct{}
@@ -88,7 +35,7 @@ func (schemaCodec) Unmarshal(encoded []byte, message any) error {
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message.(proto.Message))
 }
 
-// Register adds CoordinatorService to mux, whose server must have been passed to ConfigureHTTPServer.
+// Register adds CoordinatorService to mux, whose server must be run by ServeTLS.
 func (s *Server) Register(mux *http.ServeMux) {
 	path, handler := apiv1connect.NewCoordinatorServiceHandler(&service{s}, connect.WithCodec(schemaCodec{}),
 		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(apiv1.MaxRequestBytes))
@@ -126,7 +73,7 @@ func (s *Server) limitBody(writer http.ResponseWriter, request *http.Request) {
 func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel context.CancelCauseFunc) (*call, error) {
 	connection, isConfigured := ctx.Value(connectionKey{}).(*connection)
 	if !isConfigured {
-		return nil, errors.New("the HTTP server was not passed to ConfigureHTTPServer")
+		return nil, errors.New("the HTTP server is not run by ServeTLS")
 	}
 	identity, err := pki.GetIdentity(request.TLS)
 	if err != nil {

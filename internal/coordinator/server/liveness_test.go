@@ -1,10 +1,13 @@
 package server_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/client"
 )
 
 // slowApplyDelay lets a node apply a proposal of its own often enough, and each after 1 to 2 times that delay.
@@ -41,5 +44,92 @@ func TestEquallySlowNodesKeepTheirClients(t *testing.T) {
 	for i, studio := range mix.cohort {
 		require.Equal(t, dialCounts[i], studio.link.dialCount.Load())
 		cluster.nodes[i].applyDelay.Store(0)
+	}
+}
+
+func TestIdleUnsubscribedConnectionIsSilentAndStaysOpen(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
+	link := new(faultyLink)
+	workstation := cluster.newClient(client.Config{TLS: mix.cohort[0].tls, Dial: link.dialAddress})
+	header, payload := mix.newDelta(1, 0)
+	require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+	cluster.waitUntil(func() bool {
+		sentBefore, receivedBefore := workstation.GetByteCounts()
+		time.Sleep(2500 * time.Millisecond)
+		sent, received := workstation.GetByteCounts()
+		return sent == sentBefore && received == receivedBefore
+	})
+	require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+	require.EqualValues(t, 1, link.dialCount.Load())
+}
+
+// startWorkstation returns a connected, unsubscribed client of the mix's first studio.
+func startWorkstation(mix *testMix, config client.Config) (*client.Client, *faultyLink) {
+	link := new(faultyLink)
+	config.TLS, config.Dial = mix.cohort[0].tls, link.dialAddress
+	workstation := mix.cluster.newClient(config)
+	_, err := workstation.GetSharing(mix.cluster.ctx)
+	require.NoError(mix.cluster.t, err)
+	return workstation, link
+}
+
+func TestUnsubscribedClientLeavesASilentNode(t *testing.T) {
+	runForBothSizes(t, func(t *testing.T, deltaBytes int) {
+		cluster, mix := startMix(t, 1, 2, deltaBytes)
+		workstation, link := startWorkstation(mix, client.Config{})
+		link.silenceConnections()
+		header, payload := mix.newDelta(1, 0)
+		require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+		link.silenceConnections()
+		_, err := workstation.GetSharing(cluster.ctx)
+		require.NoError(t, err)
+		require.EqualValues(t, 3, link.dialCount.Load())
+		link.silenceConnections()
+		cluster.waitUntil(func() bool {
+			ctx, cancel := context.WithTimeout(cluster.ctx, 400*time.Millisecond)
+			defer cancel()
+			return workstation.UploadDelta(ctx, header, payload) == nil
+		})
+	})
+}
+
+func TestUnsubscribedClientStaysWhileItsUploadIsSlow(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		uplinkBytesPerSecond int
+		applyDelay           time.Duration
+	}{"one message takes 3 s": {uplinkBytesPerSecond: 5000}, "the reply takes 2 to 4 s": {applyDelay: slowApplyDelay}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, mix := startMix(t, 1, 2, 16_000)
+			workstation, link := startWorkstation(mix, client.Config{MaxUplinkBytesPerSecond: testCase.uplinkBytesPerSecond})
+			cluster.nodes[0].applyDelay.Store(int64(testCase.applyDelay))
+			header, payload := mix.newDelta(1, 0)
+			require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+			require.EqualValues(t, 1, link.dialCount.Load())
+		})
+	}
+}
+
+func TestUnsubscribedClientStaysWhileItsUplinkIsCongested(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
+	workstation, link := startWorkstation(mix, client.Config{})
+	sessionConn := link.conns[0]
+	// Nothing leaves until the client has dialed again. The handshake then waits behind the request.
+	link.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, _ int) {
+		if conn != sessionConn {
+			<-conn.closed
+		} else if isWrite {
+			cluster.waitUntil(func() bool { return link.dialCount.Load() > 1 })
+		}
+	}))
+	header, payload := mix.newDelta(1, 0)
+	require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+	select {
+	case <-sessionConn.closed:
+		require.Fail(t, "the client has closed its connection")
+	default:
 	}
 }

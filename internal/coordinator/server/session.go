@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,8 +15,13 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-// heartbeatInterval is the longest time between two messages to a client.
-const heartbeatInterval = 400 * time.Millisecond
+const (
+	// heartbeatInterval is the longest time between two messages of a subscribed session.
+	heartbeatInterval = 400 * time.Millisecond
+	// echoDelay is the longest time from the arrival of any byte to the next message of an unsubscribed session, which is
+	// otherwise silent. Its client watches the node only while it waits for an answer.
+	echoDelay = 200 * time.Millisecond
+)
 
 type sessionStream = connect.BidiStream[apiv1.SessionRequest, apiv1.SessionResponse]
 
@@ -26,6 +32,8 @@ type session struct {
 	ctx      context.Context
 	outbox   *outbox
 	deferred deferredRequests
+	// isUnsubscribed is false until the Hello has arrived.
+	isUnsubscribed atomic.Bool
 	// backlogMs is the client's last report, or nil. Only the reader uses it.
 	backlogMs *uint32
 }
@@ -65,10 +73,14 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		if addresses := s.addresses.Load(); addresses != sentAddresses {
 			response.NodeAddresses, sentAddresses = *addresses, addresses
 		}
+		if current.isUnsubscribed.Load() {
+			current.connection.startOnInput(heartbeat)
+		} else {
+			heartbeat.Reset(heartbeatInterval)
+		}
 		if err := stream.Send(response); err != nil {
 			return err
 		}
-		heartbeat.Reset(heartbeatInterval)
 	}
 }
 
@@ -83,6 +95,7 @@ func (s *session) readRequests(stream *sessionStream) error {
 	if refusal := validateHello(hello); refusal != nil {
 		return refusal
 	}
+	s.isUnsubscribed.Store(!hello.GetIsSubscribed())
 	s.recordHeartbeat(message)
 	go func() {
 		if err := s.synchronizeState(hello); err != nil {

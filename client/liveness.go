@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/clock"
+)
+
+const (
+	// heartbeatInterval is the longest time between two messages of a subscribed session, on which the node sends a
+	// heartbeat every 400 ms.
+	heartbeatInterval = time.Second
+	// probeInterval replaces it on an unsubscribed session while a call is pending. There the node sends a heartbeat only
+	// echoDelay after bytes have arrived, so that an idle connection costs nothing.
+	probeInterval = 500 * time.Millisecond
+	echoDelay     = 200 * time.Millisecond
+	// A node is silent after silenceTimeout plus silenceRoundTripCount round trips without a byte.
+	silenceTimeout        = 1400 * time.Millisecond
+	silenceRoundTripCount = 2
+	// silenceRecheckDelay lets the reader drain the socket when this process, not the node, was suspended.
+	silenceRecheckDelay = 100 * time.Millisecond
+)
+
+// pendingCalls counts the calls, requests and sessions that wait for the node.
+type pendingCalls struct {
+	// overdue fires once count has been positive for probeInterval.
+	overdue *time.Timer
+
+	mutex     sync.Mutex // guards the fields below
+	count     int
+	startTime time.Time // when count last became positive
+}
+
+func (p *pendingCalls) addCall() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.count++; p.count == 1 {
+		p.startTime = time.Now()
+		p.overdue.Reset(probeInterval)
+	}
+}
+
+// endCall keeps an abandoned call pending for a while, so that calls with short timeouts also detect a silent node.
+func (p *pendingCalls) endCall(ctx context.Context) {
+	if ctx.Err() == nil {
+		p.removeCall()
+	} else {
+		time.AfterFunc(2*silenceTimeout, p.removeCall)
+	}
+}
+
+func (p *pendingCalls) removeCall() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.count--; p.count == 0 {
+		p.overdue.Stop()
+	}
+}
+
+func (p *pendingCalls) getStartTime() (startTime time.Time, isPending bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.startTime, p.count > 0
+}
+
+// waitForSilence requests heartbeats while calls are pending. It returns the time of the last read once the node has
+// been silent for timeout, and false if conn has failed.
+func (c *Client) waitForSilence(conn *connection, timeout time.Duration) (int64, bool) {
+	for conn.ctx.Err() == nil {
+		startTime, isPending := c.pending.getStartTime()
+		if !isPending {
+			select {
+			case <-c.pending.overdue.C:
+			case <-conn.ctx.Done():
+			}
+			continue
+		}
+		interval := probeInterval
+		if c.getSubscription() != nil {
+			interval = heartbeatInterval
+		}
+		now, pendingSince, lastRead := conn.getAge(), startTime.Sub(conn.startTime), conn.lastRead.Load()
+		heartbeatDelay := max(time.Duration(conn.lastMessage.Load()), pendingSince) + interval - now
+		if heartbeatDelay <= 0 {
+			conn.isHeartbeatDue.Store(true)
+			sendSignal(c.requests.hasUnsent)
+			heartbeatDelay = interval
+		}
+		// A call on an idle connection waits as long as it would after the average heartbeat of a subscribed session.
+		if silenceDelay := max(time.Duration(lastRead), pendingSince-echoDelay) + timeout - now; silenceDelay > 0 {
+			_ = clock.Sleep(conn.ctx, min(heartbeatDelay, silenceDelay))
+		} else if clock.Sleep(conn.ctx, silenceRecheckDelay) == nil && conn.lastRead.Load() == lastRead {
+			return lastRead, true
+		}
+	}
+	return 0, false
+}
+
+// watchSilence returns once conn has failed, and fails it if its node is silent. It may return conn's replacement.
+func (s *supervisor) watchSilence(conn *connection) (replacement *connection) {
+	timeout := silenceTimeout + silenceRoundTripCount*conn.roundTripTime
+	for {
+		lastRead, isSilent := s.client.waitForSilence(conn, timeout)
+		if !isSilent {
+			return nil
+		}
+		if s.client.getSubscription() == nil {
+			if replacement = s.dialWhileSilent(conn, lastRead); replacement == nil && conn.lastRead.Load() != lastRead {
+				continue
+			}
+		}
+		conn.fail(fmt.Errorf("no data received for %v", timeout.Round(time.Millisecond)))
+		return replacement
+	}
+}
+
+// dialWhileSilent returns a new connection, or nil if a byte arrives on conn first. The node of an unsubscribed session
+// is also silent while the request waits in a congested uplink, and then the handshake waits behind that request.
+func (s *supervisor) dialWhileSilent(conn *connection, lastRead int64) *connection {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	s.client.goroutines.Go(func() {
+		for clock.Sleep(ctx, silenceRecheckDelay) == nil && conn.lastRead.Load() == lastRead {
+			continue
+		}
+		cancel()
+	})
+	replacement := s.dialAnyNode(ctx)
+	if replacement != nil && conn.lastRead.Load() != lastRead {
+		replacement.fail(context.Canceled)
+		return nil
+	}
+	return replacement
+}
