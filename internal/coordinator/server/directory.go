@@ -6,11 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
-	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
@@ -109,13 +106,14 @@ func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, chan
 		studio := d.addStudio(id)
 		studio.setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(machine, id, studio.getKey()))
 	}
-	return parallel.RunSteps(len(changes.Mixes), parallel.SmallStepCount/4, func(index int) error {
-		previousVersion, err := d.updateMix(machine, changes.Mixes[index])
-		if err == nil {
-			d.publishMix(machine, store, changes.Mixes[index], previousVersion)
+	for _, mix := range changes.Mixes {
+		previousVersion, err := d.updateMix(machine, mix)
+		if err != nil {
+			return err
 		}
-		return err
-	})
+		d.publishMix(machine, store, mix, previousVersion)
+	}
+	return nil
 }
 
 // updateMix returns the version that was published before.
@@ -176,7 +174,7 @@ func (r *versionReader) readVersions(mix *apiv1.Mix, afterVersion uint32) []*api
 		if err != nil || version == nil {
 			break
 		}
-		sizeBytes := proto.Size(version)
+		sizeBytes := version.SizeVT()
 		r.remainingBytes -= sizeBytes
 		r.hasSeenRows = r.hasSeenRows || len(version.GetReceipt().GetUpdateDigest()) == 0
 		if sizeBytes > 2*apiv1.MaxInlineBytes {

@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
-	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
@@ -43,12 +40,11 @@ func (m *StateMachine) Load(store kv.Reader) error {
 // Apply implements replica.StateMachine. Each result is a state.Result.
 func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() error) ([]any, error) {
 	commands := make([]*statepb.Command, len(encoded))
-	err := parallel.RunSteps(len(encoded), parallel.SmallStepCount, func(i int) error {
-		commands[i] = new(statepb.Command)
-		return proto.Unmarshal(encoded[i], commands[i])
-	})
-	if err != nil {
-		return nil, fmt.Errorf("decode a command of the log: %w", err)
+	for index, data := range encoded {
+		var err error
+		if commands[index], err = state.DecodeCommand(data); err != nil {
+			return nil, fmt.Errorf("decode a command of the log: %w", err)
+		}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

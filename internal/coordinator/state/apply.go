@@ -3,14 +3,11 @@ package state
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
-	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -39,8 +36,8 @@ type transaction struct {
 	*Machine
 	batch        kv.Batch
 	commandIndex int
-	// dirtyMixes maps each live mix that must be written to whether its members must be notified.
-	dirtyMixes      map[*mix]bool
+	// dirtyMixes are the live mixes that must be written.
+	dirtyMixes      []*mix
 	dirtyStudios    map[*studio]struct{}
 	rekeyedStudios  []string
 	pendingVersions []*pendingVersion
@@ -48,9 +45,20 @@ type transaction struct {
 	err error
 }
 
+// DecodeCommand decodes an entry of the log. An upload aliases data, because Apply keeps no part of it in memory.
+func DecodeCommand(data []byte) (*statepb.Command, error) {
+	command := new(statepb.Command)
+	err := command.UnmarshalVTUnsafe(data)
+	if command.GetUpload() == nil {
+		command = new(statepb.Command)
+		err = proto.Unmarshal(data, command)
+	}
+	return command, err
+}
+
 // Apply applies commands in order and writes their effects to batch. After an error the machine must be discarded.
 func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, Changes, error) {
-	t := &transaction{Machine: m, batch: batch, dirtyMixes: map[*mix]bool{}, dirtyStudios: map[*studio]struct{}{}}
+	t := &transaction{Machine: m, batch: batch, dirtyStudios: map[*studio]struct{}{}}
 	results := make([]Result, len(commands))
 	for index, command := range commands {
 		t.commandIndex = index
@@ -133,43 +141,42 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 
 // markDirty schedules a live mix to be written at the end of the batch.
 func (t *transaction) markDirty(changed *mix) {
-	if _, isDirty := t.dirtyMixes[changed]; !isDirty {
-		t.dirtyMixes[changed] = false
+	if !changed.isDirty {
+		changed.isDirty, t.dirtyMixes = true, append(t.dirtyMixes, changed)
 	}
 }
 
 // markChanged is markDirty with a notification of the members.
-func (t *transaction) markChanged(changed *mix) { t.dirtyMixes[changed] = true }
+func (t *transaction) markChanged(changed *mix) {
+	t.markDirty(changed)
+	changed.isChanged = true
+}
 
 func (t *transaction) markStudioDirty(changed *studio) { t.dirtyStudios[changed] = struct{}{} }
 
 func (t *transaction) writeChanges() Changes {
 	t.finishVersions()
-	dirtyMixes := slices.SortedFunc(maps.Keys(t.dirtyMixes), compareMixes)
-	snapshots, records := make([]*apiv1.Mix, len(dirtyMixes)), make([][]byte, len(dirtyMixes))
-	t.recordError(parallel.RunSteps(len(dirtyMixes), parallel.SmallStepCount, func(index int) (err error) {
-		if t.dirtyMixes[dirtyMixes[index]] {
-			snapshots[index] = dirtyMixes[index].takeSnapshot()
+	changes := Changes{RekeyedStudios: t.rekeyedStudios}
+	for _, dirty := range t.dirtyMixes {
+		if dirty.isChanged {
+			changes.Mixes = append(changes.Mixes, dirty.takeSnapshot())
 		}
-		records[index], err = proto.Marshal(dirtyMixes[index].MixRecord)
-		return err
-	}))
-	for index, dirty := range dirtyMixes {
+		dirty.isDirty, dirty.isChanged = false, false
 		if dirty.Status.State.IsFinal() {
 			t.removeLiveMix(dirty)
 		} else {
-			t.batch.Set(newKey(livePrefix, dirty.Spec.Number), records[index])
+			t.writeRecord(newKey(livePrefix, dirty.Spec.Number), dirty.MixRecord)
 		}
 	}
 	for dirty := range t.dirtyStudios {
 		t.writeRecord(newKey(studioPrefix).addName(dirty.Studio.Id), dirty.StudioRecord)
 	}
 	t.writeRecord(newKey(globalsPrefix), t.globals)
-	return Changes{RekeyedStudios: t.rekeyedStudios, Mixes: slices.DeleteFunc(snapshots, func(snapshot *apiv1.Mix) bool { return snapshot == nil })}
+	return changes
 }
 
-func (t *transaction) writeRecord(recordKey key, record proto.Message) {
-	value, err := proto.Marshal(record)
+func (t *transaction) writeRecord(recordKey key, record interface{ MarshalVT() ([]byte, error) }) {
+	value, err := record.MarshalVT()
 	t.recordError(err)
 	t.batch.Set(recordKey, value)
 }

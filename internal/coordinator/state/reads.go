@@ -2,11 +2,10 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -23,7 +22,7 @@ func sortMixes(mixes map[uint64]*mix) []*mix {
 }
 
 func (x *mix) takeSnapshot() *apiv1.Mix {
-	return &apiv1.Mix{Spec: x.Spec, Status: proto.CloneOf(x.Status)}
+	return &apiv1.Mix{Spec: x.Spec, Status: x.Status.CloneVT()}
 }
 
 // GetMix returns a live or ended mix that viewer may see.
@@ -100,11 +99,16 @@ func (m *Machine) GetVersion(store kv.Reader, viewer string, number uint64, vers
 	if err != nil || version <= x.CheckpointVersion || version > x.Status.Version {
 		return nil, err
 	}
-	stored, err := readRecord[apiv1.Version](store, x.getVersionKey(version))
-	if stored != nil {
-		stored.Rows = x.filterRows(stored.Rows, viewerIndex)
+	value, err := store.Get(x.getVersionKey(version))
+	if value == nil || err != nil {
+		return nil, err
 	}
-	return stored, err
+	stored := new(apiv1.Version)
+	if err := stored.UnmarshalVTUnsafe(value); err != nil {
+		return nil, fmt.Errorf("decode version %d of mix %d: %w", version, number, err)
+	}
+	stored.Rows = x.filterRows(stored.Rows, viewerIndex)
+	return stored, nil
 }
 
 // GetCheckpoint returns the mix's checkpoint, or nil if it has none.
@@ -162,7 +166,7 @@ func (m *Machine) ListManifests() []*apiv1.Manifest {
 // GetStudio returns a studio that has been invited, or nil.
 func (m *Machine) GetStudio(studioID string) *apiv1.Studio {
 	if found := m.studios[studioID]; found != nil {
-		return proto.CloneOf(found.Studio)
+		return found.Studio.CloneVT()
 	}
 	return nil
 }

@@ -97,7 +97,7 @@ func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload) error 
 	if x.hasPendingVersion {
 		t.finishVersions()
 	}
-	x.Slots[slot.index].Digest = upload.Digest
+	x.Slots[slot.index].Digest = bytes.Clone(upload.Digest)
 	x.Status.Members[slot.index].Role = roleDelivered
 	t.batch.InsertFromCommand(x.getDeltaKey(slot.index), upload.Payload, t.commandIndex)
 	t.markDirty(x)

@@ -1,13 +1,14 @@
 package state
 
 import (
+	"errors"
 	"fmt"
-
-	"google.golang.org/protobuf/proto"
+	"runtime"
+	"sync"
+	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
-	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -68,13 +69,31 @@ func (t *transaction) finishVersions() {
 	if t.err != nil {
 		return
 	}
-	t.recordError(parallel.RunSteps(len(pendingVersions), 1, func(index int) error { return pendingVersions[index].computeVersion(t.batch) }))
+	t.recordError(computeVersions(pendingVersions, t.batch))
 	if t.err != nil {
 		return
 	}
 	for _, pending := range pendingVersions {
 		t.storeVersion(pending)
 	}
+}
+
+// computeVersions uses one goroutine per core, the caller's included.
+func computeVersions(versions []*pendingVersion, store kv.Reader) error {
+	errs := make([]error, len(versions))
+	var takenCount atomic.Int64
+	runWorker := func() {
+		for index := takenCount.Add(1) - 1; index < int64(len(versions)); index = takenCount.Add(1) - 1 {
+			errs[index] = versions[index].computeVersion(store)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(len(versions), runtime.GOMAXPROCS(0)) - 1 {
+		workers.Go(runWorker)
+	}
+	runWorker()
+	workers.Wait()
+	return errors.Join(errs...)
 }
 
 // computeVersion writes only to p.
@@ -100,10 +119,10 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 		p.version.Update, receipt.UpdateDigest = update, model.Digest(update)
 	}
 	receipt.Hash = model.HashReceipt(x.Hash, receipt)
-	if p.encodedReceipt, err = proto.Marshal(receipt); err != nil {
+	if p.encodedReceipt, err = receipt.MarshalVT(); err != nil {
 		return err
 	}
-	if p.encodedVersion, err = proto.Marshal(p.version); err != nil || len(p.foldedVersions) == 0 {
+	if p.encodedVersion, err = p.version.MarshalVT(); err != nil || len(p.foldedVersions) == 0 {
 		return err
 	}
 	return p.foldVersions()

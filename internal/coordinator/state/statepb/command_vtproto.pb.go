@@ -27,6 +27,10 @@ func (m *Command) CloneVT() *Command {
 	}
 	r := new(Command)
 	r.Studio = m.Studio
+	if rhs := m.BaseRevision; rhs != nil {
+		tmpVal := *rhs
+		r.BaseRevision = &tmpVal
+	}
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -392,6 +396,7 @@ func (m *StartEpoch) CloneVT() *StartEpoch {
 	}
 	r := new(StartEpoch)
 	r.UnixMs = m.UnixMs
+	r.RevokesStudios = m.RevokesStudios
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -441,6 +446,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.BaseRevision != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BaseRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Studio) > 0 {
 		i -= len(m.Studio)
@@ -1240,6 +1252,16 @@ func (m *StartEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevokesStudios {
+		i--
+		if m.RevokesStudios {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.UnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
 		i--
@@ -1260,6 +1282,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.BaseRevision != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.BaseRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1644,6 +1669,9 @@ func (m *StartEpoch) SizeVT() (n int) {
 	_ = l
 	if m.UnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
+	if m.RevokesStudios {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2493,6 +2521,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &Command_SetSharing{SetSharing: v}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseRevision", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BaseRevision = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3439,6 +3487,26 @@ func (m *StartEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokesStudios", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RevokesStudios = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

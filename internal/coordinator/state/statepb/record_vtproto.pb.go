@@ -35,6 +35,7 @@ func (m *Globals) CloneVT() *Globals {
 	r.LastTick = m.LastTick.CloneVT()
 	r.NextSweepMs = m.NextSweepMs
 	r.AuditEventCount = m.AuditEventCount
+	r.SettingsRevision = m.SettingsRevision
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -80,6 +81,7 @@ func (m *StudioRecord) CloneVT() *StudioRecord {
 	r.Invitation = m.Invitation.CloneVT()
 	r.LastHeardMs = m.LastHeardMs
 	r.LastProgressMs = m.LastProgressMs
+	r.AdministrationRevision = m.AdministrationRevision
 	if rhs := m.RedeemedFingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -195,6 +197,11 @@ func (m *Globals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettingsRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsRevision))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.AuditEventCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditEventCount))
@@ -335,6 +342,11 @@ func (m *StudioRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdministrationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdministrationRevision))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.StyleHolders) > 0 {
 		for iNdEx := len(m.StyleHolders) - 1; iNdEx >= 0; iNdEx-- {
@@ -603,6 +615,9 @@ func (m *Globals) SizeVT() (n int) {
 	if m.AuditEventCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AuditEventCount))
 	}
+	if m.SettingsRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -657,6 +672,9 @@ func (m *StudioRecord) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AdministrationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdministrationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -976,6 +994,25 @@ func (m *Globals) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AuditEventCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
+			}
+			m.SettingsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1345,6 +1382,25 @@ func (m *StudioRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StyleHolders = append(m.StyleHolders, stringValue)
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdministrationRevision", wireType)
+			}
+			m.AdministrationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdministrationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
