@@ -9,12 +9,13 @@ plugins:
   # Methods without reflection, for the messages that every upload passes through.
   - local: protoc-gen-go-vtproto
     out: .
-    opt: paths=source_relative,features=size+marshal+unmarshal_unsafe+clone
+    opt: paths=source_relative,features=size+marshal+unmarshal+unmarshal_unsafe+clone
     strategy: all
     types:
       - sketchmix.v1.SessionRequest
       - sketchmix.v1.SessionResponse
       - sketchmix.v1.UploadDeltaRequest
+      - sketchmix.v1.UploadDeltaResponse
       - sketchmix.v1.GetVersionsResponse
       - sketchmix.v1.AuditEvent
       - sketchmix.state.v1.Command
