@@ -7,3 +7,11 @@ const MaxRelativeWeight = 1e12
 func NewInvalidRequest(format string, arguments ...any) error {
 	return NewRefusal(RefusalCode_REFUSAL_CODE_INVALID_REQUEST, format, arguments...)
 }
+
+// The values of TaskStatistics.kind.
+const (
+	TaskPretrain       = "pretrain"
+	TaskAveragedRound  = "averaged_round"
+	TaskPerMemberRound = "per_member_round"
+	TaskGenerator      = "generator"
+)

@@ -13,14 +13,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/sim/consortium"
 )
 
-// Values of TaskStatistics.kind.
-const (
-	taskPretrain       = "pretrain"
-	taskAveragedRound  = "averaged_round"
-	taskPerMemberRound = "per_member_round"
-	taskGenerator      = "generator"
-)
-
 func (s *Simulation) initializeReport(setupDuration time.Duration) {
 	s.report = Report{
 		FormatVersion: reportFormatVersion, SetupSeconds: setupDuration.Seconds(), HostCoreCount: runtime.NumCPU(),
@@ -64,7 +56,7 @@ func (s *Simulation) reportTasks(ctx context.Context) {
 				report.Tasks[tasks.GetKind()] = report.Tasks[tasks.GetKind()].addTasks(TaskReport{
 					CompletedCount: tasks.GetCompletedCount(), AbortedCount: tasks.GetAbortedCount(), CPUSeconds: tasks.GetCpuSeconds(),
 				})
-				if tasks.GetKind() != taskPretrain {
+				if tasks.GetKind() != apiv1.TaskPretrain {
 					report.TrainingCPUSeconds += tasks.GetCpuSeconds()
 				}
 			}
@@ -137,12 +129,12 @@ func (s *Simulation) reportLowerBound(observed *traffic) {
 		}
 	}
 	for i, phase := range s.Consortium.Manifest.GetPhases() {
-		phaseIndex, kind := uint32(i), taskAveragedRound
+		phaseIndex, kind := uint32(i), apiv1.TaskAveragedRound
 		if isPerMemberPhase(s.Consortium.Manifest, phase) {
-			kind = taskPerMemberRound
+			kind = apiv1.TaskPerMemberRound
 		}
 		workload.Phases = append(workload.Phases, bound.Phase{
-			RoundCount: int(phase.GetRoundCount()), IsPerMember: kind == taskPerMemberRound,
+			RoundCount: int(phase.GetRoundCount()), IsPerMember: kind == apiv1.TaskPerMemberRound,
 			TaskCPUSeconds: totals[kind].computeMeanCPUSeconds(),
 			DeltaBytes:     computeMean(observed.deltaBytes[phaseIndex]), UpdateBytes: computeMean(observed.updateBytes[phaseIndex]),
 		})
@@ -158,7 +150,7 @@ func (s *Simulation) estimateGeneratorCosts() (cpuSeconds []float64) {
 		cohortSizes[mix.Requester] = append(cohortSizes[mix.Requester], len(mix.Weights))
 	}
 	for _, mix := range description.Mixes {
-		meanSeconds := s.report.Studios[description.FindStudio(mix.Requester)].Tasks[taskGenerator].computeMeanCPUSeconds()
+		meanSeconds := s.report.Studios[description.FindStudio(mix.Requester)].Tasks[apiv1.TaskGenerator].computeMeanCPUSeconds()
 		cpuSeconds = append(cpuSeconds, meanSeconds*float64(len(mix.Weights))/computeMean(cohortSizes[mix.Requester]))
 	}
 	return cpuSeconds

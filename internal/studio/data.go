@@ -125,7 +125,7 @@ func (a *Agent) pretrainBase(ctx context.Context, name string) error {
 	job := &scheduler.Job{Kind: scheduler.KindPretrain, Model: name}
 	defer a.dispatcher.removeJob(job)
 	var result *apiv1.TrainingResult
-	err := a.trainWithRetry(ctx, job, taskPretrain, func(slot executor.Executor, _ int) (cpuTime time.Duration, err error) {
+	err := a.trainWithRetry(ctx, job, apiv1.TaskPretrain, func(slot executor.Executor, _ int) (cpuTime time.Duration, err error) {
 		result, cpuTime, err = slot.Execute(ctx, &apiv1.TrainingTask{Model: name, PretrainSeed: new(rand.Uint64())}, nil)
 		return cpuTime, err
 	})

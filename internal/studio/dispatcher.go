@@ -15,14 +15,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
 
-// The values of TaskStatistics.kind.
-const (
-	taskPretrain       = "pretrain"
-	taskAveragedRound  = "averaged_round"
-	taskPerMemberRound = "per_member_round"
-	taskGenerator      = "generator"
-)
-
 // maxAttemptCount bounds the executions of a task that fails or diverges.
 const maxAttemptCount = 3
 

@@ -115,7 +115,7 @@ func (a *Agent) trainGenerator(ctx context.Context, kind scheduler.Kind, mix *ap
 	job.Kind = kind
 	defer a.dispatcher.removeJob(job)
 	result := &apiv1.GeneratorResult{}
-	err := a.trainWithRetry(ctx, job, taskGenerator, func(slot executor.Executor, attempt int) (time.Duration, error) {
+	err := a.trainWithRetry(ctx, job, apiv1.TaskGenerator, func(slot executor.Executor, attempt int) (time.Duration, error) {
 		if a.config.IsSynthetic {
 			return 0, nil
 		}

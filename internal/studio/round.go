@@ -80,9 +80,9 @@ func (m *liveMix) computeDelta(ctx context.Context, key workKey, job *scheduler.
 	if err := m.waitForWeights(ctx); err != nil {
 		return nil, err
 	}
-	kind := taskAveragedRound
+	kind := apiv1.TaskAveragedRound
 	if m.layout.IsPerMember(key.phase) {
-		kind = taskPerMemberRound
+		kind = apiv1.TaskPerMemberRound
 	}
 	delta := &storepb.Delta{Phase: key.phase, Base: key.base}
 	var localState []byte

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 const (
@@ -33,8 +35,8 @@ type GeneratorConfig struct {
 // GenerateScenario draws a scenario without faults in which a few studios are in far more cohorts than the rest.
 // Equal configurations give equal scenarios.
 func GenerateScenario(config GeneratorConfig) (*Scenario, error) {
-	if config.StudioCount < minCohortSize || config.StudioCount > maxStudioCount {
-		return nil, fmt.Errorf("the studio count is %d; expected %d to %d", config.StudioCount, minCohortSize, maxStudioCount)
+	if config.StudioCount < apiv1.MinCohortSize || config.StudioCount > maxStudioCount {
+		return nil, fmt.Errorf("the studio count is %d; expected %d to %d", config.StudioCount, apiv1.MinCohortSize, maxStudioCount)
 	}
 	if config.MixCount < 1 || config.MixCount > maxMixCount {
 		return nil, fmt.Errorf("the mix count is %d; expected 1 to %d", config.MixCount, maxMixCount)
@@ -78,7 +80,7 @@ func generateStudio(random *rand.Rand, studioIndex int) Studio {
 // generateMix draws a uniform requester with 2 to 5 shares, and partners by popularity with 1 to 3 shares each.
 func generateMix(random *rand.Rand, studios []Studio, cumulativePopularity []float64) Mix {
 	requester := chooseItem(random, studios...).ID
-	cohortSize := minCohortSize + random.IntN(min(maxCohortSize, len(studios))-minCohortSize+1)
+	cohortSize := apiv1.MinCohortSize + random.IntN(min(apiv1.MaxCohortSize, len(studios))-apiv1.MinCohortSize+1)
 	weights := map[string]float64{requester: chooseItem[float64](random, 2, 3, 4, 5)}
 	shareSum := weights[requester]
 	for len(weights) < cohortSize {

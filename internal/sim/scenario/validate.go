@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-const (
-	minCohortSize = 2
-	maxCohortSize = 6
-	// maxSeconds is one year, far below the range of time.Duration.
-	maxSeconds = 365 * 24 * 3600
-)
+// maxSeconds is one year, far below the range of time.Duration.
+const maxSeconds = 365 * 24 * 3600
 
 // Validate returns an error that names the first invalid field.
 func (s *Scenario) Validate() error {
@@ -62,8 +60,8 @@ func validateStudio(studio Studio) error {
 }
 
 func validateMix(mix Mix, isStudio map[string]bool) error {
-	if len(mix.Weights) < minCohortSize || len(mix.Weights) > maxCohortSize {
-		return fmt.Errorf("weights has %d studios; expected %d to %d", len(mix.Weights), minCohortSize, maxCohortSize)
+	if len(mix.Weights) < apiv1.MinCohortSize || len(mix.Weights) > apiv1.MaxCohortSize {
+		return fmt.Errorf("weights has %d studios; expected %d to %d", len(mix.Weights), apiv1.MinCohortSize, apiv1.MaxCohortSize)
 	}
 	if _, isMember := mix.Weights[mix.Requester]; !isMember {
 		return fmt.Errorf("weights lacks the requester %q", mix.Requester)

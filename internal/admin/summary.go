@@ -1,0 +1,125 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// SummarizeOverview returns the part of a status that describes studios and mixes.
+func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
+	status := &ClusterStatus{Studios: []StudioReport{}, LiveMixes: []MixReport{}, Warnings: []string{}, MixCounts: map[string]uint32{}}
+	for state := apiv1.MixState_MIX_STATE_QUEUED; state <= apiv1.MixState_MIX_STATE_CANCELLED; state++ {
+		status.MixCounts[state.GetName()] = overview.GetEndedMixCounts()[state.GetName()]
+	}
+	studios, roundCounts := map[string]*StudioReport{}, map[string]uint32{}
+	for _, studio := range overview.GetStudios() {
+		studios[studio.GetId()] = &StudioReport{
+			ID: studio.GetId(), State: describeStudioState(studio), Sharing: DescribeSharing(studio.GetSharing()),
+			BacklogMs: studio.GetBacklogMs(), AcceptedDeltaBytes: studio.GetAcceptedDeltaBytes(), BlockedMixes: []string{}, PendingMixes: []string{},
+		}
+	}
+	for _, manifest := range overview.GetManifests() {
+		roundCounts[manifest.GetName()] = CountRounds(manifest)
+	}
+	mixes := slices.SortedFunc(slices.Values(overview.GetLiveMixes()), func(left, right *apiv1.Mix) int {
+		return cmp.Or(cmp.Compare(right.GetStatus().GetState(), left.GetStatus().GetState()), cmp.Compare(left.GetSpec().GetNumber(), right.GetSpec().GetNumber()))
+	})
+	for _, mix := range mixes {
+		report := summarizeMix(mix, studios)
+		report.PlannedRoundCount = roundCounts[mix.GetSpec().GetRequest().GetModel()]
+		status.LiveMixes = append(status.LiveMixes, report)
+		status.MixCounts[report.State]++
+	}
+	for _, id := range slices.Sorted(maps.Keys(studios)) {
+		status.Studios = append(status.Studios, *studios[id])
+	}
+	return status
+}
+
+// summarizeMix also records the mix in the reports of its members.
+func summarizeMix(mix *apiv1.Mix, studios map[string]*StudioReport) MixReport {
+	request, status := mix.GetSpec().GetRequest(), mix.GetStatus()
+	report := MixReport{
+		Number: mix.GetSpec().GetNumber(), ID: request.GetId(), Designer: request.GetDesigner(), State: status.GetState().GetName(),
+		Version: status.GetVersion(), CreatedAt: time.UnixMilli(mix.GetSpec().GetCreatedUnixMs()).UTC(),
+	}
+	number := strconv.FormatUint(report.Number, 10)
+	var blocking, pending []string
+	for i, member := range status.GetMembers() {
+		studio := studios[request.GetCohort()[i].GetStudio()]
+		report.Cohort = append(report.Cohort, studio.ID)
+		if member.IsActive() {
+			studio.LiveMixCount++
+		}
+		switch {
+		case member.GetIsAwaited():
+			studio.BlockedMixes = append(studio.BlockedMixes, number)
+			blocking = append(blocking, fmt.Sprintf("%s (%s)", studio.ID, describeAbsence(member, studio)))
+		case member.GetRole() == apiv1.MemberRole_MEMBER_ROLE_EXPECTED, i == 0 && status.GetHasFinishedRounds():
+			studio.PendingMixes = append(studio.PendingMixes, number)
+			pending = append(pending, studio.ID)
+		}
+	}
+	switch {
+	case status.GetState() == apiv1.MixState_MIX_STATE_QUEUED:
+		report.Cause = report.Cohort[0] + " is at its limit of concurrent mixes"
+	case len(blocking) > 0:
+		report.Cause = "cannot proceed without " + strings.Join(blocking, ", ")
+	case status.GetHasFinishedRounds():
+		report.Cause = report.Cohort[0] + " is training the generator"
+	default:
+		report.Cause = fmt.Sprintf("round %d expects %s", status.GetRound(), cmp.Or(strings.Join(pending, ", "), "no further delta"))
+	}
+	return report
+}
+
+func describeAbsence(member *apiv1.MemberStatus, studio *StudioReport) string {
+	if member.GetNeedsApproval() {
+		return "has not approved"
+	}
+	return studio.State
+}
+
+func describeStudioState(studio *apiv1.Studio) string {
+	switch hasKey := len(studio.GetKeyFingerprint()) > 0; {
+	case studio.GetIsRemoved():
+		return "removed"
+	case !hasKey && studio.GetSharing() == nil:
+		return "invited"
+	case !hasKey:
+		return "revoked"
+	case !studio.GetIsOnline():
+		return "offline"
+	case studio.GetIsStalled():
+		return "stalled"
+	default:
+		return "online"
+	}
+}
+
+// DescribeSharing returns a consent in the syntax of --share-with, followed by any need for approval.
+func DescribeSharing(sharing *apiv1.Sharing) string {
+	description := cmp.Or(strings.Join(sharing.GetStudios(), ","), "none")
+	if sharing.GetIsSharedWithAll() {
+		description = "all"
+	}
+	if sharing.GetRequiresApproval() {
+		description += " (after approval)"
+	}
+	return description
+}
+
+// CountRounds returns the number of rounds in a model's plan.
+func CountRounds(manifest *apiv1.Manifest) (roundCount uint32) {
+	for _, phase := range manifest.GetPhases() {
+		roundCount += phase.GetRoundCount()
+	}
+	return roundCount
+}
