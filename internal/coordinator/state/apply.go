@@ -165,7 +165,9 @@ func (t *transaction) writeChanges() Changes {
 		if dirty.Status.State.IsFinal() {
 			t.removeLiveMix(dirty)
 		} else {
-			t.writeRecord(newKey(livePrefix, dirty.Spec.Number), dirty.MixRecord)
+			record, err := dirty.encodeRecord()
+			t.recordError(err)
+			t.batch.Set(newKey(livePrefix, dirty.Spec.Number), record)
 		}
 	}
 	for dirty := range t.dirtyStudios {

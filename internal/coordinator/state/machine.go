@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -30,6 +31,8 @@ type studio struct {
 type mix struct {
 	*statepb.MixRecord
 	layout *model.Layout
+	// encodedSpec is a MixRecord with only the Spec, which never changes. It is nil until encodeRecord.
+	encodedSpec []byte
 	// studios is by member index.
 	studios []*studio
 	// hasPendingVersion is true while Hash lags Status.Version, until finishVersions runs. It is false between batches.
@@ -125,6 +128,21 @@ func (m *Machine) removeLiveMix(removed *mix) {
 	}
 }
 
+// encodeRecord reuses the encoded Spec, whose objects are rarely in the processor's cache.
+func (x *mix) encodeRecord() (encoded []byte, err error) {
+	spec := x.Spec
+	if x.encodedSpec == nil {
+		if x.encodedSpec, err = (&statepb.MixRecord{Spec: spec}).MarshalVT(); err != nil {
+			return nil, err
+		}
+	}
+	x.Spec = nil
+	encoded = make([]byte, len(x.encodedSpec)+x.SizeVT())
+	_, err = x.MarshalToSizedBufferVT(encoded[copy(encoded, x.encodedSpec):])
+	x.Spec = spec
+	return encoded, err
+}
+
 // getRequesterCounter returns the counter of the requester that includes this unfinished mix.
 func (x *mix) getRequesterCounter() *uint64 {
 	if x.Status.State == apiv1.MixState_MIX_STATE_QUEUED {
@@ -147,7 +165,7 @@ func (m *Machine) findMix(store kv.Reader, studioID string, number uint64) (*mix
 		}
 	}
 	if found != nil {
-		if memberIndex := found.Spec.FindMember(studioID); memberIndex >= 0 || studioID == "" {
+		if memberIndex := slices.Index(found.studios, m.studios[studioID]); memberIndex >= 0 || studioID == "" {
 			return found, memberIndex, nil
 		}
 	}

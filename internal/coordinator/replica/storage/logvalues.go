@@ -55,7 +55,7 @@ type logValueIndex struct {
 	pool     *segmentPool
 	values   map[string]logValue
 	segments map[uint64]*segmentUsage
-	// isPartitionUsed spares the scans of other partitions from visiting all values.
+	// isPartitionUsed spares the reads and writes of other partitions a search.
 	isPartitionUsed [partitionCount]bool
 }
 
@@ -81,6 +81,9 @@ func (x *logValueIndex) addValue(key string, value logValue) error {
 
 // removeValue reports whether key was present.
 func (x *logValueIndex) removeValue(key string) bool {
+	if !x.isPartitionUsed[findPartition(key)] {
+		return false
+	}
 	value, isPresent := x.values[key]
 	if isPresent {
 		delete(x.values, key)
@@ -91,6 +94,9 @@ func (x *logValueIndex) removeValue(key string) bool {
 
 // readValue returns nil if key is absent.
 func (x *logValueIndex) readValue(key []byte) ([]byte, error) {
+	if !x.isPartitionUsed[findPartition(key)] {
+		return nil, nil
+	}
 	value, isPresent := x.values[string(key)]
 	if !isPresent {
 		return nil, nil
