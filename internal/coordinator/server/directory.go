@@ -27,6 +27,7 @@ func newMixDefinition(machine *state.Machine, spec *apiv1.MixSpec) (*mixDefiniti
 
 type liveMix struct {
 	*mixDefinition
+	members []*studio
 	// version is the last one published. The state machine's mutex guards it.
 	version uint32
 }
@@ -61,7 +62,7 @@ func (d *directory) listStudios() []*studio {
 func (d *directory) findLiveMix(studioID string, number uint64) *mixDefinition {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	if mix := d.mixes[number]; mix != nil && mix.spec.FindMember(studioID) >= 0 {
+	if mix := d.mixes[number]; mix != nil && slices.Contains(mix.members, d.studios[studioID]) {
 		return mix.mixDefinition
 	}
 	return nil
@@ -80,11 +81,11 @@ func (d *directory) loadState(machine *state.Machine) error {
 	}
 	mixes := map[uint64]*liveMix{}
 	for _, mix := range machine.ListLiveMixes("") {
-		definition, err := newMixDefinition(machine, mix.GetSpec())
+		live, err := d.newLiveMix(machine, mix)
 		if err != nil {
 			return err
 		}
-		mixes[mix.GetSpec().GetNumber()] = &liveMix{mixDefinition: definition, version: mix.GetStatus().GetVersion()}
+		mixes[mix.GetSpec().GetNumber()] = live
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -107,43 +108,50 @@ func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, chan
 		studio.setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(machine, id, studio.getKey()))
 	}
 	for _, mix := range changes.Mixes {
-		previousVersion, err := d.updateMix(machine, mix)
+		live, err := d.updateMix(machine, mix)
 		if err != nil {
 			return err
 		}
-		d.publishMix(machine, store, mix, previousVersion)
+		live.publishStatus(machine, store, mix)
 	}
 	return nil
 }
 
-// updateMix returns the version that was published before.
-func (d *directory) updateMix(machine *state.Machine, mix *apiv1.Mix) (uint32, error) {
-	number, status := mix.GetSpec().GetNumber(), mix.GetStatus()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	live := d.mixes[number]
-	if live == nil {
-		definition, err := newMixDefinition(machine, mix.GetSpec())
-		if err != nil {
-			return 0, err
-		}
-		live = &liveMix{mixDefinition: definition, version: status.GetVersion()}
-		d.mixes[number] = live
+func (d *directory) newLiveMix(machine *state.Machine, mix *apiv1.Mix) (*liveMix, error) {
+	definition, err := newMixDefinition(machine, mix.GetSpec())
+	live := &liveMix{mixDefinition: definition, version: mix.GetStatus().GetVersion()}
+	for _, share := range mix.GetSpec().GetRequest().GetCohort() {
+		live.members = append(live.members, d.addStudio(share.GetStudio()))
 	}
-	previousVersion := live.version
-	live.version = status.GetVersion()
-	if status.GetState().IsFinal() {
-		delete(d.mixes, number)
-	}
-	return previousVersion, nil
+	return live, err
 }
 
-// publishMix reads the new versions once for all members, unless they hold rows, which differ by reader.
-func (d *directory) publishMix(machine *state.Machine, store kv.Reader, mix *apiv1.Mix, previousVersion uint32) {
+// updateMix adds a new mix and removes an ended one. It reads the map without the mutex, because only its caller writes.
+func (d *directory) updateMix(machine *state.Machine, mix *apiv1.Mix) (_ *liveMix, err error) {
+	number, isFinal := mix.GetSpec().GetNumber(), mix.GetStatus().GetState().IsFinal()
+	live := d.mixes[number]
+	if live != nil && !isFinal {
+		return live, nil
+	}
+	if live == nil {
+		if live, err = d.newLiveMix(machine, mix); err != nil {
+			return nil, err
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.mixes[number] = live; isFinal {
+		delete(d.mixes, number)
+	}
+	return live, nil
+}
+
+// publishStatus reads the new versions once for all members, unless they hold rows, which differ by reader.
+func (m *liveMix) publishStatus(machine *state.Machine, store kv.Reader, mix *apiv1.Mix) {
 	var versions []*apiv1.Version
-	isReusable := false
-	for _, share := range mix.GetSpec().GetRequest().GetCohort() {
-		studio := d.getStudio(share.GetStudio())
+	isReusable, previousVersion := false, m.version
+	m.version = mix.GetStatus().GetVersion()
+	for _, studio := range m.members {
 		studio.wakeOffers(mix.GetSpec().GetNumber(), mix.GetStatus())
 		for i, outbox := range studio.listSubscribers() {
 			if i == 0 && !isReusable {

@@ -52,10 +52,10 @@ func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() err
 	if err != nil {
 		return nil, err
 	}
-	if err := commit(); err != nil {
-		return nil, err
-	}
-	if err := m.directory.publishChanges(m.machine, m.store, changes); err != nil {
+	// An event may precede the commit, because any read that it causes waits for the mutex.
+	committed := make(chan error, 1)
+	go func() { committed <- commit() }()
+	if err := errors.Join(m.directory.publishChanges(m.machine, batch, changes), <-committed); err != nil {
 		return nil, err
 	}
 	boxed := make([]any, len(results))

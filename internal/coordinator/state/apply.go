@@ -155,26 +155,50 @@ func (t *transaction) markChanged(changed *mix) {
 func (t *transaction) markStudioDirty(changed *studio) { t.dirtyStudios[changed] = struct{}{} }
 
 func (t *transaction) writeChanges() Changes {
-	t.finishVersions()
 	changes := Changes{RekeyedStudios: t.rekeyedStudios}
-	for _, dirty := range t.dirtyMixes {
-		if dirty.isChanged {
-			changes.Mixes = append(changes.Mixes, dirty.takeSnapshot())
+	mixRecords := make([][]byte, len(t.dirtyMixes))
+	t.finishVersionsDuring(func() {
+		for index, dirty := range t.dirtyMixes {
+			if dirty.isChanged {
+				changes.Mixes = append(changes.Mixes, dirty.takeSnapshot())
+			}
+			if !dirty.hasPendingVersion {
+				mixRecords[index] = t.encodeMix(dirty)
+			}
+			dirty.isDirty, dirty.isChanged = false, false
 		}
-		dirty.isDirty, dirty.isChanged = false, false
-		if dirty.Status.State.IsFinal() {
+	})
+	for index, dirty := range t.dirtyMixes {
+		switch liveKey := newKey(livePrefix, dirty.Spec.Number); {
+		case dirty.Status.State.IsFinal():
 			t.removeLiveMix(dirty)
-		} else {
-			record, err := dirty.encodeRecord()
-			t.recordError(err)
-			t.batch.Set(newKey(livePrefix, dirty.Spec.Number), record)
+		case mixRecords[index] != nil:
+			t.batch.Set(liveKey, mixRecords[index])
+		default:
+			t.batch.Set(liveKey, t.encodeMix(dirty))
 		}
 	}
 	for dirty := range t.dirtyStudios {
-		t.writeRecord(newKey(studioPrefix).addName(dirty.Studio.Id), dirty.StudioRecord)
+		t.writeRecord(dirty.recordKey, dirty.StudioRecord)
 	}
 	t.writeRecord(newKey(globalsPrefix), t.globals)
 	return changes
+}
+
+// encodeMix reuses the encoded Spec, whose objects are rarely in the processor's cache.
+func (t *transaction) encodeMix(x *mix) []byte {
+	spec := x.Spec
+	var err error
+	if x.encodedSpec == nil {
+		x.encodedSpec, err = (&statepb.MixRecord{Spec: spec}).MarshalVT()
+		t.recordError(err)
+	}
+	x.Spec = nil
+	encoded := make([]byte, len(x.encodedSpec)+x.SizeVT())
+	_, err = x.MarshalToSizedBufferVT(encoded[copy(encoded, x.encodedSpec):])
+	x.Spec = spec
+	t.recordError(err)
+	return encoded
 }
 
 func (t *transaction) writeRecord(recordKey key, record interface{ MarshalVT() ([]byte, error) }) {

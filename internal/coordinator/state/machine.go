@@ -22,6 +22,7 @@ type Machine struct {
 // studio is a StudioRecord with the indexes derived from the live mixes.
 type studio struct {
 	*statepb.StudioRecord
+	recordKey key
 	liveMixes map[uint64]*mix
 	// startedCount and queuedCount partition the unfinished mixes that the studio requested.
 	startedCount, queuedCount uint64
@@ -31,7 +32,7 @@ type studio struct {
 type mix struct {
 	*statepb.MixRecord
 	layout *model.Layout
-	// encodedSpec is a MixRecord with only the Spec, which never changes. It is nil until encodeRecord.
+	// encodedSpec is a MixRecord with only the Spec, which never changes. It is nil until encodeMix.
 	encodedSpec []byte
 	// studios is by member index.
 	studios []*studio
@@ -100,7 +101,7 @@ func (m *Machine) loadLiveMixes(store kv.Reader) error {
 }
 
 func (m *Machine) addStudio(record *statepb.StudioRecord) *studio {
-	added := &studio{StudioRecord: record, liveMixes: map[uint64]*mix{}}
+	added := &studio{StudioRecord: record, recordKey: newKey(studioPrefix).addName(record.Studio.Id), liveMixes: map[uint64]*mix{}}
 	m.studios[record.Studio.Id] = added
 	return added
 }
@@ -126,21 +127,6 @@ func (m *Machine) removeLiveMix(removed *mix) {
 	for _, member := range removed.studios {
 		delete(member.liveMixes, removed.Spec.Number)
 	}
-}
-
-// encodeRecord reuses the encoded Spec, whose objects are rarely in the processor's cache.
-func (x *mix) encodeRecord() (encoded []byte, err error) {
-	spec := x.Spec
-	if x.encodedSpec == nil {
-		if x.encodedSpec, err = (&statepb.MixRecord{Spec: spec}).MarshalVT(); err != nil {
-			return nil, err
-		}
-	}
-	x.Spec = nil
-	encoded = make([]byte, len(x.encodedSpec)+x.SizeVT())
-	_, err = x.MarshalToSizedBufferVT(encoded[copy(encoded, x.encodedSpec):])
-	x.Spec = spec
-	return encoded, err
 }
 
 // getRequesterCounter returns the counter of the requester that includes this unfinished mix.

@@ -63,37 +63,35 @@ func (t *transaction) readFoldedVersions(pending *pendingVersion) error {
 
 // finishVersions computes and stores every pending version. It must run before anything reads a mix's hash, receipts or
 // versions, or writes one of its deltas.
-func (t *transaction) finishVersions() {
-	pendingVersions := t.pendingVersions
+func (t *transaction) finishVersions() { t.finishVersionsDuring(func() {}) }
+
+// finishVersionsDuring calls work while other cores compute. work must not write to the batch or to a mix with a pending version.
+func (t *transaction) finishVersionsDuring(work func()) {
+	versions := t.pendingVersions
 	t.pendingVersions = nil
 	if t.err != nil {
 		return
 	}
-	t.recordError(computeVersions(pendingVersions, t.batch))
-	if t.err != nil {
-		return
-	}
-	for _, pending := range pendingVersions {
-		t.storeVersion(pending)
-	}
-}
-
-// computeVersions uses one goroutine per core, the caller's included.
-func computeVersions(versions []*pendingVersion, store kv.Reader) error {
 	errs := make([]error, len(versions))
 	var takenCount atomic.Int64
 	runWorker := func() {
 		for index := takenCount.Add(1) - 1; index < int64(len(versions)); index = takenCount.Add(1) - 1 {
-			errs[index] = versions[index].computeVersion(store)
+			errs[index] = versions[index].computeVersion(t.batch)
 		}
 	}
 	var workers sync.WaitGroup
 	for range min(len(versions), runtime.GOMAXPROCS(0)) - 1 {
 		workers.Go(runWorker)
 	}
+	work()
 	runWorker()
 	workers.Wait()
-	return errors.Join(errs...)
+	if t.recordError(errors.Join(errs...)); t.err != nil {
+		return
+	}
+	for _, pending := range versions {
+		t.storeVersion(pending)
+	}
 }
 
 // computeVersion writes only to p.

@@ -22,7 +22,7 @@ type StateMachine interface {
 	Load(store kv.Reader) error
 	// Apply applies a batch of committed commands in order, writes to batch, calls commit exactly once and
 	// returns one result per command. commit makes the batch visible in the store, atomically with the applied
-	// index. The commands are read-only. An error is fatal to the node.
+	// index. It may be concurrent with reads of batch. The commands are read-only. An error is fatal to the node.
 	Apply(batch kv.Batch, commands [][]byte, commit func() error) ([]any, error)
 }
 
