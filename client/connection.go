@@ -12,13 +12,13 @@ import (
 
 	"connectrpc.com/connect"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 const (
+	baseURL        = "https://coordinator"
 	connectTimeout = 5 * time.Second
 	// maxRoundTripTime caps the estimate, which one slow handshake would otherwise inflate.
 	maxRoundTripTime = 400 * time.Millisecond
@@ -101,7 +101,7 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	var err error
 	c.http, err = transport.NewClientConn(ctx, "http", c.address)
-	c.service = apiv1connect.NewCoordinatorServiceClient(c, "https://coordinator",
+	c.service = apiv1connect.NewCoordinatorServiceClient(c, baseURL,
 		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseBytes))
 	return err
 }
@@ -109,14 +109,11 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 // Do implements connect.HTTPClient.
 func (c *connection) Do(request *http.Request) (*http.Response, error) {
 	request.Header["User-Agent"] = nil
-	if request.ContentLength < 0 {
-		body := request.Body
-		request.Body = rpc.NewEnvelopeReader(body, apiv1.MaxRequestBytes)
-		// The transport does not watch the context while it waits for the body. CloseRequest is no substitute: it must not
-		// be concurrent with Send, and the node would take it for the regular end of the request.
-		context.AfterFunc(request.Context(), func() { _ = body.Close() })
-	}
 	return c.http.RoundTrip(request)
+}
+
+func (c *connection) openStream(ctx context.Context, procedure string, getNext func(context.Context) (rpc.Message, error)) (*rpc.ClientStream, error) {
+	return rpc.OpenStream(ctx, c.http, baseURL+procedure, maxResponseBytes, getNext)
 }
 
 func (c *connection) getAge() time.Duration { return time.Since(c.startTime) }

@@ -5,16 +5,13 @@ import (
 	"errors"
 	"time"
 
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 // errResubscribe ends a stream so that the next one, on the same connection, has another Hello.
 var errResubscribe = errors.New("the subscription has changed")
-
-type sessionStream = connect.BidiStreamForClient[apiv1.SessionRequest, apiv1.SessionResponse]
 
 // runStream runs one OpenSession call, and returns the reason why it ended.
 func (c *Client) runStream(conn *connection) error {
@@ -24,22 +21,19 @@ func (c *Client) runStream(conn *connection) error {
 	c.stopStream = stop
 	c.mutex.Unlock()
 
-	hello := &apiv1.Hello{ProtocolVersion: apiv1.ProtocolVersion, IsSubscribed: subscription != nil, KnownMixes: subscription.listKnownMixes()}
+	sender := &sessionSender{client: c, connection: conn, sentBacklogMs: -1, hello: &apiv1.Hello{
+		ProtocolVersion: apiv1.ProtocolVersion, IsSubscribed: subscription != nil, KnownMixes: subscription.listKnownMixes(),
+	}}
 	c.requests.requeuePending()
 	requestTime := time.Now()
-	stream := conn.service.OpenSession(ctx)
-	senderDone := make(chan struct{})
-	go func() {
-		defer close(senderDone)
-		c.sendRequests(ctx, conn, stream, hello)
-	}()
-	for {
-		response, err := stream.Receive()
-		if err != nil {
-			stop(translateError(err))
-			_ = stream.CloseResponse()
-			<-senderDone
-			return context.Cause(ctx)
+	stream, err := conn.openStream(ctx, apiv1connect.CoordinatorServiceOpenSessionProcedure, sender.waitForMessage)
+	if err == nil {
+		defer stream.Close()
+	}
+	for err == nil {
+		response := new(apiv1.SessionResponse)
+		if err = stream.Receive(response.UnmarshalVT); err != nil {
+			break
 		}
 		for _, reply := range response.GetReplies() {
 			c.handleReply(reply)
@@ -52,36 +46,47 @@ func (c *Client) runStream(conn *connection) error {
 		}
 		subscription.handleResponse(response, requestTime)
 	}
+	stop(translateError(err))
+	return context.Cause(ctx)
 }
 
-// sendRequests returns when the stream has ended. The receiver learns the reason.
-func (c *Client) sendRequests(ctx context.Context, conn *connection, stream *sessionStream, hello *apiv1.Hello) {
-	sentBacklogMs := int64(-1)
+// sessionSender supplies the messages of one OpenSession call.
+type sessionSender struct {
+	client     *Client
+	connection *connection
+	// hello is nil once it has been sent.
+	hello         *apiv1.Hello
+	sentBacklogMs int64
+}
+
+func (s *sessionSender) waitForMessage(ctx context.Context) (rpc.Message, error) {
 	for {
-		message := &apiv1.SessionRequest{Hello: hello}
-		batch := c.requests.takeBatch(maxBatchBytes - proto.Size(hello))
-		for _, entry := range batch {
-			if entry.skip != nil {
-				message.Skips = append(message.Skips, entry.skip)
-				continue
-			}
-			message.Uploads = append(message.Uploads, entry.upload)
-			c.config.Observer.ObserveUploadSent(entry.upload.GetHeader(), entry.digest)
-		}
-		if conn.isHeartbeatDue.Swap(false) || hello != nil || len(batch) > 0 {
-			if backlogMs := c.backlogMs.Load(); backlogMs != sentBacklogMs {
-				message.BacklogMs, sentBacklogMs = new(uint32(backlogMs)), backlogMs
-			}
-			if stream.Send(message) != nil {
-				return
-			}
-			hello = nil
-			conn.lastMessage.Store(int64(conn.getAge()))
+		batch := s.client.requests.takeBatch(maxBatchBytes - s.hello.SizeVT())
+		if s.connection.isHeartbeatDue.Swap(false) || s.hello != nil || len(batch) > 0 {
+			return s.buildMessage(batch), nil
 		}
 		select {
-		case <-c.requests.hasUnsent:
+		case <-s.client.requests.hasUnsent:
 		case <-ctx.Done():
-			return
+			return nil, ctx.Err()
 		}
 	}
+}
+
+func (s *sessionSender) buildMessage(batch []*request) *apiv1.SessionRequest {
+	message := &apiv1.SessionRequest{Hello: s.hello}
+	for _, entry := range batch {
+		if entry.skip != nil {
+			message.Skips = append(message.Skips, entry.skip)
+			continue
+		}
+		message.Uploads = append(message.Uploads, entry.upload)
+		s.client.config.Observer.ObserveUploadSent(entry.upload.GetHeader(), entry.digest)
+	}
+	if backlogMs := s.client.backlogMs.Load(); backlogMs != s.sentBacklogMs {
+		message.BacklogMs, s.sentBacklogMs = new(uint32(backlogMs)), backlogMs
+	}
+	s.hello = nil
+	s.connection.lastMessage.Store(int64(s.connection.getAge()))
+	return message
 }

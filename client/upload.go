@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 
-	"connectrpc.com/connect"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	// chunkBytes fills one TLS record, together with the Protobuf, Connect and HTTP/2 framing.
 	chunkBytes = 16<<10 - 32
 )
-
-type uploadStream = connect.BidiStreamForClient[apiv1.UploadDeltaRequest, apiv1.UploadDeltaResponse]
 
 // UploadDelta returns nil once the delta is acknowledged. Large payloads of concurrent calls are sent one after
 // another, so keep two or three calls in flight to keep the uplink busy. The caller must not modify header or payload.
@@ -55,21 +52,18 @@ type largeUpload struct {
 
 // runAttempt keeps reading while it sends the body, so that an early refusal stops the transfer.
 func (u *largeUpload) runAttempt(ctx context.Context, conn *connection) error {
-	ctx, cancel := context.WithCancel(ctx)
-	stream := conn.service.UploadDelta(ctx)
-	var sender sync.WaitGroup
-	defer func() {
-		cancel()
-		_ = stream.CloseResponse()
-		sender.Wait()
-	}()
-	if err := stream.Send(&apiv1.UploadDeltaRequest{Offer: u.offer}); err != nil && !errors.Is(err, io.EOF) {
+	sender := &bodySender{largeUpload: u, isRequested: make(chan struct{})}
+	defer sender.releaseBodySlot()
+	stream, err := conn.openStream(ctx, apiv1connect.CoordinatorServiceUploadDeltaProcedure, sender.waitForMessage)
+	if err != nil {
 		return err
 	}
-	response, err := stream.Receive()
-	if err == nil && response.GetIsBodyRequested() {
-		sender.Go(func() { u.sendBody(ctx, stream) })
-		response, err = stream.Receive()
+	defer stream.Close()
+	response := new(apiv1.UploadDeltaResponse)
+	if err = stream.Receive(response.UnmarshalVT); err == nil && response.GetIsBodyRequested() {
+		close(sender.isRequested)
+		response.Reset()
+		err = stream.Receive(response.UnmarshalVT)
 	}
 	switch {
 	case err != nil:
@@ -82,17 +76,43 @@ func (u *largeUpload) runAttempt(ctx context.Context, conn *connection) error {
 	return nil
 }
 
-func (u *largeUpload) sendBody(ctx context.Context, stream *uploadStream) {
-	if u.client.bodySlot.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer u.client.bodySlot.Release(1)
-	for chunk := range slices.Chunk(u.payload, chunkBytes) {
-		if stream.Send(&apiv1.UploadDeltaRequest{Chunk: chunk}) != nil {
-			return
+// bodySender supplies the messages of one UploadDelta call.
+type bodySender struct {
+	*largeUpload
+	isRequested             chan struct{}
+	hasOffered, hasBodySlot bool
+	sentBytes               int
+}
+
+func (s *bodySender) waitForMessage(ctx context.Context) (rpc.Message, error) {
+	switch {
+	case !s.hasOffered:
+		s.hasOffered = true
+		return &apiv1.UploadDeltaRequest{Offer: s.offer}, nil
+	case s.sentBytes == 0:
+		select {
+		case <-s.isRequested:
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
+		if err := s.client.bodySlot.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		s.hasBodySlot = true
+	case s.sentBytes == len(s.payload):
+		s.client.config.Observer.ObserveUploadSent(s.offer.GetHeader(), s.offer.GetDigest())
+		s.releaseOfferSlot()
+		s.releaseBodySlot()
+		return nil, io.EOF
 	}
-	u.client.config.Observer.ObserveUploadSent(u.offer.GetHeader(), u.offer.GetDigest())
-	u.releaseOfferSlot()
-	_ = stream.CloseRequest()
+	chunk := s.payload[s.sentBytes:min(s.sentBytes+chunkBytes, len(s.payload))]
+	s.sentBytes += len(chunk)
+	return &apiv1.UploadDeltaRequest{Chunk: chunk}, nil
+}
+
+func (s *bodySender) releaseBodySlot() {
+	if s.hasBodySlot {
+		s.hasBodySlot = false
+		s.client.bodySlot.Release(1)
+	}
 }

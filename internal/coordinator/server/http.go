@@ -50,7 +50,8 @@ func (s *Server) Register(mux *http.ServeMux) {
 		}
 		defer admitted.studio.removeCall(admitted)
 		request = request.WithContext(context.WithValue(ctx, callKey{}, admitted))
-		s.limitBody(writer, request)
+		admitted.writer = writer
+		s.limitBody(admitted, request)
 		handler.ServeHTTP(writer, request)
 		if admitted.onFinish != nil {
 			admitted.onFinish()
@@ -59,13 +60,17 @@ func (s *Server) Register(mux *http.ServeMux) {
 }
 
 // limitBody bounds the size of each message, and the time for a request that is a single message.
-func (s *Server) limitBody(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) limitBody(admitted *call, request *http.Request) {
 	switch request.URL.Path {
 	case apiv1connect.CoordinatorServiceOpenSessionProcedure, apiv1connect.CoordinatorServiceUploadDeltaProcedure:
-		request.Body = rpc.NewEnvelopeReader(request.Body, apiv1.MaxRequestBytes)
+		if request.Header.Get("Content-Type") == rpc.StreamContentType {
+			admitted.reader = rpc.NewMessageReader(request.Body, apiv1.MaxRequestBytes)
+		} else {
+			request.Body = rpc.NewEnvelopeReader(request.Body, apiv1.MaxRequestBytes)
+		}
 	default:
-		request.Body = http.MaxBytesReader(writer, request.Body, apiv1.MaxRequestBytes)
-		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(s.bodyTimeout))
+		request.Body = http.MaxBytesReader(admitted.writer, request.Body, apiv1.MaxRequestBytes)
+		_ = http.NewResponseController(admitted.writer).SetReadDeadline(time.Now().Add(s.bodyTimeout))
 	}
 }
 

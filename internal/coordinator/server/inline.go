@@ -1,12 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
@@ -20,10 +19,12 @@ const requestOverheadBytes = 512
 
 // inlineRequest is a small upload or a skip, from its admission until its reply.
 type inlineRequest struct {
-	session   *session
-	id, mix   uint64
-	upload    *apiv1.Upload // nil for a skip
-	startTime time.Time
+	session *session
+	id, mix uint64
+	// upload aliases the session's message unless the request is deferred. It is nil for a skip, and once command is set.
+	upload       *apiv1.Upload
+	payloadBytes int
+	startTime    time.Time
 	// reservedBytes is 0 unless the request was admitted.
 	reservedBytes int
 	// command is nil until the request has been validated.
@@ -40,13 +41,14 @@ type deferredRequests struct {
 
 func (s *session) submitBatch(message *apiv1.SessionRequest) error {
 	for _, upload := range message.GetUploads() {
-		request := &inlineRequest{id: upload.GetRequestId(), mix: upload.GetHeader().GetMix(), upload: upload}
+		request := &inlineRequest{id: upload.GetRequestId(), mix: upload.GetHeader().GetMix(), upload: upload, payloadBytes: len(upload.GetPayload())}
 		if !s.admitRequest(request) {
 			continue
 		}
 		if definition := s.server.directory.findLiveMix(s.studio.id, request.mix); definition != nil {
 			request.validateAndPropose(definition)
 		} else {
+			request.upload = &apiv1.Upload{Header: copyHeader(upload.GetHeader()), Payload: bytes.Clone(upload.GetPayload())}
 			s.deferRequest(request)
 		}
 	}
@@ -71,7 +73,7 @@ func (s *session) admitRequest(request *inlineRequest) bool {
 	}
 	request.session, request.startTime = s, time.Now()
 	s.outbox.expectReply(request.mix)
-	costBytes := len(request.upload.GetPayload()) + requestOverheadBytes
+	costBytes := request.payloadBytes + requestOverheadBytes
 	if refusal := s.server.inlinePool.reserveBytes(s.studio, costBytes); refusal != nil {
 		request.sendReply(refusal)
 		return false
@@ -93,13 +95,14 @@ func (r *inlineRequest) validateAndPropose(definition *mixDefinition) {
 		r.sendReply(refusal)
 		return
 	}
-	r.encodeAndPropose(newUploadCommand(header, model.Digest(payload), payload))
+	r.upload = nil
+	r.encodeAndPropose(newUploadCommand(copyHeader(header), model.Digest(payload), payload))
 }
 
 func (r *inlineRequest) encodeAndPropose(command *statepb.Command) {
 	command.Studio = r.session.studio.id
 	var err error
-	if r.command, err = proto.Marshal(command); err != nil {
+	if r.command, err = command.MarshalVT(); err != nil {
 		r.handleResult(nil, err)
 		return
 	}
@@ -132,8 +135,8 @@ func (r *inlineRequest) sendReply(refusal *apiv1.Refusal) {
 	server.inlinePool.releaseBytes(r.session.studio, r.reservedBytes)
 	if refusal != nil {
 		server.metrics.countRefusal(refusal)
-	} else if r.upload != nil {
-		server.metrics.countAcknowledgement(len(r.upload.GetPayload()), r.startTime)
+	} else if r.payloadBytes > 0 {
+		server.metrics.countAcknowledgement(r.payloadBytes, r.startTime)
 	}
 	r.session.outbox.addReply(r.mix, &apiv1.Reply{RequestId: r.id, Refusal: refusal})
 }

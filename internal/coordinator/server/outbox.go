@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
@@ -72,7 +70,7 @@ func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
 	}
 	dirty.mix = mix
 	for _, version := range versions {
-		sizeBytes := proto.Size(version)
+		sizeBytes := version.SizeVT()
 		isConsecutive := len(dirty.versions) == 0 || dirty.versions[len(dirty.versions)-1].GetReceipt().GetVersion()+1 == version.GetReceipt().GetVersion()
 		if !isConsecutive || o.versionBytes+sizeBytes > maxInlineVersionBytes {
 			break

@@ -14,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -94,7 +93,7 @@ func New(config Config) *Server {
 // Propose replicates command and returns its result, which may hold a refusal. It repeats the command while the
 // outcome is unknown.
 func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.Result, error) {
-	encoded, err := proto.Marshal(command)
+	encoded, err := command.MarshalVT()
 	if err != nil {
 		return state.Result{}, err
 	}

@@ -21,12 +21,12 @@ type service struct{ *Server }
 
 type mixResponse = connect.Response[apiv1.MixResponse]
 
-func (s *service) OpenSession(ctx context.Context, stream *sessionStream) error {
-	return s.encodeError(ctx, s.runSession(ctx, stream))
+func (s *service) OpenSession(ctx context.Context, stream *connect.BidiStream[apiv1.SessionRequest, apiv1.SessionResponse]) error {
+	return s.encodeError(ctx, s.runSession(ctx, newBidiStream(ctx, stream)))
 }
 
-func (s *service) UploadDelta(ctx context.Context, stream *uploadStream) error {
-	return s.encodeError(ctx, s.runUpload(ctx, stream))
+func (s *service) UploadDelta(ctx context.Context, stream *connect.BidiStream[apiv1.UploadDeltaRequest, apiv1.UploadDeltaResponse]) error {
+	return s.encodeError(ctx, s.runUpload(ctx, newBidiStream(ctx, stream)))
 }
 
 // serveRead fills a response from a linearizable view.

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
@@ -23,7 +21,7 @@ const (
 	echoDelay = 200 * time.Millisecond
 )
 
-type sessionStream = connect.BidiStream[apiv1.SessionRequest, apiv1.SessionResponse]
+type sessionStream = bidiStream[apiv1.SessionRequest, apiv1.SessionResponse]
 
 // session is one OpenSession call. It has a reader and a writer goroutine, and others only for a short time.
 type session struct {
@@ -78,7 +76,7 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		} else {
 			heartbeat.Reset(heartbeatInterval)
 		}
-		if err := stream.Send(response); err != nil {
+		if err := stream.sendMessage(response); err != nil {
 			return err
 		}
 	}
@@ -86,11 +84,18 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 
 func (s *session) readRequests(stream *sessionStream) error {
 	timeout := time.AfterFunc(s.server.bodyTimeout, func() { s.cancel(newTimeoutRefusal("no Hello arrived within %v", s.server.bodyTimeout)) })
-	message, err := stream.Receive()
-	timeout.Stop()
-	if err != nil {
-		return err
+	defer timeout.Stop()
+	err := stream.receiveMessage(func(message *apiv1.SessionRequest) error {
+		timeout.Stop()
+		return s.handleFirstMessage(message)
+	})
+	for err == nil {
+		err = stream.receiveMessage(s.handleLaterMessage)
 	}
+	return err
+}
+
+func (s *session) handleFirstMessage(message *apiv1.SessionRequest) error {
 	hello := message.GetHello()
 	if refusal := validateHello(hello); refusal != nil {
 		return refusal
@@ -102,18 +107,15 @@ func (s *session) readRequests(stream *sessionStream) error {
 			s.cancel(err)
 		}
 	}()
-	for {
-		if err := s.submitBatch(message); err != nil {
-			return err
-		}
-		if message, err = stream.Receive(); err != nil {
-			return err
-		}
-		if message.GetHello() != nil {
-			return newInvalidRefusal("a session has one Hello, in its first message")
-		}
-		s.recordHeartbeat(message)
+	return s.submitBatch(message)
+}
+
+func (s *session) handleLaterMessage(message *apiv1.SessionRequest) error {
+	if message.GetHello() != nil {
+		return newInvalidRefusal("a session has one Hello, in its first message")
 	}
+	s.recordHeartbeat(message)
+	return s.submitBatch(message)
 }
 
 func newInvalidRefusal(format string, arguments ...any) *apiv1.Refusal {

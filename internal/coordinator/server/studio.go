@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,9 @@ const (
 type call struct {
 	studio     *studio
 	connection *connection
+	writer     http.ResponseWriter
+	// reader is set for a bidirectional call with rpc.StreamContentType.
+	reader *rpc.MessageReader
 	// cancel ends the call with the given Connect error.
 	cancel context.CancelCauseFunc
 	// onFinish, if the handler sets it, is called after the response was written.

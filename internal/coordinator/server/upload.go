@@ -8,8 +8,6 @@ import (
 	"io"
 	"time"
 
-	"connectrpc.com/connect"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -24,7 +22,7 @@ const (
 	timeoutRetryMs        = 1000
 )
 
-type uploadStream = connect.BidiStream[apiv1.UploadDeltaRequest, apiv1.UploadDeltaResponse]
+type uploadStream = bidiStream[apiv1.UploadDeltaRequest, apiv1.UploadDeltaResponse]
 
 type receivedMessage struct {
 	message *apiv1.UploadDeltaRequest
@@ -37,6 +35,7 @@ type largeUpload struct {
 	server     *Server
 	stream     *uploadStream
 	messages   chan receivedMessage
+	isHandled  chan struct{}
 	offer      *apiv1.Offer
 	definition *mixDefinition
 	hasChanged <-chan struct{}
@@ -57,7 +56,10 @@ func newMalformedRefusal(format string, arguments ...any) *apiv1.Refusal {
 }
 
 func (s *Server) runUpload(ctx context.Context, stream *uploadStream) error {
-	upload := &largeUpload{call: getCall(ctx), server: s, stream: stream, messages: make(chan receivedMessage), claimTimer: time.NewTicker(claimInterval)}
+	upload := &largeUpload{
+		call: getCall(ctx), server: s, stream: stream, claimTimer: time.NewTicker(claimInterval),
+		messages: make(chan receivedMessage), isHandled: make(chan struct{}, 1),
+	}
 	defer upload.claimTimer.Stop()
 	go upload.readMessages(ctx)
 	err := upload.receiveOffer(ctx)
@@ -73,21 +75,27 @@ func (s *Server) runUpload(ctx context.Context, stream *uploadStream) error {
 	} else if err != nil && !errors.Is(err, errDelivered) {
 		return err
 	}
-	return stream.Send(&apiv1.UploadDeltaResponse{Refusal: refusal})
+	return stream.sendMessage(&apiv1.UploadDeltaResponse{Refusal: refusal})
 }
 
-// readMessages lets the handler wait for a message, a timer and a change of state at once.
+// readMessages lets the handler wait for a message, a timer and a change of state at once. A message is valid until
+// the handler signals isHandled.
 func (u *largeUpload) readMessages(ctx context.Context) {
-	for {
-		message, err := u.stream.Receive()
-		select {
-		case u.messages <- receivedMessage{message, err}:
-		case <-ctx.Done():
-			return
-		}
-		if err != nil {
-			return
-		}
+	var err error
+	for err == nil {
+		err = u.stream.receiveMessage(func(message *apiv1.UploadDeltaRequest) error {
+			select {
+			case u.messages <- receivedMessage{message: message}:
+				<-u.isHandled
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}
+	select {
+	case u.messages <- receivedMessage{err: err}:
+	case <-ctx.Done():
 	}
 }
 
@@ -97,7 +105,11 @@ func (u *largeUpload) receiveOffer(ctx context.Context) error {
 		if received.err != nil && !errors.Is(received.err, io.EOF) {
 			return received.err
 		}
-		u.offer = received.message.GetOffer()
+		offer := received.message.GetOffer()
+		u.offer = &apiv1.Offer{
+			Header: copyHeader(offer.GetHeader()), SizeBytes: offer.GetSizeBytes(), Digest: bytes.Clone(offer.GetDigest()), ClientToken: offer.GetClientToken(),
+		}
+		sendSignal(u.isHandled)
 		if u.offer.GetHeader() == nil || len(u.offer.GetDigest()) != sha256.Size || len(received.message.GetChunk()) > 0 {
 			return newInvalidRefusal("the first message must hold an offer with a header and a digest of %d bytes, and no chunk", sha256.Size)
 		}
@@ -213,7 +225,7 @@ func (u *largeUpload) getDeadline(body *bodyProgress) time.Time {
 }
 
 func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
-	if err := u.stream.Send(&apiv1.UploadDeltaResponse{IsBodyRequested: true}); err != nil {
+	if err := u.stream.sendMessage(&apiv1.UploadDeltaResponse{IsBodyRequested: true}); err != nil {
 		return nil, err
 	}
 	body := &bodyProgress{requestTime: time.Now()}
@@ -228,6 +240,7 @@ func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
 			}
 			if err = received.err; err == nil {
 				err = u.appendChunk(body, received.message.GetChunk())
+				sendSignal(u.isHandled)
 			}
 		case <-u.hasChanged:
 			err = u.renewClaim(ctx)
