@@ -77,8 +77,8 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(c.address)
 	}
-	secured := tls.Client(socket, config)
-	if err := secured.HandshakeContext(ctx); err != nil {
+	secured := rpc.NewSocket(socket, tls.Client, config, streamWindowBytes)
+	if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
 		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
 			return fmt.Errorf("%w: %w", ErrWrongAuthority, err)
 		}

@@ -2,17 +2,24 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 // receiveWindowBytes is one second of a 1 Mbps uplink. It bounds both the queue that a small upload waits in behind a
 // large one, and the unread data of a connection.
 const receiveWindowBytes = 128 << 10
+
+const handshakeTimeout = 10 * time.Second
 
 // connection is one client's TCP connection, below TLS.
 type connection struct {
@@ -60,21 +67,50 @@ func (c *connection) Close() error {
 // closeSocket bypasses TLS, whose closing alert can block on a client that does not read.
 func (c *connection) closeSocket() { _ = c.Close() }
 
-type connectionListener struct{ net.Listener }
+// securedConnection lies above TLS. The HTTP server takes it for a plain connection, because it writes to a *tls.Conn directly.
+type securedConnection struct {
+	*rpc.Socket
+	connection *connection
+	// getState performs the handshake on its first call.
+	getState func() (*tls.ConnectionState, error)
+}
 
-func (l connectionListener) Accept() (net.Conn, error) {
+func (c *securedConnection) Read(buffer []byte) (int, error) {
+	if _, err := c.getState(); err != nil {
+		return 0, io.EOF
+	}
+	return c.Socket.Read(buffer)
+}
+
+type securedListener struct {
+	net.Listener
+	config   *tls.Config
+	errorLog *log.Logger
+}
+
+func (l securedListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	accepted := &connection{Conn: socket}
 	accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
-	return accepted, nil
+	secured := rpc.NewSocket(accepted, tls.Server, l.config, receiveWindowBytes)
+	return &securedConnection{Socket: secured, connection: accepted, getState: sync.OnceValues(func() (*tls.ConnectionState, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+		defer cancel()
+		if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
+			l.errorLog.Printf("the TLS handshake with %s has failed: %v", socket.RemoteAddr(), err)
+			return nil, err
+		}
+		return new(secured.GetTLS().ConnectionState()), nil
+	})}, nil
 }
 
 // ServeTLS is http.Server.ServeTLS with the limits, the timeouts and the connections that Register's handlers require.
+// server must have a Handler, a TLSConfig and an ErrorLog.
 func ServeTLS(server *http.Server, listener net.Listener) error {
-	server.ReadHeaderTimeout = 10 * time.Second
+	server.ReadHeaderTimeout = handshakeTimeout
 	server.IdleTimeout = 10 * time.Second
 	server.MaxHeaderBytes = 16 << 10
 	server.HTTP2 = &http.HTTP2Config{
@@ -83,8 +119,18 @@ func ServeTLS(server *http.Server, listener net.Listener) error {
 		// Each idle connection is pinged, so the interval is long. It only frees the resources of a dead client.
 		SendPingTimeout: 30 * time.Second, PingTimeout: 10 * time.Second, WriteByteTimeout: 30 * time.Second,
 	}
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
 	server.ConnContext = func(ctx context.Context, secured net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, secured.(interface{ NetConn() net.Conn }).NetConn())
+		return context.WithValue(ctx, connectionKey{}, secured)
 	}
-	return server.ServeTLS(connectionListener{listener}, "", "")
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.TLS, _ = request.Context().Value(connectionKey{}).(*securedConnection).getState()
+		next.ServeHTTP(writer, request)
+	})
+	config := server.TLSConfig.Clone()
+	config.NextProtos, server.TLSConfig = []string{"h2", "http/1.1"}, nil
+	return server.Serve(securedListener{Listener: listener, config: config, errorLog: server.ErrorLog})
 }

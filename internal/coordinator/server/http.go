@@ -76,7 +76,7 @@ func (s *Server) limitBody(admitted *call, request *http.Request) {
 
 // admitCall authenticates the caller and registers the call, which cancel ends.
 func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel context.CancelCauseFunc) (*call, error) {
-	connection, isConfigured := ctx.Value(connectionKey{}).(*connection)
+	secured, isConfigured := ctx.Value(connectionKey{}).(*securedConnection)
 	if !isConfigured {
 		return nil, errors.New("the HTTP server is not run by ServeTLS")
 	}
@@ -92,7 +92,7 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err != nil {
 		return nil, err
 	}
-	admitted := &call{studio: studio, connection: connection, cancel: cancel}
+	admitted := &call{studio: studio, connection: secured.connection, cancel: cancel}
 	if err := studio.addCall(admitted, identity.KeyFingerprint); err != nil {
 		return nil, err
 	}
