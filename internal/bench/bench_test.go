@@ -57,7 +57,7 @@ func TestEachCheckDetectsItsFault(t *testing.T) {
 		receipt := &apiv1.Receipt{Round: 1, Version: 1}
 		var deltas [][]byte
 		for index := range uint32(2) {
-			deltas = append(deltas, ended.generateDelta(layout, 0, slotKey{1, index}))
+			deltas = append(deltas, ended.generateDelta(nil, layout, 0, slotKey{1, index}))
 			ended.recordAcknowledgement(slotKey{1, index}, model.Digest(deltas[index]))
 			receipt.Contributions = append(receipt.Contributions, &apiv1.Contribution{MemberIndex: index, Digest: model.Digest(deltas[index])})
 		}

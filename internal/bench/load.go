@@ -118,6 +118,9 @@ func (r *run) scheduleUploads(ctx context.Context, uploads *sync.WaitGroup) {
 	}
 }
 
+// payloadPool holds the memory of acknowledged deltas.
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
+
 func (r *run) uploadDelta(next *task, scheduledTime time.Time) {
 	next.mix.uploadMutex.RLock()
 	defer next.mix.uploadMutex.RUnlock()
@@ -125,7 +128,8 @@ func (r *run) uploadDelta(next *task, scheduledTime time.Time) {
 		return
 	}
 	sender, slot := next.studio, slotKey{next.header.GetRound(), uint32(next.memberIndex)}
-	payload := next.mix.generateDelta(r.layout, next.header.GetPhase(), slot)
+	buffer := payloadPool.Get().(*[]byte)
+	payload := next.mix.generateDelta(*buffer, r.layout, next.header.GetPhase(), slot)
 	sender.uploads.Store(next.header, next)
 	defer sender.uploads.Delete(next.header)
 	err := sender.workstations[rand.N(len(sender.workstations))].UploadDelta(r.ctx, next.header, payload)
@@ -133,6 +137,8 @@ func (r *run) uploadDelta(next *task, scheduledTime time.Time) {
 	case err == nil:
 		r.recorder.recordAcknowledgement(scheduledTime, len(payload))
 		next.mix.recordAcknowledgement(slot, next.digest)
+		*buffer = payload
+		payloadPool.Put(buffer)
 	case code == apiv1.RefusalCode_REFUSAL_CODE_ROUND_CLOSED || code == apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED:
 		r.checks.lateUploads.Add(1)
 	default:

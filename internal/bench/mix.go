@@ -86,8 +86,8 @@ type mix struct {
 	receipts []*apiv1.Receipt
 }
 
-func (m *mix) generateDelta(layout *model.Layout, phase uint32, slot slotKey) []byte {
-	return layout.GenerateSyntheticDelta(phase, m.seed+uint64(slot.round)*apiv1.MaxCohortSize+uint64(slot.memberIndex))
+func (m *mix) generateDelta(buffer []byte, layout *model.Layout, phase uint32, slot slotKey) []byte {
+	return layout.WriteSyntheticDelta(buffer, phase, m.seed+uint64(slot.round)*apiv1.MaxCohortSize+uint64(slot.memberIndex))
 }
 
 func (r *run) createMix(ctx context.Context, requesterIndex int) error {
@@ -224,7 +224,7 @@ func (r *run) checkVersion(ended *mix, received, receipt *apiv1.Receipt) error {
 	}
 	var deltas [][]byte
 	for _, contribution := range receipt.GetContributions() {
-		deltas = append(deltas, ended.generateDelta(r.layout, receipt.GetPhase(), slotKey{receipt.GetRound(), contribution.GetMemberIndex()}))
+		deltas = append(deltas, ended.generateDelta(nil, r.layout, receipt.GetPhase(), slotKey{receipt.GetRound(), contribution.GetMemberIndex()}))
 	}
 	update, err := r.layout.AverageDeltas(receipt.GetPhase(), deltas, apiv1.MaxBudgetBytes)
 	if err != nil {

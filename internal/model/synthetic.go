@@ -1,9 +1,11 @@
 package model
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -15,6 +17,8 @@ const (
 	// syntheticPeriod is the number of blocks after which a synthetic delta repeats. Generation then costs little more
 	// than a copy, and a history compresses both the deltas and their means. No decoder exploits the repetition.
 	syntheticPeriod = 4
+	// templateCount is the number of different blocks of magnitudes. The signs are drawn for each delta.
+	templateCount = 128
 )
 
 // NewSyntheticModel returns the model "synthetic-<deltaBytes>" for load tests: 11 averaged rounds and 1 per-member
@@ -39,7 +43,7 @@ func NewSyntheticModel(deltaBytes int) (*apiv1.Model, error) {
 // getSyntheticLevels returns levels that are distributed like a normal variable at a step of about 1.13 RMS.
 var getSyntheticLevels = sync.OnceValue(func() []int32 {
 	random := rand.NewPCG(1, 1)
-	levels := make([]int32, 1<<20)
+	levels := make([]int32, templateCount*blockSize)
 	for i := range levels {
 		// The sum of 64 fair bits has a deviation of 4. The uniform term smooths it.
 		centered := int32(bits.OnesCount64(random.Uint64())-32)*1000 + int32(random.Uint64()%1000) - 500
@@ -53,36 +57,81 @@ const syntheticStep = 4510
 // GenerateSyntheticDelta returns a valid delta of a model from NewSyntheticModel, close to and not above its
 // deltaBytes. It is a function of seed.
 func (l *Layout) GenerateSyntheticDelta(phase uint32, seed uint64) []byte {
+	return l.WriteSyntheticDelta(nil, phase, seed)
+}
+
+// WriteSyntheticDelta is GenerateSyntheticDelta into the memory of buffer, if that suffices.
+func (l *Layout) WriteSyntheticDelta(buffer []byte, phase uint32, seed uint64) []byte {
 	set := &l.phases[phase]
 	maxBytes := set.weightCount / syntheticWeightsPerByte
 	random := rand.NewPCG(seed, uint64(phase))
+	buffer = slices.Grow(buffer[:0], maxBytes+8)
 	// Each attempt that is too large zeroes another 1/128 of every block.
 	for density := 128; ; density-- {
-		if payload := generatePeriodicDelta(set, random, density, maxBytes); len(payload) <= maxBytes || density == 0 {
-			return payload
+		if buffer = appendPeriodicDelta(buffer[:0], set, random, density); len(buffer) <= maxBytes || density == 0 {
+			return buffer
 		}
 	}
 }
 
-func generatePeriodicDelta(set *tensorSet, random *rand.PCG, density, maxBytes int) []byte {
-	coder := blockCoderPool.Get().(*blockCoder)
-	defer blockCoderPool.Put(coder)
-	source := getSyntheticLevels()
+func appendPeriodicDelta(payload []byte, set *tensorSet, random *rand.PCG, density int) []byte {
 	// Steps of 96 to 124 differ between members, as they do in training.
-	writer := bitWriter{data: set.appendHeader(make([]byte, 0, maxBytes+8), []int{56 + int(random.Uint64()%8)})}
+	payload = set.appendHeader(payload, []int{56 + int(random.Uint64()%8)})
 	var period [syntheticPeriod][]byte
 	for start := 0; start < set.weightCount; start += blockSize {
-		levels := coder.front[:min(blockSize, set.weightCount-start)]
-		block := &period[start/blockSize%syntheticPeriod]
-		if *block != nil && len(levels) == blockSize {
-			writer.data = append(writer.data, *block...)
+		levelCount, block := min(blockSize, set.weightCount-start), &period[start/blockSize%syntheticPeriod]
+		if *block != nil && levelCount == blockSize {
+			payload = append(payload, *block...)
 			continue
 		}
-		copy(levels, source[random.Uint64()%uint64(len(source)-blockSize):])
-		clear(levels[len(levels)*density/128:])
-		offset := len(writer.data)
-		coder.writeBlock(&writer, levels)
-		*block = writer.data[offset:]
+		template, offset := getBlockTemplate(templateKey{levelCount, density, int(random.Uint64() % templateCount)}), len(payload)
+		payload = append(payload, template.encoded...)
+		*block = payload[offset:]
+		// The signs end the block, before less than a byte of padding.
+		randomizeBytes(payload[len(payload)-1-template.signBytes:len(payload)-1], random)
 	}
-	return writer.data
+	return payload
+}
+
+func randomizeBytes(data []byte, random *rand.PCG) {
+	for ; len(data) >= 8; data = data[8:] {
+		binary.LittleEndian.PutUint64(data, random.Uint64())
+	}
+	for i := range data {
+		data[i] = byte(random.Uint64())
+	}
+}
+
+// blockTemplate is an encoded block. Its signs are plain bits, so new ones make a new block without encoding.
+type blockTemplate struct {
+	encoded []byte
+	// signBytes is the number of bytes before the last one that hold only signs.
+	signBytes int
+}
+
+type templateKey struct{ levelCount, density, index int }
+
+// blockTemplates maps a templateKey to its *blockTemplate.
+var blockTemplates sync.Map
+
+func getBlockTemplate(key templateKey) *blockTemplate {
+	if template, isCached := blockTemplates.Load(key); isCached {
+		return template.(*blockTemplate)
+	}
+	coder := blockCoderPool.Get().(*blockCoder)
+	defer blockCoderPool.Put(coder)
+	levels := coder.front[:key.levelCount]
+	copy(levels, getSyntheticLevels()[key.index*blockSize:])
+	clear(levels[len(levels)*key.density/128:])
+	signCount := 0
+	for _, level := range levels {
+		if level != 0 {
+			signCount++
+		}
+	}
+	var writer bitWriter
+	coder.writeBlock(&writer, levels)
+	template := &blockTemplate{encoded: writer.data, signBytes: max(signCount/8-1, 0)}
+	blockTemplates.Store(key, template)
+	return template
 }
