@@ -236,7 +236,13 @@ func (d *driver) performEffects(ctx, snapshotCtx context.Context, isTick bool) e
 func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effects) {
 	disk := d.disk.Load()
 	if effects.ShouldFlush {
-		d.workers.Go(func() { d.finishTask(disk.FlushStore(), (*protocol.Core).HandleFlushed) })
+		d.workers.Go(func() {
+			err, storeBytes := disk.FlushStore(), disk.MeasureStoreBytes()
+			d.finishTask(err, func(core *protocol.Core) {
+				core.HandleFlushed()
+				core.SetStoreBytes(storeBytes)
+			})
+		})
 	}
 	for _, generation := range effects.UnusedGenerations {
 		d.workers.Go(func() { d.finishTask(disk.RemoveStore(generation), func(*protocol.Core) {}) })

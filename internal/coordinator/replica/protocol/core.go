@@ -42,8 +42,8 @@ type Retention struct {
 	FlushInterval LogSize
 	// Minimum is kept on every node, so that a new leader can serve a follower that lags a little.
 	Minimum LogSize
-	// Maximum is kept on every node for a peer that needs it. Beyond it the peer gets a snapshot.
-	// It also bounds the entries that wait to be applied.
+	// Maximum is kept on every node for a peer that needs it. Beyond it the peer gets a snapshot. For a peer that is
+	// running, its bytes are at least those of the store. It also bounds the entries that wait to be applied.
 	Maximum LogSize
 }
 

@@ -186,3 +186,20 @@ func FuzzDecodeBatch(f *testing.F) {
 		}
 	})
 }
+
+// uniformLog has 1,000 entries of one byte each.
+type uniformLog struct{ memoryLog }
+
+func (uniformLog) FindTruncationIndex(limit LogSize) uint64 { return 1000 - limit.Bytes }
+
+func TestLogGrowsToTheSizeOfTheStoreOnlyForARunningPeer(t *testing.T) {
+	node := newRestartedNode(t, "ab")
+	node.Core.log, node.applied.Index, node.config.Retention.Maximum.Bytes = uniformLog{node.log}, 1000, 100
+	node.HandleMessage(Message{From: "b", ClusterID: "test", Ping: &Ping{CommitIndex: 5}})
+	require.EqualValues(t, 900, node.findNeededIndex(1))
+	node.SetStoreBytes(600)
+	require.EqualValues(t, 400, node.findNeededIndex(1))
+	node.tick += healthTicks
+	require.EqualValues(t, 900, node.findNeededIndex(1))
+	require.EqualValues(t, 1000, node.findNeededIndex(901))
+}

@@ -37,7 +37,11 @@ type peerCommit struct{ index, activeUntilTick, proposalAgeTicks uint64 }
 // findNeededIndex returns the index after which some peer may need this node's log. Followers keep that part too, so
 // that a change of leader does not turn a short lag into a snapshot.
 func (c *Core) findNeededIndex(firstIndex uint64) uint64 {
-	neededIndex := c.applied.Index
+	limit := c.config.Retention.Maximum
+	inactiveFloor := c.log.FindTruncationIndex(limit)
+	// A peer can catch up only if it receives faster than the log grows. The log then grows by less than a snapshot during one.
+	limit.Bytes = max(limit.Bytes, c.flushes.storeBytes)
+	neededIndex, activeFloor := c.applied.Index, c.log.FindTruncationIndex(limit)
 	for _, peer := range c.ListPeers() {
 		commit, isKnown := c.members.peerCommits[peer.Name]
 		if !isKnown {
@@ -45,8 +49,10 @@ func (c *Core) findNeededIndex(firstIndex uint64) uint64 {
 			c.members.peerCommits[peer.Name] = commit
 		}
 		// An active peer that is behind the log is receiving a snapshot, and then needs the entries that follow it.
-		if commit.index+1 >= firstIndex || c.tick < commit.activeUntilTick {
-			neededIndex = min(neededIndex, commit.index)
+		if c.tick < commit.activeUntilTick {
+			neededIndex = min(neededIndex, max(commit.index, activeFloor))
+		} else if commit.index+1 >= firstIndex {
+			neededIndex = min(neededIndex, max(commit.index, inactiveFloor))
 		}
 	}
 	return neededIndex

@@ -45,6 +45,7 @@ type flushState struct {
 	// runningIndex is the index that the outstanding flush covers, or 0.
 	runningIndex uint64
 	unflushed    LogSize
+	storeBytes   uint64
 }
 
 func (c *Core) getNextAppend() *appendGroup {
@@ -174,6 +175,9 @@ func (c *Core) HandleFlushed() {
 	c.flushes.runningIndex = 0
 }
 
+// SetStoreBytes reports the approximate size of a snapshot.
+func (c *Core) SetStoreBytes(sizeBytes uint64) { c.flushes.storeBytes = sizeBytes }
+
 // HandleSnapshot offers a received store, together with the message that preceded it.
 func (c *Core) HandleSnapshot(message Message, snapshot Snapshot) {
 	// The store is copied after the message was made, by when its sender may have followed a leader of a later term.
@@ -246,8 +250,7 @@ func (c *Core) tickRetention() {
 	if c.tick%retryTicks != 0 || c.applies.isInstalling {
 		return
 	}
-	neededIndex := max(c.findNeededIndex(firstIndex), c.log.FindTruncationIndex(retention.Maximum))
-	index := min(flushes.flushedIndex, neededIndex, c.log.FindTruncationIndex(retention.Minimum))
+	index := min(flushes.flushedIndex, c.findNeededIndex(firstIndex), c.log.FindTruncationIndex(retention.Minimum))
 	if index >= firstIndex {
 		c.getNextAppend().task.TruncateIndex = index
 	}

@@ -221,6 +221,18 @@ func (d *Disk) useStore(use func(*store) error) error {
 // FlushStore makes everything that was applied before the call durable.
 func (d *Disk) FlushStore() error { return d.useStore((*store).flushWrites) }
 
+// MeasureStoreBytes returns an upper estimate of the size of a snapshot, or 0 if the Disk is closed.
+func (d *Disk) MeasureStoreBytes() (sizeBytes uint64) {
+	_ = d.useStore(func(current *store) error {
+		sizeBytes = current.db.Metrics().DiskSpaceUsage()
+		current.bufferMutex.RLock()
+		defer current.bufferMutex.RUnlock()
+		sizeBytes += uint64(current.logValues.countLiveBytes())
+		return nil
+	})
+	return sizeBytes
+}
+
 // WriteSnapshot streams a consistent copy of the store while tasks continue.
 func (d *Disk) WriteSnapshot(writer io.Writer) error {
 	return d.useStore(func(current *store) error { return writeStream(current.scanSnapshot, writer) })

@@ -134,20 +134,23 @@ func (x *logValueIndex) releasePins() {
 	}
 }
 
-// selectSparseValues returns the keys whose values should move into Pebble.
-func (x *logValueIndex) selectSparseValues(segmentBytes int64) (keys []string) {
-	var liveBytes, movedBytes int64
+func (x *logValueIndex) countLiveBytes() (liveBytes int64) {
 	for _, usage := range x.segments {
 		liveBytes += usage.liveBytes
 	}
-	excessCount := len(x.segments) - extraPinnedCount - int(liveBytes*pinnedPercent/100/segmentBytes)
+	return liveBytes
+}
+
+// selectSparseValues returns the keys whose values should move into Pebble.
+func (x *logValueIndex) selectSparseValues(segmentBytes int64) (keys []string) {
+	excessCount := len(x.segments) - extraPinnedCount - int(x.countLiveBytes()*pinnedPercent/100/segmentBytes)
 	if excessCount <= 0 {
 		return nil
 	}
 	bySize := slices.SortedFunc(maps.Values(x.segments), func(a, b *segmentUsage) int {
 		return cmp.Or(cmp.Compare(a.liveBytes, b.liveBytes), cmp.Compare(a.sequence, b.sequence))
 	})
-	isSelected := map[uint64]bool{}
+	isSelected, movedBytes := map[uint64]bool{}, int64(0)
 	for _, usage := range bySize[:excessCount] {
 		isSelected[usage.sequence] = movedBytes < maxMovedBytes
 		movedBytes += usage.liveBytes
