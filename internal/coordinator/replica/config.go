@@ -40,7 +40,7 @@ const (
 )
 
 var defaultRetention = protocol.Retention{
-	FlushInterval: protocol.LogSize{Bytes: 32 << 20, Entries: 50_000},
+	FlushInterval: protocol.LogSize{Bytes: 64 << 20, Entries: 50_000},
 	Minimum:       protocol.LogSize{Bytes: 16 << 20, Entries: 10_000},
 	Maximum:       protocol.LogSize{Bytes: 2 << 30, Entries: 1_000_000},
 }

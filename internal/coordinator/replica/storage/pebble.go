@@ -25,6 +25,8 @@ const (
 	blockCacheBytes = 80 << 20
 	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it.
 	separatedValueBytes = 2 << 10
+	// maxBlobReferenceDepth is high because every flush spans all mixes. Beyond it, a compaction rewrites live values.
+	maxBlobReferenceDepth = 200
 )
 
 func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, error) {
@@ -57,7 +59,7 @@ func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, er
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	pebbleOptions.Experimental.FileCacheShards = 2
 	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: 32, TargetGarbageRatio: 0.5}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: maxBlobReferenceDepth, TargetGarbageRatio: 0.5}
 	}
 	scheduler := &gatedScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 	pebbleOptions.Experimental.CompactionScheduler = scheduler
