@@ -34,6 +34,9 @@ func TestRevocationCutsLiveConnections(t *testing.T) {
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 	_, err = revoked.GetMix(cluster.ctx, mix.number)
 	require.ErrorIs(t, err, client.ErrNotAuthorized)
+	partners, err := mix.cohort[0].ListPartners(cluster.ctx)
+	require.NoError(t, err)
+	require.Empty(t, partners.GetPartners())
 
 	// A new enrollment admits the new key only.
 	_, err = cluster.newClient(client.Config{TLS: cluster.enrollKey(revoked.id)}).GetMix(cluster.ctx, mix.number)

@@ -52,6 +52,25 @@ func TestDelayedConsentDoesNotUndoAWithdrawal(t *testing.T) {
 	require.False(t, cluster.getStudioRecord(studio.id).GetSharing().GetIsSharedWithAll())
 }
 
+func TestDelayedLeaveDoesNotRemoveARejoinedStudio(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	studio, node := cluster.startStudios(1)[0], cluster.nodes[0]
+	var delayed atomic.Pointer[statepb.Command]
+	node.interceptProposal.Store(new(func(encoded []byte) error {
+		if command := new(statepb.Command); proto.Unmarshal(encoded, command) == nil && command.GetRemoveStudio() != nil {
+			delayed.CompareAndSwap(nil, command)
+		}
+		return nil
+	}))
+	_, err := studio.Leave(cluster.ctx)
+	require.NoError(t, err)
+	cluster.enrollKey(studio.id)
+	_, err = node.server.Propose(cluster.ctx, delayed.Load())
+	require.NoError(t, err)
+	require.False(t, cluster.getStudioRecord(studio.id).GetIsRemoved())
+}
+
 func TestUnaryCallIsRepeatedAfterItsBodyTimesOut(t *testing.T) {
 	t.Parallel()
 	const bodyTimeout = 500 * time.Millisecond

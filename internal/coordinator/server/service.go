@@ -100,7 +100,7 @@ func (s *service) ListPartners(ctx context.Context, _ *connect.Request[apiv1.Lis
 		for _, studio := range machine.ListStudios() {
 			if studio.GetId() == caller {
 				response.Sharing = studio.GetSharing()
-			} else if !studio.GetIsRemoved() && studio.GetSharing() != nil {
+			} else if len(studio.GetKeyFingerprint()) > 0 {
 				response.Partners = append(response.Partners, &apiv1.Partner{
 					Studio: studio.GetId(), IsOnline: studio.GetIsOnline(),
 					IsSharedWithCaller: studio.GetSharing().IsSharedWith(caller), RequiresApproval: studio.GetSharing().GetRequiresApproval(),
@@ -151,9 +151,21 @@ func (s *service) SetSharing(ctx context.Context, request *connect.Request[apiv1
 
 // Leave outlives the cancellation of the studio's calls that its own command causes.
 func (s *service) Leave(ctx context.Context, _ *connect.Request[apiv1.LeaveRequest]) (*connect.Response[apiv1.LeaveResponse], error) {
+	// The revision keeps a command that applies late from removing the studio after it has joined again.
+	command := &statepb.Command{Operation: &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{IsRequestedByStudio: true}}}
+	err := s.viewLinearizable(ctx, func(machine *state.Machine, _ kv.Reader) error {
+		command.BaseRevision = new(machine.GetRevision(getCall(ctx).studio.id))
+		return nil
+	})
+	if err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallTimeout)
 	defer cancel()
-	result, err := s.proposeForCaller(ctx, &statepb.Command{Operation: &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{IsRequestedByStudio: true}}})
+	result, err := s.proposeForCaller(ctx, command)
+	if result.Refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+		err = newUnavailableError("the studio's membership changed during the call")
+	}
 	if err != nil {
 		return nil, s.encodeError(ctx, err)
 	}
