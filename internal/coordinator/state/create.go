@@ -127,17 +127,18 @@ func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *m
 	t.globals.LastMixNumber++
 	number := t.globals.LastMixNumber
 	hash := model.HashGenesis(number, request, layout.GetDigest())
-	x := t.resolveMix(&statepb.MixRecord{
+	record := &statepb.MixRecord{
 		Spec:   &apiv1.MixSpec{Number: number, Request: request, GenesisHash: hash, CreatedUnixMs: t.globals.LastTick.GetUnixMs()},
 		Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_QUEUED},
 		Hash:   hash,
-	})
-	for index, member := range x.studios {
-		needsApproval := index > 0 && member.Studio.Sharing.GetRequiresApproval()
-		x.Status.Members = append(x.Status.Members, &apiv1.MemberStatus{NeedsApproval: needsApproval})
-		x.Slots = append(x.Slots, &statepb.Slot{})
-		t.batch.Set(getMembershipPrefix(member.Studio.Id).addNumber(number), marker)
 	}
+	for index, share := range request.Cohort {
+		needsApproval := index > 0 && t.studios[share.Studio].Studio.Sharing.GetRequiresApproval()
+		record.Status.Members = append(record.Status.Members, &apiv1.MemberStatus{NeedsApproval: needsApproval})
+		record.Slots = append(record.Slots, &statepb.Slot{})
+		t.batch.Set(getMembershipPrefix(share.Studio).addNumber(number), marker)
+	}
+	x := t.resolveMix(record)
 	t.addLiveMix(x)
 	t.markChanged(x)
 	return x

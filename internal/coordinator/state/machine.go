@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -100,18 +102,48 @@ func (m *Machine) loadLiveMixes(store kv.Reader) error {
 	return err
 }
 
+// Apply is bound by cache misses, so addStudio and resolveMix copy a record's parts into one allocation.
+
 func (m *Machine) addStudio(record *statepb.StudioRecord) *studio {
-	added := &studio{StudioRecord: record, recordKey: newKey(studioPrefix).addName(record.Studio.Id), liveMixes: map[uint64]*mix{}}
-	m.studios[record.Studio.Id] = added
-	return added
+	packed := new(struct {
+		studio
+		record  statepb.StudioRecord
+		profile apiv1.Studio
+	})
+	packed.record.Studio = &packed.profile
+	proto.Merge(&packed.record, record)
+	packed.studio = studio{StudioRecord: &packed.record, recordKey: newKey(studioPrefix).addName(record.Studio.Id), liveMixes: map[uint64]*mix{}}
+	m.studios[record.Studio.Id] = &packed.studio
+	return &packed.studio
 }
 
 func (m *Machine) resolveMix(record *statepb.MixRecord) *mix {
-	resolved := &mix{MixRecord: record, layout: m.layouts[record.Spec.Request.Model]}
-	for _, share := range record.Spec.Request.Cohort {
-		resolved.studios = append(resolved.studios, m.studios[share.Studio])
+	packed := new(struct {
+		mix
+		record         statepb.MixRecord
+		spec           apiv1.MixSpec
+		request        apiv1.MixRequest
+		status         apiv1.MixStatus
+		studios        [apiv1.MaxCohortSize]*studio
+		memberPointers [apiv1.MaxCohortSize]*apiv1.MemberStatus
+		slotPointers   [apiv1.MaxCohortSize]*statepb.Slot
+		members        [apiv1.MaxCohortSize]struct {
+			status apiv1.MemberStatus
+			slot   statepb.Slot
+		}
+	})
+	packed.record.Spec, packed.spec.Request, packed.record.Status = &packed.spec, &packed.request, &packed.status
+	proto.Merge(&packed.record, record)
+	cohort := record.Spec.Request.Cohort
+	for index, share := range cohort {
+		member := &packed.members[index]
+		proto.Merge(&member.status, record.Status.Members[index])
+		proto.Merge(&member.slot, record.Slots[index])
+		packed.studios[index], packed.memberPointers[index], packed.slotPointers[index] = m.studios[share.Studio], &member.status, &member.slot
 	}
-	return resolved
+	packed.status.Members, packed.record.Slots = packed.memberPointers[:len(cohort)], packed.slotPointers[:len(cohort)]
+	packed.mix = mix{MixRecord: &packed.record, layout: m.layouts[record.Spec.Request.Model], studios: packed.studios[:len(cohort)]}
+	return &packed.mix
 }
 
 func (m *Machine) addLiveMix(added *mix) {
