@@ -21,6 +21,8 @@ const (
 	logValuesKey  = "log-values"
 
 	memTableBytes = 16 << 20
+	// firstLevelFileBytes includes the values in blob files. At the default of 2 MiB, creating files takes 5% of the CPU.
+	firstLevelFileBytes = 16 << 20
 	// Pebble subtracts its memtables and the batch that it is flushing from the block cache.
 	blockCacheBytes = 80 << 20
 	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it.
@@ -54,6 +56,7 @@ func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, er
 			},
 		},
 	}
+	pebbleOptions.TargetFileSizes[0] = firstLevelFileBytes
 	pebbleOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// The bulk of the data is entropy-coded already.
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
