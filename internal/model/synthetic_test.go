@@ -42,3 +42,16 @@ func TestSyntheticModelRefusesTheBudget(t *testing.T) {
 	_, err := NewSyntheticModel(apiv1.MaxBudgetBytes)
 	require.ErrorContains(t, err, "is 400000, expected 32 to 399999")
 }
+
+func TestSyntheticDeltasDoNotRepeat(t *testing.T) {
+	for _, deltaBytes := range []int{minSyntheticDeltaBytes, 1000} {
+		layout, seen := newSyntheticLayout(t, deltaBytes), map[string]bool{}
+		var payload []byte
+		for seed := range uint64(30 * templateCount) {
+			payload = layout.WriteSyntheticDelta(payload, 0, seed)
+			require.Nil(t, layout.ValidateDelta(0, payload))
+			require.False(t, seen[string(payload)])
+			seen[string(payload)] = true
+		}
+	}
+}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -39,5 +40,29 @@ func FuzzEnvelopeReader(f *testing.F) {
 		_, err := output.ReadFrom(NewEnvelopeReader(io.NopCloser(bytes.NewReader(input)), 8))
 		require.True(t, bytes.HasPrefix(input, output.Bytes()))
 		require.True(t, err != nil || output.Len() == len(input))
+	})
+}
+
+// FuzzMessageReader requires that the messages are a prefix of the input, and that io.EOF follows only
+// the last whole message.
+func FuzzMessageReader(f *testing.F) {
+	f.Add([]byte{0, 0, 0, 0, 2, 7, 7, 0, 0, 0, 0, 0})
+	f.Add([]byte{0, 0, 0, 0, 9, 7})
+	f.Add([]byte{0, 0, 0, 0, 2, 7})
+	f.Add([]byte{0, 0, 0})
+	f.Add([]byte{1, 0, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		reader := NewMessageReader(bytes.NewReader(input), 8)
+		var output []byte
+		var err error
+		for err == nil {
+			err = reader.ReadMessage(func(encoded []byte) error {
+				require.LessOrEqual(t, len(encoded), 8)
+				output = append(binary.BigEndian.AppendUint32(append(output, 0), uint32(len(encoded))), encoded...)
+				return nil
+			})
+		}
+		require.True(t, bytes.HasPrefix(input, output))
+		require.Equal(t, len(output) == len(input), errors.Is(err, io.EOF))
 	})
 }

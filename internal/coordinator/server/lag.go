@@ -34,12 +34,13 @@ func (d *lagDetector) updateState(status replica.Status) (isLagging, isKeepingUp
 	if d.idleDuration += maintenanceInterval; status.AppliedIndex != d.appliedIndex {
 		d.appliedIndex, d.idleDuration = status.AppliedIndex, 0
 	}
-	divisor := time.Duration(1)
+	divisor := int64(1)
 	if d.slowDuration > lagConfirmationDelay {
 		divisor = hysteresisFactor
 	}
 	ownAge, healthyCount, fasterCount := compareProposalAges(status, lagRatio/divisor)
-	if ownAge > lagTimeout/divisor && 2*fasterCount >= healthyCount || ownAge > severeLagTimeout/divisor && fasterCount > 0 {
+	ownAge *= time.Duration(divisor)
+	if ownAge > lagTimeout && 2*fasterCount >= healthyCount || ownAge > severeLagTimeout && fasterCount > 0 {
 		d.slowDuration += maintenanceInterval
 	} else {
 		d.slowDuration = 0
@@ -48,7 +49,7 @@ func (d *lagDetector) updateState(status replica.Status) (isLagging, isKeepingUp
 }
 
 // compareProposalAges counts the healthy nodes, this one included, and those that are faster by more than ratio.
-func compareProposalAges(status replica.Status, ratio time.Duration) (ownAge time.Duration, healthyCount, fasterCount int) {
+func compareProposalAges(status replica.Status, ratio int64) (ownAge time.Duration, healthyCount, fasterCount int) {
 	for _, member := range status.Members {
 		if member.Name == status.Name {
 			ownAge = member.ProposalAge
@@ -57,7 +58,7 @@ func compareProposalAges(status replica.Status, ratio time.Duration) (ownAge tim
 	for _, member := range status.Members {
 		if member.Name == status.Name || member.IsHealthy {
 			healthyCount++
-			if member.ProposalAge*ratio < ownAge {
+			if member.ProposalAge*time.Duration(ratio) < ownAge {
 				fasterCount++
 			}
 		}
