@@ -105,7 +105,8 @@ same damage, but was weaker in three ways:
 | 6 | 30de5f5 | 1,766,683 | 0 | 0 | Yes, in the eight clusters that were checked. The restored cluster's check exceeded a 135 s limit and has no result. |
 
 Run 6 was made after fix 11, with the same schedule. It did not record whether a disk filled up, so it may not have exercised that fix. With power losses at the
-studios, it counted 3 deliveries of an older version to a restarted agent, which neither checker treats as a violation; they were not examined.
+studios, it counted 3 deliveries of an older version to a restarted agent, which neither checker treated as a violation. They were one, and led to three more:
+see [version-order.md](version-order.md).
 
 Runs 4 and 5 kept promises 1 to 4, and both failed the check that every node serves at the end. The build without fsync failed both, as it must.
 Acknowledgements stopped for up to 20 s where a full or stalled disk hit a cluster whose other nodes were still recovering.
@@ -119,6 +120,46 @@ The deterministic test passed 10,000 seeds on f353edd and on 5ca1c17. `small.jso
 
 After a restore, a status reports an older version for a mix that advanced after the backup, and `verify` rightly reports it: 1,497 violations in the rehearsal.
 No older version was delivered, and complete mixes kept their generators. operations.md now says so.
+
+### Review of the restore's exclusion
+
+`verify` rightly rejects a history that spans a restore, so a filter removed **every** later record about an old mix, and renumbered the rest. The second
+checker excused everything last seen between the backup and the restore. An independent review seeded six violations into the records of a real restore.
+Both checkers missed all six, so runs 4 and 5 say less about a restore than they seemed to.
+
+| Seeded violation | Why it was hidden | Now reported by |
+|---|---|---|
+| The restored cluster acknowledges a delta for a mix that it failed | Filtered, and any failed mix counted as having an open round | Both |
+| A mix that was complete before the backup is reported as failed | Filtered | `verify` |
+| An old mix runs again | Filtered | `verify` |
+| An old mix's status reaches a studio outside its cohort | Filtered | `verify` |
+| A version from before the backup differs afterwards, and was also received again between the two | Only the time of the last receipt counted | The second checker |
+| A line of a history is missing | Renumbered | `verify` |
+
+The filter now removes two answers only, and only for a mix that nobody saw end before the backup: a member's status "failed: restored from a backup" that is no
+older than what was seen before the backup, and the refusals "unknown" and "ended". It keeps all sequence numbers. The second checker excuses only what was first seen
+after the backup began **and** lies beyond the mix's last round in the restored cluster. Two restores on one machine passed both, with 27 and 10 records removed.
+A record that is lost although it was first seen while the backup was being written is still excused, because nothing says on which side of the snapshot it fell.
+
+### Added checks
+
+These were rehearsed on one machine, with SIGKILL for a power loss and without partitions, clock errors or slow disks.
+
+| Check | Method | Rehearsals |
+|---|---|---|
+| Promise 5 | The nodes record each request's plaintext. It is searched for photos, sketches and generators, and each field must be explained. A control studio uploads raw data, which must be found. | No finding in 132,000 messages |
+| Consent | Four studios withdraw and share in turn, and one vetoes. No upload, new mix or completion may follow a withdrawal, and a restart must keep it. | No violation in 171 confirmed withdrawals and 443 vetoes |
+| Workers | Six workers are killed, and outlive their agents. Each must train again at the end. | Passed |
+| Studio backup | A busy studio's home is replaced by a backup from 15 s earlier. Its generators must be identical, and the missing ones trained again. | 4 restores passed |
+| Start on a full disk (finding 11) | Nodes that have rejoined restart on a full disk. The log must show the deletion before the start. | Exercised in each |
+| `sketchmix bench` | 16,000 and 390,000 bytes, from before the first fault until after the last | Passed, at a fifth of the rate |
+
+Two rehearsals failed, both on an overloaded host:
+
+- A node's machine was lost 6.5 s after a restart of all three, before the other two had recovered. They waited for it, as [operations.md](../docs/operations.md) says they do.
+  That loss now waits for a healthy cluster, as disk damage does.
+- With 300 mixes, two outages of all agents within 30 s made 8 mixes refuse a round. The two examined had 2 and 1 of the 3 deltas needed after about 40 s, against a timeout of 30 s, so promise 4
+  required it. The check still fails on any refused round.
 
 ## Scenarios
 

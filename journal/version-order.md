@@ -37,11 +37,23 @@ A view waits for an fsync only if a mix has advanced since the last one, so a bu
 
 One limit remains. An agent whose state directory was replaced by an older copy shows that copy until it has connected, and says that it is not connected.
 
+## Check with real processes
+
+40 agents with real training were killed four times under load. SIGKILL also drops the store's buffered writes. The driver recorded every view.
+
+| Build | Acknowledged deltas | Older deliveries | Older views |
+|---|---|---|---|
+| Before, 100 live mixes | 30,064 | 17. The new `verify` reports all of them, and the old one none. | 49 |
+| After, 30 live mixes | 16,419 | 0 | 0 |
+| After, 300 live mixes | 33,704 | 0 | 0 |
+
 ## Cost
 
 `sketchmix simulate scenarios/peak.json`, alternately, on 8 vCPUs that other builds and tests shared.
 
 | Build | p99, s | CPU time of all processes, s |
 |---|---|---|
-| Before | 19.1, 22.6, 20.9 | 207, 200, 208 |
-| After | 34.2, 21.3, 22.8 | 216, 205, 202 |
+| Before | 19.1, 22.6, 20.9, 18.9, 19.6, 22.9 | 207, 200, 208, 199, 206, 192 |
+| After | 34.2, 21.3, 22.8, 18.1, 21.8, 20.2 | 216, 205, 202, 196, 213, 195 |
+
+The median p99 is 20.2 s before and 21.6 s after, at equal CPU time. Each build won three of the six pairs, so these runs resolve no difference of that size.
