@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -101,6 +102,9 @@ func (l securedListener) Accept() (net.Conn, error) {
 		defer cancel()
 		if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
 			l.errorLog.Printf("the TLS handshake with %s has failed: %v", socket.RemoteAddr(), err)
+			if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
+				_, _ = io.WriteString(header.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port expects HTTPS with a client certificate.\n")
+			}
 			return nil, err
 		}
 		return new(secured.GetTLS().ConnectionState()), nil

@@ -2,6 +2,8 @@ package server_test
 
 import (
 	"bytes"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -63,5 +65,22 @@ func TestBadInputUndecodableOrCompressedEnvelopeIsRefused(t *testing.T) {
 			_, body := postOpenEnded(t, studio, procedure, "application/connect+proto", envelope)
 			require.Contains(t, body, expected)
 		}
+	}
+}
+
+func TestClientPortServesHTTP1AndRefusesPlainText(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.startStudios(1)[0].tls.Clone(), DisableKeepAlives: true}}
+	for scheme, expectedStatus := range map[string]int{"https://": http.StatusOK, "http://": http.StatusBadRequest} {
+		url := scheme + cluster.nodes[0].peer.ClientAddress + apiv1connect.CoordinatorServiceGetSharingProcedure
+		request, err := http.NewRequestWithContext(cluster.ctx, http.MethodPost, url, strings.NewReader("{}"))
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", "application/json")
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode)
+		require.Equal(t, 1, response.ProtoMajor)
 	}
 }
