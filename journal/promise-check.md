@@ -154,7 +154,8 @@ These were rehearsed on one machine, with SIGKILL for a power loss and without p
 | Start on a full disk (finding 11) | Nodes that have rejoined restart on a full disk. The log must show the deletion before the start. | Exercised in each |
 | `sketchmix bench` | 16,000 and 390,000 bytes, from before the first fault until after the last | Passed, at a fifth of the rate |
 
-Two rehearsals failed, both on an overloaded host:
+The first rehearsal failed a coverage condition: no consent change had stayed unconfirmed for 5 s, which depends on chance. It now requires one that an outage
+delayed by 1 s. Two more failed on an overloaded host:
 
 - A node's machine was lost 6.5 s after a restart of all three, before the other two had recovered. They waited for it, as [operations.md](../docs/operations.md) says they do.
   That loss now waits for a healthy cluster, as disk damage does.
