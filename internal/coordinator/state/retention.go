@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	sweepIntervalMs = 1000
+	sweepIntervalMs = 200
 	// maxSweepCount bounds the work of one tick.
-	maxSweepCount = 500
+	maxSweepCount = 125
 )
 
 // sweepExpiredMixes deletes the weights, and later the records, of mixes whose retention period has passed.
