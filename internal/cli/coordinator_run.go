@@ -28,10 +28,9 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		if *proxyURL == "" {
 			dial = nil // A server's HTTPS_PROXY is meant for the Internet, and replication must not depend on it.
 		}
-		go coordinator.TuneHeap(command.Context())
 		return coordinator.Run(command.Context(), coordinator.Config{
 			Home: getHome(command), Models: gan.GetModels(), Dial: dial, Logger: newLogger(command),
-			Release: getBuildVersion(), SkipRecoveryQuorum: *skipRecoveryQuorum,
+			Release: getBuildVersion(), SkipRecoveryQuorum: *skipRecoveryQuorum, ShouldTuneHeap: true,
 		})
 	}
 	return command

@@ -9,38 +9,35 @@ import (
 )
 
 const (
-	// Between collections, the heap grows by growthPerScannedByte times the memory that a collection scans, within the
-	// two limits in bytes, and then within the two limits in percent.
-	growthPerScannedByte                   = 10
-	minHeapGrowthBytes, maxHeapGrowthBytes = 256 << 20, 1 << 30
-	minGCPercent, maxGCPercent             = 40, 400
-	heapCheckInterval                      = 50 * time.Millisecond
+	// A collection's duration grows with the live mixes, so the heap's growth between two collections does too.
+	baseGrowthBytes, growthBytesPerMix, maxGrowthBytes = 256 << 20, 100 << 10, 1 << 30
+	minGCPercent, maxGCPercent                         = 40, 600
+	heapCheckInterval                                  = 50 * time.Millisecond
 )
 
-// TuneHeap adjusts the process's garbage collector until ctx ends, unless GOGC is set. The default, which doubles the
+// tuneHeap adjusts the process's garbage collector until ctx ends, unless GOGC is set. The default, which doubles the
 // heap, collects a small one too often, and wastes memory on a large one, which is mostly deltas and cheap to scan.
-func TuneHeap(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
-		return
+func (n *node) tuneHeap(ctx context.Context) error {
+	if !n.config.ShouldTuneHeap || os.Getenv("GOGC") != "" {
+		return nil
 	}
-	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+	// The percentage applies to the sum of these two.
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	ticker := time.NewTicker(heapCheckInterval)
 	defer ticker.Stop()
-	for currentPercent, lastCycle := 100, uint64(0); ; {
-		// The scanned size includes garbage, except just after a collection.
-		if metrics.Read(samples); samples[0].Value.Uint64() != lastCycle {
-			lastCycle = samples[0].Value.Uint64()
-			growthBytes := min(max(growthPerScannedByte*samples[2].Value.Uint64(), minHeapGrowthBytes), maxHeapGrowthBytes)
-			// Each change stops the world briefly, so the percentage moves in steps of 20.
-			if percent := int(min(max(5*growthBytes/(samples[1].Value.Uint64()+1)*20, minGCPercent), maxGCPercent)); percent != currentPercent {
-				debug.SetGCPercent(percent)
-				currentPercent = percent
-			}
+	for currentPercent := 100; ; {
+		metrics.Read(samples)
+		growthBytes := min(baseGrowthBytes+growthBytesPerMix*uint64(n.stateMachine.CountLiveMixes()), maxGrowthBytes)
+		liveBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64() + 1
+		// Each change stops the world briefly, so the percentage moves in steps of 20.
+		if percent := int(min(max(5*growthBytes/liveBytes*20, minGCPercent), maxGCPercent)); percent != currentPercent {
+			debug.SetGCPercent(percent)
+			currentPercent = percent
 		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
-			return
+			return nil
 		}
 	}
 }

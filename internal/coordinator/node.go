@@ -48,6 +48,8 @@ type Config struct {
 	Release string
 	// SkipRecoveryQuorum is the operator's override: a restarted node trusts its own disk.
 	SkipRecoveryQuorum bool
+	// ShouldTuneHeap lets the node control the garbage collector of its process.
+	ShouldTuneHeap bool
 }
 
 type node struct {
@@ -160,6 +162,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	}
 	startTask("replica", n.replica.Run)
 	startTask("server", n.server.Run)
+	startTask("heap", n.tuneHeap)
 	startTask("client port", func(context.Context) error { return server.ServeTLS(httpServer, listener) })
 	startTask("shutdown", func(ctx context.Context) error {
 		n.storeMembers(ctx)

@@ -78,6 +78,13 @@ func getFreedSlot(command *statepb.Command) *apiv1.DeltaHeader {
 	return command.GetReleaseClaim().GetHeader()
 }
 
+// CountLiveMixes does not wait for Apply.
+func (m *StateMachine) CountLiveMixes() int {
+	m.directory.mutex.RLock()
+	defer m.directory.mutex.RUnlock()
+	return len(m.directory.mixes)
+}
+
 // View calls read with the applied state, which may be stale unless the caller has waited for a linearizable read.
 // It blocks Apply, so read must be brief and must not wait for the network.
 func (m *StateMachine) View(read func(*state.Machine, kv.Reader) error) error {
