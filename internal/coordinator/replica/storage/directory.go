@@ -32,8 +32,9 @@ import (
 )
 
 const (
-	// formatVersion covers identity.json, the log, the entry payloads and the store's own keys.
-	formatVersion = 1
+	// formatVersion covers identity.json, the log, the entry payloads and the store's own keys. Version 2 adds
+	// segmentHeader.FirstSequence and logValuesKey, whose absence means the same in both.
+	formatVersion = 2
 
 	replicaName         = "replica"
 	temporaryName       = "replica.tmp"
@@ -237,15 +238,20 @@ func createLog(options Options, directory string, base protocol.Position, commit
 }
 
 func writeIdentity(fs vfs.FS, root string, identity protocol.Identity) error {
-	file, err := fs.Create(fs.PathJoin(root, identityName), vfs.WriteCategoryUnspecified)
+	path := fs.PathJoin(root, identityName)
+	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	err = json.NewEncoder(file).Encode(identityFile{FormatVersion: formatVersion, Identity: identity, Checksum: computeIdentityChecksum(identity)})
-	return errors.Join(err, file.Sync(), file.Close(), syncDirectory(fs, root))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return renameDurably(fs, path+".tmp", path)
 }
 
-func readIdentity(options Options, name string) (protocol.Identity, error) {
+// openIdentity reads the identity, and raises an older format version so that an older release refuses the directory.
+func openIdentity(options Options, name string) (protocol.Identity, error) {
 	path := options.joinPath(replicaName, identityName)
 	var stored identityFile
 	data, err := readFile(options.FS, path)
@@ -261,6 +267,8 @@ func readIdentity(options Options, name string) (protocol.Identity, error) {
 		err = fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, path)
 	case stored.Identity.Name != name:
 		err = fmt.Errorf("%s belongs to node %q, not to %q; check the data directory", path, stored.Identity.Name, name)
+	case stored.FormatVersion < formatVersion:
+		err = writeIdentity(options.FS, options.joinPath(replicaName), stored.Identity)
 	}
 	return stored.Identity, err
 }

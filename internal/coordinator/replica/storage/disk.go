@@ -53,7 +53,7 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	if _, err := options.FS.Stat(options.joinPath(replicaName)); errors.Is(err, iofs.ErrNotExist) {
 		return nil, fmt.Errorf("%s: %w", options.Directory, ErrEmpty)
 	}
-	identity, err := readIdentity(options, name)
+	identity, err := openIdentity(options, name)
 	if err != nil {
 		return nil, err
 	}

@@ -218,12 +218,12 @@ func createReplicaWithRetiredValue(t *testing.T, options Options) (value []byte)
 	return value
 }
 
-func TestEveryReleaseOpensValuesInTheLogOfFormatVersion1(t *testing.T) {
+func TestEveryReleaseOpensFormatVersion2(t *testing.T) {
 	if *fixtureDirectory != "" {
-		createReplicaWithRetiredValue(t, buildOptions(vfs.Default, *fixtureDirectory+"-log-values"))
+		createReplicaWithRetiredValue(t, buildOptions(vfs.Default, *fixtureDirectory))
 	}
 	directory := t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version-1-log-values")))
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version-2")))
 	tested := &slotReplica{t: t, options: buildOptions(vfs.Default, directory)}
 	tested.openDisk()
 	value, err := tested.machine.store.Get(expandKey(0))

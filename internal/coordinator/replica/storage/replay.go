@@ -88,7 +88,7 @@ func findSegments(fs vfs.FS, directory string) (oldest, newest uint64, err error
 	return oldest, newest, nil
 }
 
-// parseSegmentHeader takes a missing FirstSequence as 0.
+// parseSegmentHeader takes the FirstSequence that format version 1 lacks as 0.
 func parseSegmentHeader(data []byte, sequence uint64) (header segmentHeader, salt uint64, err error) {
 	first, isValid := parseRecord(data)
 	if _, err := binary.Decode(slices.Concat(first.payload, make([]byte, 8)), binary.LittleEndian, &header); err != nil || !isValid || header.Sequence != sequence {

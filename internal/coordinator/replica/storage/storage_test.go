@@ -108,12 +108,12 @@ func cloneFS(fs *vfs.MemFS) *vfs.MemFS {
 }
 
 func TestEveryReleaseOpensFormatVersion1(t *testing.T) {
-	if *fixtureDirectory != "" {
-		createTestReplica(t, buildOptions(vfs.Default, *fixtureDirectory))
-	}
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version-1")))
 	requireTestReplica(t, buildOptions(vfs.Default, directory))
+	identity, err := os.ReadFile(directory + "/replica/identity.json")
+	require.NoError(t, err)
+	require.Contains(t, string(identity), fmt.Sprintf(`"FormatVersion":%d`, formatVersion))
 }
 
 func TestOpenRefusesNewerFormatAndOtherNodeWithoutCallingThemCorrupt(t *testing.T) {
@@ -123,10 +123,10 @@ func TestOpenRefusesNewerFormatAndOtherNodeWithoutCallingThemCorrupt(t *testing.
 	require.ErrorContains(t, err, `belongs to node "node-1"`)
 	require.NotErrorIs(t, err, ErrCorrupt)
 	rewriteFile(t, options.FS, "/data/replica/identity.json", func(data []byte) []byte {
-		return bytes.Replace(data, []byte(`"FormatVersion":1`), []byte(`"FormatVersion":2`), 1)
+		return bytes.Replace(data, []byte(`"FormatVersion":2`), []byte(`"FormatVersion":3`), 1)
 	})
 	_, err = Open(options, testName, &setMachine{})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 
