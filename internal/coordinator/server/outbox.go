@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
@@ -16,8 +15,6 @@ const (
 	maxQueuedReplyCount = 1024
 	// maxEndedMixCount bounds the ended mixes that wait in the outbox of a client that does not read.
 	maxEndedMixCount = 2 * apiv1.MaxKnownMixCount
-	// maxEventDelay is how long an event waits for the reply to another mix, so that one message carries both.
-	maxEventDelay = 25 * time.Millisecond
 )
 
 // dirtyMix is the unsent state of one mix.
@@ -33,7 +30,6 @@ type outbox struct {
 	// hasContent wakes the writer, and hasCapacity the reader.
 	hasContent, hasCapacity chan struct{}
 	onOverflow              func()
-	eventTimer              *time.Timer
 
 	mutex        sync.Mutex // guards the fields below
 	replies      []*apiv1.Reply
@@ -48,18 +44,13 @@ type outbox struct {
 	initialMixes   map[uint64]bool
 	isSnapshotDone bool
 	unknownMixes   []uint64
-	// isEventDelayed is set while eventTimer runs.
-	isEventDelayed bool
 }
 
 func newOutbox(onOverflow func()) *outbox {
-	created := &outbox{
+	return &outbox{
 		hasContent: make(chan struct{}, 1), hasCapacity: make(chan struct{}, 1), onOverflow: onOverflow,
 		dirtyMixes: map[uint64]*dirtyMix{}, unansweredCounts: map[uint64]int{}, announcedMixes: map[uint64]bool{}, initialMixes: map[uint64]bool{},
 	}
-	created.eventTimer = time.AfterFunc(maxEventDelay, func() { sendSignal(created.hasContent) })
-	created.eventTimer.Stop()
-	return created
 }
 
 // addEvent queues the latest state of a mix with its new versions.
@@ -88,11 +79,8 @@ func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
 		dirty.versionBytes += sizeBytes
 		o.versionBytes += sizeBytes
 	}
-	if len(o.unansweredCounts) == 0 {
+	if o.unansweredCounts[number] == 0 {
 		sendSignal(o.hasContent)
-	} else if !o.isEventDelayed {
-		o.isEventDelayed = true
-		o.eventTimer.Reset(maxEventDelay)
 	}
 }
 
@@ -135,8 +123,7 @@ func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	response := &apiv1.SessionResponse{Replies: o.replies}
-	o.replies, o.isEventDelayed = nil, false
-	o.eventTimer.Stop()
+	o.replies = nil
 	sendSignal(o.hasCapacity)
 	for number, dirty := range o.dirtyMixes {
 		if o.unansweredCounts[number] == 0 {
