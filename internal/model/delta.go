@@ -12,7 +12,7 @@ import (
 
 // EncodeDelta returns the payload of trained - base, in fewer than budgetBytes. Both are whole vectors of the phase's
 // kind. It rejects a non-finite value and any change outside the phase's tensors, clips each tensor to its norm bound,
-// and raises the steps until the payload fits.
+// raises the steps until the payload fits, and corrects the gain of each averaged tensor.
 func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes int) ([]byte, error) {
 	set, err := l.getTensorSet(phase, budgetBytes)
 	if err != nil {
@@ -32,7 +32,14 @@ func (l *Layout) EncodeDelta(phase uint32, base, trained []float32, budgetBytes 
 	}
 	payload, stepCodes := set.encodeUnderBudget(vector, roundToNearest, preferredCodes, budgetBytes)
 	for i, tensor := range set.tensors {
-		stepCodes[i] = clipStepCode(tensor.sliceValues(vector), stepCodes[i], tensor.GetMaxDeltaNorm())
+		if stepCodes[i] == 0 {
+			continue
+		}
+		levelSquareSum, gain := measureLevels(tensor.sliceValues(vector), stepCodes[i])
+		if !l.IsPerMember(phase) {
+			stepCodes[i] = correctStepCode(stepCodes[i], gain)
+		}
+		stepCodes[i] = clipStepCode(levelSquareSum, stepCodes[i], tensor.GetMaxDeltaNorm())
 	}
 	copy(payload, set.appendHeader(nil, stepCodes))
 	return payload, nil
@@ -104,20 +111,45 @@ func subtractClipped(target []int32, base, trained []float32, tensor *apiv1.Tens
 	}
 }
 
-// clipStepCode returns the largest code, up to stepCode, at which the levels of values satisfy the norm bound. Rounding
-// to a level at most doubles a value and is exact at step 1, so there is one.
-func clipStepCode(values []int32, stepCode int, maxNorm uint64) int {
-	if stepCode == 0 {
-		return 0
-	}
-	var squareSum uint64
+// measureLevels quantizes values, which are not all 0, at stepCode. It returns the squared norm of the levels, and the
+// gain: the projection of the decoded values on values, as a multiple of values.
+func measureLevels(values []int32, stepCode int) (levelSquareSum uint64, gain float64) {
+	var product int64
+	var valueSquareSum uint64
 	levels := make([]int32, min(blockSize, len(values)))
 	by := roundToNearest.newDivisor(decodeStep(stepCode))
 	for block := range slices.Chunk(values, blockSize) {
 		kernels.divideRounded(levels[:len(block)], block, by)
-		squareSum += kernels.sumSquares(levels[:len(block)])
+		levelSquareSum += kernels.sumSquares(levels[:len(block)])
+		for i, value := range block {
+			product += int64(value) * int64(levels[i])
+			valueSquareSum += uint64(int64(value) * int64(value))
+		}
 	}
-	for stepCode > 1 && !isWithinNorm(squareSum, decodeStep(stepCode), maxNorm) {
+	return levelSquareSum, float64(product) * float64(decodeStep(stepCode)) / float64(valueSquareSum)
+}
+
+const (
+	// minUncorrectedGain is what a step of 2.9 RMS leaves of normally distributed values.
+	minUncorrectedGain = 0.8
+	// maxGainCorrection bounds the factor for a step that the budget has raised beyond minRetainedEnergy.
+	maxGainCorrection = 1 / minRetainedEnergy
+)
+
+// correctStepCode returns the code at which levels that were rounded at stepCode decode with a gain of 1. A coarse step
+// rounds most values to 0, which would otherwise divide the learning rate by up to 8. The price is noise that is
+// orthogonal to the delta. See journal/external-trainers.md.
+func correctStepCode(stepCode int, gain float64) int {
+	if gain >= minUncorrectedGain {
+		return stepCode
+	}
+	return findStepCode(uint64(float64(decodeStep(stepCode)) * min(1/gain, maxGainCorrection) * halfStepRatio))
+}
+
+// clipStepCode returns the largest code, up to stepCode, at which levels with levelSquareSum satisfy the norm bound.
+// Rounding to a level at most doubles a value and is exact at step 1, so there is one.
+func clipStepCode(levelSquareSum uint64, stepCode int, maxNorm uint64) int {
+	for stepCode > 1 && !isWithinNorm(levelSquareSum, decodeStep(stepCode), maxNorm) {
 		stepCode--
 	}
 	return stepCode

@@ -251,3 +251,28 @@ func TestCoarseStepDoesNotDiscardADeltaOfEqualMagnitudes(t *testing.T) {
 		}
 	}
 }
+
+func measureGain(t *testing.T, layout *Layout, phase uint32, values []float32, budgetBytes int) float64 {
+	var product, squareSum float64
+	decoded := decodeValues(t, layout, phase, encodeValues(t, layout, phase, values, budgetBytes))
+	for i, value := range layout.phases[phase].convertToFloat(decoded) {
+		product += float64(value) * float64(values[i])
+		squareSum += float64(values[i]) * float64(values[i])
+	}
+	return product / squareSum
+}
+
+func TestCoarseStepKeepsTheGainOfAnAveragedDelta(t *testing.T) {
+	const size = 100_000
+	values := generateNormalValues(size, 0.01, 1)
+	for _, stepPermille := range []uint32{100, 2000, 3000, 4000, 5000, maxStepPermille} {
+		require.InDelta(t, 1, measureGain(t, newFlatLayout(t, size, stepPermille), 0, values, apiv1.MaxBudgetBytes), 0.04, "step %d", stepPermille)
+	}
+	require.InDelta(t, 1, measureGain(t, newFlatLayout(t, size, 100), 0, values, size/60), 0.04, "the budget raises the step")
+}
+
+func TestRowDeltaHasNoGainCorrection(t *testing.T) {
+	manifest := newTestManifest()
+	manifest.Tensors[2] = newTestTensor("head", apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, 4000, 256)
+	require.Less(t, measureGain(t, newZeroLayout(t, manifest), 2, generateNormalValues(256, 0.01, 1), apiv1.MaxBudgetBytes), minUncorrectedGain)
+}
