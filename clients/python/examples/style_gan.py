@@ -1,10 +1,6 @@
-"""An external trainer in PyTorch. The cohort averages a discriminator trunk, and then each studio settles its style head.
+"""An external trainer in PyTorch. The cohort averages a discriminator trunk, and then each studio computes its style head."""
 
-python style_gan.py WEIGHTS.safetensors    writes the initial weights, for `sketchmix admin model register`
-python style_gan.py                        attaches to the agent in $SKETCHMIX_HOME
-"""
-
-import sys
+import argparse
 from dataclasses import dataclass
 
 import safetensors.torch
@@ -21,6 +17,10 @@ def export_tensors(module: nn.Module) -> sketchmix.Tensors:
 
 def load_tensors(module: nn.Module, tensors: sketchmix.Tensors) -> None:
     module.load_state_dict({name: torch.tensor(tensors[name]) for name in module.state_dict()})
+
+
+def split_pairs(pairs: sketchmix.Pairs, index: int) -> tuple[sketchmix.Pairs, sketchmix.Pairs]:
+    return sketchmix.Pairs(pairs.photos[:index], pairs.sketches[:index]), sketchmix.Pairs(pairs.photos[index:], pairs.sketches[index:])
 
 
 def sample_batch(pairs: sketchmix.Pairs, size: int) -> tuple[Tensor, Tensor, Tensor]:
@@ -78,7 +78,7 @@ class StyleTrainer:
             fakes = generator(photos, blends.repeat(size, 1))
             return fakes, sketches, trunk(fakes, regions).unflatten(0, (size, -1))
 
-        training = sketchmix.Pairs(pairs.photos[64:], pairs.sketches[64:])
+        held_out, training = split_pairs(pairs, min(64, len(pairs.photos) // 4))
         optimizer = torch.optim.Adam(generator.parameters(), 8e-3, (0.8, 0.99))
         for step in range(self.generator_step_count):
             task.report_progress(step / self.generator_step_count)
@@ -88,7 +88,7 @@ class StyleTrainer:
             (compute_energy(fakes, statistics, targets) + 0.5 * (fakes - sketches).square().mean()).backward()
             optimizer.step()
         generator.eval()
-        errors = (draw_batch(sketchmix.Pairs(pairs.photos[:64], pairs.sketches[:64]), 64)[2].mean(0) - targets).norm(dim=(1, 2))
+        errors = (draw_batch(held_out, 64)[2].mean(0) - targets).norm(dim=(1, 2))
         return sketchmix.GeneratorResult(export_tensors(generator), errors[:-1].tolist(), is_converged=False)
 
     @torch.no_grad()
@@ -107,7 +107,9 @@ def write_initial_weights(path: str) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) > 1:
-        write_initial_weights(sys.argv[1])
+    parser = argparse.ArgumentParser(description="Attach a trainer to the agent in $SKETCHMIX_HOME.")
+    parser.add_argument("weights_path", nargs="?", help="only write the initial weights, for `sketchmix admin model register`")
+    if weights_path := parser.parse_args().weights_path:
+        write_initial_weights(weights_path)
     else:
         sketchmix.run_trainer(StyleTrainer(), "style-gan-v1", IMAGE_SIZE)
