@@ -76,7 +76,8 @@ cohort size. The effect on training under a tight budget was not measured. For a
 step in cohorts of up to 4. Commit d48dfcf holds the version that rounds to nearest.
 
 `s / 2n` keeps the update within 4 times a delta, about the smallest ratio of downlink to uplink in the scenarios. An encoder
-still rounds its own delta to nearest: that input is continuous, and the training studies used that rounding.
+still rounds its own delta to nearest: that input is continuous, and the training studies used that rounding. At coarse steps it
+shrank the delta too, and journal/external-trainers.md has the correction.
 
 ## Speed
 

@@ -1,11 +1,8 @@
 """The 70x70 PatchGAN discriminator of pix2pix, with 2,763,713 weights, as a source of real training deltas.
 
-It has no style heads, so its mixes do not blend. The arguments are those of examples/style_gan.py.
+It has no style heads, so its mixes do not blend.
 """
 
-import sys
-
-import safetensors.torch
 import torch
 from torch import Tensor, nn
 from torch.nn import functional
@@ -14,6 +11,7 @@ import sketchmix
 from style_gan import export_tensors, load_tensors
 
 IMAGE_SIZE, BATCH_SIZE, ROUND_STEP_COUNT, GENERATOR_STEP_COUNT = 64, 2, 16, 32
+PHASES = [{"rounds": 8, "tensors": ["*"]}]
 
 
 def create_discriminator() -> nn.Module:
@@ -69,8 +67,10 @@ class PatchTrainer:
         return (sketches[:, 0] * 255).round().byte().numpy()
 
 
-if __name__ == "__main__":
-    if len(sys.argv) > 1:
-        safetensors.torch.save_file(create_discriminator().state_dict(), sys.argv[1])
-    else:
-        sketchmix.run_trainer(PatchTrainer(), "pix2pix", IMAGE_SIZE)
+def create_initial_weights(seed: int) -> sketchmix.Tensors:
+    torch.manual_seed(seed)
+    return export_tensors(create_discriminator())
+
+
+def run_trainer() -> None:
+    sketchmix.run_trainer(PatchTrainer(), "pix2pix", IMAGE_SIZE)
