@@ -222,7 +222,7 @@ func createStore(options Options, path string, fill func(*pebble.DB) error) erro
 	if err = fill(created.db); err == nil {
 		err = created.db.Flush()
 	}
-	return errors.Join(err, created.db.Close(), syncDirectory(options.FS, options.FS.PathDir(path)))
+	return errors.Join(err, created.closeFiles())
 }
 
 func createLog(options Options, directory string, base protocol.Position, committed []*raftpb.Entry) error {

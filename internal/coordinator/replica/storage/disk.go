@@ -86,6 +86,14 @@ func (d *Disk) switchStore(generation uint64) error {
 	if err != nil {
 		return classifyError(err)
 	}
+	// Other goroutines use the store as soon as it is the current one.
+	if d.checkpoint, err = readCheckpoint(next.db); err == nil {
+		err = next.loadLogValues(d.log)
+	}
+	if err != nil {
+		next.closeStore(func(error) {})
+		return classifyError(err)
+	}
 	d.openStores.Add(1)
 	if previous, previousGeneration := d.store.Swap(next), d.generation; previous != nil {
 		defer previous.closeStore(func(err error) {
@@ -96,12 +104,6 @@ func (d *Disk) switchStore(generation uint64) error {
 		})
 	}
 	d.generation = generation
-	if d.checkpoint, err = readCheckpoint(next.db); err == nil {
-		err = next.loadLogValues(d.log)
-	}
-	if err != nil {
-		return classifyError(err)
-	}
 	if term, err := d.log.Term(d.checkpoint.Applied.Index); err != nil || term != d.checkpoint.Applied.Term {
 		return fmt.Errorf("%w: the state store is at %+v, which the log does not contain", ErrCorrupt, d.checkpoint.Applied)
 	}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
@@ -72,6 +74,24 @@ func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, er
 	}
 	scheduler.enableCompactions()
 	return db, nil
+}
+
+// manifestSyncingFS makes the name of a new manifest durable. Pebble syncs the directory only after it has created the
+// marker that refers to that name, so a power loss could keep the marker alone.
+type manifestSyncingFS struct {
+	vfs.FS
+	// directory stays open, because Pebble ends the process if Create fails.
+	directory vfs.File
+}
+
+func (fs manifestSyncingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	if err == nil && strings.HasPrefix(fs.PathBase(path), "MANIFEST-") {
+		if err = fs.directory.Sync(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, err
 }
 
 // gatedScheduler holds compactions back until Open has succeeded, because one that outlives a failed Open panics.

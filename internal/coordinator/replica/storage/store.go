@@ -3,7 +3,9 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"hash/crc32"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -25,8 +27,9 @@ var ErrStoreClosed = errors.New("the state store was closed or replaced by a sna
 // A whole buffer, the index of the values in the log and their checkpoint enter Pebble in one batch, so Pebble always
 // holds the state at one log index.
 type store struct {
-	db  *pebble.DB
-	log *segmentLog
+	db        *pebble.DB
+	directory io.Closer
+	log       *segmentLog
 	// referenceCount is one for the owner plus one for each running operation. At zero the database closes.
 	referenceCount atomic.Int64
 	onClosed       func(error)
@@ -49,11 +52,24 @@ type store struct {
 }
 
 func openStore(options Options, path string, shouldCreate bool) (*store, error) {
+	if shouldCreate {
+		if err := createDirectory(options.FS, path); err != nil {
+			return nil, err
+		}
+	}
+	directory, err := options.FS.OpenDir(path)
+	if err != nil {
+		return nil, fmt.Errorf("open the state store %s: %w", path, err)
+	}
+	options.FS = manifestSyncingFS{FS: options.FS, directory: directory}
 	db, err := openPebble(options, path, shouldCreate)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, directory.Close())
 	}
-	opened := &store{db: db, onCorruption: options.OnBackgroundError, active: new(writeBuffer), draining: new(writeBuffer), logValues: newLogValueIndex(nil)}
+	opened := &store{
+		db: db, directory: directory, onCorruption: options.OnBackgroundError,
+		active: new(writeBuffer), draining: new(writeBuffer), logValues: newLogValueIndex(nil),
+	}
 	opened.referenceCount.Store(1)
 	return opened, nil
 }
@@ -99,9 +115,11 @@ func (s *store) releaseReference() {
 		for _, segment := range s.unusedSegments {
 			segment.releasePin()
 		}
-		s.onClosed(s.db.Close())
+		s.onClosed(s.closeFiles())
 	}
 }
+
+func (s *store) closeFiles() error { return errors.Join(s.db.Close(), s.directory.Close()) }
 
 // closeStore gives up the owner's reference. onClosed is called when the last operation has ended.
 func (s *store) closeStore(onClosed func(error)) {
