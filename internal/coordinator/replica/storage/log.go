@@ -120,7 +120,7 @@ func (l *segmentLog) rotateSegment() error {
 		return err
 	}
 	l.writer = next
-	return previous.file.Close()
+	return previous.finishSegment()
 }
 
 // locateEntryData returns the segment and the offset of the data of an applied entry, unless a snapshot has replaced the log.

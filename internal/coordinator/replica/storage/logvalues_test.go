@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -249,4 +250,25 @@ func TestDamagedOrMissingSegmentWithAValueIsCorrupt(t *testing.T) {
 	require.NoError(t, options.FS.Remove(path))
 	_, err = Open(options, testName, &slotMachine{})
 	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+func TestDeletedValueLeavesTheLogFiles(t *testing.T) {
+	options := buildOptions(vfs.Default, t.TempDir())
+	tested, deleted := createSlotReplica(t, options), []byte("the row of a removed studio")
+	// The value lies beyond the length that any later segment reaches.
+	tested.commitCommands(buildSlotCommand(operationInsert, 0, append(make([]byte, 10*options.SegmentBytes), deleted...)))
+	tested.commitCommands(buildSlotCommand(operationDelete, 0, nil))
+	for range maxSpareCount + 1 {
+		tested.flushStore()
+		tested.commitCommands(buildSlotCommand(operationSet, 1, make([]byte, options.SegmentBytes)))
+	}
+	require.NoError(t, tested.disk.Close())
+	paths, err := filepath.Glob(options.joinPath(replicaName, logName, "*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.False(t, bytes.Contains(data, deleted), "%s holds the deleted value", path)
+	}
 }

@@ -108,6 +108,15 @@ func (w *segmentWriter) commitGroup(state logState) error {
 	return nil
 }
 
+// finishSegment closes the file, and drops the old contents after its last record. They can hold a removed studio's rows,
+// which no later reuse has to overwrite. Every file of the operating system has Truncate, which vfs.File omits.
+func (w *segmentWriter) finishSegment() (err error) {
+	if file, canTruncate := w.file.(interface{ Truncate(sizeBytes int64) error }); canTruncate {
+		err = file.Truncate(w.offset)
+	}
+	return errors.Join(err, w.file.Close())
+}
+
 func syncDirectory(fs vfs.FS, path string) error {
 	directory, err := fs.OpenDir(path)
 	if err != nil {
