@@ -1,7 +1,9 @@
 package clustertest
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -110,6 +112,7 @@ func (s *simulation) crashNode(target *node, isPowerLost bool, downtime time.Dur
 	s.scheduleEvent(downtime, target.startProcess)
 }
 
+// findNewestSegment returns the size of the segment's own records. The rest of a reused file is never read.
 func (n *node) findNewestSegment() (path string, sizeBytes int64) {
 	names, _ := n.fs.List(logDirectory)
 	names = slices.DeleteFunc(names, func(name string) bool { return name[0] != '0' })
@@ -117,9 +120,15 @@ func (n *node) findNewestSegment() (path string, sizeBytes int64) {
 		return "", 0
 	}
 	path = logDirectory + "/" + slices.Max(names)
-	info, err := n.fs.Stat(path)
+	data, err := n.fs.UnsafeGetFileDataBuffer(path)
 	n.simulation.requireNoError(err)
-	return path, info.Size()
+	// See storage/record.go.
+	const saltBytes, payloadSizeOffset, headerBytes = 8, 32, 48
+	offset := 0
+	for offset+headerBytes <= len(data) && bytes.HasPrefix(data[offset:], data[:saltBytes]) {
+		offset += headerBytes + int(binary.LittleEndian.Uint32(data[offset+payloadSizeOffset:]))
+	}
+	return path, int64(min(offset, len(data)))
 }
 
 // tearWrite makes the unsynced bytes after durableBytes durable, except one that it damages.
