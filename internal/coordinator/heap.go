@@ -13,6 +13,8 @@ const (
 	baseGrowthBytes, growthBytesPerMix, maxGrowthBytes = 256 << 20, 100 << 10, 1 << 30
 	minGCPercent, maxGCPercent                         = 40, 600
 	heapCheckInterval                                  = 50 * time.Millisecond
+	// It also grows with the connections, however idle they are. The goroutine stacks measure them.
+	growthBytesPerStackByte = 16
 )
 
 // tuneHeap adjusts the process's garbage collector until ctx ends, unless GOGC is set. The default, which doubles the
@@ -27,7 +29,7 @@ func (n *node) tuneHeap(ctx context.Context) error {
 	defer ticker.Stop()
 	for currentPercent := 100; ; {
 		metrics.Read(samples)
-		growthBytes := min(baseGrowthBytes+growthBytesPerMix*uint64(n.stateMachine.CountLiveMixes()), maxGrowthBytes)
+		growthBytes := min(baseGrowthBytes+growthBytesPerMix*uint64(n.stateMachine.CountLiveMixes())+growthBytesPerStackByte*samples[1].Value.Uint64(), maxGrowthBytes)
 		liveBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64() + 1
 		// Each change stops the world briefly, so the percentage moves in steps of 20.
 		if percent := int(min(max(5*growthBytes/liveBytes*20, minGCPercent), maxGCPercent)); percent != currentPercent {
