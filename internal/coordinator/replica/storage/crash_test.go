@@ -140,6 +140,24 @@ func TestCrashAtEveryCallLosesNoAcknowledgedValue(t *testing.T) {
 	t.Logf("opened %d crash images", len(recorder.images))
 }
 
+func TestFlushKeepsTheSegmentsThatALaterDrainHasEmptied(t *testing.T) {
+	recorder := &crashRecorder{t: t, MemFS: vfs.NewCrashableMem()}
+	tested := createSlotReplica(t, buildOptions(errorfs.Wrap(recorder, errorfs.InjectorFunc(recorder.recordCall)), "/data"))
+	tested.commitCommands(buildSlotCommand(operationInsert, 0, make([]byte, 600)))
+	recorder.flushDuring(tested, func() {
+		tested.commitCommands(buildSlotCommand(operationDelete, 0, nil))
+		require.NoError(t, tested.disk.WriteSnapshot(io.Discard))
+	})
+	for range 6 {
+		tested.commitCommands(buildSlotCommand(operationSet, 1, make([]byte, 600)))
+	}
+	tested.options.FS = recorder.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, tested.disk.Close())
+	tested.openDisk()
+	require.Equal(t, tested.expected, readAllKeys(t, tested.machine.store))
+	require.NoError(t, tested.disk.Close())
+}
+
 // describedT adds a description to each failure.
 type describedT struct {
 	*testing.T
@@ -175,4 +193,36 @@ func TestStoreIsUsableWhileASnapshotReplacesIt(t *testing.T) {
 	users.Wait()
 	require.Equal(t, tested.expected, readAllKeys(t, tested.machine.store))
 	require.NoError(t, tested.disk.Close())
+}
+
+func TestValueThatIsReplacedWhileItMovesKeepsItsNewContents(t *testing.T) {
+	var onRead atomic.Pointer[func()]
+	tested := createSlotReplica(t, buildOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(call errorfs.Op) error {
+		if call.Kind == errorfs.OpFileReadAt && strings.HasPrefix(call.Path, logDirectory) {
+			if callback := onRead.Swap(nil); callback != nil {
+				(*callback)()
+			}
+		}
+		return nil
+	})), "/data"))
+	insertValues := func(content byte) {
+		for keyNumber := range byte(2 * extraPinnedCount) {
+			tested.commitCommands(buildSlotCommand(operationInsert, keyNumber, []byte{content}), buildSlotCommand(operationSet, 255, make([]byte, 600)))
+		}
+	}
+	insertValues(1)
+	onRead.Store(new(func() { insertValues(2) }))
+	require.NoError(t, tested.disk.FlushStore())
+	require.Nil(t, onRead.Load())
+	require.Equal(t, tested.expected, readAllKeys(t, tested.machine.store))
+	require.NoError(t, tested.disk.Close())
+}
+
+func TestSegmentThatIsTakenForReuseCannotBePinned(t *testing.T) {
+	options := buildOptions(vfs.NewMem(), "/data")
+	createTestReplica(t, options)
+	pool, err := newSegmentPool(options.FS, logDirectory, 2)
+	require.NoError(t, err)
+	_, err = pool.pinSegment(pool.takeSpare(2))
+	require.ErrorIs(t, err, errSegmentGone)
 }
