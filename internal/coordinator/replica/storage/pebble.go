@@ -30,7 +30,7 @@ const (
 	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it.
 	separatedValueBytes = 2 << 10
 	// maxBlobReferenceDepth is high because every flush spans all mixes. Beyond it, a compaction rewrites live values.
-	maxBlobReferenceDepth = 200
+	maxBlobReferenceDepth = 4096
 )
 
 func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, error) {
@@ -64,7 +64,7 @@ func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, er
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	pebbleOptions.Experimental.FileCacheShards = 2
 	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: maxBlobReferenceDepth, TargetGarbageRatio: 0.5}
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: maxBlobReferenceDepth, TargetGarbageRatio: 0.35}
 	}
 	scheduler := &gatedScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 	pebbleOptions.Experimental.CompactionScheduler = scheduler
