@@ -183,7 +183,8 @@ func TestOverloadedStudioSkipsRoundsAndStillContributesItsRow(t *testing.T) {
 	const mixCount = 20
 	_, studios := enrollStudios(t, 3)
 	requester, stalled := studios[0], studios[2]
-	requester.config.SlotCount, studios[1].config.SlotCount = 8, 8
+	// A skip is denied unless the others have shorter backlogs, which on a loaded host takes many slots.
+	requester.config.SlotCount, studios[1].config.SlotCount = 512, 512
 	startAgents(studios...)
 	callAgent(stalled, stalled.api.SetStalled, &apiv1.SetStalledRequest{IsStalled: true})
 	for i := range mixCount {
