@@ -116,6 +116,9 @@ func TestUnsubscribedClientStaysWhileItsUplinkIsCongested(t *testing.T) {
 	t.Parallel()
 	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
 	workstation, link := startWorkstation(mix, client.Config{})
+	// A reply shows that the node has the Hello. Until then it sends heartbeats, and the client would never dial again.
+	header, payload := mix.newDelta(1, 0)
+	require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
 	sessionConn := link.conns[0]
 	// Nothing leaves until the client has dialed again. The handshake then waits behind the request.
 	link.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, _ int) {
@@ -125,7 +128,6 @@ func TestUnsubscribedClientStaysWhileItsUplinkIsCongested(t *testing.T) {
 			cluster.waitUntil(func() bool { return link.dialCount.Load() > 1 })
 		}
 	}))
-	header, payload := mix.newDelta(1, 0)
 	require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
 	select {
 	case <-sessionConn.closed:
