@@ -93,7 +93,7 @@ func New(config Config) *Server {
 // Propose replicates command and returns its result, which may hold a refusal. It repeats the command while the
 // outcome is unknown.
 func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.Result, error) {
-	encoded, err := command.MarshalVT()
+	encoded, err := state.EncodeCommand(command)
 	if err != nil {
 		return state.Result{}, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 func TestStreamsServeEveryProtocolAndLogNoUnknownField(t *testing.T) {
@@ -83,4 +84,12 @@ func TestClientPortServesHTTP1AndRefusesPlainText(t *testing.T) {
 		require.Equal(t, expectedStatus, response.StatusCode)
 		require.Equal(t, 1, response.ProtoMajor)
 	}
+}
+
+func TestBadInputCommandWithInvalidUTF8NeverReachesTheLog(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	_, err := cluster.nodes[0].server.Propose(cluster.ctx, &statepb.Command{Studio: "\xff", Operation: &statepb.Command_Skip{Skip: new(apiv1.Skip)}})
+	require.ErrorContains(t, err, "invalid UTF-8")
+	cluster.startStudios(1)
 }

@@ -45,6 +45,15 @@ type transaction struct {
 	err error
 }
 
+// EncodeCommand refuses a string that is not UTF-8, on which DecodeCommand would stop every node. The faster MarshalVT
+// omits that check, which an upload does not need: its only string is an enrolled studio's ID.
+func EncodeCommand(command *statepb.Command) ([]byte, error) {
+	if command.GetUpload() != nil {
+		return command.MarshalVT()
+	}
+	return proto.Marshal(command)
+}
+
 // DecodeCommand decodes an entry of the log. An upload aliases data, because Apply keeps no part of it in memory.
 func DecodeCommand(data []byte) (*statepb.Command, error) {
 	command := new(statepb.Command)
