@@ -51,6 +51,47 @@ failure during the rotation of the log ends in "unlock of unlocked mutex", which
 
 An incompatible protocol version and an `https://` proxy had no test. Both worked.
 
+## Deltas in the log, reused segments and generated codecs
+
+A second review read these changes against the sources of Pebble's `vfs`, vtprotobuf and net/http.
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A snapshot's store became the current one before it had its log. A concurrent flush, snapshot or backup ended the process. | A test that flushes during 20 installations ended with a nil dereference. | The store is loaded first. |
+| A reused segment kept its old contents beyond its last record. If no later segment was as long, a removed studio's rows stayed for good. | A test searches the files for a deleted value. | A finished segment is truncated. The cost was not measured: only a write beyond the previous length allocates blocks. |
+| Pebble creates a manifest's marker before it syncs the manifest's name. A power loss could keep the marker alone, and the store would not open. | The new test that crashes before every call (`storage/crash_test.go`), on a file system that keeps any subset of the unsynced names. We have not seen it on a real one. | The directory is synced when a manifest is created. The first fix opened the directory each time, and an existing test showed that a failed open then ends the process. |
+| The cluster test took a file's size for the end of the log. | In 400 seeds, 4 of 35 possible tears were skipped, and 9% of the corruptions hit bytes that nothing reads. | It follows the segment's own records. |
+| `MarshalVT` does not validate UTF-8, and a command that fails to decode stops every node at every replay. | By reading. We found no path from a client. | Only uploads, whose one string is the studio's ID, use it. |
+| The test of a congested uplink could block the `Hello`, and then hung. | 1 of 160 runs under load, and the one run with the `Hello` delayed by 100 ms. | It first waits for a reply on the session. |
+
+Seeded bugs, against the tests of `storage`:
+
+| Bug | Caught before | Caught now by |
+|---|---|---|
+| Pins are released before the flush | No | `CrashAtEveryCall` |
+| A flush also releases the pins of a later drain | No | `FlushKeepsTheSegments` |
+| A segment that a replay needs is reused | No | `CrashAtEveryCall` |
+| A value moves into Pebble although it was replaced meanwhile | No | `ValueThatIsReplacedWhileItMoves` |
+| A segment that is being reused can be pinned | No | `SegmentThatIsTakenForReuse` |
+| A finished segment is not truncated | No | `DeletedValueLeavesTheLogFiles` |
+| The Pebble batch omits the index | Yes | 5 tests |
+| The replay ignores the salt | Yes | 2 tests |
+| The salt is constant | Yes | 3 tests |
+| A pinned segment becomes a spare | Yes | 6 tests |
+| A value's checksum is not checked | Yes | 1 test |
+| A snapshot omits the values in the log | Yes | 5 tests |
+| A rotation does not sync the directory | Yes | 3 tests |
+| Spares are deleted before the store pins them | Yes | 1 test |
+| A pinned segment stays a spare | Yes | 1 test |
+| `locateEntryData` ignores the term | No | None. It changes nothing, because a committed entry is never replaced. |
+
+These held, by reading: nothing in memory keeps a part of an upload's command; the work that overlaps the versions writes no mix with
+a pending version; a reader that an early event wakes waits for the commit; and the streams copy the known fields of a header, an
+offer and a skip. A copy of a running node's directory can mix old and new segments. It then fails a checksum or lacks a segment, at
+the start or when the value is read, and the node rejoins.
+
+`MemFS.Lock` and `MemFS.ReuseForWrite` take a read lock twice, so the crash test's first version deadlocked with `CrashClone`.
+
 ## Left as it is
 
 - **A checkpoint's weights are outside the hash chain.** Covering them needs a digest of all weights in every receipt, which
