@@ -17,6 +17,9 @@ const (
 	// echoDelay after bytes have arrived, so that an idle connection costs nothing.
 	probeInterval = 500 * time.Millisecond
 	echoDelay     = 200 * time.Millisecond
+	// laterProbeInterval follows the first probe, because the probes of all waiting workstations count against the
+	// studio's budget. With echoDelay it stays 400 ms below silenceTimeout.
+	laterProbeInterval = 800 * time.Millisecond
 	// A node is silent after silenceTimeout plus silenceRoundTripCount round trips without a byte.
 	silenceTimeout        = 1400 * time.Millisecond
 	silenceRoundTripCount = 2
@@ -78,12 +81,14 @@ func (c *Client) waitForSilence(conn *connection, timeout time.Duration) (int64,
 			}
 			continue
 		}
-		interval := probeInterval
+		now, pendingSince, lastRead := conn.getAge(), startTime.Sub(conn.startTime), conn.lastRead.Load()
+		interval, lastMessage := probeInterval, time.Duration(conn.lastMessage.Load())
 		if c.getSubscription() != nil {
 			interval = heartbeatInterval
+		} else if lastMessage-pendingSince >= probeInterval {
+			interval = laterProbeInterval
 		}
-		now, pendingSince, lastRead := conn.getAge(), startTime.Sub(conn.startTime), conn.lastRead.Load()
-		heartbeatDelay := max(time.Duration(conn.lastMessage.Load()), pendingSince) + interval - now
+		heartbeatDelay := max(lastMessage, pendingSince) + interval - now
 		if heartbeatDelay <= 0 {
 			conn.isHeartbeatDue.Store(true)
 			sendSignal(c.requests.hasUnsent)
