@@ -68,6 +68,7 @@ func (t *Transport) receiveMessages(name string, connection *peerConnection, rea
 		keepalives.Wait()
 	}()
 	decoder := referenceDecoder{cache: t.shared}
+	defer decoder.closeDecoder()
 	for {
 		message, err := readFrame(reader)
 		if err != nil {

@@ -63,7 +63,7 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 		if err == nil {
 			startTime := time.Now()
 			err = drainOutbox(queue, connection, &referenceEncoder{t.shared, peer.Name, startTime, startTime.Add(referenceDelay)})
-			referenceDelay = wholeEntryDuration
+			referenceDelay = computeWholeEntryDuration(referenceDelay, time.Since(startTime))
 			if isFailing = false; time.Since(startTime) > maxRedialDelay {
 				delay = 0
 			}

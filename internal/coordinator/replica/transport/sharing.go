@@ -15,7 +15,7 @@ import (
 // A follower sends a large proposal to every peer, not only to the leader. The leader's append then names the entry by
 // its batch ID, and the receiver restores the data before the protocol sees the message. So each link carries one node's
 // uploads instead of all. If the data does not arrive, the receiver ends the connection, which to Raft is a loss of
-// messages, and the leader sends whole entries for a while. See journal/delta-replication.md.
+// messages, and the leader repeats them with whole entries. See journal/delta-replication.md.
 const (
 	// entryCopy is the type of a proposal's entry on its way to a peer other than the leader.
 	entryCopy raftpb.EntryType = 100
@@ -24,17 +24,30 @@ const (
 	referenceBytes                  = protocol.BatchIDBytes + 8
 
 	minSharedBytes = 8 << 10
-	// maxCopyBytes and copyLifetime bound the copies that wait for their references.
-	maxCopyBytes = 96 << 20
-	copyLifetime = 4 * time.Second
+	// maxCopyBytes and copyLifetime bound the copies that wait for their references. A follower that lags by more needs
+	// whole entries, and never catches up if its link to the leader is slower than all uploads together.
+	maxCopyBytes = 384 << 20
+	copyLifetime = 10 * time.Second
 	// copyTimeout bounds the wait for one copy, and maxReferenceLag the delay that a slow link can accumulate.
-	copyTimeout     = 250 * time.Millisecond
-	maxReferenceLag = time.Second
-	// wholeEntryDuration is how long a connection that replaces a failed one carries no references.
-	wholeEntryDuration = 30 * time.Second
+	copyTimeout     = time.Second
+	maxReferenceLag = 2 * time.Second
+	// maxWholeEntryDuration bounds how long a connection that replaces a failed one carries no references.
+	maxWholeEntryDuration = 30 * time.Second
 )
 
 type batchID = [protocol.BatchIDBytes]byte
+
+// getProposer returns the part of a batch ID that names its proposer.
+func getProposer(id batchID) uint64 { return binary.LittleEndian.Uint64(id[:]) }
+
+// computeWholeEntryDuration returns how long the next connection carries no references, given that time and the lifetime
+// of the one that failed. A single failure costs nothing, because whole entries can overload the link.
+func computeWholeEntryDuration(previous, lifetime time.Duration) time.Duration {
+	if lifetime > previous+copyLifetime {
+		return 0
+	}
+	return min(2*previous+time.Second, maxWholeEntryDuration)
+}
 
 func isShared(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) >= minSharedBytes
@@ -52,6 +65,8 @@ func findSharedProposal(message protocol.Message) *raftpb.Entry {
 type sharedEntry struct {
 	id        batchID
 	addedTime time.Time
+	// precedingBytes is the leader's proposedBytes before this entry.
+	precedingBytes int64
 	// data is nil on the leader, and once it was taken.
 	data []byte
 	// referencedPeers is nil on a follower. A peer takes its copy only once, so a repeated append has the whole entry.
@@ -64,7 +79,11 @@ type entryCache struct {
 	entries   map[batchID]*sharedEntry
 	order     []*sharedEntry
 	copyBytes int
-	// changed is closed and replaced when an entry is added.
+	// proposedBytes sums the recorded proposals.
+	proposedBytes int64
+	// lostProposer is the last proposer whose connection has ended, until its next copy arrives.
+	lostProposer uint64
+	// changed is closed and replaced when an entry is added or a proposer is lost.
 	changed chan struct{}
 }
 
@@ -72,16 +91,20 @@ func newEntryCache() *entryCache {
 	return &entryCache{entries: map[batchID]*sharedEntry{}, changed: make(chan struct{})}
 }
 
-func (c *entryCache) addCopy(data []byte) { c.addEntry(&sharedEntry{id: batchID(data), data: data}) }
+func (c *entryCache) addCopy(data []byte) { c.addEntry(&sharedEntry{id: batchID(data), data: data}, 0) }
 
 func (c *entryCache) recordProposal(data []byte) {
-	c.addEntry(&sharedEntry{id: batchID(data), referencedPeers: map[string]bool{}})
+	c.addEntry(&sharedEntry{id: batchID(data), referencedPeers: map[string]bool{}}, len(data))
 }
 
-func (c *entryCache) addEntry(added *sharedEntry) {
+func (c *entryCache) addEntry(added *sharedEntry, proposedBytes int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	added.addedTime = time.Now()
+	added.addedTime, added.precedingBytes = time.Now(), c.proposedBytes
+	c.proposedBytes += int64(proposedBytes)
+	if c.lostProposer == getProposer(added.id) {
+		c.lostProposer = 0
+	}
 	c.entries[added.id], c.order, c.copyBytes = added, append(c.order, added), c.copyBytes+len(added.data)
 	for len(c.order) > 0 && (c.copyBytes > maxCopyBytes || added.addedTime.Sub(c.order[0].addedTime) > copyLifetime) {
 		c.copyBytes -= len(c.order[0].data)
@@ -89,11 +112,23 @@ func (c *entryCache) addEntry(added *sharedEntry) {
 		delete(c.entries, c.order[0].id)
 		c.order[0], c.order = nil, c.order[1:]
 	}
+	c.signalChangeLocked()
+}
+
+func (c *entryCache) signalChangeLocked() {
 	close(c.changed)
 	c.changed = make(chan struct{})
 }
 
-// takeCopy removes and returns a copy. If there is none, the channel signals the next addition.
+// recordLostProposer ends the waits for the copies of proposer.
+func (c *entryCache) recordLostProposer(proposer uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lostProposer = proposer
+	c.signalChangeLocked()
+}
+
+// takeCopy removes and returns a copy. If there is none, the channel signals the next change, or is nil if none will arrive.
 func (c *entryCache) takeCopy(id batchID) ([]byte, <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -101,6 +136,9 @@ func (c *entryCache) takeCopy(id batchID) ([]byte, <-chan struct{}) {
 	if found := c.entries[id]; found != nil {
 		data, found.data = found.data, nil
 		c.copyBytes -= len(data)
+	}
+	if c.lostProposer != 0 && c.lostProposer == getProposer(id) {
+		return data, nil
 	}
 	return data, c.changed
 }
@@ -110,7 +148,10 @@ func (c *entryCache) claimReference(id batchID, peerName string) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	found := c.entries[id]
-	if found == nil || found.referencedPeers == nil || found.referencedPeers[peerName] || time.Since(found.addedTime) > copyLifetime/2 {
+	if found == nil || found.referencedPeers == nil || found.referencedPeers[peerName] {
+		return false
+	}
+	if time.Since(found.addedTime) > copyLifetime/2 || c.proposedBytes-found.precedingBytes > maxCopyBytes/4*3 {
 		return false
 	}
 	found.referencedPeers[peerName] = true
@@ -146,6 +187,15 @@ type referenceDecoder struct {
 	cache *entryCache
 	// startTime is the earliest estimate of the sender's startTime on this clock; zero before the first reference.
 	startTime time.Time
+	// proposer is that of the last copy, or 0.
+	proposer uint64
+}
+
+// closeDecoder reports that the connection has ended.
+func (d *referenceDecoder) closeDecoder() {
+	if d.proposer != 0 {
+		d.cache.recordLostProposer(d.proposer)
+	}
 }
 
 // decodeMessage restores the entries of message, and reports false for a copy, which is not for the protocol.
@@ -156,6 +206,7 @@ func (d *referenceDecoder) decodeMessage(message protocol.Message) (isForProtoco
 	for _, entry := range message.Raft.GetEntries() {
 		switch data := entry.GetData(); {
 		case entry.GetType() == entryCopy && len(data) >= minSharedBytes:
+			d.proposer = getProposer(batchID(data))
 			d.cache.addCopy(data)
 			return false, nil
 		case entry.GetType() == entryReference && len(data) == referenceBytes:
@@ -182,6 +233,8 @@ func (d *referenceDecoder) waitForCopy(id batchID, connectionAge time.Duration) 
 		data, changed := d.cache.takeCopy(id)
 		if data != nil {
 			return data, nil
+		} else if changed == nil {
+			return nil, fmt.Errorf("the copy of batch %x did not arrive before the connection of its proposer ended", id)
 		}
 		select {
 		case <-changed:

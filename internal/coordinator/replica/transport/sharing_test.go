@@ -96,3 +96,43 @@ func TestCopiesAreBounded(t *testing.T) {
 		require.Len(t, cache.entries, 1)
 	})
 }
+
+func TestWaitForACopyEndsWithTheConnectionOfItsProposer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := newSharingLink(t)
+		proposerLink := referenceDecoder{cache: link.decoder.cache}
+		receiveCopy := func(data []byte) {
+			_, err := proposerLink.decodeMessage(protocol.Message{Raft: &raftpb.Message{Entries: []*raftpb.Entry{{Type: entryCopy.Enum(), Data: data}}}})
+			require.NoError(t, err)
+		}
+		receiveCopy(link.proposeBatch(1))
+		startTime := time.Now()
+		time.AfterFunc(copyTimeout/4, proposerLink.closeDecoder)
+		require.ErrorContains(t, link.decodeAppend(link.encodeAppend(link.proposeBatch(2)), nil), "connection of its proposer ended")
+		require.Equal(t, copyTimeout/4, time.Since(startTime))
+
+		receiveCopy(link.proposeBatch(3))
+		data := link.proposeBatch(4)
+		time.AfterFunc(copyTimeout/2, func() { receiveCopy(data) })
+		require.NoError(t, link.decodeAppend(link.encodeAppend(data), data), "the proposer has connected again")
+	})
+}
+
+func TestEntryIsSentWholeOnceItsCopyMayBeEvicted(t *testing.T) {
+	link := newSharingLink(t)
+	old, later := link.proposeBatch(1), make([]byte, 1<<20)
+	for range maxCopyBytes / len(later) {
+		link.encoder.cache.recordProposal(later)
+	}
+	require.Greater(t, len(link.encodeAppend(old)), minSharedBytes)
+	require.Less(t, len(link.encodeAppend(link.proposeBatch(2))), minSharedBytes)
+}
+
+func TestOnlyRepeatedFailuresSuspendReferences(t *testing.T) {
+	require.Zero(t, computeWholeEntryDuration(maxWholeEntryDuration, time.Minute))
+	var duration time.Duration
+	for _, expectedSeconds := range []time.Duration{1, 3, 7, 15, 30, 30} {
+		duration = computeWholeEntryDuration(duration, duration+copyTimeout)
+		require.Equal(t, expectedSeconds*time.Second, duration)
+	}
+}
