@@ -13,13 +13,10 @@ const (
 	// heartbeatInterval is the longest time between two messages of a subscribed session, on which the node sends a
 	// heartbeat every 400 ms.
 	heartbeatInterval = time.Second
-	// probeInterval replaces it on an unsubscribed session while a call is pending. There the node sends a heartbeat only
-	// echoDelay after bytes have arrived, so that an idle connection costs nothing.
+	// probeInterval replaces it on an unsubscribed session while a call is pending and nothing arrives. There the node sends a
+	// heartbeat only during another call, or echoDelay after bytes have arrived, so that an idle connection costs nothing.
 	probeInterval = 500 * time.Millisecond
 	echoDelay     = 200 * time.Millisecond
-	// laterProbeInterval follows the first probe, because the probes of all waiting workstations count against the
-	// studio's budget. With echoDelay it stays 400 ms below silenceTimeout.
-	laterProbeInterval = 800 * time.Millisecond
 	// A node is silent after silenceTimeout plus silenceRoundTripCount round trips without a byte.
 	silenceTimeout        = 1400 * time.Millisecond
 	silenceRoundTripCount = 2
@@ -82,13 +79,11 @@ func (c *Client) waitForSilence(conn *connection, timeout time.Duration) (int64,
 			continue
 		}
 		now, pendingSince, lastRead := conn.getAge(), startTime.Sub(conn.startTime), conn.lastRead.Load()
-		interval, lastMessage := probeInterval, time.Duration(conn.lastMessage.Load())
-		if c.getSubscription() != nil {
-			interval = heartbeatInterval
-		} else if lastMessage-pendingSince >= probeInterval {
-			interval = laterProbeInterval
+		interval, quietSince := heartbeatInterval, max(time.Duration(conn.lastMessage.Load()), pendingSince)
+		if c.getSubscription() == nil {
+			interval, quietSince = probeInterval, max(quietSince, time.Duration(lastRead))
 		}
-		heartbeatDelay := max(lastMessage, pendingSince) + interval - now
+		heartbeatDelay := quietSince + interval - now
 		if heartbeatDelay <= 0 {
 			conn.isHeartbeatDue.Store(true)
 			sendSignal(c.requests.hasUnsent)

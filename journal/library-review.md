@@ -63,7 +63,7 @@ A second review read these changes against the sources of Pebble's `vfs`, vtprot
 | The cluster test took a file's size for the end of the log. | In 400 seeds, 4 of 35 possible tears were skipped, and 9% of the corruptions hit bytes that nothing reads. | It follows the segment's own records. |
 | `MarshalVT` does not validate UTF-8, and a command that fails to decode stops every node at every replay. | By reading. We found no path from a client. | Only uploads, whose one string is the studio's ID, use it. |
 | The test of a congested uplink could block the `Hello`, and then hung. | 1 of 160 runs under load, and the one run with the `Hello` delayed by 100 ms. | It first waits for a reply on the session. |
-| 14 workstations that waited for the same round probed every 500 ms, which took the studio's uplink above the budget. | `TestLoadWorkstationsUploadAtOnce/conflicts-shaped` at full scale: 400,410 bytes in the worst round. | Probes after the first wait 800 ms: 399,243 bytes in one run. The steady overhead of 6,000 bytes is still above the earlier 3,800, for a cause that we have not found. |
+| 14 workstations that waited for the same round probed every 500 ms, which took the studio's uplink above the budget. | `TestLoadWorkstationsUploadAtOnce/conflicts-shaped` at full scale: 400,410 bytes in the worst round. | Probes 800 ms apart gave 399,243 bytes. Now the node sends heartbeats during another call, and the client probes only while nothing arrives: 397,431 bytes. |
 
 Seeded bugs, against the tests of `storage`:
 

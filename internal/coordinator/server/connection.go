@@ -24,6 +24,8 @@ const handshakeTimeout = 10 * time.Second
 
 // connection is one client's TCP connection, below TLS.
 type connection struct {
+	// callCount includes the session.
+	callCount atomic.Int32
 	net.Conn
 	// ctx ends when the socket is closed.
 	ctx    context.Context

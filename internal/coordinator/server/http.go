@@ -49,6 +49,8 @@ func (s *Server) Register(mux *http.ServeMux) {
 			return
 		}
 		defer admitted.studio.removeCall(admitted)
+		admitted.connection.callCount.Add(1)
+		defer admitted.connection.callCount.Add(-1)
 		request = request.WithContext(context.WithValue(ctx, callKey{}, admitted))
 		admitted.writer = writer
 		s.limitBody(admitted, request)

@@ -71,7 +71,8 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		if addresses := s.addresses.Load(); addresses != sentAddresses {
 			response.NodeAddresses, sentAddresses = *addresses, addresses
 		}
-		if current.isUnsubscribed.Load() {
+		// Heartbeats during another call, such as a waiting offer, spare the client's uplink its probes.
+		if current.isUnsubscribed.Load() && current.connection.callCount.Load() == 1 {
 			current.connection.startOnInput(heartbeat)
 		} else {
 			heartbeat.Reset(heartbeatInterval)
