@@ -1,8 +1,8 @@
 # Checking the promises with real processes
 
 The unit tests and the deterministic cluster test passed before this check began. It asks whether the promises also hold for the
-real binary, on separate machines and under load. No run found a violation of promises 1 to 4 within their fault budget. The runs did find eleven
-faults, most of them in liveness. Promise 5 is checked elsewhere.
+real binary, on separate machines and under load. Within the fault budget, the only violation was of promise 3 across an agent's restart, in run 6. The runs also found eleven
+faults, most of them in liveness. [Run 7](#run-7) checks the final code, with promise 5.
 
 ## What is promised
 
@@ -18,7 +18,7 @@ faults, most of them in liveness. Promise 5 is checked elsewhere.
 | operations.md, replication.md | A node with an empty, old or corrupt disk rejoins by itself. A full or stalled disk costs one node. | Every node serves at the end |
 
 A power loss or a wrong clock at a studio, membership changes, and backup and restore joined the [final check](#the-final-check).
-Not checked on separate machines: consent and vetoes under faults, workers, and a studio's own backup.
+Promise 5, consent, vetoes, workers and a studio's own backup joined it in run 7.
 
 ## Separate machines
 
@@ -161,6 +161,64 @@ delayed by 1 s. Two more failed on an overloaded host:
   That loss now waits for a healthy cluster, as disk damage does.
 - With 300 mixes, two outages of all agents within 30 s made 8 mixes refuse a round. The two examined had 2 and 1 of the 3 deltas needed after about 40 s, against a timeout of 30 s, so promise 4
   required it. The check still fails on any refused round.
+
+## Run 7
+
+Commit 0c71e26 took the whole schedule, with the [added checks](#added-checks), on 15 machines. It passed at the first attempt, with no change of the schedule or a criterion.
+Every damage and operation was applied, and every node was healthy at the end. The build without fsync failed, as it must.
+
+| Consortium | Nodes | Acknowledged deltas | Versions recomputed | Violations |
+|---|---|---|---|---|
+| Real training, with consent, workers, studio backups and the request capture | 3 | 208,690 | 72,202 | 0 |
+| Real training, with consent, workers and the studios' faults | 3 | 205,398 | 71,071 | 0 |
+| Real training | 5 | 270,932 | 90,115 | 0 |
+| 400 bytes, with a restore | 3 | 423,175 | 139,526 | 0 |
+| 400 bytes, with membership changes | 3 | 439,541 | 145,368 | 0 |
+| 400 bytes | 5 | 424,796 | 140,292 | 0 |
+| 390,000 bytes | 3 | 10,731 | 3,615 | 0 |
+| `bench`, 16,000 and 390,000 bytes | 3; 5 | 150,357; 5,725 | 352; 22 | 0 |
+
+| Check | Result |
+|---|---|
+| Promise 5 | No finding in 430,858 messages with 211,830 deltas. The control's leak was found. |
+| Consent | No violation in 193 confirmed withdrawals, 3,365 refused requests, 2,561 drops by consent and 678 by veto |
+| Workers | Six completed 48,396 tasks, lost 9 and failed none. Each was training at the end. |
+| Studio backup | 5 restores, and 196 identical generators |
+| Agent restarts | 165, with no older version delivered or shown |
+| Start on a full disk (finding 11) | Four nodes deleted their discarded data and started |
+
+These were examined in the records. None is a fault of the product.
+
+| Observation | Cause |
+|---|---|
+| The audit trails hold 415 refused rounds. The second checker calls them "refused after the agents stopped", which is wrong. | Each is the open round of a failed mix: 127 by consent or veto, and 288 by the restore. None reached its deadline. |
+| The 5-node clusters acknowledged nothing for 19 to 20 s. | The double damage waited for a healthy cluster, and so began with the 20 s stall of a third disk. They served again within a second of its end. |
+| Gaps of 7.1 s in the membership cluster, and of 13.4 s in the restored one | One node was lost and a second partitioned for 7 s. The restore itself took 13 s. |
+| After the last power loss, one machine's three nodes found an empty `identity.json`. | The script's rollback, 65 s earlier, copied it without a sync. They discarded their data and rejoined. |
+| A leader logged 10 times that a follower lacks acknowledged entries. | Each followed a rollback, and none a power loss. |
+
+The documents also promise the following, which no run on separate machines covers:
+
+- External trainers, approval of mixes, revocation, `studio leave`, certificate renewal, a new authority, a rolling upgrade, and `--skip-recovery-quorum`
+- The refusals of promise 4. No round reached its deadline and no upload exceeded its budget, so the run shows only that nothing committed below a quorum.
+- A single stalled studio, 600 workstations at once, and the resume bounds, which the scenarios and load tests below cover on one machine
+- The ledger's total, a studio's full disk, two agents with one home, and the expiry of weights and receipts
+- Packet loss, reordering and torn writes, and loads near the limits in [scale.md](../docs/scale.md)
+
+### Second review of three changed checks
+
+| Change | Can it hide a violation? |
+|---|---|
+| The `delivery` record moved to the agent ([version-order.md](version-order.md)) | Not of what is trained on or shown. Both uses of the chain's weights wait behind that record, and it is now compared across restarts. Within a process it ascends by construction, as the client's did. Version 0 has no record, so a restart at version 0 is caught only by the rules for statuses and by the second checker's rule for an upload's base version. It does fix the meaning of "receives": a restarted agent downloads older updates again, and no rule objects. |
+| The loss of a machine waits for a healthy cluster | No safety violation, and a wait that times out fails the run. It leaves out a loss during recovery, where the cluster stops by design and needs the override. Nothing checks that the loss precedes the replacement. In run 7 it did, by 20 s, and a second after its scheduled time. |
+| Consent needs a change delayed by 1 s, not one unconfirmed for 5 s | No rule for a violation changed. But a run can now pass without a decision that is stored and sent later, so it is weaker. Run 7 also meets the old condition, with 12 unconfirmed changes, 5 of them withdrawals. |
+
+### Review of the last two changes
+
+| Commit | Result |
+|---|---|
+| a0425b2, references through a late copy | Safe: a reference still resolves only by its batch ID, and each failure ends the connection, which Raft takes for lost messages. A proposer's old connection that closes after its new one has opened can cost one needless reconnection. Only the last lost proposer is remembered, so another costs the 1 s timeout. Run 7 had 57 such timeouts and 4 early ends, the control included. Two rows of replication.md were outdated. |
+| 9fc848b, heartbeats during a call | Safe: only timers changed. The first response after a call ends restores the idle mode, and the 500 ms probe with its 200 ms echo stays below the 1.4 s silence timeout. A waiting unsubscribed client no longer keeps its studio online, but the body that it waits for does. The agents of run 7 are subscribed, so they do not exercise it. |
 
 ## Scenarios
 
