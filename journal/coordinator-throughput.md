@@ -24,15 +24,15 @@ Per node, for cohorts of 4. An update is half the bytes of its deltas at 16 KB, 
 | Memory | About 1 KB per mix. Weights are never in memory. | |
 
 The copy and hash rates are estimates; the codec and disk rates were measured. So the disk bounds 16 KB (15,000/s) and
-390 KB on the large machine, and at 1 KB the fixed costs per message do, which this table leaves out. We reach 7% of the CPU
-ceiling at 1 KB, about half of the disk's at 16 KB, and 49 to 61% at 390 KB.
+390 KB on the large machine, and at 1 KB the fixed costs per message do, which this table leaves out. The first round of changes
+reached 7% of the CPU ceiling at 1 KB, about half of the disk's at 16 KB, and 49 to 61% at 390 KB.
 
-## Changes
+## First round of changes
 
 | Change | Its own gain |
 |---|---|
 | AVX2 kernels for the codec | Averaging 35 to 269 MB/s per core, and validating 442 to 1,783. On the large machine, averaging had been half of a node's CPU at 16 KB. |
-| Parallel decoding, delta reads, encoding and publishing in Apply, with the next row | Small, 1 KB: 12,769, 11,736, 12,708 to 14,110, 13,992, 15,841 uploads/s. Only the reads and the averaging pay. With the other three steps serial, the large machine took 34,018, 33,290 and 41,183 against 30,827, 14,046 (a disturbed run) and 40,163, with 12% less CPU. They should be made serial again. |
+| Parallel decoding, delta reads, encoding and publishing in Apply, with the next row | Small, 1 KB: 12,769, 11,736, 12,708 to 14,110, 13,992, 15,841 uploads/s. Only the reads and the averaging pay. With the other three steps serial, the large machine took 34,018, 33,290 and 41,183 against 30,827, 14,046 (a disturbed run) and 40,163, with 12% less CPU. They are serial again. |
 | A tick skips mixes whose timers cannot have expired | A tick had taken 13 ms of Apply at 7,500 mixes. No measurable change of throughput on the small machine: 12,824, 13,586 and 12,447 without it, 11,567 to 13,208 with it. |
 | A write buffer in front of Pebble | Small, 1 KB: 14,110, 13,992, 15,841 to 16,695, 15,493, 15,372 uploads/s, and a third fewer bytes written. It costs 130 MiB. |
 | One batch of proposals per millisecond | None. Large, without it: 34,232, 6,159 (disturbed) and 40,744 against 30,827, 14,046 and 40,163, with at most 3% more CPU. The allocation profile had suggested a quarter. |
@@ -51,27 +51,56 @@ All together, on the small machine at 1 KB: 14,230, 12,547, 13,402 to 18,560, 21
 - The buffer was expected to cost no memory, because it replaces memtables. It exists twice during a flush, and Pebble copies it.
 - Short runs hid the write amplification. Over 20 s, a node wrote 2.1 bytes per uploaded byte; over 10 minutes, 3.3 to 3.6.
 
-## Open: Pebble's blob reference depth
+## Pebble's blob reference depth, while it held the deltas
 
 Every flush spans all mixes, so the limit of 32 overlapping blob files makes compactions rewrite live values regularly.
 Each row is one run at 390 KB with 1,500 mixes, on separate machines:
 
 | Depth, garbage ratio | Bytes written per uploaded byte | Disk | `TestLoadDiskAndMemoryAreFlat`, limit 1.25 |
 |---|---|---|---|
-| 32, 0.5 (kept) | 3.3 to 3.6 | 7 to 9 GB, peak 12 | Growth of at most 1.07 |
+| 32, 0.5 | 3.3 to 3.6 | 7 to 9 GB, peak 12 | Growth of at most 1.07 |
 | Unlimited, 0.5 | 2.1 | 10 to 11 GB, peak 14 | Failed, 1.27 |
 | Unlimited, 0.4 | 1.7 over 275 s | 9 GB, not yet level | At most 1.22 |
 
-The last row would halve the disk traffic that limits the 10-minute run. It is not the default because the disk's
-flatness has too little margin there. A depth of a few hundred was not tried.
+The last row would halve the disk traffic that limits the 10-minute run. It left the disk's flatness too little
+margin. [delta-storage.md](delta-storage.md) removed the cause instead.
 
 Two runs of 10 minutes at 127 MB/s offered gave 124 MB/s, and then 84 with a later build on the same machines. Short alternating
 runs of the two builds were within about 10% of each other, so load on the hosts is the likely cause, but that is not shown.
 
-## Not tried
+## Second round of changes
 
-- Heartbeats: 15,000 connections exchange 52,000 messages a second, which cost 5 cores over 5 nodes. Connections that
-  are idle and not subscribed could have a longer interval, which needs a change of the protocol.
-- A node could stop serving when its own proposals take seconds, and not only when none is applied. Clients of a
-  lagging node waited for up to 130 s at 390 KB.
-- A delta is still copied 6 times on its way through a node.
+Three nodes and the clients have 5 vCPUs of Zen 5 each. Runs take 6 to 8 s, and consecutive ones differ by up to 15%.
+etcd took 21,300 puts/s at 1 KB and 7,800 at 16 KB there. [connections.md](connections.md) has the changes to the clients' side.
+
+| Change | Its own gain, in uploads/s |
+|---|---|
+| Deltas stay in the log ([delta-storage.md](delta-storage.md)) | 1 KB: 23,961 to 27,012. 16 KB: 4,943 to 7,259. |
+| Generated Protobuf code, uploads that alias their entry, no fine-grained goroutines | 1 KB: 27,012 to 28,164, with 6% less CPU |
+| A mix's spec is encoded once, and members are found by pointer | 1 KB: 26,957 and 30,198 to 28,318 and 30,516, bound by the clients |
+| Records are encoded during the averaging, and events published during the commit | 1 KB: 28,599 and 29,966 to 32,527 and 34,233 |
+| One allocation per mix and per studio | 1 KB: 39,326 and 37,468 to 39,906 and 42,356. Serial Apply: 19 to 16 µs per upload. |
+| Heap growth of 768 MiB instead of 256 | 16 KB: 8,937 to 10,375. None at 1 KB. It now grows with the live mixes. |
+| Sweeps of 125 mixes per tick instead of 500 per second | Not measured alone |
+
+With 8 vCPUs each, the result is 58,000 uploads/s at 1 KB, 19,700 at 16 KB and 397 MB/s at 390 KB. Against the CPU ceiling
+above that is 10%, 35% and 40%. At 1 KB the serial Apply is the limit, and it is bound by cache misses: no line of it
+stands out. At 390 KB the three nodes write 1.6 GB/s to their one disk, which takes 0.7 GB/s of new and 1.3 to 2.1 of reused blocks.
+
+### Wrong guesses
+
+- The batch per millisecond was to be removed as useless. Without it, throughput fell by 11% at 1 KB and 12% at 16 KB.
+  It had been hidden by other limits. Two milliseconds gained nothing (56,600 twice, against 58,100 and 60,600).
+- Huge pages for the heap gave 0 to 3% at 1 KB and 10% at 16 KB. They were not adopted, because they need the heap's addresses.
+- Heap growth by the scanned bytes took 600 large uploads to 1,001 MiB, and a long run to 1,350 MiB. The count of mixes separates the cases.
+- The p99 at 16 KB was blamed on the shared disk, and was still 67 ms with the data in memory. The load generator's own
+  collections set it: each takes 80 ms on all its cores. A second, light generator beside it sees 39 to 48 ms.
+- A fixed 2 GiB of log for a peer that receives a snapshot is 16 s at 125 MB/s, less than a snapshot of 7,500 mixes takes.
+  The log now grows to the store's size for a running peer. This was found by arithmetic, and has only a unit test.
+
+### Not tried
+
+- Encoding a mix's record only at a flush would save about a third of the serial Apply. It needs a second mode that the
+  deterministic test would not cover.
+- A delta is still allocated 3 to 5 times on a node, once by the Raft library. Each is about 2% of the CPU at 16 KB.
+- A rate limit for a node that catches up, and catching up from several peers.

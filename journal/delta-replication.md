@@ -55,14 +55,14 @@ That gain comes from who sends the bytes, not from where they are stored. So C t
 
 - A follower sends a proposal of 8 KiB or more to every peer. The leader's append carries the 16-byte batch ID instead.
 - The receiver restores the entry before Raft sees it. A follower still acknowledges only data that it has synced.
-- If the copy is 250 ms late, or the waits add up to 1 s, the receiver closes the connection. To Raft that is a lost
-  message. The next connection carries whole entries for 30 s.
+- If the copy is late, the receiver closes the connection. To Raft that is a lost message, which it repeats with whole
+  entries. The first limits were 250 ms, and then whole entries for 30 s; see the last section.
 
 Where the links are not the limit, C gains nothing. On three machines with faster links, alternating runs at 390 KB gave 133, 145
 and 129 MB/s with C, and 144 and 159 with an earlier build without it, which also flushed half as often.
 
-Its cost: when a follower dies with proposals in flight, or the link between two followers fails, commits can pause for
-250 ms and a reconnection, at most once in 30 s per follower. The deterministic cluster test does not run the transport,
+Its cost: when a follower pauses with proposals in flight, or the link between two followers fails, commits can pause for
+1 s and a reconnection, at growing intervals. The deterministic cluster test does not run the transport,
 so C has its own tests, one of which cuts the link between the followers.
 
 B keeps a gain of 17 to 45% at 16 KB and above where the disk or the CPU is the limit, and is no faster at 1 KB. It would need a second recovery protocol:
@@ -70,8 +70,21 @@ a node with an old disk must find every delta that the log names before it votes
 them, a new leader can commit a digest whose holders are down, and a delta that was never proposed must be collected.
 Each is a new way to lose an acknowledged delta, so C is the best overall.
 
-Not built: a store that refers to a delta's offset in the log instead of copying it. It would give C most of B's disk
-saving, and is the next step if disks are the limit.
+The store now refers to a delta's offset in the log ([delta-storage.md](delta-storage.md)). That gives C the disk writes
+of B: 1.7 bytes per byte at 16 KB, and 1.4 at 390 KB.
 
 Also considered for C: the leader sends a reference only after the follower has reported the copy. That never stalls, but
 it adds half a round trip to every commit, or sends the data twice exactly when the links are full.
+
+## The fallback was a trap
+
+Five nodes took 104 MB/s of 390 KB deltas over links of 30 to 130 MB/s. One copy came 250 ms late, and two followers asked
+for whole entries. Their links to the leader could not carry all uploads, so they fell behind, their copies expired, and
+they never caught up. When the leader was then killed, a majority needed one of them: no upload was acknowledged for 5 to
+8 s, every node closed its sessions, and 15,000 clients dialed 111,000 times.
+
+Now a follower waits 1 s for a copy, or until its proposer's connection ends. Copies stay for 10 s and 384 MiB instead of
+4 s and 96 MiB. Only repeated failures suspend references, for 1, 3, 7, 15 and 30 s. In the same run on the same machines,
+no follower lagged, the longest gap was 0.53 s, and there were 6,400 dials. These are single runs.
+
+A follower that is more than 5 s behind still needs a link to the leader that is faster than all uploads together.
