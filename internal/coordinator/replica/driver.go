@@ -66,6 +66,7 @@ func (d *driver) getStorageOptions() storage.Options {
 	return storage.Options{
 		FS: config.fs, Directory: config.DataDirectory, SegmentBytes: segmentBytes, Logger: config.Logger,
 		OnBackgroundError: func(err error) { offerError(d.failure, fmt.Errorf("the state store failed: %w", err)) },
+		RunInBackground:   d.runInBackground,
 	}
 }
 
@@ -96,6 +97,11 @@ func (d *driver) finishTask(err error, onSuccess func(*protocol.Core)) {
 	} else {
 		d.postInput(onSuccess)
 	}
+}
+
+// runInBackground runs storage work whose success the Core need not learn of.
+func (d *driver) runInBackground(work func() error) {
+	d.workers.Go(func() { d.finishTask(work(), func(*protocol.Core) {}) })
 }
 
 // runUntilDone runs the event loop, fails the open requests and closes the disk.
@@ -245,7 +251,7 @@ func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effec
 		})
 	}
 	for _, generation := range effects.UnusedGenerations {
-		d.workers.Go(func() { d.finishTask(disk.RemoveStore(generation), func(*protocol.Core) {}) })
+		d.runInBackground(func() error { return disk.RemoveStore(generation) })
 	}
 	for _, message := range effects.SnapshotMessages {
 		peer := d.node.transport.GetPeer(message.To)

@@ -61,6 +61,9 @@ type Options struct {
 	Logger       *slog.Logger
 	// OnBackgroundError receives failures of flushes and compactions, and corruption that any read finds.
 	OnBackgroundError func(error)
+	// RunInBackground, if set, runs the deletion of log segments, each of which would delay an append by tens of
+	// milliseconds. The work must end before Disk.Close is called.
+	RunInBackground func(work func() error)
 }
 
 func (o Options) joinPath(names ...string) string {

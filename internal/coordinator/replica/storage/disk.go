@@ -135,7 +135,15 @@ func (d *Disk) GetState() protocol.DiskState {
 
 // AppendTask writes to the log and returns once the write is durable. After an error the Disk must be closed.
 func (d *Disk) AppendTask(task protocol.AppendTask) error {
-	if err := d.log.appendTask(task); err != nil {
+	err := d.log.appendTask(task)
+	if err == nil && d.log.pool.hasExcessSegments() {
+		if d.options.RunInBackground == nil {
+			err = d.log.pool.removeExcessSegments()
+		} else {
+			d.options.RunInBackground(d.log.pool.removeExcessSegments)
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("write the log in %s: %w", d.options.Directory, err)
 	}
 	return nil

@@ -76,7 +76,7 @@ func (l *segmentLog) appendTask(task protocol.AppendTask) error {
 		return err
 	}
 	l.pool.retireSegments(l.publishGroup(state, task.Snapshot != nil, locations))
-	return l.pool.removeExcessSegments()
+	return nil
 }
 
 // publishGroup updates the index and returns the oldest segment that is still needed.

@@ -206,6 +206,23 @@ func TestLongLivedValuesPinABoundedNumberOfSegments(t *testing.T) {
 	require.NoError(t, tested.disk.Close())
 }
 
+func TestAppendLeavesTheDeletionOfSegmentsToTheBackground(t *testing.T) {
+	options := buildOptions(vfs.NewMem(), "/data")
+	var deferred []func() error
+	options.RunInBackground = func(work func() error) { deferred = append(deferred, work) }
+	tested := createSlotReplica(t, options)
+	for range 3 * maxSpareCount {
+		tested.commitCommands(buildSlotCommand(operationSet, 0, make([]byte, 600)))
+	}
+	tested.flushStore()
+	tested.commitCommands(buildSlotCommand(operationSet, 0, []byte{1}))
+	require.Greater(t, tested.countSegments(), 3*maxSpareCount)
+	require.Len(t, deferred, 1)
+	require.NoError(t, deferred[0]())
+	require.Equal(t, maxSpareCount+1, tested.countSegments())
+	require.NoError(t, tested.disk.Close())
+}
+
 // createReplicaWithRetiredValue leaves one value in a segment that the log no longer needs, and returns the value.
 func createReplicaWithRetiredValue(t *testing.T, options Options) (value []byte) {
 	value = []byte("a value that only the log holds")

@@ -60,6 +60,12 @@ func (p *segmentPool) takeSpare(sequenceLimit uint64) (spare uint64) {
 	return spare
 }
 
+func (p *segmentPool) hasExcessSegments() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.spares) > maxSpareCount
+}
+
 // removeExcessSegments deletes the oldest spares beyond maxSpareCount.
 func (p *segmentPool) removeExcessSegments() (err error) {
 	p.mutex.Lock()
