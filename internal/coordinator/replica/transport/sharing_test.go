@@ -131,8 +131,8 @@ func TestEntryIsSentWholeOnceItsCopyMayBeEvicted(t *testing.T) {
 func TestOnlyRepeatedFailuresSuspendReferences(t *testing.T) {
 	require.Zero(t, computeWholeEntryDuration(maxWholeEntryDuration, time.Minute))
 	var duration time.Duration
-	for _, expectedSeconds := range []time.Duration{1, 3, 7, 15, 30, 30} {
+	for _, expectedSeconds := range []float64{1, 3, 7, 15, 30, 30} {
 		duration = computeWholeEntryDuration(duration, duration+copyTimeout)
-		require.Equal(t, expectedSeconds*time.Second, duration)
+		require.Equal(t, expectedSeconds, duration.Seconds())
 	}
 }
