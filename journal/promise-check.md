@@ -2,7 +2,8 @@
 
 The unit tests and the deterministic cluster test passed before this check began. It asks whether the promises also hold for the
 real binary, on separate machines and under load. Within the fault budget, the only violation was of promise 3 across an agent's restart, in run 6. The runs also found eleven
-faults, most of them in liveness. [Run 7](#run-7) checks the final code, with promise 5.
+faults, most of them in liveness. [Run 7](#run-7) adds promise 5. [Run 8](#run-8) adds the refusals of promise 4, and checks the final code:
+it kept every promise, and failed the criterion that no node panics.
 
 ## What is promised
 
@@ -219,6 +220,34 @@ The documents also promise the following, which no run on separate machines cove
 |---|---|
 | a0425b2, references through a late copy | Safe: a reference still resolves only by its batch ID, and each failure ends the connection, which Raft takes for lost messages. A proposer's old connection that closes after its new one has opened can cost one needless reconnection. Only the last lost proposer is remembered, so another costs the 1 s timeout. Run 7 had 57 such timeouts and 4 early ends, the control included. Two rows of replication.md were outdated. |
 | 9fc848b, heartbeats during a call | Safe: only timers changed. The first response after a call ends restores the idle mode, and the 500 ms probe with its 200 ms echo stays below the 1.4 s silence timeout. A waiting unsubscribed client no longer keeps its studio online, but the body that it waits for does. The agents of run 7 are subscribed, so they do not exercise it. |
+
+## Run 8
+
+Commit 987f04c took the schedule and the criteria of run 7, once. **It failed one of 16 verdicts, because two nodes panicked, and broke no promise.**
+The nine consortia had no violation in 2,130,269 acknowledged deltas and 659,567 recomputed versions, and every node was healthy at the end. The build without fsync failed, as it must.
+
+| Check | Result |
+|---|---|
+| Promise 5 | No finding in 439,693 messages with 215,952 deltas. The control's leak was found. |
+| Consent | No violation in 195 confirmed withdrawals, 3,276 refused requests, 2,585 drops by consent and 687 by veto |
+| Workers; studio backup | 54,171 tasks, and 8 lost; 5 restores, and 187 identical generators |
+| Start on a full disk | Three nodes deleted their discarded data and started |
+| Promise 4 | 1,806 rounds below the quorum were refused, 1,805 of them with acknowledged deltas. 3,612 uploads over budget and 1,806 late ones were refused, and are in no receipt. Each of 1,797 versions is the mean of its own round's deltas. |
+
+**Promise 4** had a new 3-node cluster, under all the nodes' faults. 64 studios used the Go client, in cohorts of 3 and 5, with a round timeout of 3 s and budgets of 360 and 54,000 bytes.
+Every other round got one delta less than its quorum. Two uploads followed that would have completed it: a delta that is valid except for its size, and one of 400,000 bytes.
+A script compared every answer with `admin audit`, and reported each of five seeded violations. The receipt of a refused round lists its acknowledged deltas, by design.
+
+| Observation | Cause |
+|---|---|
+| Two nodes panicked with `MANIFEST flush failed: ... no space left on device` | They had exited on the full disk and restarted on it. Pebble then calls `pebbleLogger.Fatalf`, which must not return, and logs the error and panics. So they exited with code 2 and a stack trace instead of code 1. Both started from their data within 2 s of the space returning. It depends on which write fails first, and not on the last change. It is not fixed. |
+| 3-node clusters acknowledged nothing for 17.6 and 20.1 s | One node was still receiving a snapshot when a second one's disk filled up or stalled. The 5-node clusters stopped for 20.1 s as in run 7. |
+| Gaps of up to 6.4 s at a single fault, with 16,000 and 390,000 bytes, against 2.4 s in run 7 | In the two longest, the majority needed a node that still lagged after its own fault 15 s earlier. Whether its machine was slower than in run 7 was not measured. |
+| One machine's three nodes found an empty `identity.json` | The script's unsynced rollback, as in run 7 |
+
+The only product change since run 7, c1c8eb4, deletes log segments in the background. A review found it safe. A segment leaves the pool under its mutex before it is deleted,
+so it can no longer be reused or pinned. Closing or discarding a replica waits for the deletions, and a replay ends at a gap, so their order does not matter after a power loss.
+Apart from promise 4, what run 7 did not cover is still not covered.
 
 ## Scenarios
 
