@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -184,8 +185,8 @@ func (l pebbleLogger) Errorf(format string, values ...any) {
 	l.logger.Error("pebble: " + fmt.Sprintf(format, values...))
 }
 
-// Fatalf must not return: Pebble calls it when it cannot write its manifest.
+// Fatalf must not return: Pebble calls it when it cannot write its manifest, as on a full disk.
 func (l pebbleLogger) Fatalf(format string, values ...any) {
 	l.Errorf(format, values...)
-	panic(fmt.Sprintf(format, values...))
+	os.Exit(1)
 }
