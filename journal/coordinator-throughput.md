@@ -83,8 +83,9 @@ etcd took 21,300 puts/s at 1 KB and 7,800 at 16 KB there. [connections.md](conne
 | Heap growth of 768 MiB instead of 256 | 16 KB: 8,937 to 10,375. None at 1 KB. It now grows with the live mixes. |
 | Sweeps of 125 mixes per tick instead of 500 per second | Not measured alone |
 
-With 8 vCPUs each, the result is 58,000 uploads/s at 1 KB, 19,700 at 16 KB and 397 MB/s at 390 KB. Against the CPU ceiling
-above that is 10%, 35% and 40%. At 1 KB the serial Apply is the limit, and it is bound by cache misses: no line of it
+With 8 vCPUs each, the result is 52,600 uploads/s at 1 KB, 17,500 at 16 KB and 397 MB/s at 390 KB. The first three pairs had
+medians of 1.99 and 2.04 times etcd, and three more, half an hour later, 1.84 and 1.87. So the target of 2 is missed by about 8%.
+Against the CPU ceiling above that is 9%, 31% and 40%. At 1 KB the serial Apply is the limit, and it is bound by cache misses: no line of it
 stands out. At 390 KB the three nodes write 1.6 GB/s to their one disk, which takes 0.7 GB/s of new and 1.3 to 2.1 of reused blocks.
 
 ### Wrong guesses
@@ -97,10 +98,13 @@ stands out. At 390 KB the three nodes write 1.6 GB/s to their one disk, which ta
   collections set it: each takes 80 ms on all its cores. A second, light generator beside it sees 39 to 48 ms.
 - A fixed 2 GiB of log for a peer that receives a snapshot is 16 s at 125 MB/s, less than a snapshot of 7,500 mixes takes.
   The log now grows to the store's size for a running peer. This was found by arithmetic, and has only a unit test.
+- When a rejoining node began to catch up, uploads stalled for 1 to 2.5 s. The leader reads the backlog on its event loop, so
+  the learner's entries were paced, with no effect. The cause was the deletion of the backlog's segments between appends. In the
+  background, the worst second has 224 to 275 ms.
 
 ### Not tried
 
 - Encoding a mix's record only at a flush would save about a third of the serial Apply. It needs a second mode that the
   deterministic test would not cover.
 - A delta is still allocated 3 to 5 times on a node, once by the Raft library. Each is about 2% of the CPU at 16 KB.
-- A rate limit for a node that catches up, and catching up from several peers.
+- A rate limit for snapshots, and catching up from several peers.
