@@ -2,8 +2,8 @@
 
 The unit tests and the deterministic cluster test passed before this check began. It asks whether the promises also hold for the
 real binary, on separate machines and under load. Within the fault budget, the only violation was of promise 3 across an agent's restart, in run 6. The runs also found eleven
-faults, most of them in liveness. [Run 7](#run-7) adds promise 5. [Run 8](#run-8) adds the refusals of promise 4, and checks the final code:
-it kept every promise, and failed the criterion that no node panics.
+faults, most of them in liveness. [Run 7](#run-7) adds promise 5. [Run 8](#run-8) adds the refusals of promise 4.
+It kept every promise, and failed the criterion that no node panics. [Run 9](#run-9) checks the final code, and passed.
 
 ## What is promised
 
@@ -240,7 +240,7 @@ A script compared every answer with `admin audit`, and reported each of five see
 
 | Observation | Cause |
 |---|---|
-| Two nodes panicked with `MANIFEST flush failed: ... no space left on device` | They had exited on the full disk and restarted on it. Pebble then calls `pebbleLogger.Fatalf`, which must not return, and logs the error and panics. So they exited with code 2 and a stack trace instead of code 1. Both started from their data within 2 s of the space returning. It depends on which write fails first, and not on the last change. It is not fixed. |
+| Two nodes panicked with `MANIFEST flush failed: ... no space left on device` | They had exited on the full disk and restarted on it. Pebble then calls `pebbleLogger.Fatalf`, which must not return, and logs the error and panics. So they exited with code 2 and a stack trace instead of code 1. Both started from their data within 2 s of the space returning. It depends on which write fails first, and not on the last change. Since 9ac99ac, `Fatalf` exits with code 1. |
 | 3-node clusters acknowledged nothing for 17.6 and 20.1 s | One node was still receiving a snapshot when a second one's disk filled up or stalled. The 5-node clusters stopped for 20.1 s as in run 7. |
 | Gaps of up to 6.4 s at a single fault, with 16,000 and 390,000 bytes, against 2.4 s in run 7 | In the two longest, the majority needed a node that still lagged after its own fault 15 s earlier. Whether its machine was slower than in run 7 was not measured. |
 | One machine's three nodes found an empty `identity.json` | The script's unsynced rollback, as in run 7 |
@@ -248,6 +248,19 @@ A script compared every answer with `admin audit`, and reported each of five see
 The only product change since run 7, c1c8eb4, deletes log segments in the background. A review found it safe. A segment leaves the pool under its mutex before it is deleted,
 so it can no longer be reused or pinned. Closing or discarding a replica waits for the deletions, and a replay ends at a gap, so their order does not matter after a power loss.
 Apart from promise 4, what run 7 did not cover is still not covered.
+
+## Run 9
+
+Commit 9ac99ac, with the fix of the panic, took the schedule and the criteria of run 8, once. **All 16 verdicts passed.** The nine consortia had no violation in 2,157,957
+acknowledged deltas and 669,337 recomputed versions. No node panicked, every node was healthy at the end, and the build without fsync failed, as it must.
+No write of Pebble's manifest failed this time, so the fix itself was reviewed but not exercised.
+
+| Check | Result |
+|---|---|
+| Promise 4 | 1,822 rounds below the quorum, 3,644 uploads over budget and 1,822 late ones were refused. 1,806 versions were recomputed. |
+| Promise 5 | No finding in 558,946 messages with 274,753 deltas |
+| Consent; workers; studio backup | No violation in 197 confirmed withdrawals; 51,261 tasks, and 9 lost; 5 restores, and 183 identical generators |
+| Gaps in the seven consortia with agents | At most 1.9 s at a single node's fault, so the 6.4 s of run 8 did not recur. The large 3-node cluster stopped for 22.3 s, when a disk filled up while another node was replacing its corrupt data. |
 
 ## Scenarios
 
