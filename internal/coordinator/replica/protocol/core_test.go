@@ -203,3 +203,23 @@ func TestLogGrowsToTheSizeOfTheStoreOnlyForARunningPeer(t *testing.T) {
 	require.EqualValues(t, 900, node.findNeededIndex(1))
 	require.EqualValues(t, 1000, node.findNeededIndex(901))
 }
+
+func TestRemovalIsRefusedOnlyIfNewerPingsShowNoHealthyMajority(t *testing.T) {
+	for _, doPeersRecover := range []bool{false, true} {
+		node := newRestartedNode(t, "abcd")
+		node.RemoveMember(&Request{}, "b")
+		require.Empty(t, node.effects.Completions)
+		for range healthTicks {
+			for _, peer := range []string{"c", "d"} {
+				node.HandleMessage(Message{From: peer, ClusterID: "test", Ping: &Ping{CanServe: doPeersRecover}})
+			}
+			node.Tick()
+		}
+		if doPeersRecover {
+			require.Empty(t, node.effects.Completions)
+			require.Len(t, node.members.operations, 1)
+		} else {
+			require.ErrorContains(t, node.effects.Completions[0].Err, "no majority")
+		}
+	}
+}

@@ -9,6 +9,9 @@ import (
 // maxMemberCount leaves room to replace two nodes of five by adding before removing.
 const maxMemberCount = 7
 
+// errUndecided is returned by a plan that must be called again later.
+var errUndecided = errors.New("the operation waits for pings")
+
 // operation is an administrative request that is repeated until its goal holds.
 type operation struct {
 	request *Request
@@ -28,6 +31,8 @@ func (c *Core) advanceOperations(shouldSend bool) {
 	c.members.operations = slices.DeleteFunc(c.members.operations, func(operation operation) bool {
 		message, err := operation.plan()
 		switch {
+		case errors.Is(err, errUndecided):
+			return false
 		case message == nil:
 			c.completeRequest(operation.request, nil, err)
 		case !shouldSend || !c.canSendRequests():
@@ -65,9 +70,15 @@ func (c *Core) AddMember(request *Request, peer Peer) {
 
 // RemoveMember removes the named member, unless the remaining voters would lack a healthy majority.
 func (c *Core) RemoveMember(request *Request, name string) {
-	err := c.checkRemoval(name)
+	err, decisionTick := c.checkRemoval(name), c.tick+healthTicks
 	c.startOperation(request, func() (*Message, error) {
 		member, isMember := c.latestMembership.FindByName(name)
+		// A peer's last ping can date from an election that has ended, so a refusal waits for newer ones.
+		if err != nil && isMember && c.tick < decisionTick {
+			if err = c.checkRemoval(name); err != nil {
+				return nil, errUndecided
+			}
+		}
 		if err != nil || !isMember {
 			return nil, err
 		}
