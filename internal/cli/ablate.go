@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/ablation"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/ablation"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
 var photoVariations = map[string]synthetic.PhotoVariation{
@@ -32,7 +32,7 @@ func newAblateCommand() *cobra.Command {
 	}
 	var options ablation.Options
 	flags := command.Flags()
-	flags.StringVar(&options.ModelName, "model", gan.DefaultModelName, "`name` of a built-in model")
+	flags.StringVar(&options.ModelName, "model", retired.DefaultModelName, "`name` of a built-in model")
 	flags.IntVar(&options.MixCount, "mixes", 28, "`number` of mixes")
 	flags.Uint64Var(&options.FirstSeed, "first-seed", 0, "`seed` of the first mix")
 	flags.IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "`number` of mixes that run at once")

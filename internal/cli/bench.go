@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
-	"github.com/sketchmix/sketchmix/internal/bench"
+	"github.com/sketchmix/sketchmix/internal/lab/bench"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
 func newCoordinatorRunCommand() *cobra.Command {
@@ -29,7 +29,7 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 			dial = nil // A server's HTTPS_PROXY is meant for the Internet, and replication must not depend on it.
 		}
 		return coordinator.Run(command.Context(), coordinator.Config{
-			Home: getHome(command), Models: gan.GetModels(), Dial: dial, Logger: newLogger(command),
+			Home: getHome(command), Models: retired.GetModels(), Dial: dial, Logger: newLogger(command),
 			Release: getBuildVersion(), SkipRecoveryQuorum: *skipRecoveryQuorum, ShouldTuneHeap: true,
 		})
 	}

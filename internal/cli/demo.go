@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/sim/demo"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
 func newScenarioCommand() *cobra.Command {

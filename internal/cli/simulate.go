@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/sim"
-	"github.com/sketchmix/sketchmix/internal/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/lab/sim"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
 func newSimulateCommand() *cobra.Command {

@@ -16,8 +16,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 )
 
@@ -28,7 +28,7 @@ func readTestFile(t *testing.T, elements ...string) []byte {
 }
 
 func TestDesignerAndOwnerCommands(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1, gan.GetModels()...)
+	cluster := coordinatortest.StartCluster(t, 1, retired.GetModels()...)
 	requester, member := testHome{t, cluster.EnrollStudio("studio-a").Home}, testHome{t, cluster.EnrollStudio("studio-b").Home}
 	directory := t.TempDir()
 	data, sketches := filepath.Join(directory, "data"), filepath.Join(directory, "drawn")

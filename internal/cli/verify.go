@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/history"
-	"github.com/sketchmix/sketchmix/internal/history/checker"
+	"github.com/sketchmix/sketchmix/internal/lab/checker"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/history"
-	"github.com/sketchmix/sketchmix/internal/history/checker"
+	"github.com/sketchmix/sketchmix/internal/lab/checker"
 )
 
 // recordSessionVersions returns the path of a history in which one session receives these versions of a mix.

@@ -12,9 +12,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
 var (
@@ -28,7 +28,7 @@ var (
 )
 
 func newObserver(t *testing.T) *observer {
-	config, _ := gan.GetConfig(gan.DefaultModelName)
+	config, _ := retired.GetConfig(retired.DefaultModelName)
 	if *headBatchesFlag > 0 {
 		config.HeadBatchCount = *headBatchesFlag
 	}

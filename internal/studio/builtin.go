@@ -6,18 +6,18 @@ import (
 	"strings"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // ListBuiltInModels returns all built-in models.
 func ListBuiltInModels() (models []Model) {
-	for _, definition := range gan.GetModels() {
+	for _, definition := range retired.GetModels() {
 		name := definition.GetManifest().GetName()
-		imageSize, _ := gan.GetImageSize(name)
+		imageSize, _ := retired.GetImageSize(name)
 		models = append(models, Model{
 			Definition: definition, ImageSize: imageSize,
-			NewTrainer: func(pairs *dataset.Pairs) (training.Trainer, error) { return gan.NewTrainer(name, pairs) },
+			NewTrainer: func(pairs *dataset.Pairs) (training.Trainer, error) { return retired.NewTrainer(name, pairs) },
 		})
 	}
 	return models
@@ -26,7 +26,7 @@ func ListBuiltInModels() (models []Model) {
 // FindBuiltInModels returns the named built-in models, or the default one if names is empty.
 func FindBuiltInModels(names ...string) ([]Model, error) {
 	if len(names) == 0 {
-		names = []string{gan.DefaultModelName}
+		names = []string{retired.DefaultModelName}
 	}
 	known := ListBuiltInModels()
 	knownNames := listModelNames(known)

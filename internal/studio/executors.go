@@ -5,7 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
@@ -81,8 +81,8 @@ func (a *Agent) selectExecutor(job *scheduler.Job, attempt int) executor.Executo
 
 // openDrawer loads a built-in model's generator, or passes an external model's to its trainer.
 func (a *Agent) openDrawer(ctx context.Context, modelName string, stored *storepb.Generator) (drawing.Drawer, error) {
-	if _, isBuiltIn := gan.GetImageSize(modelName); isBuiltIn {
-		return gan.LoadGenerator(stored.GetGenerator())
+	if _, isBuiltIn := retired.GetImageSize(modelName); isBuiltIn {
+		return retired.LoadGenerator(stored.GetGenerator())
 	}
 	trainer, err := a.catalog.findExternalTrainer(modelName)
 	if err != nil {

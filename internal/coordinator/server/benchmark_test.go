@@ -14,7 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/sim/shaper"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
 )
 
 // slowestLink is the worst link of the peak scenario.

@@ -8,15 +8,15 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/dataset/synthetic"
-	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
 func BenchmarkDrawSketches(b *testing.B) {
 	const photoCount = 256
-	size, _ := gan.GetImageSize(gan.DefaultModelName)
+	size, _ := retired.GetImageSize(retired.DefaultModelName)
 	pairs := synthetic.NewStudio(1, 0).RenderPairs(photoCount, size)
-	trainer, err := gan.NewTrainer(gan.DefaultModelName, pairs)
+	trainer, err := retired.NewTrainer(retired.DefaultModelName, pairs)
 	require.NoError(b, err)
 	generator, err := trainer.Pretrain(b.Context(), 1)
 	require.NoError(b, err)
@@ -26,10 +26,10 @@ func BenchmarkDrawSketches(b *testing.B) {
 		require.NoError(b, dataset.WritePhoto(&file, pairs.GetPhoto(i), size))
 		request.Photos = append(request.Photos, file.Bytes())
 	}
-	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Model: gan.DefaultModelName}}
+	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Model: retired.DefaultModelName}}
 	b.ReportAllocs()
 	for b.Loop() {
-		drawer, err := gan.LoadGenerator(generator)
+		drawer, err := retired.LoadGenerator(generator)
 		require.NoError(b, err)
 		_, err = DrawSketches(b.Context(), drawer, spec, nil, request)
 		require.NoError(b, err)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// journal/scheduling.md compares these values with their alternatives, on the model in internal/sim/policymodel.
+// journal/scheduling.md compares these values with their alternatives, on the model in internal/lab/sim/policymodel.
 const (
 	// maxLargeUploadCount keeps one upload on the link and one negotiating its offer. The rest wait here, where a more
 	// urgent mix can still pass them.

@@ -1,0 +1,146 @@
+package consortium
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+)
+
+// Studio is a studio's agent.
+type Studio struct {
+	Member
+	// HistoryPath is the file in which the agent records what it sends and receives. No fault changes it.
+	HistoryPath string
+	// Workers and trainers do not change after Start.
+	Workers, trainers []*process.Process
+
+	statusMutex sync.Mutex // guards the fields below
+	// statuses holds the latest status of each start of the agent. The last element is that of the current start.
+	statuses []*apiv1.AgentStatus
+}
+
+func (c *Consortium) newStudio(studioIndex int, name string) *Studio {
+	description := c.config.Scenario.Studios[studioIndex]
+	home := filepath.Join(c.config.StateDirectory, "studios", name)
+	studio := &Studio{HistoryPath: home + ".history.jsonl", statuses: []*apiv1.AgentStatus{nil}}
+	studio.initializeMember(description.ID, name, home, shaper.Link{
+		UplinkKbps: description.UplinkKbps, DownlinkKbps: description.DownlinkKbps,
+		RoundTrip: clock.ConvertSeconds(description.RoundTripMs / 1000),
+	})
+	studio.agent = studio
+	return studio
+}
+
+// startStudio enrolls the studio as its owner would, and starts its agent.
+func (c *Consortium) startStudio(ctx, networkCtx context.Context, studio *Studio, studioIndex int) error {
+	invitation, err := c.Admin.Invite(ctx, studio.Name, time.Hour)
+	if err != nil {
+		return fmt.Errorf("invite %s: %w", studio.Target, err)
+	}
+	request := admin.JoinRequest{Token: invitation.Token, Home: studio.Home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+	if _, err := admin.Join(ctx, request); err != nil {
+		return fmt.Errorf("enroll %s: %w", studio.Target, err)
+	}
+	description := c.config.Scenario.Studios[studioIndex]
+	arguments := []string{
+		"studio", "run", "--listen", "127.0.0.1:0", "--history", studio.HistoryPath,
+		"--slots", strconv.Itoa(description.ComputeSlots), "--compute-slowdown", fmt.Sprint(description.ComputeSlowdown),
+	}
+	switch {
+	case c.config.SyntheticDeltaBytes > 0:
+		arguments = append(arguments, "--synthetic")
+	case c.config.DataDirectory != "":
+		arguments = append(arguments, "--data", filepath.Join(c.config.DataDirectory, description.ID))
+	default:
+		arguments = append(arguments, "--drawn-data", fmt.Sprintf("%d:%d:%d", uint64(c.config.Scenario.Seed), studioIndex, description.Pairs))
+	}
+	if c.config.Executors.HasWorkers {
+		arguments = append(arguments, "--shared-slots", "--worker-listen", process.FormatLoopbackAddress(c.workerPorts[studioIndex]))
+	}
+	// One thread per slot, and one for the network and the local API.
+	threadCount := min(description.ComputeSlots, runtime.NumCPU()) + 1
+	return c.startProcess(networkCtx, &studio.Member, filepath.Join("studios", studio.Name), arguments, "GOMAXPROCS="+strconv.Itoa(threadCount))
+}
+
+// OpenAgent returns a client of the agent's current start, or an error while the agent is down.
+func (s *Studio) OpenAgent() (apiv1connect.AgentServiceClient, error) {
+	return agentclient.Open(s.Home)
+}
+
+// RefreshStatus reads the agent's status and keeps it for ListStatuses.
+func (s *Studio) RefreshStatus(ctx context.Context) (*apiv1.AgentStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	s.statusMutex.Lock()
+	defer s.statusMutex.Unlock()
+	agent, err := s.OpenAgent()
+	if err != nil {
+		return nil, err
+	}
+	response, err := agent.GetStatus(ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	s.statuses[len(s.statuses)-1] = response.Msg
+	return response.Msg, nil
+}
+
+// ListStatuses returns the last status that was read from each start of the agent, or nil for a start without one.
+func (s *Studio) ListStatuses() []*apiv1.AgentStatus {
+	s.statusMutex.Lock()
+	defer s.statusMutex.Unlock()
+	return append([]*apiv1.AgentStatus(nil), s.statuses...)
+}
+
+func (s *Studio) waitUntilReady(ctx context.Context) (status *apiv1.AgentStatus, err error) {
+	err = clock.RetryUntilSuccess(ctx, RetryInterval, func() error {
+		if status, err = s.RefreshStatus(ctx); err == nil && !status.GetIsReady() && status.GetProblem() == "" {
+			return errors.New("the agent is not ready")
+		}
+		return err
+	})
+	if err == nil && status.GetProblem() != "" {
+		return nil, errors.New(status.GetProblem())
+	}
+	return status, err
+}
+
+// recordExit removes the address of the killed agent, whose port the kernel may now assign to another process.
+func (s *Studio) recordExit() error {
+	s.statusMutex.Lock()
+	defer s.statusMutex.Unlock()
+	s.statuses = append(s.statuses, nil)
+	return os.RemoveAll(agentclient.GetAddressPath(s.Home))
+}
+
+// setStalled retries while the agent is paused or restarting, unless the studio never returns.
+func (s *Studio) setStalled(ctx context.Context, isStalled bool) error {
+	return clock.RetryUntilSuccess(ctx, RetryInterval, func() error {
+		callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+		defer cancel()
+		agent, err := s.OpenAgent()
+		if err == nil {
+			_, err = agent.SetStalled(callCtx, connect.NewRequest(&apiv1.SetStalledRequest{IsStalled: isStalled}))
+		}
+		if s.IsLost() {
+			return nil
+		}
+		return err
+	})
+}

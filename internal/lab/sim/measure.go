@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/checker"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/bound"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
+)
+
+func (s *Simulation) initializeReport(setupDuration time.Duration) {
+	s.report = Report{
+		FormatVersion: reportFormatVersion, SetupSeconds: setupDuration.Seconds(), HostCoreCount: runtime.NumCPU(),
+		Violations: []checker.Violation{}, Errors: []string{}, Faults: []FaultReport{},
+		Coordinators: make([]NodeReport, len(s.Consortium.Nodes)),
+	}
+	for _, studio := range s.Consortium.Studios {
+		s.report.Studios = append(s.report.Studios, StudioReport{ID: studio.Target, EnrolledID: studio.Name, Tasks: map[string]TaskReport{}})
+	}
+}
+
+func (s *Simulation) sampleDiskUsage() {
+	for i, node := range s.Consortium.Nodes {
+		s.report.Coordinators[i].PeakDiskBytes = max(s.report.Coordinators[i].PeakDiskBytes, node.MeasureDiskBytes())
+	}
+}
+
+// reportNodeUsage requires that the nodes have exited.
+func (s *Simulation) reportNodeUsage() {
+	for i, node := range s.Consortium.Nodes {
+		usage := node.GetUsage()
+		s.report.Coordinators[i].CPUSeconds, s.report.Coordinators[i].PeakRSSBytes = usage.CPUTime.Seconds(), usage.PeakRSSBytes
+	}
+}
+
+func (s *Simulation) reportLinkBytes() {
+	for i, studio := range s.Consortium.Studios {
+		s.report.Studios[i].UplinkBytes = studio.Host.Uplink.GetByteCount()
+		s.report.Studios[i].DownlinkBytes = studio.Host.Downlink.GetByteCount()
+	}
+}
+
+// reportTasks sums each agent's counters over its starts.
+func (s *Simulation) reportTasks(ctx context.Context) {
+	for i, studio := range s.Consortium.Studios {
+		// An agent that does not answer has had a fault, before which its counters were saved.
+		_, _ = studio.RefreshStatus(ctx)
+		report := &s.report.Studios[i]
+		for _, status := range studio.ListStatuses() {
+			for _, tasks := range status.GetTasks() {
+				report.Tasks[tasks.GetKind()] = report.Tasks[tasks.GetKind()].addTasks(TaskReport{
+					CompletedCount: tasks.GetCompletedCount(), AbortedCount: tasks.GetAbortedCount(), CPUSeconds: tasks.GetCpuSeconds(),
+				})
+				if tasks.GetKind() != apiv1.TaskPretrain {
+					report.TrainingCPUSeconds += tasks.GetCpuSeconds()
+				}
+			}
+		}
+	}
+}
+
+func (t TaskReport) addTasks(other TaskReport) TaskReport {
+	return TaskReport{t.CompletedCount + other.CompletedCount, t.AbortedCount + other.AbortedCount, t.CPUSeconds + other.CPUSeconds}
+}
+
+// computeMeanCPUSeconds counts an aborted task as a whole one, which errs toward a lower cost.
+func (t TaskReport) computeMeanCPUSeconds() float64 {
+	return t.CPUSeconds / float64(max(1, t.CompletedCount+t.AbortedCount))
+}
+
+// reportMixes takes each mix's state from the coordinator, and from its requester if the coordinator is unavailable.
+func (s *Simulation) reportMixes(record *coordinatorRecord) {
+	durations := make([]float64, len(s.mixes))
+	for i, tracker := range s.mixes {
+		mix := tracker.latest.Load().GetMix()
+		if record != nil {
+			mix = record.mixes[tracker.id]
+		}
+		report := tracker.describeOutcome(mix)
+		report.Index, durations[i] = i, math.Inf(1)
+		if report.State == stateComplete && !tracker.durableTime.IsZero() {
+			durations[i] = tracker.durableTime.Sub(s.getScenarioTime(tracker.AtSeconds)).Seconds()
+			report.DurationSeconds = new(durations[i])
+		}
+		s.report.Mixes = append(s.report.Mixes, report)
+	}
+	s.report.MixDurationSeconds = computePercentiles(durations)
+}
+
+// describeOutcome reports a nil mix, which was never created, as failed.
+func (m *mixTracker) describeOutcome(mix *apiv1.Mix) MixReport {
+	status := mix.GetStatus()
+	report := MixReport{
+		State:  status.GetState().GetName(),
+		Reason: status.GetReason(), MissingStudios: []string{},
+		CommittedRoundCount: status.GetVersion(), RefusedRoundCount: status.GetRefusedRoundCount(),
+		HasLostStudio: slices.ContainsFunc(m.cohort, (*consortium.Studio).IsLost),
+	}
+	if mix == nil {
+		report.State, report.Reason = "failed", "the request did not reach the coordinator"
+		if m.refusal != nil {
+			report.Reason = m.refusal.Error()
+		}
+		if m.cohort[0].IsLost() {
+			report.MissingStudios = []string{m.Requester}
+		}
+		return report
+	}
+	for _, studio := range m.cohort {
+		if member := status.GetMembers()[mix.GetSpec().FindMember(studio.Name)]; !member.IsActive() || member.GetIsAwaited() {
+			report.MissingStudios = append(report.MissingStudios, studio.Target)
+		}
+	}
+	return report
+}
+
+// reportLowerBound uses the mean cost of each kind of task and payload in this run.
+func (s *Simulation) reportLowerBound(observed *traffic) {
+	workload := bound.Workload{Scenario: s.config.Scenario, HostCoreCount: s.report.HostCoreCount, GeneratorCPUSeconds: s.estimateGeneratorCosts()}
+	totals := map[string]TaskReport{}
+	for _, studio := range s.report.Studios {
+		for kind, tasks := range studio.Tasks {
+			totals[kind] = totals[kind].addTasks(tasks)
+		}
+	}
+	for i, phase := range s.Consortium.Manifest.GetPhases() {
+		phaseIndex, kind := uint32(i), apiv1.TaskAveragedRound
+		if isPerMemberPhase(s.Consortium.Manifest, phase) {
+			kind = apiv1.TaskPerMemberRound
+		}
+		workload.Phases = append(workload.Phases, bound.Phase{
+			RoundCount: int(phase.GetRoundCount()), IsPerMember: kind == apiv1.TaskPerMemberRound,
+			TaskCPUSeconds: totals[kind].computeMeanCPUSeconds(),
+			DeltaBytes:     computeMean(observed.deltaBytes[phaseIndex]), UpdateBytes: computeMean(observed.updateBytes[phaseIndex]),
+		})
+	}
+	s.report.LowerBound = bound.ComputeLowerBound(workload)
+}
+
+// estimateGeneratorCosts divides each studio's generator CPU time among its mixes, in proportion to their cohort sizes.
+func (s *Simulation) estimateGeneratorCosts() (cpuSeconds []float64) {
+	description := s.config.Scenario
+	cohortSizes := map[string][]int{}
+	for _, mix := range description.Mixes {
+		cohortSizes[mix.Requester] = append(cohortSizes[mix.Requester], len(mix.Weights))
+	}
+	for _, mix := range description.Mixes {
+		meanSeconds := s.report.Studios[description.FindStudio(mix.Requester)].Tasks[apiv1.TaskGenerator].computeMeanCPUSeconds()
+		cpuSeconds = append(cpuSeconds, meanSeconds*float64(len(mix.Weights))/computeMean(cohortSizes[mix.Requester]))
+	}
+	return cpuSeconds
+}
+
+func isPerMemberPhase(manifest *apiv1.Manifest, phase *apiv1.Phase) bool {
+	return slices.ContainsFunc(manifest.GetTensors(), func(tensor *apiv1.Tensor) bool {
+		return tensor.GetKind() == apiv1.TensorKind_TENSOR_KIND_PER_MEMBER && slices.Contains(phase.GetTensors(), tensor.GetName())
+	})
+}
+
+func computeMean(values []int) float64 {
+	sum := 0
+	for _, value := range values {
+		sum += value
+	}
+	return float64(sum) / float64(max(1, len(values)))
+}

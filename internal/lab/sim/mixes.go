@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+)
+
+// coordinatorPollInterval is how often the coordinator is asked about a mix whose requester never returns.
+const coordinatorPollInterval = 2 * time.Second
+
+// MixProgress is the state of one mix as its requester last reported it.
+type MixProgress struct {
+	// Status is nil until the mix has been created.
+	Status            *apiv1.MixStatus
+	PlannedRoundCount uint32
+}
+
+// FormatProgressCounts summarizes any number of mixes in one line.
+func FormatProgressCounts(mixes []MixProgress) string {
+	var roundCount uint32
+	var endedCount, waitingCount int
+	for _, mix := range mixes {
+		roundCount += mix.Status.GetVersion()
+		if state := mix.Status.GetState(); state.IsFinal() {
+			endedCount++
+		} else if state == apiv1.MixState_MIX_STATE_WAITING {
+			waitingCount++
+		}
+	}
+	return fmt.Sprintf("%d of %d mixes ended, %d waiting, %d rounds committed", endedCount, len(mixes), waitingCount, roundCount)
+}
+
+// mixTracker follows one mix of the scenario.
+type mixTracker struct {
+	scenario.Mix
+	id string
+	// cohort begins with the requester.
+	cohort []*consortium.Studio
+	latest atomic.Pointer[apiv1.LocalMix]
+	// durableTime and refusal are written by runMix only.
+	durableTime time.Time
+	refusal     error
+}
+
+func (s *Simulation) newMixTracker(mixIndex int) *mixTracker {
+	tracker := &mixTracker{Mix: s.config.Scenario.Mixes[mixIndex], id: "mix-" + strconv.Itoa(mixIndex)}
+	for _, id := range tracker.ListCohort() {
+		tracker.cohort = append(tracker.cohort, s.Consortium.FindStudio(id))
+	}
+	return tracker
+}
+
+func (s *Simulation) listProgress() []MixProgress {
+	progress := make([]MixProgress, len(s.mixes))
+	for i, mix := range s.mixes {
+		latest := mix.latest.Load()
+		progress[i] = MixProgress{Status: latest.GetMix().GetStatus(), PlannedRoundCount: latest.GetPlannedRoundCount()}
+	}
+	return progress
+}
+
+// runMix requests the mix at its time, whatever the load, and returns when it has ended or ctx ends.
+func (s *Simulation) runMix(ctx context.Context, mix *mixTracker) {
+	if clock.SleepUntil(ctx, s.getScenarioTime(mix.AtSeconds)) != nil {
+		return
+	}
+	requesterCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-mix.cohort[0].GetLostSignal():
+			cancel()
+		case <-requesterCtx.Done():
+		}
+	}()
+	err := clock.RetryUntilSuccess(requesterCtx, consortium.RetryInterval, func() error {
+		return mix.createAndWatch(requesterCtx, s.Consortium.Manifest.GetName())
+	})
+	if err != nil {
+		s.waitForCoordinatorToEnd(ctx, mix)
+	}
+}
+
+// createAndWatch returns nil once the mix has ended or was refused. The mix ID makes it safe to repeat.
+func (m *mixTracker) createAndWatch(ctx context.Context, modelName string) error {
+	agent, err := m.cohort[0].OpenAgent()
+	if err != nil {
+		return err
+	}
+	request := &apiv1.CreateLocalMixRequest{Id: m.id, Model: modelName}
+	for _, studio := range m.cohort {
+		request.Weights = append(request.Weights, &apiv1.StudioWeight{Studio: studio.Name, Weight: m.Weights[studio.Target]})
+	}
+	if _, err := agent.CreateMix(ctx, connect.NewRequest(request)); err != nil {
+		if !isPermanentError(err) {
+			return err
+		}
+		m.refusal = err
+		return nil
+	}
+	stream, err := agent.WatchMixes(ctx, connect.NewRequest(&apiv1.WatchMixesRequest{Mix: m.id}))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	for stream.Receive() {
+		m.latest.Store(stream.Msg())
+		if generator := stream.Msg().GetGenerator(); generator != nil {
+			m.durableTime = time.UnixMilli(generator.GetDurableUnixMs())
+		}
+		// After a wipe, the generator of a complete mix is absent until the agent has trained it again.
+		state := stream.Msg().GetMix().GetStatus().GetState()
+		if state.IsFinal() && (state != apiv1.MixState_MIX_STATE_COMPLETE || stream.Msg().GetGenerator() != nil) {
+			return nil
+		}
+	}
+	return errors.Join(errors.New("the stream ended before the mix"), stream.Err())
+}
+
+func isPermanentError(err error) bool {
+	if refusal := rpc.DecodeRefusal(err); refusal != nil {
+		return refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED
+	}
+	return connect.CodeOf(err) == connect.CodeInvalidArgument
+}
+
+// waitForCoordinatorToEnd returns when the coordinator has no live mix with this ID, or ctx ends.
+func (s *Simulation) waitForCoordinatorToEnd(ctx context.Context, mix *mixTracker) {
+	// The first wait lets a request that was already in flight arrive.
+	for clock.SleepUntil(ctx, time.Now().Add(coordinatorPollInterval)) == nil {
+		overview, err := s.Consortium.Admin.GetOverview(ctx)
+		isMatch := func(live *apiv1.Mix) bool { return live.GetSpec().GetRequest().GetId() == mix.id }
+		if err == nil && !slices.ContainsFunc(overview.GetLiveMixes(), isMatch) {
+			return
+		}
+	}
+}
