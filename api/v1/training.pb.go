@@ -21,7 +21,198 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// RoundTask asks for one round of local training. It never leaves the studio.
+// PretrainTask asks for the one-time training of one style. No message of this file leaves the studio.
+type PretrainTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Seed  uint64                 `protobuf:"varint,1,opt,name=seed,proto3" json:"seed,omitempty"`
+	// The base of an earlier revision of this style, from which pairs were only added; empty if there is none.
+	PreviousBase []byte `protobuf:"bytes,2,opt,name=previous_base,json=previousBase,proto3" json:"previous_base,omitempty"`
+	// The IDs of the pairs on which previous_base was trained.
+	PreviousPairIds []uint64 `protobuf:"fixed64,3,rep,packed,name=previous_pair_ids,json=previousPairIds,proto3" json:"previous_pair_ids,omitempty"`
+	// The base of another style of the studio that is shared at least as widely; empty if there is none.
+	ParentBase []byte `protobuf:"bytes,4,opt,name=parent_base,json=parentBase,proto3" json:"parent_base,omitempty"`
+	// The latest PretrainProgress.checkpoint of an interrupted run with the same pairs and the same other fields.
+	Checkpoint    []byte `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PretrainTask) Reset() {
+	*x = PretrainTask{}
+	mi := &file_api_v1_training_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PretrainTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PretrainTask) ProtoMessage() {}
+
+func (x *PretrainTask) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PretrainTask.ProtoReflect.Descriptor instead.
+func (*PretrainTask) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PretrainTask) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *PretrainTask) GetPreviousBase() []byte {
+	if x != nil {
+		return x.PreviousBase
+	}
+	return nil
+}
+
+func (x *PretrainTask) GetPreviousPairIds() []uint64 {
+	if x != nil {
+		return x.PreviousPairIds
+	}
+	return nil
+}
+
+func (x *PretrainTask) GetParentBase() []byte {
+	if x != nil {
+		return x.ParentBase
+	}
+	return nil
+}
+
+func (x *PretrainTask) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// PretrainProgress is an intermediate report of a PretrainTask.
+type PretrainProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 0 to 1, in proportion to CPU time.
+	CompletedFraction float64 `protobuf:"fixed64,1,opt,name=completed_fraction,json=completedFraction,proto3" json:"completed_fraction,omitempty"`
+	// Optional state from which the task can resume. The agent stores it.
+	Checkpoint    []byte `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PretrainProgress) Reset() {
+	*x = PretrainProgress{}
+	mi := &file_api_v1_training_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PretrainProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PretrainProgress) ProtoMessage() {}
+
+func (x *PretrainProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PretrainProgress.ProtoReflect.Descriptor instead.
+func (*PretrainProgress) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PretrainProgress) GetCompletedFraction() float64 {
+	if x != nil {
+		return x.CompletedFraction
+	}
+	return 0
+}
+
+func (x *PretrainProgress) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// PretrainResult is the result of a PretrainTask.
+type PretrainResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The teacher, the style's own generator and any cached values, in the model's own encoding.
+	Base []byte `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
+	// Sentences for the studio's owner, for example that the pairs could not be registered.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PretrainResult) Reset() {
+	*x = PretrainResult{}
+	mi := &file_api_v1_training_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PretrainResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PretrainResult) ProtoMessage() {}
+
+func (x *PretrainResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PretrainResult.ProtoReflect.Descriptor instead.
+func (*PretrainResult) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PretrainResult) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *PretrainResult) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+// RoundTask asks for one round of local training.
 type RoundTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Model string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
@@ -32,23 +223,30 @@ type RoundTask struct {
 	Phase uint32 `protobuf:"varint,4,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The base version, which is the number of committed rounds.
 	Version uint32 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	// Earlier committed contributions of this studio to the per-member phase.
+	// For an external model: earlier rounds of this studio in the per-member phase.
 	RowCount uint32 `protobuf:"varint,6,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	// The averaged tensors, concatenated in manifest order.
+	// The trunk: the averaged tensors, concatenated in manifest order.
 	Shared []float32 `protobuf:"fixed32,7,rep,packed,name=shared,proto3" json:"shared,omitempty"`
-	// This studio's row of the per-member tensors, concatenated in manifest order.
+	// For an external model: this studio's per-member tensors, concatenated in manifest order.
 	Row []float32 `protobuf:"fixed32,8,rep,packed,name=row,proto3" json:"row,omitempty"`
-	// local_state of this mix's previous result. It is empty in the first round and after a restart.
+	// local_state of this mix's previous result. It survives a restart, and is empty in the studio's first round.
 	LocalState []byte `protobuf:"bytes,9,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
-	// The result of pretraining.
-	Base          []byte `protobuf:"bytes,10,opt,name=base,proto3" json:"base,omitempty"`
+	// Only for the retired models: the result of pretraining.
+	Base []byte `protobuf:"bytes,10,opt,name=base,proto3" json:"base,omitempty"`
+	// The secret seed of the studio's head. It is equal in all tasks of one mix.
+	HeadSeed uint64 `protobuf:"varint,11,opt,name=head_seed,json=headSeed,proto3" json:"head_seed,omitempty"`
+	// The number of averaged rounds of the mix.
+	RoundCount uint32 `protobuf:"varint,12,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// The studio, style and weight of each member. The first is the requester.
+	Cohort        []*MemberStyle `protobuf:"bytes,13,rep,name=cohort,proto3" json:"cohort,omitempty"`
+	IsRequester   bool           `protobuf:"varint,14,opt,name=is_requester,json=isRequester,proto3" json:"is_requester,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoundTask) Reset() {
 	*x = RoundTask{}
-	mi := &file_api_v1_training_proto_msgTypes[0]
+	mi := &file_api_v1_training_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -60,7 +258,7 @@ func (x *RoundTask) String() string {
 func (*RoundTask) ProtoMessage() {}
 
 func (x *RoundTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[0]
+	mi := &file_api_v1_training_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -73,7 +271,7 @@ func (x *RoundTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTask.ProtoReflect.Descriptor instead.
 func (*RoundTask) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{0}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RoundTask) GetModel() string {
@@ -146,19 +344,50 @@ func (x *RoundTask) GetBase() []byte {
 	return nil
 }
 
+func (x *RoundTask) GetHeadSeed() uint64 {
+	if x != nil {
+		return x.HeadSeed
+	}
+	return 0
+}
+
+func (x *RoundTask) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
+func (x *RoundTask) GetCohort() []*MemberStyle {
+	if x != nil {
+		return x.Cohort
+	}
+	return nil
+}
+
+func (x *RoundTask) GetIsRequester() bool {
+	if x != nil {
+		return x.IsRequester
+	}
+	return false
+}
+
 // RoundResult holds the trained weights. The agent derives the delta from them.
 type RoundResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The new value of RoundTask.shared in an averaged phase, and of RoundTask.row in the per-member phase.
-	Weights       []float32 `protobuf:"fixed32,1,rep,packed,name=weights,proto3" json:"weights,omitempty"`
-	LocalState    []byte    `protobuf:"bytes,2,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
+	Weights []float32 `protobuf:"fixed32,1,rep,packed,name=weights,proto3" json:"weights,omitempty"`
+	// The head, optimizer state, live generator and step count. The agent writes it to disk in every round.
+	LocalState []byte `protobuf:"bytes,2,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
+	// Mean losses by name.
+	Losses        map[string]float64 `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoundResult) Reset() {
 	*x = RoundResult{}
-	mi := &file_api_v1_training_proto_msgTypes[1]
+	mi := &file_api_v1_training_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +399,7 @@ func (x *RoundResult) String() string {
 func (*RoundResult) ProtoMessage() {}
 
 func (x *RoundResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[1]
+	mi := &file_api_v1_training_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +412,7 @@ func (x *RoundResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundResult.ProtoReflect.Descriptor instead.
 func (*RoundResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RoundResult) GetWeights() []float32 {
@@ -200,25 +429,228 @@ func (x *RoundResult) GetLocalState() []byte {
 	return nil
 }
 
+func (x *RoundResult) GetLosses() map[string]float64 {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// HeadTask asks for the studio's head. The trainer first takes the steps that local_state lacks of the model's fixed count.
+type HeadTask struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Model   string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	MixSeed uint64                 `protobuf:"varint,2,opt,name=mix_seed,json=mixSeed,proto3" json:"mix_seed,omitempty"`
+	Seed    uint64                 `protobuf:"varint,3,opt,name=seed,proto3" json:"seed,omitempty"`
+	// As in RoundTask.
+	HeadSeed uint64 `protobuf:"varint,4,opt,name=head_seed,json=headSeed,proto3" json:"head_seed,omitempty"`
+	// The trunk of version, which is the final one unless is_preview is set.
+	Shared  []float32 `protobuf:"fixed32,5,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	Version uint32    `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Empty if the studio missed every round.
+	LocalState []byte `protobuf:"bytes,7,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
+	// Return the head of local_state without training.
+	IsPreview     bool           `protobuf:"varint,8,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	RoundCount    uint32         `protobuf:"varint,9,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	Cohort        []*MemberStyle `protobuf:"bytes,10,rep,name=cohort,proto3" json:"cohort,omitempty"`
+	IsRequester   bool           `protobuf:"varint,11,opt,name=is_requester,json=isRequester,proto3" json:"is_requester,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadTask) Reset() {
+	*x = HeadTask{}
+	mi := &file_api_v1_training_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadTask) ProtoMessage() {}
+
+func (x *HeadTask) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadTask.ProtoReflect.Descriptor instead.
+func (*HeadTask) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HeadTask) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *HeadTask) GetMixSeed() uint64 {
+	if x != nil {
+		return x.MixSeed
+	}
+	return 0
+}
+
+func (x *HeadTask) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *HeadTask) GetHeadSeed() uint64 {
+	if x != nil {
+		return x.HeadSeed
+	}
+	return 0
+}
+
+func (x *HeadTask) GetShared() []float32 {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *HeadTask) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HeadTask) GetLocalState() []byte {
+	if x != nil {
+		return x.LocalState
+	}
+	return nil
+}
+
+func (x *HeadTask) GetIsPreview() bool {
+	if x != nil {
+		return x.IsPreview
+	}
+	return false
+}
+
+func (x *HeadTask) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
+func (x *HeadTask) GetCohort() []*MemberStyle {
+	if x != nil {
+		return x.Cohort
+	}
+	return nil
+}
+
+func (x *HeadTask) GetIsRequester() bool {
+	if x != nil {
+		return x.IsRequester
+	}
+	return false
+}
+
+// HeadResult holds a head, which the agent encodes and seals to the requester.
+type HeadResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The per-member tensors, concatenated in manifest order.
+	Weights []float32 `protobuf:"fixed32,1,rep,packed,name=weights,proto3" json:"weights,omitempty"`
+	// The requester's is passed on in GeneratorTask.local_state.
+	LocalState    []byte             `protobuf:"bytes,2,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
+	Losses        map[string]float64 `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadResult) Reset() {
+	*x = HeadResult{}
+	mi := &file_api_v1_training_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadResult) ProtoMessage() {}
+
+func (x *HeadResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadResult.ProtoReflect.Descriptor instead.
+func (*HeadResult) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HeadResult) GetWeights() []float32 {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+func (x *HeadResult) GetLocalState() []byte {
+	if x != nil {
+		return x.LocalState
+	}
+	return nil
+}
+
+func (x *HeadResult) GetLosses() map[string]float64 {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 // GeneratorTask asks the requester's trainer for the mix's generator.
 type GeneratorTask struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Model   string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
 	MixSeed uint64                 `protobuf:"varint,2,opt,name=mix_seed,json=mixSeed,proto3" json:"mix_seed,omitempty"`
 	Seed    uint64                 `protobuf:"varint,3,opt,name=seed,proto3" json:"seed,omitempty"`
-	// The averaged tensors of the final version.
+	// The trunk of the final version. It is empty if all members are own styles.
 	Shared []float32 `protobuf:"fixed32,4,rep,packed,name=shared,proto3" json:"shared,omitempty"`
-	// The active members. The first is the requester.
+	// The active members. The first is the requester, in the style of the trainer that runs the task.
 	Members []*MemberStyle `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	// The result of pretraining.
-	Base          []byte `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	// Only for the retired models: the result of pretraining.
+	Base []byte `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
+	// local_state of the requester's last result in this mix; may be empty.
+	LocalState []byte `protobuf:"bytes,7,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
+	// The trunk and the heads are intermediate ones, and a short training suffices.
+	IsPreview     bool `protobuf:"varint,8,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GeneratorTask) Reset() {
 	*x = GeneratorTask{}
-	mi := &file_api_v1_training_proto_msgTypes[2]
+	mi := &file_api_v1_training_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +662,7 @@ func (x *GeneratorTask) String() string {
 func (*GeneratorTask) ProtoMessage() {}
 
 func (x *GeneratorTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[2]
+	mi := &file_api_v1_training_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +675,7 @@ func (x *GeneratorTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GeneratorTask.ProtoReflect.Descriptor instead.
 func (*GeneratorTask) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GeneratorTask) GetModel() string {
@@ -288,22 +720,41 @@ func (x *GeneratorTask) GetBase() []byte {
 	return nil
 }
 
-// MemberStyle is one member's input to generator training.
+func (x *GeneratorTask) GetLocalState() []byte {
+	if x != nil {
+		return x.LocalState
+	}
+	return nil
+}
+
+func (x *GeneratorTask) GetIsPreview() bool {
+	if x != nil {
+		return x.IsPreview
+	}
+	return false
+}
+
+// MemberStyle is one style of a mix.
 type MemberStyle struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	// The weights of the active members sum to 1.
-	Weight float64   `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	Row    []float32 `protobuf:"fixed32,3,rep,packed,name=row,proto3" json:"row,omitempty"`
-	// warm_start of this studio's most recent StyleResult for the same model; empty if there is none.
-	WarmStart     []byte `protobuf:"bytes,4,opt,name=warm_start,json=warmStart,proto3" json:"warm_start,omitempty"`
+	Weight float64 `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	// In a GeneratorTask: a partner's opened head, as in HeadResult.weights.
+	Row []float32 `protobuf:"fixed32,3,rep,packed,name=row,proto3" json:"row,omitempty"`
+	// warm_start of the most recent StyleResult for the same model, style and revision; empty if there is none.
+	WarmStart []byte `protobuf:"bytes,4,opt,name=warm_start,json=warmStart,proto3" json:"warm_start,omitempty"`
+	// The style's name; empty for the studio's default style.
+	Style string `protobuf:"bytes,5,opt,name=style,proto3" json:"style,omitempty"`
+	// In a GeneratorTask: PretrainResult.base of a further style of the requester. It is empty for the first member.
+	Base          []byte `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberStyle) Reset() {
 	*x = MemberStyle{}
-	mi := &file_api_v1_training_proto_msgTypes[3]
+	mi := &file_api_v1_training_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +766,7 @@ func (x *MemberStyle) String() string {
 func (*MemberStyle) ProtoMessage() {}
 
 func (x *MemberStyle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[3]
+	mi := &file_api_v1_training_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +779,7 @@ func (x *MemberStyle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStyle.ProtoReflect.Descriptor instead.
 func (*MemberStyle) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MemberStyle) GetStudio() string {
@@ -359,13 +810,27 @@ func (x *MemberStyle) GetWarmStart() []byte {
 	return nil
 }
 
+func (x *MemberStyle) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *MemberStyle) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 // GeneratorResult is a finished generator, or an intermediate one in a progress report.
 type GeneratorResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Generator []byte                 `protobuf:"bytes,1,opt,name=generator,proto3" json:"generator,omitempty"`
 	// In the order of GeneratorTask.members.
 	Styles []*StyleResult `protobuf:"bytes,2,rep,name=styles,proto3" json:"styles,omitempty"`
-	// The held-out measure stopped improving before the step limit.
+	// The held-out measure stopped improving before the step limit, and no style is poor.
 	IsConverged bool `protobuf:"varint,3,opt,name=is_converged,json=isConverged,proto3" json:"is_converged,omitempty"`
 	// From 0 to 1.
 	CompletedFraction float64 `protobuf:"fixed64,4,opt,name=completed_fraction,json=completedFraction,proto3" json:"completed_fraction,omitempty"`
@@ -375,7 +840,7 @@ type GeneratorResult struct {
 
 func (x *GeneratorResult) Reset() {
 	*x = GeneratorResult{}
-	mi := &file_api_v1_training_proto_msgTypes[4]
+	mi := &file_api_v1_training_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +852,7 @@ func (x *GeneratorResult) String() string {
 func (*GeneratorResult) ProtoMessage() {}
 
 func (x *GeneratorResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[4]
+	mi := &file_api_v1_training_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +865,7 @@ func (x *GeneratorResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GeneratorResult.ProtoReflect.Descriptor instead.
 func (*GeneratorResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GeneratorResult) GetGenerator() []byte {
@@ -437,15 +902,18 @@ type StyleResult struct {
 	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	// Distance to the member's head on photos that training did not use; 0 is a perfect match.
 	HeldOutError float64 `protobuf:"fixed64,2,opt,name=held_out_error,json=heldOutError,proto3" json:"held_out_error,omitempty"`
-	// What was learned of this style alone. It is reused only in later mixes that include the member.
-	WarmStart     []byte `protobuf:"bytes,3,opt,name=warm_start,json=warmStart,proto3" json:"warm_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What was learned of this style. It is reused only in later mixes that include every style that shaped it.
+	WarmStart []byte `protobuf:"bytes,3,opt,name=warm_start,json=warmStart,proto3" json:"warm_start,omitempty"`
+	Style     string `protobuf:"bytes,4,opt,name=style,proto3" json:"style,omitempty"`
+	// The quality verdict: empty for a good result, and otherwise a clause for the designer that says what is poor.
+	QualityProblem string `protobuf:"bytes,5,opt,name=quality_problem,json=qualityProblem,proto3" json:"quality_problem,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StyleResult) Reset() {
 	*x = StyleResult{}
-	mi := &file_api_v1_training_proto_msgTypes[5]
+	mi := &file_api_v1_training_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +925,7 @@ func (x *StyleResult) String() string {
 func (*StyleResult) ProtoMessage() {}
 
 func (x *StyleResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[5]
+	mi := &file_api_v1_training_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +938,7 @@ func (x *StyleResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StyleResult.ProtoReflect.Descriptor instead.
 func (*StyleResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StyleResult) GetStudio() string {
@@ -494,20 +962,37 @@ func (x *StyleResult) GetWarmStart() []byte {
 	return nil
 }
 
-// TrainingTask is the unit of work of an executor. It holds one of pretrain_seed, round and generator.
+func (x *StyleResult) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *StyleResult) GetQualityProblem() string {
+	if x != nil {
+		return x.QualityProblem
+	}
+	return ""
+}
+
+// TrainingTask is the unit of work of an executor. It holds one of pretrain_seed, round, head and generator.
 type TrainingTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Model         string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
-	PretrainSeed  *uint64                `protobuf:"varint,2,opt,name=pretrain_seed,json=pretrainSeed,proto3,oneof" json:"pretrain_seed,omitempty"`
-	Round         *RoundTask             `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
-	Generator     *GeneratorTask         `protobuf:"bytes,4,opt,name=generator,proto3" json:"generator,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Model        string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	PretrainSeed *uint64                `protobuf:"varint,2,opt,name=pretrain_seed,json=pretrainSeed,proto3,oneof" json:"pretrain_seed,omitempty"`
+	Round        *RoundTask             `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
+	Generator    *GeneratorTask         `protobuf:"bytes,4,opt,name=generator,proto3" json:"generator,omitempty"`
+	Head         *HeadTask              `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	// The studio's style whose pairs and base the task uses; empty for the default style.
+	Style         string `protobuf:"bytes,6,opt,name=style,proto3" json:"style,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrainingTask) Reset() {
 	*x = TrainingTask{}
-	mi := &file_api_v1_training_proto_msgTypes[6]
+	mi := &file_api_v1_training_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +1004,7 @@ func (x *TrainingTask) String() string {
 func (*TrainingTask) ProtoMessage() {}
 
 func (x *TrainingTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[6]
+	mi := &file_api_v1_training_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +1017,7 @@ func (x *TrainingTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingTask.ProtoReflect.Descriptor instead.
 func (*TrainingTask) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TrainingTask) GetModel() string {
@@ -563,19 +1048,34 @@ func (x *TrainingTask) GetGenerator() *GeneratorTask {
 	return nil
 }
 
+func (x *TrainingTask) GetHead() *HeadTask {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *TrainingTask) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
 // TrainingResult holds the field that corresponds to the task's.
 type TrainingResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Base          []byte                 `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
 	Round         *RoundResult           `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
 	Generator     *GeneratorResult       `protobuf:"bytes,3,opt,name=generator,proto3" json:"generator,omitempty"`
+	Head          *HeadResult            `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrainingResult) Reset() {
 	*x = TrainingResult{}
-	mi := &file_api_v1_training_proto_msgTypes[7]
+	mi := &file_api_v1_training_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +1087,7 @@ func (x *TrainingResult) String() string {
 func (*TrainingResult) ProtoMessage() {}
 
 func (x *TrainingResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_training_proto_msgTypes[7]
+	mi := &file_api_v1_training_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +1100,7 @@ func (x *TrainingResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrainingResult.ProtoReflect.Descriptor instead.
 func (*TrainingResult) Descriptor() ([]byte, []int) {
-	return file_api_v1_training_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_training_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TrainingResult) GetBase() []byte {
@@ -624,11 +1124,35 @@ func (x *TrainingResult) GetGenerator() *GeneratorResult {
 	return nil
 }
 
+func (x *TrainingResult) GetHead() *HeadResult {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
 var File_api_v1_training_proto protoreflect.FileDescriptor
 
 const file_api_v1_training_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/training.proto\x12\fsketchmix.v1\"\xfc\x01\n" +
+	"\x15api/v1/training.proto\x12\fsketchmix.v1\"\xb4\x01\n" +
+	"\fPretrainTask\x12\x12\n" +
+	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12#\n" +
+	"\rprevious_base\x18\x02 \x01(\fR\fpreviousBase\x12*\n" +
+	"\x11previous_pair_ids\x18\x03 \x03(\x06R\x0fpreviousPairIds\x12\x1f\n" +
+	"\vparent_base\x18\x04 \x01(\fR\n" +
+	"parentBase\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x05 \x01(\fR\n" +
+	"checkpoint\"a\n" +
+	"\x10PretrainProgress\x12-\n" +
+	"\x12completed_fraction\x18\x01 \x01(\x01R\x11completedFraction\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\fR\n" +
+	"checkpoint\"@\n" +
+	"\x0ePretrainResult\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\fR\x04base\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x90\x03\n" +
 	"\tRoundTask\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x19\n" +
 	"\bmix_seed\x18\x02 \x01(\x04R\amixSeed\x12\x12\n" +
@@ -641,44 +1165,89 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\vlocal_state\x18\t \x01(\fR\n" +
 	"localState\x12\x12\n" +
 	"\x04base\x18\n" +
-	" \x01(\fR\x04base\"H\n" +
+	" \x01(\fR\x04base\x12\x1b\n" +
+	"\thead_seed\x18\v \x01(\x04R\bheadSeed\x12\x1f\n" +
+	"\vround_count\x18\f \x01(\rR\n" +
+	"roundCount\x121\n" +
+	"\x06cohort\x18\r \x03(\v2\x19.sketchmix.v1.MemberStyleR\x06cohort\x12!\n" +
+	"\fis_requester\x18\x0e \x01(\bR\visRequester\"\xc2\x01\n" +
 	"\vRoundResult\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x02R\aweights\x12\x1f\n" +
 	"\vlocal_state\x18\x02 \x01(\fR\n" +
-	"localState\"\xb5\x01\n" +
+	"localState\x12=\n" +
+	"\x06losses\x18\x03 \x03(\v2%.sketchmix.v1.RoundResult.LossesEntryR\x06losses\x1a9\n" +
+	"\vLossesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd5\x02\n" +
+	"\bHeadTask\x12\x14\n" +
+	"\x05model\x18\x01 \x01(\tR\x05model\x12\x19\n" +
+	"\bmix_seed\x18\x02 \x01(\x04R\amixSeed\x12\x12\n" +
+	"\x04seed\x18\x03 \x01(\x04R\x04seed\x12\x1b\n" +
+	"\thead_seed\x18\x04 \x01(\x04R\bheadSeed\x12\x16\n" +
+	"\x06shared\x18\x05 \x03(\x02R\x06shared\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\rR\aversion\x12\x1f\n" +
+	"\vlocal_state\x18\a \x01(\fR\n" +
+	"localState\x12\x1d\n" +
+	"\n" +
+	"is_preview\x18\b \x01(\bR\tisPreview\x12\x1f\n" +
+	"\vround_count\x18\t \x01(\rR\n" +
+	"roundCount\x121\n" +
+	"\x06cohort\x18\n" +
+	" \x03(\v2\x19.sketchmix.v1.MemberStyleR\x06cohort\x12!\n" +
+	"\fis_requester\x18\v \x01(\bR\visRequester\"\xc0\x01\n" +
+	"\n" +
+	"HeadResult\x12\x18\n" +
+	"\aweights\x18\x01 \x03(\x02R\aweights\x12\x1f\n" +
+	"\vlocal_state\x18\x02 \x01(\fR\n" +
+	"localState\x12<\n" +
+	"\x06losses\x18\x03 \x03(\v2$.sketchmix.v1.HeadResult.LossesEntryR\x06losses\x1a9\n" +
+	"\vLossesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf5\x01\n" +
 	"\rGeneratorTask\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x19\n" +
 	"\bmix_seed\x18\x02 \x01(\x04R\amixSeed\x12\x12\n" +
 	"\x04seed\x18\x03 \x01(\x04R\x04seed\x12\x16\n" +
 	"\x06shared\x18\x04 \x03(\x02R\x06shared\x123\n" +
 	"\amembers\x18\x05 \x03(\v2\x19.sketchmix.v1.MemberStyleR\amembers\x12\x12\n" +
-	"\x04base\x18\x06 \x01(\fR\x04base\"n\n" +
+	"\x04base\x18\x06 \x01(\fR\x04base\x12\x1f\n" +
+	"\vlocal_state\x18\a \x01(\fR\n" +
+	"localState\x12\x1d\n" +
+	"\n" +
+	"is_preview\x18\b \x01(\bR\tisPreview\"\x98\x01\n" +
 	"\vMemberStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x10\n" +
 	"\x03row\x18\x03 \x03(\x02R\x03row\x12\x1d\n" +
 	"\n" +
-	"warm_start\x18\x04 \x01(\fR\twarmStart\"\xb4\x01\n" +
+	"warm_start\x18\x04 \x01(\fR\twarmStart\x12\x14\n" +
+	"\x05style\x18\x05 \x01(\tR\x05style\x12\x12\n" +
+	"\x04base\x18\x06 \x01(\fR\x04base\"\xb4\x01\n" +
 	"\x0fGeneratorResult\x12\x1c\n" +
 	"\tgenerator\x18\x01 \x01(\fR\tgenerator\x121\n" +
 	"\x06styles\x18\x02 \x03(\v2\x19.sketchmix.v1.StyleResultR\x06styles\x12!\n" +
 	"\fis_converged\x18\x03 \x01(\bR\visConverged\x12-\n" +
-	"\x12completed_fraction\x18\x04 \x01(\x01R\x11completedFraction\"j\n" +
+	"\x12completed_fraction\x18\x04 \x01(\x01R\x11completedFraction\"\xa9\x01\n" +
 	"\vStyleResult\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12$\n" +
 	"\x0eheld_out_error\x18\x02 \x01(\x01R\fheldOutError\x12\x1d\n" +
 	"\n" +
-	"warm_start\x18\x03 \x01(\fR\twarmStart\"\xca\x01\n" +
+	"warm_start\x18\x03 \x01(\fR\twarmStart\x12\x14\n" +
+	"\x05style\x18\x04 \x01(\tR\x05style\x12'\n" +
+	"\x0fquality_problem\x18\x05 \x01(\tR\x0equalityProblem\"\x8c\x02\n" +
 	"\fTrainingTask\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12(\n" +
 	"\rpretrain_seed\x18\x02 \x01(\x04H\x00R\fpretrainSeed\x88\x01\x01\x12-\n" +
 	"\x05round\x18\x03 \x01(\v2\x17.sketchmix.v1.RoundTaskR\x05round\x129\n" +
-	"\tgenerator\x18\x04 \x01(\v2\x1b.sketchmix.v1.GeneratorTaskR\tgeneratorB\x10\n" +
-	"\x0e_pretrain_seed\"\x92\x01\n" +
+	"\tgenerator\x18\x04 \x01(\v2\x1b.sketchmix.v1.GeneratorTaskR\tgenerator\x12*\n" +
+	"\x04head\x18\x05 \x01(\v2\x16.sketchmix.v1.HeadTaskR\x04head\x12\x14\n" +
+	"\x05style\x18\x06 \x01(\tR\x05styleB\x10\n" +
+	"\x0e_pretrain_seed\"\xc0\x01\n" +
 	"\x0eTrainingResult\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\fR\x04base\x12/\n" +
 	"\x05round\x18\x02 \x01(\v2\x19.sketchmix.v1.RoundResultR\x05round\x12;\n" +
-	"\tgenerator\x18\x03 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\tgeneratorB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\tgenerator\x18\x03 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\tgenerator\x12,\n" +
+	"\x04head\x18\x04 \x01(\v2\x18.sketchmix.v1.HeadResultR\x04headB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_training_proto_rawDescOnce sync.Once
@@ -692,29 +1261,42 @@ func file_api_v1_training_proto_rawDescGZIP() []byte {
 	return file_api_v1_training_proto_rawDescData
 }
 
-var file_api_v1_training_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_v1_training_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_v1_training_proto_goTypes = []any{
-	(*RoundTask)(nil),       // 0: sketchmix.v1.RoundTask
-	(*RoundResult)(nil),     // 1: sketchmix.v1.RoundResult
-	(*GeneratorTask)(nil),   // 2: sketchmix.v1.GeneratorTask
-	(*MemberStyle)(nil),     // 3: sketchmix.v1.MemberStyle
-	(*GeneratorResult)(nil), // 4: sketchmix.v1.GeneratorResult
-	(*StyleResult)(nil),     // 5: sketchmix.v1.StyleResult
-	(*TrainingTask)(nil),    // 6: sketchmix.v1.TrainingTask
-	(*TrainingResult)(nil),  // 7: sketchmix.v1.TrainingResult
+	(*PretrainTask)(nil),     // 0: sketchmix.v1.PretrainTask
+	(*PretrainProgress)(nil), // 1: sketchmix.v1.PretrainProgress
+	(*PretrainResult)(nil),   // 2: sketchmix.v1.PretrainResult
+	(*RoundTask)(nil),        // 3: sketchmix.v1.RoundTask
+	(*RoundResult)(nil),      // 4: sketchmix.v1.RoundResult
+	(*HeadTask)(nil),         // 5: sketchmix.v1.HeadTask
+	(*HeadResult)(nil),       // 6: sketchmix.v1.HeadResult
+	(*GeneratorTask)(nil),    // 7: sketchmix.v1.GeneratorTask
+	(*MemberStyle)(nil),      // 8: sketchmix.v1.MemberStyle
+	(*GeneratorResult)(nil),  // 9: sketchmix.v1.GeneratorResult
+	(*StyleResult)(nil),      // 10: sketchmix.v1.StyleResult
+	(*TrainingTask)(nil),     // 11: sketchmix.v1.TrainingTask
+	(*TrainingResult)(nil),   // 12: sketchmix.v1.TrainingResult
+	nil,                      // 13: sketchmix.v1.RoundResult.LossesEntry
+	nil,                      // 14: sketchmix.v1.HeadResult.LossesEntry
 }
 var file_api_v1_training_proto_depIdxs = []int32{
-	3, // 0: sketchmix.v1.GeneratorTask.members:type_name -> sketchmix.v1.MemberStyle
-	5, // 1: sketchmix.v1.GeneratorResult.styles:type_name -> sketchmix.v1.StyleResult
-	0, // 2: sketchmix.v1.TrainingTask.round:type_name -> sketchmix.v1.RoundTask
-	2, // 3: sketchmix.v1.TrainingTask.generator:type_name -> sketchmix.v1.GeneratorTask
-	1, // 4: sketchmix.v1.TrainingResult.round:type_name -> sketchmix.v1.RoundResult
-	4, // 5: sketchmix.v1.TrainingResult.generator:type_name -> sketchmix.v1.GeneratorResult
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8,  // 0: sketchmix.v1.RoundTask.cohort:type_name -> sketchmix.v1.MemberStyle
+	13, // 1: sketchmix.v1.RoundResult.losses:type_name -> sketchmix.v1.RoundResult.LossesEntry
+	8,  // 2: sketchmix.v1.HeadTask.cohort:type_name -> sketchmix.v1.MemberStyle
+	14, // 3: sketchmix.v1.HeadResult.losses:type_name -> sketchmix.v1.HeadResult.LossesEntry
+	8,  // 4: sketchmix.v1.GeneratorTask.members:type_name -> sketchmix.v1.MemberStyle
+	10, // 5: sketchmix.v1.GeneratorResult.styles:type_name -> sketchmix.v1.StyleResult
+	3,  // 6: sketchmix.v1.TrainingTask.round:type_name -> sketchmix.v1.RoundTask
+	7,  // 7: sketchmix.v1.TrainingTask.generator:type_name -> sketchmix.v1.GeneratorTask
+	5,  // 8: sketchmix.v1.TrainingTask.head:type_name -> sketchmix.v1.HeadTask
+	4,  // 9: sketchmix.v1.TrainingResult.round:type_name -> sketchmix.v1.RoundResult
+	9,  // 10: sketchmix.v1.TrainingResult.generator:type_name -> sketchmix.v1.GeneratorResult
+	6,  // 11: sketchmix.v1.TrainingResult.head:type_name -> sketchmix.v1.HeadResult
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_training_proto_init() }
@@ -722,14 +1304,14 @@ func file_api_v1_training_proto_init() {
 	if File_api_v1_training_proto != nil {
 		return
 	}
-	file_api_v1_training_proto_msgTypes[6].OneofWrappers = []any{}
+	file_api_v1_training_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_training_proto_rawDesc), len(file_api_v1_training_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
