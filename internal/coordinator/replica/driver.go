@@ -194,6 +194,9 @@ func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
 			(<-d.inputs)(d.core)
 		}
 		if isTick {
+			if metadata := d.node.metadata.Load(); metadata != nil {
+				d.core.SetMetadata(*metadata)
+			}
 			d.core.Tick()
 		}
 		if isBatchDue {

@@ -31,6 +31,7 @@ type Node struct {
 	transport     *transport.Transport
 	inflightBytes *semaphore.Weighted
 	status        atomic.Pointer[Status]
+	metadata      atomic.Pointer[[]byte]
 	// driver is replaced when the node discards its data and rejoins.
 	driver atomic.Pointer[driver]
 
@@ -163,6 +164,10 @@ func (n *Node) runDrivers(ctx context.Context) error {
 
 // GetStatus returns the latest status. It is cheap enough to call per request. Log indexes lag by up to 20 ms.
 func (n *Node) GetStatus() Status { return *n.status.Load() }
+
+// SetMetadata sets a few opaque bytes that every peer receives five times a second, as MemberStatus.Metadata. The
+// caller must not modify them afterwards.
+func (n *Node) SetMetadata(metadata []byte) { n.metadata.Store(&metadata) }
 
 func (n *Node) publishStatus(status Status) {
 	previous := n.status.Swap(&status)

@@ -26,6 +26,8 @@ type MemberStatus struct {
 	MatchIndex uint64
 	// ProposalAge is how long the member's oldest proposal has waited to be applied there, as of its latest ping.
 	ProposalAge time.Duration
+	// Metadata is read-only and comes from the member's latest ping, however old. It is nil before the first one.
+	Metadata []byte
 }
 
 // Status is a node's view of the cluster.
@@ -85,8 +87,18 @@ func (c *Core) GetStatus() Status {
 		}
 		status.Members = append(status.Members, MemberStatus{
 			Peer: member.Peer, ID: member.ID, Role: role, IsHealthy: c.isHealthy(member.Name), MatchIndex: matchIndexes[member.ID],
-			ProposalAge: time.Duration(c.getProposalAgeTicks(member.Name)) * TickInterval,
+			ProposalAge: time.Duration(c.getProposalAgeTicks(member.Name)) * TickInterval, Metadata: c.getMetadata(member.Name),
 		})
 	}
 	return status
+}
+
+// SetMetadata sets the opaque bytes that this node's pings carry.
+func (c *Core) SetMetadata(metadata []byte) { c.metadata = metadata }
+
+func (c *Core) getMetadata(name string) []byte {
+	if name == c.config.Name {
+		return c.metadata
+	}
+	return c.members.peerCommits[name].metadata
 }
