@@ -21,66 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// MixScope restricts a list of mixes.
-type MixScope int32
-
-const (
-	MixScope_MIX_SCOPE_UNSPECIFIED MixScope = 0
-	// Mixes that have not ended.
-	MixScope_MIX_SCOPE_LIVE MixScope = 1
-	// Mixes that the caller's account requested.
-	MixScope_MIX_SCOPE_CALLER MixScope = 2
-	// Mixes that other studios requested. It needs includes_foreign.
-	MixScope_MIX_SCOPE_FOREIGN MixScope = 3
-	// Live mixes that wait for this studio's approval. It needs includes_foreign.
-	MixScope_MIX_SCOPE_NEEDS_APPROVAL MixScope = 4
-)
-
-// Enum value maps for MixScope.
-var (
-	MixScope_name = map[int32]string{
-		0: "MIX_SCOPE_UNSPECIFIED",
-		1: "MIX_SCOPE_LIVE",
-		2: "MIX_SCOPE_CALLER",
-		3: "MIX_SCOPE_FOREIGN",
-		4: "MIX_SCOPE_NEEDS_APPROVAL",
-	}
-	MixScope_value = map[string]int32{
-		"MIX_SCOPE_UNSPECIFIED":    0,
-		"MIX_SCOPE_LIVE":           1,
-		"MIX_SCOPE_CALLER":         2,
-		"MIX_SCOPE_FOREIGN":        3,
-		"MIX_SCOPE_NEEDS_APPROVAL": 4,
-	}
-)
-
-func (x MixScope) Enum() *MixScope {
-	p := new(MixScope)
-	*p = x
-	return p
-}
-
-func (x MixScope) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (MixScope) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_agent_proto_enumTypes[0].Descriptor()
-}
-
-func (MixScope) Type() protoreflect.EnumType {
-	return &file_api_v1_agent_proto_enumTypes[0]
-}
-
-func (x MixScope) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use MixScope.Descriptor instead.
-func (MixScope) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{0}
-}
-
 // AccountRole is what an account may do.
 type AccountRole int32
 
@@ -115,11 +55,11 @@ func (x AccountRole) String() string {
 }
 
 func (AccountRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_v1_agent_proto_enumTypes[1].Descriptor()
+	return file_api_v1_agent_proto_enumTypes[0].Descriptor()
 }
 
 func (AccountRole) Type() protoreflect.EnumType {
-	return &file_api_v1_agent_proto_enumTypes[1]
+	return &file_api_v1_agent_proto_enumTypes[0]
 }
 
 func (x AccountRole) Number() protoreflect.EnumNumber {
@@ -128,7 +68,7 @@ func (x AccountRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccountRole.Descriptor instead.
 func (AccountRole) EnumDescriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{0}
 }
 
 type EmptyResponse struct {
@@ -230,7 +170,10 @@ type AgentStatus struct {
 	// URLs of the designer's page, the LAN's before the loopback one.
 	PageUrls []string `protobuf:"bytes,30,rep,name=page_urls,json=pageUrls,proto3" json:"page_urls,omitempty"`
 	// SHA-256 of the certificate of the LAN's URLs; empty without them.
-	PageCertificateFingerprint string `protobuf:"bytes,31,opt,name=page_certificate_fingerprint,json=pageCertificateFingerprint,proto3" json:"page_certificate_fingerprint,omitempty"`
+	PageCertificateFingerprint string         `protobuf:"bytes,31,opt,name=page_certificate_fingerprint,json=pageCertificateFingerprint,proto3" json:"page_certificate_fingerprint,omitempty"`
+	Styles                     []*LocalStyle  `protobuf:"bytes,16,rep,name=styles,proto3" json:"styles,omitempty"`
+	Policy                     *StudioPolicy  `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
+	Limits                     *ComputeLimits `protobuf:"bytes,18,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields              protoimpl.UnknownFields
 	sizeCache                  protoimpl.SizeCache
 }
@@ -384,6 +327,27 @@ func (x *AgentStatus) GetPageCertificateFingerprint() string {
 	return ""
 }
 
+func (x *AgentStatus) GetStyles() []*LocalStyle {
+	if x != nil {
+		return x.Styles
+	}
+	return nil
+}
+
+func (x *AgentStatus) GetPolicy() *StudioPolicy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *AgentStatus) GetLimits() *ComputeLimits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 // TaskStatistics sums the tasks of one kind.
 type TaskStatistics struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -456,28 +420,34 @@ func (x *TaskStatistics) GetCpuSeconds() float64 {
 	return 0
 }
 
-// MixSelector identifies a mix by its ID, its name, or '#' and its number.
-type MixSelector struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mix           string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
+type SetLocalSharingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Replaces the consent for one style. Only is_shared_with_all, studios and requires_approval are read.
+	Sharing *Sharing `protobuf:"bytes,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	// Empty for the studio's default style.
+	Style string `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
+	// If it is not empty, the request is refused unless this is the style's LocalStyle.sharing_tag.
+	BaseTag string `protobuf:"bytes,3,opt,name=base_tag,json=baseTag,proto3" json:"base_tag,omitempty"`
+	// Change nothing, and only report ended_mixes.
+	IsDryRun      bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MixSelector) Reset() {
-	*x = MixSelector{}
+func (x *SetLocalSharingRequest) Reset() {
+	*x = SetLocalSharingRequest{}
 	mi := &file_api_v1_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MixSelector) String() string {
+func (x *SetLocalSharingRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MixSelector) ProtoMessage() {}
+func (*SetLocalSharingRequest) ProtoMessage() {}
 
-func (x *MixSelector) ProtoReflect() protoreflect.Message {
+func (x *SetLocalSharingRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -489,1009 +459,52 @@ func (x *MixSelector) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MixSelector.ProtoReflect.Descriptor instead.
-func (*MixSelector) Descriptor() ([]byte, []int) {
+// Deprecated: Use SetLocalSharingRequest.ProtoReflect.Descriptor instead.
+func (*SetLocalSharingRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_agent_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *MixSelector) GetMix() string {
+func (x *SetLocalSharingRequest) GetSharing() *Sharing {
 	if x != nil {
-		return x.Mix
-	}
-	return ""
-}
-
-type CreateLocalMixRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty selects a random ID.
-	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// At most 128 bytes. It stays in the studio.
-	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Empty selects the default model.
-	Model string `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
-	// Relative weights of the cohort. This studio is added if it is absent. Either every listed weight is positive, and an
-	// absent requester gets their mean, or all are 0, which selects equal weights.
-	Weights       []*StudioWeight `protobuf:"bytes,4,rep,name=weights,proto3" json:"weights,omitempty"`
-	BudgetBytes   uint32          `protobuf:"varint,5,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CreateLocalMixRequest) Reset() {
-	*x = CreateLocalMixRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CreateLocalMixRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CreateLocalMixRequest) ProtoMessage() {}
-
-func (x *CreateLocalMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CreateLocalMixRequest.ProtoReflect.Descriptor instead.
-func (*CreateLocalMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *CreateLocalMixRequest) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *CreateLocalMixRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *CreateLocalMixRequest) GetModel() string {
-	if x != nil {
-		return x.Model
-	}
-	return ""
-}
-
-func (x *CreateLocalMixRequest) GetWeights() []*StudioWeight {
-	if x != nil {
-		return x.Weights
+		return x.Sharing
 	}
 	return nil
 }
 
-func (x *CreateLocalMixRequest) GetBudgetBytes() uint32 {
+func (x *SetLocalSharingRequest) GetStyle() string {
 	if x != nil {
-		return x.BudgetBytes
-	}
-	return 0
-}
-
-// StudioWeight is one studio's part of a blend.
-type StudioWeight struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
-	Weight        float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StudioWeight) Reset() {
-	*x = StudioWeight{}
-	mi := &file_api_v1_agent_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StudioWeight) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StudioWeight) ProtoMessage() {}
-
-func (x *StudioWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StudioWeight.ProtoReflect.Descriptor instead.
-func (*StudioWeight) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *StudioWeight) GetStudio() string {
-	if x != nil {
-		return x.Studio
+		return x.Style
 	}
 	return ""
 }
 
-func (x *StudioWeight) GetWeight() float64 {
+func (x *SetLocalSharingRequest) GetBaseTag() string {
 	if x != nil {
-		return x.Weight
-	}
-	return 0
-}
-
-// LocalMix is a mix with what only this studio knows of it.
-type LocalMix struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The coordinator's latest state.
-	Mix  *Mix   `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Present once the generator is durable. Only the requester has one.
-	Generator *GeneratorInfo `protobuf:"bytes,3,opt,name=generator,proto3" json:"generator,omitempty"`
-	// Rounds in the model's plan.
-	PlannedRoundCount uint32 `protobuf:"varint,4,opt,name=planned_round_count,json=plannedRoundCount,proto3" json:"planned_round_count,omitempty"`
-	// From 0 to 1, over the rounds and the generator training.
-	CompletedFraction float64 `protobuf:"fixed64,5,opt,name=completed_fraction,json=completedFraction,proto3" json:"completed_fraction,omitempty"`
-	// Estimated time until the mix ends; absent if it has ended, is queued or waiting, or has no progress to estimate from.
-	EtaMs *uint64 `protobuf:"varint,6,opt,name=eta_ms,json=etaMs,proto3,oneof" json:"eta_ms,omitempty"`
-	// What the mix is doing or whom it waits for, for a designer.
-	Explanation string `protobuf:"bytes,7,opt,name=explanation,proto3" json:"explanation,omitempty"`
-	// An intermediate generator is available to Draw.
-	HasPreview    bool `protobuf:"varint,8,opt,name=has_preview,json=hasPreview,proto3" json:"has_preview,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LocalMix) Reset() {
-	*x = LocalMix{}
-	mi := &file_api_v1_agent_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LocalMix) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LocalMix) ProtoMessage() {}
-
-func (x *LocalMix) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LocalMix.ProtoReflect.Descriptor instead.
-func (*LocalMix) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *LocalMix) GetMix() *Mix {
-	if x != nil {
-		return x.Mix
-	}
-	return nil
-}
-
-func (x *LocalMix) GetName() string {
-	if x != nil {
-		return x.Name
+		return x.BaseTag
 	}
 	return ""
 }
 
-func (x *LocalMix) GetGenerator() *GeneratorInfo {
+func (x *SetLocalSharingRequest) GetIsDryRun() bool {
 	if x != nil {
-		return x.Generator
-	}
-	return nil
-}
-
-func (x *LocalMix) GetPlannedRoundCount() uint32 {
-	if x != nil {
-		return x.PlannedRoundCount
-	}
-	return 0
-}
-
-func (x *LocalMix) GetCompletedFraction() float64 {
-	if x != nil {
-		return x.CompletedFraction
-	}
-	return 0
-}
-
-func (x *LocalMix) GetEtaMs() uint64 {
-	if x != nil && x.EtaMs != nil {
-		return *x.EtaMs
-	}
-	return 0
-}
-
-func (x *LocalMix) GetExplanation() string {
-	if x != nil {
-		return x.Explanation
-	}
-	return ""
-}
-
-func (x *LocalMix) GetHasPreview() bool {
-	if x != nil {
-		return x.HasPreview
+		return x.IsDryRun
 	}
 	return false
-}
-
-// GeneratorInfo describes a stored generator.
-type GeneratorInfo struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The mix version that it was trained against.
-	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The styles that it draws. The weights sum to 1.
-	Styles      []*GeneratorStyle `protobuf:"bytes,2,rep,name=styles,proto3" json:"styles,omitempty"`
-	IsConverged bool              `protobuf:"varint,3,opt,name=is_converged,json=isConverged,proto3" json:"is_converged,omitempty"`
-	// Wall time at which it became durable.
-	DurableUnixMs int64 `protobuf:"varint,4,opt,name=durable_unix_ms,json=durableUnixMs,proto3" json:"durable_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GeneratorInfo) Reset() {
-	*x = GeneratorInfo{}
-	mi := &file_api_v1_agent_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GeneratorInfo) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GeneratorInfo) ProtoMessage() {}
-
-func (x *GeneratorInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GeneratorInfo.ProtoReflect.Descriptor instead.
-func (*GeneratorInfo) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *GeneratorInfo) GetVersion() uint32 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *GeneratorInfo) GetStyles() []*GeneratorStyle {
-	if x != nil {
-		return x.Styles
-	}
-	return nil
-}
-
-func (x *GeneratorInfo) GetIsConverged() bool {
-	if x != nil {
-		return x.IsConverged
-	}
-	return false
-}
-
-func (x *GeneratorInfo) GetDurableUnixMs() int64 {
-	if x != nil {
-		return x.DurableUnixMs
-	}
-	return 0
-}
-
-// GeneratorStyle is one member's part in a generator.
-type GeneratorStyle struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
-	Weight float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	// As in StyleResult.
-	HeldOutError  float64 `protobuf:"fixed64,3,opt,name=held_out_error,json=heldOutError,proto3" json:"held_out_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GeneratorStyle) Reset() {
-	*x = GeneratorStyle{}
-	mi := &file_api_v1_agent_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GeneratorStyle) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GeneratorStyle) ProtoMessage() {}
-
-func (x *GeneratorStyle) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GeneratorStyle.ProtoReflect.Descriptor instead.
-func (*GeneratorStyle) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *GeneratorStyle) GetStudio() string {
-	if x != nil {
-		return x.Studio
-	}
-	return ""
-}
-
-func (x *GeneratorStyle) GetWeight() float64 {
-	if x != nil {
-		return x.Weight
-	}
-	return 0
-}
-
-func (x *GeneratorStyle) GetHeldOutError() float64 {
-	if x != nil {
-		return x.HeldOutError
-	}
-	return 0
-}
-
-type ListLocalMixesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Also list the mixes that other studios requested, which use this studio's style. Requires the role OWNER.
-	IncludesForeign bool `protobuf:"varint,1,opt,name=includes_foreign,json=includesForeign,proto3" json:"includes_foreign,omitempty"`
-	// Case-insensitive substring of the ID, the name, the designer or a member.
-	Filter string `protobuf:"bytes,2,opt,name=filter,proto3" json:"filter,omitempty"`
-	// 0 selects no limit.
-	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// List only mixes with a lower number, which continues an earlier page. 0 begins at the newest.
-	BeforeMix     uint64   `protobuf:"varint,4,opt,name=before_mix,json=beforeMix,proto3" json:"before_mix,omitempty"`
-	Scope         MixScope `protobuf:"varint,5,opt,name=scope,proto3,enum=sketchmix.v1.MixScope" json:"scope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListLocalMixesRequest) Reset() {
-	*x = ListLocalMixesRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListLocalMixesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListLocalMixesRequest) ProtoMessage() {}
-
-func (x *ListLocalMixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListLocalMixesRequest.ProtoReflect.Descriptor instead.
-func (*ListLocalMixesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *ListLocalMixesRequest) GetIncludesForeign() bool {
-	if x != nil {
-		return x.IncludesForeign
-	}
-	return false
-}
-
-func (x *ListLocalMixesRequest) GetFilter() string {
-	if x != nil {
-		return x.Filter
-	}
-	return ""
-}
-
-func (x *ListLocalMixesRequest) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-func (x *ListLocalMixesRequest) GetBeforeMix() uint64 {
-	if x != nil {
-		return x.BeforeMix
-	}
-	return 0
-}
-
-func (x *ListLocalMixesRequest) GetScope() MixScope {
-	if x != nil {
-		return x.Scope
-	}
-	return MixScope_MIX_SCOPE_UNSPECIFIED
-}
-
-type ListLocalMixesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mixes         []*LocalMix            `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListLocalMixesResponse) Reset() {
-	*x = ListLocalMixesResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListLocalMixesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListLocalMixesResponse) ProtoMessage() {}
-
-func (x *ListLocalMixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListLocalMixesResponse.ProtoReflect.Descriptor instead.
-func (*ListLocalMixesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ListLocalMixesResponse) GetMixes() []*LocalMix {
-	if x != nil {
-		return x.Mixes
-	}
-	return nil
-}
-
-type WatchMixesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in MixSelector. Empty selects every mix that this studio requested, and the stream does not end. Otherwise it
-	// ends after the mix has ended.
-	Mix           string `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WatchMixesRequest) Reset() {
-	*x = WatchMixesRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WatchMixesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WatchMixesRequest) ProtoMessage() {}
-
-func (x *WatchMixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WatchMixesRequest.ProtoReflect.Descriptor instead.
-func (*WatchMixesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *WatchMixesRequest) GetMix() string {
-	if x != nil {
-		return x.Mix
-	}
-	return ""
-}
-
-type FinishMixRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Mix            string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	WithoutStudios []string               `protobuf:"bytes,2,rep,name=without_studios,json=withoutStudios,proto3" json:"without_studios,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *FinishMixRequest) Reset() {
-	*x = FinishMixRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FinishMixRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FinishMixRequest) ProtoMessage() {}
-
-func (x *FinishMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FinishMixRequest.ProtoReflect.Descriptor instead.
-func (*FinishMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *FinishMixRequest) GetMix() string {
-	if x != nil {
-		return x.Mix
-	}
-	return ""
-}
-
-func (x *FinishMixRequest) GetWithoutStudios() []string {
-	if x != nil {
-		return x.WithoutStudios
-	}
-	return nil
-}
-
-type RenameMixRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mix           string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RenameMixRequest) Reset() {
-	*x = RenameMixRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RenameMixRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RenameMixRequest) ProtoMessage() {}
-
-func (x *RenameMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RenameMixRequest.ProtoReflect.Descriptor instead.
-func (*RenameMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *RenameMixRequest) GetMix() string {
-	if x != nil {
-		return x.Mix
-	}
-	return ""
-}
-
-func (x *RenameMixRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-type ExportGeneratorResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Safetensors   []byte                 `protobuf:"bytes,1,opt,name=safetensors,proto3" json:"safetensors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExportGeneratorResponse) Reset() {
-	*x = ExportGeneratorResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportGeneratorResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportGeneratorResponse) ProtoMessage() {}
-
-func (x *ExportGeneratorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportGeneratorResponse.ProtoReflect.Descriptor instead.
-func (*ExportGeneratorResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *ExportGeneratorResponse) GetSafetensors() []byte {
-	if x != nil {
-		return x.Safetensors
-	}
-	return nil
-}
-
-type DrawRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Mix   string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	// Contents of image files: at most 1,024 files and 128 MiB.
-	Photos [][]byte `protobuf:"bytes,2,rep,name=photos,proto3" json:"photos,omitempty"`
-	// Relative weights; a member that is absent gets 0. Empty selects the mix's weights.
-	Weights []*StudioWeight `protobuf:"bytes,3,rep,name=weights,proto3" json:"weights,omitempty"`
-	Seed    uint64          `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
-	// Use the latest intermediate generator if the mix has no finished one.
-	AllowsPreview bool `protobuf:"varint,5,opt,name=allows_preview,json=allowsPreview,proto3" json:"allows_preview,omitempty"`
-	// Fill Sketch.reduced_photo.
-	ReturnsReducedPhotos bool `protobuf:"varint,6,opt,name=returns_reduced_photos,json=returnsReducedPhotos,proto3" json:"returns_reduced_photos,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *DrawRequest) Reset() {
-	*x = DrawRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DrawRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DrawRequest) ProtoMessage() {}
-
-func (x *DrawRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DrawRequest.ProtoReflect.Descriptor instead.
-func (*DrawRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *DrawRequest) GetMix() string {
-	if x != nil {
-		return x.Mix
-	}
-	return ""
-}
-
-func (x *DrawRequest) GetPhotos() [][]byte {
-	if x != nil {
-		return x.Photos
-	}
-	return nil
-}
-
-func (x *DrawRequest) GetWeights() []*StudioWeight {
-	if x != nil {
-		return x.Weights
-	}
-	return nil
-}
-
-func (x *DrawRequest) GetSeed() uint64 {
-	if x != nil {
-		return x.Seed
-	}
-	return 0
-}
-
-func (x *DrawRequest) GetAllowsPreview() bool {
-	if x != nil {
-		return x.AllowsPreview
-	}
-	return false
-}
-
-func (x *DrawRequest) GetReturnsReducedPhotos() bool {
-	if x != nil {
-		return x.ReturnsReducedPhotos
-	}
-	return false
-}
-
-type DrawResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order of the photos.
-	Sketches      []*Sketch `protobuf:"bytes,1,rep,name=sketches,proto3" json:"sketches,omitempty"`
-	IsPreview     bool      `protobuf:"varint,2,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DrawResponse) Reset() {
-	*x = DrawResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DrawResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DrawResponse) ProtoMessage() {}
-
-func (x *DrawResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DrawResponse.ProtoReflect.Descriptor instead.
-func (*DrawResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *DrawResponse) GetSketches() []*Sketch {
-	if x != nil {
-		return x.Sketches
-	}
-	return nil
-}
-
-func (x *DrawResponse) GetIsPreview() bool {
-	if x != nil {
-		return x.IsPreview
-	}
-	return false
-}
-
-// Sketch holds png or error.
-type Sketch struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its text chunks carry the mix ID, the version and the weights.
-	Png []byte `protobuf:"bytes,1,opt,name=png,proto3" json:"png,omitempty"`
-	// Why the photo could not be read.
-	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// The photo as the model saw it, as a PNG. Drawing it gives the same sketch without the cost of decoding the original.
-	ReducedPhoto  []byte `protobuf:"bytes,3,opt,name=reduced_photo,json=reducedPhoto,proto3" json:"reduced_photo,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Sketch) Reset() {
-	*x = Sketch{}
-	mi := &file_api_v1_agent_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Sketch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Sketch) ProtoMessage() {}
-
-func (x *Sketch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Sketch.ProtoReflect.Descriptor instead.
-func (*Sketch) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *Sketch) GetPng() []byte {
-	if x != nil {
-		return x.Png
-	}
-	return nil
-}
-
-func (x *Sketch) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
-func (x *Sketch) GetReducedPhoto() []byte {
-	if x != nil {
-		return x.ReducedPhoto
-	}
-	return nil
-}
-
-type ListSamplePhotosRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListSamplePhotosRequest) Reset() {
-	*x = ListSamplePhotosRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListSamplePhotosRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListSamplePhotosRequest) ProtoMessage() {}
-
-func (x *ListSamplePhotosRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListSamplePhotosRequest.ProtoReflect.Descriptor instead.
-func (*ListSamplePhotosRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{19}
-}
-
-type ListSamplePhotosResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// PNG files. Empty until the data set is loaded.
-	Photos        [][]byte `protobuf:"bytes,1,rep,name=photos,proto3" json:"photos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListSamplePhotosResponse) Reset() {
-	*x = ListSamplePhotosResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListSamplePhotosResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListSamplePhotosResponse) ProtoMessage() {}
-
-func (x *ListSamplePhotosResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListSamplePhotosResponse.ProtoReflect.Descriptor instead.
-func (*ListSamplePhotosResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *ListSamplePhotosResponse) GetPhotos() [][]byte {
-	if x != nil {
-		return x.Photos
-	}
-	return nil
 }
 
 type SetLocalSharingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if the coordinator was unreachable. The agent then sends the consent when it reconnects.
-	IsConfirmed   bool `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	IsConfirmed bool `protobuf:"varint,1,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// The unfinished mixes that the studio leaves because of the change.
+	EndedMixes    []*LocalMix `protobuf:"bytes,2,rep,name=ended_mixes,json=endedMixes,proto3" json:"ended_mixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetLocalSharingResponse) Reset() {
 	*x = SetLocalSharingResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[21]
+	mi := &file_api_v1_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +516,7 @@ func (x *SetLocalSharingResponse) String() string {
 func (*SetLocalSharingResponse) ProtoMessage() {}
 
 func (x *SetLocalSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[21]
+	mi := &file_api_v1_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +529,7 @@ func (x *SetLocalSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalSharingResponse.ProtoReflect.Descriptor instead.
 func (*SetLocalSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetLocalSharingResponse) GetIsConfirmed() bool {
@@ -1526,18 +539,223 @@ func (x *SetLocalSharingResponse) GetIsConfirmed() bool {
 	return false
 }
 
+func (x *SetLocalSharingResponse) GetEndedMixes() []*LocalMix {
+	if x != nil {
+		return x.EndedMixes
+	}
+	return nil
+}
+
+type ListUsesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Paths of photos, sketches or their directories, relative to the data directory. They need not exist any more.
+	// Empty selects all pairs.
+	Paths []string `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Absent selects all styles.
+	Style *string `protobuf:"bytes,2,opt,name=style,proto3,oneof" json:"style,omitempty"`
+	// The largest number of mixes in the response. holders is always complete. 0 selects no limit.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsesRequest) Reset() {
+	*x = ListUsesRequest{}
+	mi := &file_api_v1_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsesRequest) ProtoMessage() {}
+
+func (x *ListUsesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsesRequest.ProtoReflect.Descriptor instead.
+func (*ListUsesRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListUsesRequest) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ListUsesRequest) GetStyle() string {
+	if x != nil && x.Style != nil {
+		return *x.Style
+	}
+	return ""
+}
+
+func (x *ListUsesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListUsesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The mixes that trained on any of the pairs, newest first, deleted ones included.
+	Mixes         []*LocalMix    `protobuf:"bytes,1,rep,name=mixes,proto3" json:"mixes,omitempty"`
+	Holders       []*StyleHolder `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUsesResponse) Reset() {
+	*x = ListUsesResponse{}
+	mi := &file_api_v1_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUsesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUsesResponse) ProtoMessage() {}
+
+func (x *ListUsesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUsesResponse.ProtoReflect.Descriptor instead.
+func (*ListUsesResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListUsesResponse) GetMixes() []*LocalMix {
+	if x != nil {
+		return x.Mixes
+	}
+	return nil
+}
+
+func (x *ListUsesResponse) GetHolders() []*StyleHolder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+// StyleHolder is another studio that has received something of one of this studio's styles.
+type StyleHolder struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	Style  string                 `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
+	// The most that it received in any mix.
+	Disclosure Disclosure `protobuf:"varint,3,opt,name=disclosure,proto3,enum=sketchmix.v1.Disclosure" json:"disclosure,omitempty"`
+	MixCount   uint32     `protobuf:"varint,4,opt,name=mix_count,json=mixCount,proto3" json:"mix_count,omitempty"`
+	// When the latest of those mixes was requested.
+	LatestUnixMs  int64 `protobuf:"varint,5,opt,name=latest_unix_ms,json=latestUnixMs,proto3" json:"latest_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StyleHolder) Reset() {
+	*x = StyleHolder{}
+	mi := &file_api_v1_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StyleHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StyleHolder) ProtoMessage() {}
+
+func (x *StyleHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StyleHolder.ProtoReflect.Descriptor instead.
+func (*StyleHolder) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StyleHolder) GetStudio() string {
+	if x != nil {
+		return x.Studio
+	}
+	return ""
+}
+
+func (x *StyleHolder) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *StyleHolder) GetDisclosure() Disclosure {
+	if x != nil {
+		return x.Disclosure
+	}
+	return Disclosure_DISCLOSURE_UNSPECIFIED
+}
+
+func (x *StyleHolder) GetMixCount() uint32 {
+	if x != nil {
+		return x.MixCount
+	}
+	return 0
+}
+
+func (x *StyleHolder) GetLatestUnixMs() int64 {
+	if x != nil {
+		return x.LatestUnixMs
+	}
+	return 0
+}
+
 // Account is a user of the local API.
 type Account struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Role          AccountRole            `protobuf:"varint,2,opt,name=role,proto3,enum=sketchmix.v1.AccountRole" json:"role,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role  AccountRole            `protobuf:"varint,2,opt,name=role,proto3,enum=sketchmix.v1.AccountRole" json:"role,omitempty"`
+	// The style that the account's mixes start from. Empty selects the studio's default style.
+	DefaultStyle  string `protobuf:"bytes,3,opt,name=default_style,json=defaultStyle,proto3" json:"default_style,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_api_v1_agent_proto_msgTypes[22]
+	mi := &file_api_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +767,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[22]
+	mi := &file_api_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +780,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Account) GetName() string {
@@ -1579,17 +797,26 @@ func (x *Account) GetRole() AccountRole {
 	return AccountRole_ACCOUNT_ROLE_UNSPECIFIED
 }
 
+func (x *Account) GetDefaultStyle() string {
+	if x != nil {
+		return x.DefaultStyle
+	}
+	return ""
+}
+
 type AddAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Returned only once. The agent stores its hash.
-	Token         string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The link that signs the account in to the page. An http link holds a session token instead of token.
+	SignInLink    string `protobuf:"bytes,2,opt,name=sign_in_link,json=signInLink,proto3" json:"sign_in_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddAccountResponse) Reset() {
 	*x = AddAccountResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[23]
+	mi := &file_api_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +828,7 @@ func (x *AddAccountResponse) String() string {
 func (*AddAccountResponse) ProtoMessage() {}
 
 func (x *AddAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[23]
+	mi := &file_api_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,12 +841,19 @@ func (x *AddAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddAccountResponse.ProtoReflect.Descriptor instead.
 func (*AddAccountResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddAccountResponse) GetToken() string {
 	if x != nil {
 		return x.Token
+	}
+	return ""
+}
+
+func (x *AddAccountResponse) GetSignInLink() string {
+	if x != nil {
+		return x.SignInLink
 	}
 	return ""
 }
@@ -1632,7 +866,7 @@ type GetSessionTokenRequest struct {
 
 func (x *GetSessionTokenRequest) Reset() {
 	*x = GetSessionTokenRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[24]
+	mi := &file_api_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +878,7 @@ func (x *GetSessionTokenRequest) String() string {
 func (*GetSessionTokenRequest) ProtoMessage() {}
 
 func (x *GetSessionTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[24]
+	mi := &file_api_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +891,7 @@ func (x *GetSessionTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSessionTokenRequest.ProtoReflect.Descriptor instead.
 func (*GetSessionTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 type GetSessionTokenResponse struct {
@@ -1669,7 +903,7 @@ type GetSessionTokenResponse struct {
 
 func (x *GetSessionTokenResponse) Reset() {
 	*x = GetSessionTokenResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[25]
+	mi := &file_api_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +915,7 @@ func (x *GetSessionTokenResponse) String() string {
 func (*GetSessionTokenResponse) ProtoMessage() {}
 
 func (x *GetSessionTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[25]
+	mi := &file_api_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +928,7 @@ func (x *GetSessionTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSessionTokenResponse.ProtoReflect.Descriptor instead.
 func (*GetSessionTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetSessionTokenResponse) GetToken() string {
@@ -1702,6 +936,42 @@ func (x *GetSessionTokenResponse) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+type SignOutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignOutRequest) Reset() {
+	*x = SignOutRequest{}
+	mi := &file_api_v1_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignOutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignOutRequest) ProtoMessage() {}
+
+func (x *SignOutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignOutRequest.ProtoReflect.Descriptor instead.
+func (*SignOutRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 type ListAccountsRequest struct {
@@ -1712,7 +982,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[26]
+	mi := &file_api_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +994,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[26]
+	mi := &file_api_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1007,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 type ListAccountsResponse struct {
@@ -1749,7 +1019,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[27]
+	mi := &file_api_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1031,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[27]
+	mi := &file_api_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1044,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -1793,7 +1063,7 @@ type ReadLedgerRequest struct {
 
 func (x *ReadLedgerRequest) Reset() {
 	*x = ReadLedgerRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[28]
+	mi := &file_api_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1075,7 @@ func (x *ReadLedgerRequest) String() string {
 func (*ReadLedgerRequest) ProtoMessage() {}
 
 func (x *ReadLedgerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[28]
+	mi := &file_api_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1088,7 @@ func (x *ReadLedgerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLedgerRequest.ProtoReflect.Descriptor instead.
 func (*ReadLedgerRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadLedgerRequest) GetSinceUnixMs() int64 {
@@ -1837,7 +1107,7 @@ type ReadLedgerResponse struct {
 
 func (x *ReadLedgerResponse) Reset() {
 	*x = ReadLedgerResponse{}
-	mi := &file_api_v1_agent_proto_msgTypes[29]
+	mi := &file_api_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1119,7 @@ func (x *ReadLedgerResponse) String() string {
 func (*ReadLedgerResponse) ProtoMessage() {}
 
 func (x *ReadLedgerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[29]
+	mi := &file_api_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1132,7 @@ func (x *ReadLedgerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLedgerResponse.ProtoReflect.Descriptor instead.
 func (*ReadLedgerResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadLedgerResponse) GetEntries() []*LedgerEntry {
@@ -1888,7 +1158,7 @@ type LedgerEntry struct {
 
 func (x *LedgerEntry) Reset() {
 	*x = LedgerEntry{}
-	mi := &file_api_v1_agent_proto_msgTypes[30]
+	mi := &file_api_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1170,7 @@ func (x *LedgerEntry) String() string {
 func (*LedgerEntry) ProtoMessage() {}
 
 func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[30]
+	mi := &file_api_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1183,7 @@ func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerEntry.ProtoReflect.Descriptor instead.
 func (*LedgerEntry) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LedgerEntry) GetUnixMs() int64 {
@@ -1966,7 +1236,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[31]
+	mi := &file_api_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +1248,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[31]
+	mi := &file_api_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +1261,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 type BackupChunk struct {
@@ -2003,7 +1273,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_api_v1_agent_proto_msgTypes[32]
+	mi := &file_api_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +1285,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[32]
+	mi := &file_api_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +1298,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -2047,7 +1317,7 @@ type SetStalledRequest struct {
 
 func (x *SetStalledRequest) Reset() {
 	*x = SetStalledRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[33]
+	mi := &file_api_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +1329,7 @@ func (x *SetStalledRequest) String() string {
 func (*SetStalledRequest) ProtoMessage() {}
 
 func (x *SetStalledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[33]
+	mi := &file_api_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +1342,7 @@ func (x *SetStalledRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStalledRequest.ProtoReflect.Descriptor instead.
 func (*SetStalledRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetStalledRequest) GetIsStalled() bool {
@@ -2086,9 +1356,9 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_studio.proto\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
-	"\x15GetAgentStatusRequest\"\x81\x05\n" +
+	"\x15GetAgentStatusRequest\"\x9c\x06\n" +
 	"\vAgentStatus\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x19\n" +
 	"\bis_ready\x18\x02 \x01(\bR\aisReady\x12!\n" +
@@ -2111,91 +1381,54 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\aaccount\x18\x0e \x01(\v2\x15.sketchmix.v1.AccountR\aaccount\x12,\n" +
 	"\x12granted_skip_count\x18\x0f \x01(\x04R\x10grantedSkipCount\x12\x1b\n" +
 	"\tpage_urls\x18\x1e \x03(\tR\bpageUrls\x12@\n" +
-	"\x1cpage_certificate_fingerprint\x18\x1f \x01(\tR\x1apageCertificateFingerprint\"\x93\x01\n" +
+	"\x1cpage_certificate_fingerprint\x18\x1f \x01(\tR\x1apageCertificateFingerprint\x120\n" +
+	"\x06styles\x18\x10 \x03(\v2\x18.sketchmix.v1.LocalStyleR\x06styles\x122\n" +
+	"\x06policy\x18\x11 \x01(\v2\x1a.sketchmix.v1.StudioPolicyR\x06policy\x123\n" +
+	"\x06limits\x18\x12 \x01(\v2\x1b.sketchmix.v1.ComputeLimitsR\x06limits\"\x93\x01\n" +
 	"\x0eTaskStatistics\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12'\n" +
 	"\x0fcompleted_count\x18\x02 \x01(\x04R\x0ecompletedCount\x12#\n" +
 	"\raborted_count\x18\x03 \x01(\x04R\fabortedCount\x12\x1f\n" +
 	"\vcpu_seconds\x18\x04 \x01(\x01R\n" +
-	"cpuSeconds\"\x1f\n" +
-	"\vMixSelector\x12\x10\n" +
-	"\x03mix\x18\x01 \x01(\tR\x03mix\"\xaa\x01\n" +
-	"\x15CreateLocalMixRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
-	"\x05model\x18\x03 \x01(\tR\x05model\x124\n" +
-	"\aweights\x18\x04 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\aweights\x12!\n" +
-	"\fbudget_bytes\x18\x05 \x01(\rR\vbudgetBytes\">\n" +
-	"\fStudioWeight\x12\x16\n" +
-	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\xc7\x02\n" +
-	"\bLocalMix\x12#\n" +
-	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
-	"\tgenerator\x18\x03 \x01(\v2\x1b.sketchmix.v1.GeneratorInfoR\tgenerator\x12.\n" +
-	"\x13planned_round_count\x18\x04 \x01(\rR\x11plannedRoundCount\x12-\n" +
-	"\x12completed_fraction\x18\x05 \x01(\x01R\x11completedFraction\x12\x1a\n" +
-	"\x06eta_ms\x18\x06 \x01(\x04H\x00R\x05etaMs\x88\x01\x01\x12 \n" +
-	"\vexplanation\x18\a \x01(\tR\vexplanation\x12\x1f\n" +
-	"\vhas_preview\x18\b \x01(\bR\n" +
-	"hasPreviewB\t\n" +
-	"\a_eta_ms\"\xaa\x01\n" +
-	"\rGeneratorInfo\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x124\n" +
-	"\x06styles\x18\x02 \x03(\v2\x1c.sketchmix.v1.GeneratorStyleR\x06styles\x12!\n" +
-	"\fis_converged\x18\x03 \x01(\bR\visConverged\x12&\n" +
-	"\x0fdurable_unix_ms\x18\x04 \x01(\x03R\rdurableUnixMs\"f\n" +
-	"\x0eGeneratorStyle\x12\x16\n" +
-	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12$\n" +
-	"\x0eheld_out_error\x18\x03 \x01(\x01R\fheldOutError\"\xbd\x01\n" +
-	"\x15ListLocalMixesRequest\x12)\n" +
-	"\x10includes_foreign\x18\x01 \x01(\bR\x0fincludesForeign\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\tR\x06filter\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"cpuSeconds\"\x98\x01\n" +
+	"\x16SetLocalSharingRequest\x12/\n" +
+	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x14\n" +
+	"\x05style\x18\x02 \x01(\tR\x05style\x12\x19\n" +
+	"\bbase_tag\x18\x03 \x01(\tR\abaseTag\x12\x1c\n" +
 	"\n" +
-	"before_mix\x18\x04 \x01(\x04R\tbeforeMix\x12,\n" +
-	"\x05scope\x18\x05 \x01(\x0e2\x16.sketchmix.v1.MixScopeR\x05scope\"F\n" +
-	"\x16ListLocalMixesResponse\x12,\n" +
-	"\x05mixes\x18\x01 \x03(\v2\x16.sketchmix.v1.LocalMixR\x05mixes\"%\n" +
-	"\x11WatchMixesRequest\x12\x10\n" +
-	"\x03mix\x18\x01 \x01(\tR\x03mix\"M\n" +
-	"\x10FinishMixRequest\x12\x10\n" +
-	"\x03mix\x18\x01 \x01(\tR\x03mix\x12'\n" +
-	"\x0fwithout_studios\x18\x02 \x03(\tR\x0ewithoutStudios\"8\n" +
-	"\x10RenameMixRequest\x12\x10\n" +
-	"\x03mix\x18\x01 \x01(\tR\x03mix\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\";\n" +
-	"\x17ExportGeneratorResponse\x12 \n" +
-	"\vsafetensors\x18\x01 \x01(\fR\vsafetensors\"\xde\x01\n" +
-	"\vDrawRequest\x12\x10\n" +
-	"\x03mix\x18\x01 \x01(\tR\x03mix\x12\x16\n" +
-	"\x06photos\x18\x02 \x03(\fR\x06photos\x124\n" +
-	"\aweights\x18\x03 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\aweights\x12\x12\n" +
-	"\x04seed\x18\x04 \x01(\x04R\x04seed\x12%\n" +
-	"\x0eallows_preview\x18\x05 \x01(\bR\rallowsPreview\x124\n" +
-	"\x16returns_reduced_photos\x18\x06 \x01(\bR\x14returnsReducedPhotos\"_\n" +
-	"\fDrawResponse\x120\n" +
-	"\bsketches\x18\x01 \x03(\v2\x14.sketchmix.v1.SketchR\bsketches\x12\x1d\n" +
-	"\n" +
-	"is_preview\x18\x02 \x01(\bR\tisPreview\"U\n" +
-	"\x06Sketch\x12\x10\n" +
-	"\x03png\x18\x01 \x01(\fR\x03png\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +
-	"\rreduced_photo\x18\x03 \x01(\fR\freducedPhoto\"\x19\n" +
-	"\x17ListSamplePhotosRequest\"2\n" +
-	"\x18ListSamplePhotosResponse\x12\x16\n" +
-	"\x06photos\x18\x01 \x03(\fR\x06photos\"<\n" +
+	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\"u\n" +
 	"\x17SetLocalSharingResponse\x12!\n" +
-	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\"L\n" +
+	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x127\n" +
+	"\vended_mixes\x18\x02 \x03(\v2\x16.sketchmix.v1.LocalMixR\n" +
+	"endedMixes\"b\n" +
+	"\x0fListUsesRequest\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x19\n" +
+	"\x05style\x18\x02 \x01(\tH\x00R\x05style\x88\x01\x01\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limitB\b\n" +
+	"\x06_style\"u\n" +
+	"\x10ListUsesResponse\x12,\n" +
+	"\x05mixes\x18\x01 \x03(\v2\x16.sketchmix.v1.LocalMixR\x05mixes\x123\n" +
+	"\aholders\x18\x02 \x03(\v2\x19.sketchmix.v1.StyleHolderR\aholders\"\xb8\x01\n" +
+	"\vStyleHolder\x12\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
+	"\x05style\x18\x02 \x01(\tR\x05style\x128\n" +
+	"\n" +
+	"disclosure\x18\x03 \x01(\x0e2\x18.sketchmix.v1.DisclosureR\n" +
+	"disclosure\x12\x1b\n" +
+	"\tmix_count\x18\x04 \x01(\rR\bmixCount\x12$\n" +
+	"\x0elatest_unix_ms\x18\x05 \x01(\x03R\flatestUnixMs\"q\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
-	"\x04role\x18\x02 \x01(\x0e2\x19.sketchmix.v1.AccountRoleR\x04role\"*\n" +
+	"\x04role\x18\x02 \x01(\x0e2\x19.sketchmix.v1.AccountRoleR\x04role\x12#\n" +
+	"\rdefault_style\x18\x03 \x01(\tR\fdefaultStyle\"L\n" +
 	"\x12AddAccountResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\x18\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
+	"\fsign_in_link\x18\x02 \x01(\tR\n" +
+	"signInLink\"\x18\n" +
 	"\x16GetSessionTokenRequest\"/\n" +
 	"\x17GetSessionTokenResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\x15\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\x10\n" +
+	"\x0eSignOutRequest\"\x15\n" +
 	"\x13ListAccountsRequest\"I\n" +
 	"\x14ListAccountsResponse\x121\n" +
 	"\baccounts\x18\x01 \x03(\v2\x15.sketchmix.v1.AccountR\baccounts\"7\n" +
@@ -2216,13 +1449,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"2\n" +
 	"\x11SetStalledRequest\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x01 \x01(\bR\tisStalled*\x84\x01\n" +
-	"\bMixScope\x12\x19\n" +
-	"\x15MIX_SCOPE_UNSPECIFIED\x10\x00\x12\x12\n" +
-	"\x0eMIX_SCOPE_LIVE\x10\x01\x12\x14\n" +
-	"\x10MIX_SCOPE_CALLER\x10\x02\x12\x15\n" +
-	"\x11MIX_SCOPE_FOREIGN\x10\x03\x12\x1c\n" +
-	"\x18MIX_SCOPE_NEEDS_APPROVAL\x10\x04*^\n" +
+	"is_stalled\x18\x01 \x01(\bR\tisStalled*^\n" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
@@ -2264,7 +1491,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"ReadLedger\x12\x1f.sketchmix.v1.ReadLedgerRequest\x1a .sketchmix.v1.ReadLedgerResponse0\x01\x12N\n" +
 	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01\x12J\n" +
 	"\n" +
-	"SetStalled\x12\x1f.sketchmix.v1.SetStalledRequest\x1a\x1b.sketchmix.v1.EmptyResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"SetStalled\x12\x1f.sketchmix.v1.SetStalledRequest\x1a\x1b.sketchmix.v1.EmptyResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x00b\x06proto3"
 
 var (
 	file_api_v1_agent_proto_rawDescOnce sync.Once
@@ -2278,136 +1505,139 @@ func file_api_v1_agent_proto_rawDescGZIP() []byte {
 	return file_api_v1_agent_proto_rawDescData
 }
 
-var file_api_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_v1_agent_proto_goTypes = []any{
-	(MixScope)(0),                    // 0: sketchmix.v1.MixScope
-	(AccountRole)(0),                 // 1: sketchmix.v1.AccountRole
-	(*EmptyResponse)(nil),            // 2: sketchmix.v1.EmptyResponse
-	(*GetAgentStatusRequest)(nil),    // 3: sketchmix.v1.GetAgentStatusRequest
-	(*AgentStatus)(nil),              // 4: sketchmix.v1.AgentStatus
-	(*TaskStatistics)(nil),           // 5: sketchmix.v1.TaskStatistics
-	(*MixSelector)(nil),              // 6: sketchmix.v1.MixSelector
-	(*CreateLocalMixRequest)(nil),    // 7: sketchmix.v1.CreateLocalMixRequest
-	(*StudioWeight)(nil),             // 8: sketchmix.v1.StudioWeight
-	(*LocalMix)(nil),                 // 9: sketchmix.v1.LocalMix
-	(*GeneratorInfo)(nil),            // 10: sketchmix.v1.GeneratorInfo
-	(*GeneratorStyle)(nil),           // 11: sketchmix.v1.GeneratorStyle
-	(*ListLocalMixesRequest)(nil),    // 12: sketchmix.v1.ListLocalMixesRequest
-	(*ListLocalMixesResponse)(nil),   // 13: sketchmix.v1.ListLocalMixesResponse
-	(*WatchMixesRequest)(nil),        // 14: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),         // 15: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),         // 16: sketchmix.v1.RenameMixRequest
-	(*ExportGeneratorResponse)(nil),  // 17: sketchmix.v1.ExportGeneratorResponse
-	(*DrawRequest)(nil),              // 18: sketchmix.v1.DrawRequest
-	(*DrawResponse)(nil),             // 19: sketchmix.v1.DrawResponse
-	(*Sketch)(nil),                   // 20: sketchmix.v1.Sketch
-	(*ListSamplePhotosRequest)(nil),  // 21: sketchmix.v1.ListSamplePhotosRequest
-	(*ListSamplePhotosResponse)(nil), // 22: sketchmix.v1.ListSamplePhotosResponse
-	(*SetLocalSharingResponse)(nil),  // 23: sketchmix.v1.SetLocalSharingResponse
-	(*Account)(nil),                  // 24: sketchmix.v1.Account
-	(*AddAccountResponse)(nil),       // 25: sketchmix.v1.AddAccountResponse
-	(*GetSessionTokenRequest)(nil),   // 26: sketchmix.v1.GetSessionTokenRequest
-	(*GetSessionTokenResponse)(nil),  // 27: sketchmix.v1.GetSessionTokenResponse
-	(*ListAccountsRequest)(nil),      // 28: sketchmix.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),     // 29: sketchmix.v1.ListAccountsResponse
-	(*ReadLedgerRequest)(nil),        // 30: sketchmix.v1.ReadLedgerRequest
-	(*ReadLedgerResponse)(nil),       // 31: sketchmix.v1.ReadLedgerResponse
-	(*LedgerEntry)(nil),              // 32: sketchmix.v1.LedgerEntry
-	(*CreateBackupRequest)(nil),      // 33: sketchmix.v1.CreateBackupRequest
-	(*BackupChunk)(nil),              // 34: sketchmix.v1.BackupChunk
-	(*SetStalledRequest)(nil),        // 35: sketchmix.v1.SetStalledRequest
-	(*Sharing)(nil),                  // 36: sketchmix.v1.Sharing
-	(*Mix)(nil),                      // 37: sketchmix.v1.Mix
-	(*ListPartnersRequest)(nil),      // 38: sketchmix.v1.ListPartnersRequest
-	(*ListLocalModelsRequest)(nil),   // 39: sketchmix.v1.ListLocalModelsRequest
-	(*SetSharingRequest)(nil),        // 40: sketchmix.v1.SetSharingRequest
-	(*LeaveRequest)(nil),             // 41: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),            // 42: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),           // 43: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),       // 44: sketchmix.v1.ListWorkersRequest
-	(*ListPartnersResponse)(nil),     // 45: sketchmix.v1.ListPartnersResponse
-	(*ListLocalModelsResponse)(nil),  // 46: sketchmix.v1.ListLocalModelsResponse
-	(*LeaveResponse)(nil),            // 47: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),               // 48: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),        // 49: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),      // 50: sketchmix.v1.ListWorkersResponse
+	(AccountRole)(0),                 // 0: sketchmix.v1.AccountRole
+	(*EmptyResponse)(nil),            // 1: sketchmix.v1.EmptyResponse
+	(*GetAgentStatusRequest)(nil),    // 2: sketchmix.v1.GetAgentStatusRequest
+	(*AgentStatus)(nil),              // 3: sketchmix.v1.AgentStatus
+	(*TaskStatistics)(nil),           // 4: sketchmix.v1.TaskStatistics
+	(*SetLocalSharingRequest)(nil),   // 5: sketchmix.v1.SetLocalSharingRequest
+	(*SetLocalSharingResponse)(nil),  // 6: sketchmix.v1.SetLocalSharingResponse
+	(*ListUsesRequest)(nil),          // 7: sketchmix.v1.ListUsesRequest
+	(*ListUsesResponse)(nil),         // 8: sketchmix.v1.ListUsesResponse
+	(*StyleHolder)(nil),              // 9: sketchmix.v1.StyleHolder
+	(*Account)(nil),                  // 10: sketchmix.v1.Account
+	(*AddAccountResponse)(nil),       // 11: sketchmix.v1.AddAccountResponse
+	(*GetSessionTokenRequest)(nil),   // 12: sketchmix.v1.GetSessionTokenRequest
+	(*GetSessionTokenResponse)(nil),  // 13: sketchmix.v1.GetSessionTokenResponse
+	(*SignOutRequest)(nil),           // 14: sketchmix.v1.SignOutRequest
+	(*ListAccountsRequest)(nil),      // 15: sketchmix.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),     // 16: sketchmix.v1.ListAccountsResponse
+	(*ReadLedgerRequest)(nil),        // 17: sketchmix.v1.ReadLedgerRequest
+	(*ReadLedgerResponse)(nil),       // 18: sketchmix.v1.ReadLedgerResponse
+	(*LedgerEntry)(nil),              // 19: sketchmix.v1.LedgerEntry
+	(*CreateBackupRequest)(nil),      // 20: sketchmix.v1.CreateBackupRequest
+	(*BackupChunk)(nil),              // 21: sketchmix.v1.BackupChunk
+	(*SetStalledRequest)(nil),        // 22: sketchmix.v1.SetStalledRequest
+	(*Sharing)(nil),                  // 23: sketchmix.v1.Sharing
+	(*LocalStyle)(nil),               // 24: sketchmix.v1.LocalStyle
+	(*StudioPolicy)(nil),             // 25: sketchmix.v1.StudioPolicy
+	(*ComputeLimits)(nil),            // 26: sketchmix.v1.ComputeLimits
+	(*LocalMix)(nil),                 // 27: sketchmix.v1.LocalMix
+	(Disclosure)(0),                  // 28: sketchmix.v1.Disclosure
+	(*CreateLocalMixRequest)(nil),    // 29: sketchmix.v1.CreateLocalMixRequest
+	(*MixSelector)(nil),              // 30: sketchmix.v1.MixSelector
+	(*ListLocalMixesRequest)(nil),    // 31: sketchmix.v1.ListLocalMixesRequest
+	(*WatchMixesRequest)(nil),        // 32: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),         // 33: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),         // 34: sketchmix.v1.RenameMixRequest
+	(*DrawRequest)(nil),              // 35: sketchmix.v1.DrawRequest
+	(*ListPartnersRequest)(nil),      // 36: sketchmix.v1.ListPartnersRequest
+	(*ListSamplePhotosRequest)(nil),  // 37: sketchmix.v1.ListSamplePhotosRequest
+	(*ListLocalModelsRequest)(nil),   // 38: sketchmix.v1.ListLocalModelsRequest
+	(*SetSharingRequest)(nil),        // 39: sketchmix.v1.SetSharingRequest
+	(*LeaveRequest)(nil),             // 40: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),            // 41: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),           // 42: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),       // 43: sketchmix.v1.ListWorkersRequest
+	(*ListLocalMixesResponse)(nil),   // 44: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),  // 45: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),             // 46: sketchmix.v1.DrawResponse
+	(*ListPartnersResponse)(nil),     // 47: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil), // 48: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),  // 49: sketchmix.v1.ListLocalModelsResponse
+	(*LeaveResponse)(nil),            // 50: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),               // 51: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),        // 52: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),      // 53: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
-	5,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
-	36, // 1: sketchmix.v1.AgentStatus.sharing:type_name -> sketchmix.v1.Sharing
-	24, // 2: sketchmix.v1.AgentStatus.account:type_name -> sketchmix.v1.Account
-	8,  // 3: sketchmix.v1.CreateLocalMixRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	37, // 4: sketchmix.v1.LocalMix.mix:type_name -> sketchmix.v1.Mix
-	10, // 5: sketchmix.v1.LocalMix.generator:type_name -> sketchmix.v1.GeneratorInfo
-	11, // 6: sketchmix.v1.GeneratorInfo.styles:type_name -> sketchmix.v1.GeneratorStyle
-	0,  // 7: sketchmix.v1.ListLocalMixesRequest.scope:type_name -> sketchmix.v1.MixScope
-	9,  // 8: sketchmix.v1.ListLocalMixesResponse.mixes:type_name -> sketchmix.v1.LocalMix
-	8,  // 9: sketchmix.v1.DrawRequest.weights:type_name -> sketchmix.v1.StudioWeight
-	20, // 10: sketchmix.v1.DrawResponse.sketches:type_name -> sketchmix.v1.Sketch
-	1,  // 11: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
-	24, // 12: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
-	32, // 13: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
-	3,  // 14: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	7,  // 15: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	6,  // 16: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	12, // 17: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	14, // 18: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	6,  // 19: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	15, // 20: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	16, // 21: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	6,  // 22: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	6,  // 23: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.MixSelector
-	18, // 24: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	38, // 25: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	21, // 26: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	39, // 27: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	26, // 28: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	40, // 29: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	6,  // 30: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	6,  // 31: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	41, // 32: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	24, // 33: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	28, // 34: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	24, // 35: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	42, // 36: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	42, // 37: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	43, // 38: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	44, // 39: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	43, // 40: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	30, // 41: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	33, // 42: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	35, // 43: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
-	4,  // 44: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	9,  // 45: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 46: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	13, // 47: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	9,  // 48: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	9,  // 49: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 50: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 51: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	2,  // 52: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	17, // 53: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	19, // 54: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	45, // 55: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	22, // 56: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	46, // 57: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	27, // 58: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	23, // 59: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	9,  // 60: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	9,  // 61: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	47, // 62: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	25, // 63: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	29, // 64: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	2,  // 65: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	48, // 66: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	2,  // 67: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	49, // 68: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	50, // 69: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	2,  // 70: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	31, // 71: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	34, // 72: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	2,  // 73: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
+	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
+	23, // 1: sketchmix.v1.AgentStatus.sharing:type_name -> sketchmix.v1.Sharing
+	10, // 2: sketchmix.v1.AgentStatus.account:type_name -> sketchmix.v1.Account
+	24, // 3: sketchmix.v1.AgentStatus.styles:type_name -> sketchmix.v1.LocalStyle
+	25, // 4: sketchmix.v1.AgentStatus.policy:type_name -> sketchmix.v1.StudioPolicy
+	26, // 5: sketchmix.v1.AgentStatus.limits:type_name -> sketchmix.v1.ComputeLimits
+	23, // 6: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	27, // 7: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
+	27, // 8: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	9,  // 9: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
+	28, // 10: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
+	0,  // 11: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
+	10, // 12: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
+	19, // 13: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
+	2,  // 14: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
+	29, // 15: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	30, // 16: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	31, // 17: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	32, // 18: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	30, // 19: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	33, // 20: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	34, // 21: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	30, // 22: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	30, // 23: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.MixSelector
+	35, // 24: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	36, // 25: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	37, // 26: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	38, // 27: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	12, // 28: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	39, // 29: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	30, // 30: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	30, // 31: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	40, // 32: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 33: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 34: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 35: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	41, // 36: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	41, // 37: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	42, // 38: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	43, // 39: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	42, // 40: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 41: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 42: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	22, // 43: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
+	3,  // 44: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	27, // 45: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	27, // 46: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	44, // 47: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	27, // 48: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	27, // 49: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	27, // 50: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	27, // 51: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 52: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	45, // 53: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	46, // 54: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	47, // 55: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	48, // 56: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	49, // 57: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	13, // 58: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	6,  // 59: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	27, // 60: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	27, // 61: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	50, // 62: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 63: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 64: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	1,  // 65: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	51, // 66: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 67: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	52, // 68: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	53, // 69: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 70: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 71: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 72: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	1,  // 73: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
 	44, // [44:74] is the sub-list for method output_type
 	14, // [14:44] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -2420,18 +1650,19 @@ func file_api_v1_agent_proto_init() {
 	if File_api_v1_agent_proto != nil {
 		return
 	}
+	file_api_v1_agent_mix_proto_init()
+	file_api_v1_agent_studio_proto_init()
 	file_api_v1_coordinator_proto_init()
 	file_api_v1_executor_proto_init()
-	file_api_v1_mix_proto_init()
 	file_api_v1_studio_proto_init()
-	file_api_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_v1_agent_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_agent_proto_rawDesc), len(file_api_v1_agent_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   34,
+			NumEnums:      1,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
