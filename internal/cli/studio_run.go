@@ -10,6 +10,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 )
 
 type studioRunOptions struct {
@@ -56,7 +57,7 @@ func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 	if options.maxCoreCount > 0 {
 		runtime.GOMAXPROCS(min(options.maxCoreCount, runtime.NumCPU()))
 	}
-	if config.Models, err = studio.FindBuiltInModels(options.modelNames...); err != nil {
+	if config.Models, err = compute.FindBuiltInModels(options.modelNames...); err != nil {
 		return err
 	}
 	if options.drawnData != "" {

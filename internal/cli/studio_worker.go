@@ -12,7 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/worker"
 )
 
@@ -40,7 +40,7 @@ func newStudioWorkerCommand() *cobra.Command {
 			}
 			config.Addresses = []string{address}
 		}
-		config.Models, config.Logger = studio.ListBuiltInModels(), newLogger(command)
+		config.Models, config.Logger = compute.ListBuiltInModels(), newLogger(command)
 		return worker.Run(command.Context(), config)
 	}
 	flags := command.Flags()

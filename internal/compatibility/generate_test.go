@@ -28,6 +28,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -85,7 +86,7 @@ func TestWriteNewFixture(t *testing.T) {
 func writeConsortium(t *testing.T, directory string) {
 	_, err := admin.InitCluster(directory, []pki.Node{node})
 	require.NoError(t, err)
-	models, err := studio.FindBuiltInModels()
+	models, err := compute.FindBuiltInModels()
 	require.NoError(t, err)
 	running := startNode(t, directory, models[0].Definition)
 	var isBlocking atomic.Bool

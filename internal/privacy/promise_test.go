@@ -20,6 +20,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -72,7 +73,7 @@ func startRecordedAgent(t *testing.T, home string, styleIndex int, builtIn studi
 
 // auditMix runs one mix with an agent per element of tampers, and audits what the nodes received and stored.
 func auditMix(t *testing.T, nodeCount int, expectedState apiv1.MixState, tampers ...tamperFunc) *audit {
-	models, err := studio.FindBuiltInModels()
+	models, err := compute.FindBuiltInModels()
 	require.NoError(t, err)
 	builtIn, recorder, ctx := models[0], &requestRecorder{}, coordinatortest.NewContext(t)
 	cluster := coordinatortest.StartConfiguredCluster(t, nodeCount, coordinator.Config{Models: []*apiv1.Model{builtIn.Definition}, WrapHandler: recorder.wrapHandler})
@@ -163,7 +164,7 @@ func TestPromise5AuditDetectsPrivateDataEncodedAsADelta(t *testing.T) {
 }
 
 func TestPromise5AuditDetectsFreeTextAndUnknownFields(t *testing.T) {
-	models, err := studio.FindBuiltInModels()
+	models, err := compute.FindBuiltInModels()
 	require.NoError(t, err)
 	result := newAudit(t, models[0].Definition)
 	encoded, err := proto.Marshal(&apiv1.DropMembersRequest{Reason: privateText})

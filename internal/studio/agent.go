@@ -1,33 +1,32 @@
-// Package studio is a studio's agent. It owns the studio's data set, generators and uplink, holds one session to the
-// coordinator, and serves the local API.
+// Package studio assembles a studio's agent from its components:
 //
-// The agent is level-triggered. Each event replaces a mix's status, and reconcileWork compares the work that this status asks
-// for with the work in progress. Nothing depends on having seen earlier events, so a restart, a wiped or rolled-back state
-// directory and a cloned agent all take the normal path.
+//	mixes     a mix's life: rounds, uploads, the generator and its recovery
+//	compute   the data set, the models, scheduling and executors
+//	consent   what the owner shares
+//	localapi  the designers' and owners' API and page
+//
+// Each component owns its state and its lock. A component calls only those that it imports, and reaches the others through
+// the callbacks that this package connects.
 package studio
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"os"
-	"sync"
 	"time"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
-	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/localapi"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
-
-// retryInterval separates the attempts of a coordinator call that failed although the client retries by itself.
-const retryInterval = time.Second
 
 // Agent is one studio's agent. Any number may run in one process.
 type Agent struct {
@@ -35,41 +34,16 @@ type Agent struct {
 	studio      string
 	logger      *slog.Logger
 	credentials *pki.Credentials
-	accounts    *account.Registry
+	group       *lifecycle.Group
 	store       *store.Store
 	ledger      *ledger.Ledger
 	dial        client.DialFunc
-	linkBytes   client.ByteCounts
+	byteCounts  client.ByteCounts
 	client      *client.Client
-	catalog     *catalog
-	dispatcher  *dispatcher
-	listener    net.Listener
-	lan         lanEndpoint
-	executors
-
-	// ctx is the agent's lifetime. stop ends it, with a fatal error as the cause if there is one.
-	ctx        context.Context
-	stop       context.CancelCauseFunc
-	goroutines sync.WaitGroup
-	// historyTrigger and recoveryTrigger wake the loops of the same names.
-	historyTrigger, recoveryTrigger chan struct{}
-	// consentMutex orders the changes of the consent files. It is taken before mutex.
-	consentMutex sync.Mutex
-	// modelMutex orders the changes of the enabled models. It is taken before mutex.
-	modelMutex sync.Mutex
-
-	// mutex guards the fields below, every liveMix, and each read-modify-write of a mix record.
-	mutex sync.Mutex
-	// liveMixes holds exactly the mixes whose record has no final state.
-	liveMixes map[uint64]*liveMix
-	watchers  map[*watcher]struct{}
-	consent   consent
-	deletions deletions
-	// progressWriteCount is the store's write count after the latest record that is new, has ended or has a newer version.
-	progressWriteCount uint64
-	// hasSynchronized stays set once isConnected has been.
-	isConnected, hasSynchronized bool
-	sessionProblem               string
+	consent     *consent.Registry
+	compute     *compute.Engine
+	mixes       *mixes.Runner
+	localAPI    *localapi.Server
 }
 
 // New opens the agent's home and listens on the local API's address. The caller must call Run, which releases both.
@@ -84,78 +58,83 @@ func New(config Config) (*Agent, error) {
 	studio := credentials.GetIdentity().Name
 	agent := &Agent{
 		config: config, studio: studio, logger: config.Logger.With("studio", studio), credentials: credentials,
-		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1),
-		liveMixes: map[uint64]*liveMix{}, watchers: map[*watcher]struct{}{},
+		group: lifecycle.NewGroup(),
 	}
 	if agent.store, err = store.Open(config.fileSystem, store.GetDirectory(config.Home), store.FormatOwner(credentials), agent.logger); err != nil {
 		return nil, err
 	}
-	agent.ctx, agent.stop = context.WithCancelCause(context.Background())
 	if err := agent.openComponents(); err != nil {
-		agent.stop(nil)
+		agent.group.Stop()
 		return nil, errors.Join(err, agent.closeComponents())
 	}
 	return agent, nil
 }
 
-func (a *Agent) openComponents() (err error) {
+func (a *Agent) openComponents() error {
 	// Pebble creates directories that other users can read, and the home may be one too.
 	if err := os.Chmod(pki.GetStateDirectory(a.config.Home), 0o700); err != nil {
 		return err
 	}
-	if a.accounts, err = account.Open(a.config.Home); err != nil {
+	for _, open := range []func() error{a.openClient, a.openConsent, a.openCompute, a.openMixes, a.openLocalAPI} {
+		if err := open(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Agent) openClient() (err error) {
+	if a.dial, err = client.NewCountingDialer(a.config.ProxyURL, &a.byteCounts); err != nil {
 		return err
 	}
-	if a.consent, err = a.readConsent(); err != nil {
-		return err
-	}
-	if a.catalog, err = newCatalog(a.config); err != nil {
-		return err
-	}
-	if a.dial, err = client.NewCountingDialer(a.config.ProxyURL, &a.linkBytes); err != nil {
-		return err
-	}
-	a.ledger = ledger.New(a.store, a.linkBytes.Sent.Load)
+	a.ledger = ledger.New(a.store, a.byteCounts.Sent.Load)
 	a.client, err = client.New(client.Config{
 		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Dial: a.dial, Logger: a.logger,
-		Observer: linkObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses,
+		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8,
 	})
-	if err != nil {
-		return err
-	}
-	a.dispatcher = newDispatcher(a.config.SlotCount, a.client.SetBacklog)
-	if err := a.openExecutors(); err != nil {
-		return err
-	}
-	if err := a.loadDeletions(); err != nil {
-		return err
-	}
-	if err := a.loadLiveMixes(); err != nil {
-		return err
-	}
-	return a.openListeners()
+	return err
 }
+
+func (a *Agent) openConsent() (err error) {
+	a.consent, err = consent.Open(consent.Config{
+		Home: a.config.Home, Credentials: a.credentials, Client: a.client, Logger: a.logger,
+		OnChange: func() { a.mixes.ReconcileMixes() },
+	})
+	return err
+}
+
+func (a *Agent) openMixes() (err error) {
+	a.mixes, err = mixes.Open(mixes.Config{
+		Home: a.config.Home, Studio: a.studio, IsSynthetic: a.config.IsSynthetic,
+		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
+		Observer: a.config.Observer, Logger: a.logger,
+	})
+	return err
+}
+
+// GetURL returns the URL of the local API.
+func (a *Agent) GetURL() string { return a.localAPI.GetURL() }
 
 // Run serves until ctx ends, and then returns nil, or until the data set or the store fails.
 func (a *Agent) Run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { a.stop(nil) })()
-	a.startGoroutine(a.runLedgerLoop)
-	a.goroutines.Go(func() { admin.RunRenewalLoop(a.ctx, a.credentials, a.dial, a.logger) })
-	a.startGoroutine(a.runHistoryLoop)
-	a.startGoroutine(a.serveWorkers)
-	a.startGoroutine(func(ctx context.Context) error {
+	defer context.AfterFunc(ctx, a.group.Stop)()
+	a.group.StartLoop(a.runLedgerLoop)
+	a.group.StartGoroutine(func() { admin.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
+	a.group.StartLoop(a.consent.RunSynchronizationLoop)
+	a.group.StartLoop(a.compute.ServeWorkers)
+	a.group.StartLoop(func(ctx context.Context) error {
 		// Other studios proceed at once without an offline member, but wait for one that is online and not ready.
-		if err := a.loadInitialData(ctx); err != nil {
+		// An unreadable directory is fatal here, because the agent would otherwise leave every mix.
+		if err := a.compute.RefreshData(ctx); err != nil {
 			return err
 		}
-		a.startGoroutine(a.runDataLoop)
-		a.startGoroutine(a.runRecoveryLoop)
-		return a.runSessionLoop(ctx)
+		a.group.StartLoop(a.compute.RunDataLoop)
+		return a.mixes.Run(ctx)
 	})
-	a.serveLocalAPI()
-	a.goroutines.Wait()
-	err := context.Cause(a.ctx)
+	a.localAPI.Serve()
+	a.group.Wait()
+	err := context.Cause(a.group.GetContext())
 	if errors.Is(err, context.Canceled) {
 		err = nil
 	}
@@ -164,8 +143,8 @@ func (a *Agent) Run(ctx context.Context) error {
 
 func (a *Agent) closeComponents() error {
 	var err error
-	if a.workerListener != nil {
-		a.workerListener.Close()
+	if a.compute != nil {
+		a.compute.Close()
 	}
 	if a.client != nil {
 		a.client.Close()
@@ -174,69 +153,8 @@ func (a *Agent) closeComponents() error {
 	return errors.Join(err, a.store.Close())
 }
 
-// startGoroutine runs function until the agent stops. An error before that is fatal.
-func (a *Agent) startGoroutine(function func(context.Context) error) {
-	a.goroutines.Go(func() { a.stopOnError(function(a.ctx)) })
-}
-
-// stopOnError stops the agent if err is not nil. An agent that cannot use its store must not act on what it remembers.
-func (a *Agent) stopOnError(err error) {
-	if err != nil {
-		a.stop(err)
-	}
-}
-
-// runLocked calls function with the mutex held, unless ctx is done. An error of function is one of the store.
-func (a *Agent) runLocked(ctx context.Context, function func() error) error {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return a.checkStoreError(function())
-}
-
-// checkStoreError stops the agent on an error of the store. That cancels all work, so no mix is left because of it.
-func (a *Agent) checkStoreError(err error) error {
-	if err != nil {
-		err = fmt.Errorf("state directory: %w", err)
-		a.stop(err)
-	}
-	return err
-}
-
 func (a *Agent) storeAddresses(addresses []string) {
 	if err := a.credentials.SetAddresses(addresses); err != nil {
 		a.logger.Warn("cannot store the node addresses", "error", err)
-	}
-}
-
-// callWithRetry repeats call until it succeeds, is refused, or ctx ends.
-func callWithRetry[T any](ctx context.Context, call func() (T, error)) (T, error) {
-	for {
-		result, err := call()
-		if err == nil || apiv1.FindRefusal(err) != nil {
-			return result, err
-		}
-		if err := clock.Sleep(ctx, retryInterval); err != nil {
-			return result, err
-		}
-	}
-}
-
-// sendTrigger wakes the loop that waits on trigger, a channel of capacity 1.
-func sendTrigger(trigger chan<- struct{}) {
-	select {
-	case trigger <- struct{}{}:
-	default:
-	}
-}
-
-func waitForTrigger(ctx context.Context, trigger <-chan struct{}) error {
-	select {
-	case <-trigger:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 )
 
 func TestMixCompletesWithEveryMembersRow(t *testing.T) {
@@ -106,7 +107,7 @@ func TestDivergedTrainingIsRetriedWithAnotherSeedAndThenLeavesTheMix(t *testing.
 		return nil
 	}
 	studios[1].trainer.roundHook = func(context.Context, *apiv1.RoundTask, *apiv1.RoundResult) error {
-		if roundAttemptCount.Add(1) < maxAttemptCount {
+		if roundAttemptCount.Add(1) < compute.MaxAttemptCount {
 			return errors.New("transient failure")
 		}
 		return nil

@@ -22,7 +22,7 @@ func TestStudioWithAWrongClockTrains(t *testing.T) {
 		hasEnded := make(chan struct{})
 		go func() {
 			defer close(hasEnded)
-			for requester.ctx.Err() == nil && requester.agent.hasLiveMixes() {
+			for requester.ctx.Err() == nil && requester.agent.mixes.GetSessionStatus().LiveMixCount > 0 {
 				time.Sleep(10 * time.Millisecond)
 			}
 		}()
@@ -41,10 +41,4 @@ func TestStudioWithAWrongClockTrains(t *testing.T) {
 		requester.requireFinalState(id, stateComplete)
 		requester.requireGenerator(id, "a", "b")
 	}
-}
-
-func (a *Agent) hasLiveMixes() bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return len(a.liveMixes) > 0
 }

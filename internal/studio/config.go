@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 )
 
@@ -95,7 +96,7 @@ func (c *Config) applyDefaults(joinedDataDirectory string) error {
 		return errors.New("the studio has no data directory; pass --data DIR, where DIR holds photos/ and sketches/")
 	case len(c.Models) == 0:
 		var err error
-		c.Models, err = FindBuiltInModels()
+		c.Models, err = compute.FindBuiltInModels()
 		return err
 	}
 	return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 )
 
 const externalModelName = "external-model"
@@ -104,11 +105,11 @@ func TestDisablingAModelLeavesItsMixes(t *testing.T) {
 
 func TestTrainerErrorTextStaysInTheStudio(t *testing.T) {
 	requester, member := startExternalMix(t)
-	for range maxAttemptCount {
+	for range compute.MaxAttemptCount {
 		member.completeExternalTask("cannot read unreleased-collection.png")
 	}
 	reason := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus().GetMembers()[1].GetDropReason()
-	require.EqualValues(t, reasonWorkFailed, reason)
+	require.EqualValues(t, "its training failed; its agent's log has the error", reason)
 }
 
 func TestDesignerCannotActAsATrainer(t *testing.T) {

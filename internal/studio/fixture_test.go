@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -114,12 +115,12 @@ func newBarrier() *barrier {
 }
 
 func (b *barrier) waitUntilOpen(ctx context.Context) error {
-	sendTrigger(b.reached)
-	return waitForTrigger(ctx, b.opened)
+	lifecycle.SendTrigger(b.reached)
+	return lifecycle.WaitForTrigger(ctx, b.opened)
 }
 
 func (b *barrier) waitUntilReached(t *testing.T) {
-	require.NoError(t, waitForTrigger(coordinatortest.NewContext(t), b.reached))
+	require.NoError(t, lifecycle.WaitForTrigger(coordinatortest.NewContext(t), b.reached))
 }
 
 // blockRounds makes the studio's rounds from baseVersion on wait for the returned barrier.

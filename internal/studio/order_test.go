@@ -122,6 +122,6 @@ func TestResponseAheadOfTheSessionIsNotFollowedByAnOlderView(t *testing.T) {
 	response := requester.createMix("coats", "b").GetMix()
 	response.Status.Version++
 	response.Status.Round++
-	require.NoError(t, requester.agent.recordResponse(response))
+	require.NoError(t, requester.agent.mixes.RecordResponse(response))
 	require.EqualValues(t, 1, callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetVersion())
 }

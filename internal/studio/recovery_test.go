@@ -168,7 +168,7 @@ func TestHighWaterMarkSurvivesRestartAndUnknownMixFails(t *testing.T) {
 	requester.stopAgent()
 	requester.startAgent()
 
-	handler := sessionHandler{requester.agent}
+	handler := requester.agent.mixes
 	require.EqualValues(t, 2, handler.ListKnownMixes()[0].Version)
 	handler.HandleEvent(client.Event{Spec: created.GetSpec(), Status: created.GetStatus()})
 	require.EqualValues(t, 2, callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetVersion())

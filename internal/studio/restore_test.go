@@ -29,7 +29,7 @@ func backUpCluster(t *testing.T, cluster *coordinatortest.Cluster) (restore func
 
 func (s *testStudio) setSharing(sharing *apiv1.Sharing) {
 	callAgent(s, s.api.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
-	coordinatortest.WaitUntil(s.t, "the coordinator has the consent", func() bool { return !s.agent.getConsent().isPending })
+	coordinatortest.WaitUntil(s.t, "the coordinator has the consent", func() bool { return !s.agent.consent.GetState().IsPending })
 }
 
 func TestRunningAgentLearnsThatARestoreFailedItsMix(t *testing.T) {
@@ -39,7 +39,7 @@ func TestRunningAgentLearnsThatARestoreFailedItsMix(t *testing.T) {
 	startAgents(requester)
 	requester.createMix("coats", "b")
 	restore := backUpCluster(t, cluster)
-	require.NoError(t, requester.agent.copyMixList(requester.ctx)) // Only the session reports a mix below the list cursor.
+	require.NoError(t, requester.agent.mixes.CopyMixList(requester.ctx)) // Only the session reports a mix below the list cursor.
 	startAgents(studios[1])
 	blocker.waitUntilReached(t)
 	restore()
@@ -74,7 +74,7 @@ func TestRestoredAgentTakesTheNarrowerConsentAndNeverWidensIt(t *testing.T) {
 	studio.config.Home = oldHome
 	startAgents(studio)
 	coordinatortest.WaitUntil(t, "both sides have one consent", func() bool {
-		return studio.getStatus().GetSharing().GetRequiresApproval() && !studio.agent.getConsent().isPending
+		return studio.getStatus().GetSharing().GetRequiresApproval() && !studio.agent.consent.GetState().IsPending
 	})
 	require.Equal(t, []string{"c"}, studio.getStatus().GetSharing().GetStudios())
 	require.Equal(t, []string{"c"}, callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing().GetStudios())

@@ -29,7 +29,7 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	requester.createMix("coats", "b", "c")
 	blocker.waitUntilReached(t)
 	cluster.StopNode("node-1")
-	require.NoError(t, member.agent.changeConsent(&apiv1.Sharing{Studios: []string{"a"}}))
+	require.NoError(t, member.agent.consent.SetSharing(&apiv1.Sharing{Studios: []string{"a"}}))
 	close(blocker.opened)
 	member.stopAgent()
 	member.startAgent()
@@ -38,7 +38,7 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	requester.requireFinalState("coats", statePartial)
 	deltas, _ := member.readLedger()
 	require.Empty(t, deltas)
-	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.getConsent().isPending })
+	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.consent.GetState().IsPending })
 	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(newCreateRequest("refused", "b", "c")))
 	require.ErrorContains(t, err, `does not share its style with studio "b"`)
 	member.createMix("own", "b")
@@ -51,7 +51,7 @@ func TestOwnerApprovesAndVetoesMixes(t *testing.T) {
 	startAgents(studios...)
 	sharing := &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}
 	callAgent(member, member.api.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
-	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.getConsent().isPending })
+	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.consent.GetState().IsPending })
 	vetoed, approved := requester.createMix("vetoed", "b"), requester.createMix("approved", "b")
 	require.Contains(t, approved.GetExplanation(), "Waiting for b (its owner has not approved this mix yet)")
 	coordinatortest.WaitUntil(t, "the owner sees both mixes", func() bool {
@@ -61,7 +61,7 @@ func TestOwnerApprovesAndVetoesMixes(t *testing.T) {
 
 	callAgent(member, member.api.VetoMix, getNumberSelector(vetoed))
 	callAgent(member, member.api.ApproveMix, getNumberSelector(approved))
-	require.Contains(t, requester.requireFinalState("vetoed", stateFailed).GetExplanation(), reasonVetoed)
+	require.Contains(t, requester.requireFinalState("vetoed", stateFailed).GetExplanation(), "its owner vetoed the mix")
 	requester.requireFinalState("approved", stateComplete)
 	deltas, _ := member.readLedger()
 	require.Len(t, deltas, testRoundCount)
@@ -148,18 +148,6 @@ func TestLocalAPIChecksHostOriginAndToken(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, test.expectedStatus, response.StatusCode, "%+v", test)
-	}
-}
-
-func TestInvalidCohortIsRefused(t *testing.T) {
-	for expected, weights := range map[string][]*apiv1.StudioWeight{
-		"0 other studios":       {{Studio: "a"}},
-		"named twice":           {{Studio: "b"}, {Studio: "b"}},
-		"the weight of c is 0":  {{Studio: "b", Weight: 1}, {Studio: "c"}},
-		"the weight of b is -1": {{Studio: "b", Weight: -1}},
-	} {
-		_, err := buildCohort("a", weights)
-		require.ErrorContains(t, err, expected)
 	}
 }
 

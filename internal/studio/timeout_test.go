@@ -3,7 +3,6 @@ package studio
 import (
 	"context"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -12,10 +11,10 @@ import (
 )
 
 func callWithShortTimeout[Request, Response any](t *testing.T, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) string {
-	owner := &apiv1.Account{Name: "owner", Role: apiv1.AccountRole_ACCOUNT_ROLE_OWNER}
-	ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), accountKey{}, owner), 10*time.Millisecond)
-	defer cancel()
-	_, err := method(ctx, connect.NewRequest(request))
+	// The header sets a deadline only for the agent, so that the client receives the agent's error.
+	withTimeout := connect.NewRequest(request)
+	withTimeout.Header().Set("Connect-Timeout-Ms", "500")
+	_, err := method(t.Context(), withTimeout)
 	require.ErrorContains(t, err, "the coordinator did not answer")
 	return err.Error()
 }
@@ -27,7 +26,7 @@ func TestOnlyAChangeHasAnUnknownOutcomeWithoutTheCoordinator(t *testing.T) {
 	mix := studios[0].createMix("coats", "b")
 	blocker.waitUntilReached(t)
 	cluster.StopNode("node-1")
-	service := &agentService{studios[1].agent}
+	service := studios[1].api
 	require.NotContains(t, callWithShortTimeout(t, service.ListPartners, &apiv1.ListPartnersRequest{}), "taken effect")
 	require.NotContains(t, callWithShortTimeout(t, service.EnableModel, &apiv1.ModelSelector{Name: "external"}), "taken effect")
 	require.Contains(t, callWithShortTimeout(t, service.CreateMix, newCreateRequest("own", "a")), "may or may not have taken effect")

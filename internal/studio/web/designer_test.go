@@ -23,7 +23,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
-	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
@@ -65,7 +65,7 @@ func formatSketchCheck(index int, png []byte) string {
 func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
 	t.Parallel()
 	page := browsertest.OpenPage(t)
-	models, err := studio.FindBuiltInModels()
+	models, err := compute.FindBuiltInModels()
 	require.NoError(t, err)
 	model, resumed := models[0], make(chan struct{})
 	model.NewTrainer = func(pairs *dataset.Pairs) (training.Trainer, error) {

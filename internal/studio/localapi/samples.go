@@ -1,0 +1,22 @@
+package localapi
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+)
+
+func (s *agentService) ListSamplePhotos(context.Context, *connect.Request[apiv1.ListSamplePhotosRequest]) (*connect.Response[apiv1.ListSamplePhotosResponse], error) {
+	response, samples := &apiv1.ListSamplePhotosResponse{}, s.compute.GetDataStatus().Samples
+	for i := 0; samples != nil && i < samples.GetCount(); i++ {
+		photo, err := drawing.EncodePhoto(samples.GetPhoto(i), samples.Size)
+		if err != nil {
+			return nil, err
+		}
+		response.Photos = append(response.Photos, photo)
+	}
+	return connect.NewResponse(response), nil
+}

@@ -1,0 +1,62 @@
+package mixes
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+const deletionsFormatVersion = 1
+
+// deletions lists the mixes that designers have deleted. It is a file in the identity directory, because a state directory
+// that is lost or rolled back is rebuilt from the coordinator, which still lists them.
+type deletions struct {
+	FormatVersion int `json:"format_version"`
+	// Mixes is in ascending order.
+	Mixes []uint64 `json:"mixes"`
+}
+
+func (r *Runner) getDeletionsPath() string {
+	return filepath.Join(pki.GetIdentityDirectory(r.config.Home), "deleted-mixes.json")
+}
+
+// loadDeletions also repeats the deletions that the store has lost.
+func (r *Runner) loadDeletions() error {
+	if err := jsonfile.ReadFile(r.getDeletionsPath(), deletionsFormatVersion, &r.deletions); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, number := range r.deletions.Mixes {
+		record, err := r.store.GetMix(number)
+		if err == nil && record != nil && !record.GetIsDeleted() {
+			err = r.saveRecord(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addDeletion makes saveRecord delete the mix. The caller holds the mutex.
+func (r *Runner) addDeletion(number uint64) error {
+	index, _ := slices.BinarySearch(r.deletions.Mixes, number)
+	next := deletions{FormatVersion: deletionsFormatVersion, Mixes: slices.Insert(slices.Clone(r.deletions.Mixes), index, number)}
+	err := jsonfile.WriteFile(r.getDeletionsPath(), next)
+	if err == nil {
+		r.deletions = next
+	}
+	return err
+}
+
+// markIfDeleted waits for the final state, because a rolled-back store can hold a deleted mix as a live one.
+func (d deletions) markIfDeleted(record *storepb.MixRecord) {
+	mix := record.GetMix()
+	if _, isDeleted := slices.BinarySearch(d.Mixes, mix.GetSpec().GetNumber()); isDeleted && mix.GetStatus().GetState().IsFinal() {
+		record.IsDeleted, record.Generator, record.Name = true, nil, ""
+	}
+}

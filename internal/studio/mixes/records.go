@@ -1,0 +1,125 @@
+package mixes
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+func (r *Runner) isRequester(spec *apiv1.MixSpec) bool { return spec.GetRequester() == r.studio }
+
+// loadLiveMixes restores the stored live mixes. None of them works until the session reports its current status.
+func (r *Runner) loadLiveMixes() error {
+	records, err := r.store.ListLiveMixes()
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		mix := r.addLiveMix(record)
+		if err := r.store.VisitVersions(mix.spec.GetNumber(), mix.chain.applyLink); err != nil {
+			r.logger.Warn("stored versions are unusable and will be downloaded again", "mix", mix.spec.GetNumber(), "error", err)
+		}
+	}
+	return nil
+}
+
+// RecordResponse records the mix that a coordinator call returned.
+func (r *Runner) RecordResponse(mix *apiv1.Mix) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	live, err := r.trackMix(mix)
+	// Two statuses of one version have no known order. A newer version is stored, because the caller may show it.
+	if live == nil || err != nil || mix.GetStatus().GetVersion() <= live.getStatus().GetVersion() {
+		return err
+	}
+	if err := r.validateMix(mix); err != nil {
+		return err
+	}
+	defer live.reconcileWork()
+	return live.saveStatus(mix.GetStatus())
+}
+
+// trackMix records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status.
+// A final record never changes its status again. The caller holds the mutex.
+func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
+	number, isFinal := latest.GetSpec().GetNumber(), latest.GetStatus().GetState().IsFinal()
+	mix := r.liveMixes[number]
+	if mix != nil && !isFinal {
+		return mix, nil
+	}
+	if err := r.validateMix(latest); err != nil {
+		return nil, err
+	}
+	record := &storepb.MixRecord{}
+	if mix != nil {
+		record, latest = proto.CloneOf(mix.record), keepHighWaterMark(latest, mix.getStatus())
+		mix.cancel()
+		delete(r.liveMixes, number)
+		r.compute.SetForecast(number, nil)
+	} else if stored, err := r.store.GetMix(number); stored != nil || err != nil {
+		return nil, err
+	}
+	record.Mix = latest
+	if !isFinal {
+		return r.addLiveMix(record), r.saveRecord(record)
+	}
+	err := r.saveRecord(record)
+	if r.NeedsRecovery(record) {
+		lifecycle.SendTrigger(r.recoveryTrigger) // After the write, because the recovery loop reads the store without the mutex.
+	}
+	return nil, err
+}
+
+// endLocally fails a mix that the coordinator will report no further state of. The caller holds the mutex.
+func (r *Runner) endLocally(mix *liveMix, reason string) error {
+	status := proto.CloneOf(mix.getStatus())
+	status.State, status.Reason, status.EndedUnixMs = apiv1.MixState_MIX_STATE_FAILED, reason, time.Now().UnixMilli()
+	_, err := r.trackMix(&apiv1.Mix{Spec: mix.spec, Status: status})
+	return err
+}
+
+// validateMix checks the properties that the agent indexes by.
+func (r *Runner) validateMix(mix *apiv1.Mix) error {
+	spec := mix.GetSpec()
+	if spec.FindMember(r.studio) < 0 || len(spec.GetGenesisHash()) < 8 || len(mix.GetStatus().GetMembers()) != len(spec.GetRequest().GetCohort()) {
+		return fmt.Errorf("the coordinator sent a malformed state of mix %d; report this to the administrator", spec.GetNumber())
+	}
+	return nil
+}
+
+// saveRecord stores record, which must not change afterwards, and notifies the watchers. The caller holds the mutex.
+func (r *Runner) saveRecord(record *storepb.MixRecord) error {
+	spec := record.GetMix().GetSpec()
+	isProgress := true
+	if mix := r.liveMixes[spec.GetNumber()]; mix != nil {
+		isNew := mix.record == record
+		isProgress, mix.record = isNew || record.GetMix().GetStatus().GetVersion() > mix.getStatus().GetVersion(), record
+	}
+	defer r.notifyWatchers(spec)
+	r.deletions.markIfDeleted(record)
+	err := r.store.PutMix(record, r.isRequester(spec))
+	if isProgress {
+		r.progressWriteCount = r.store.GetWriteCount()
+	}
+	return err
+}
+
+// UpdateRecord applies update to a copy of an existing record, and saves it unless update fails.
+func (r *Runner) UpdateRecord(number uint64, update func(*storepb.MixRecord) error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	record, err := r.store.GetMix(number)
+	if record == nil || err != nil {
+		return errors.Join(fmt.Errorf("the record of mix %d is missing or unreadable", number), err)
+	}
+	if err := update(record); err != nil {
+		return err
+	}
+	return r.saveRecord(record)
+}

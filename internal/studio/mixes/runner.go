@@ -1,0 +1,104 @@
+// Package mixes runs a studio's part in its mixes: rounds, uploads, the generator and its recovery.
+//
+// The package is level-triggered. Each event replaces a mix's status, and reconcileWork compares the work that this status asks
+// for with the work in progress. Nothing depends on having seen earlier events, so a restart and a wiped or rolled-back state
+// directory take the normal path.
+package mixes
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/ledger"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+)
+
+// Config holds the settings and dependencies of a Runner.
+type Config struct {
+	Home, Studio string
+	// IsSynthetic replaces training with random deltas.
+	IsSynthetic bool
+
+	Group    *lifecycle.Group
+	Store    *store.Store
+	Ledger   *ledger.Ledger
+	Client   *client.Client
+	Compute  *compute.Engine
+	Consent  *consent.Registry
+	Observer client.Observer
+	Logger   *slog.Logger
+}
+
+// Runner holds the studio's session and is the only writer of its mix records. It is safe for concurrent use.
+type Runner struct {
+	config  Config
+	studio  string
+	group   *lifecycle.Group
+	store   *store.Store
+	ledger  *ledger.Ledger
+	client  *client.Client
+	compute *compute.Engine
+	logger  *slog.Logger
+	// historyTrigger and recoveryTrigger wake the loops of the same names.
+	historyTrigger, recoveryTrigger chan struct{}
+
+	// mutex guards the fields below, every liveMix, and each read-modify-write of a mix record.
+	mutex sync.Mutex
+	// liveMixes holds exactly the mixes whose record has no final state.
+	liveMixes map[uint64]*liveMix
+	watchers  map[*Watcher]struct{}
+	deletions deletions
+	// progressWriteCount is the store's write count after the latest record that is new, has ended or has a newer version.
+	progressWriteCount uint64
+	// hasSynchronized stays set once isConnected has been.
+	isConnected, hasSynchronized bool
+	sessionProblem               string
+}
+
+// Open restores the stored mixes. None of them works before Run.
+func Open(config Config) (*Runner, error) {
+	runner := &Runner{
+		config: config, studio: config.Studio, group: config.Group, store: config.Store, ledger: config.Ledger,
+		client: config.Client, compute: config.Compute, logger: config.Logger,
+		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1),
+		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{},
+	}
+	if err := runner.loadDeletions(); err != nil {
+		return nil, err
+	}
+	return runner, runner.loadLiveMixes()
+}
+
+// Run holds the session to the coordinator until ctx ends.
+func (r *Runner) Run(ctx context.Context) error {
+	r.group.StartLoop(r.runHistoryLoop)
+	r.group.StartLoop(r.runRecoveryLoop)
+	return r.runSessionLoop(ctx)
+}
+
+// ReconcileMixes aborts, before it returns, all training and uploads that the consent or the data no longer allow.
+func (r *Runner) ReconcileMixes() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, mix := range r.liveMixes {
+		mix.reconcileWork()
+	}
+}
+
+// RequestRecovery makes the runner look for missing generators.
+func (r *Runner) RequestRecovery() { lifecycle.SendTrigger(r.recoveryTrigger) }
+
+// runLocked calls function with the mutex held, unless ctx is done. An error of function is one of the store.
+func (r *Runner) runLocked(ctx context.Context, function func() error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return r.group.CheckStoreError(function())
+}

@@ -1,0 +1,13 @@
+package studio
+
+import "github.com/sketchmix/sketchmix/internal/studio/localapi"
+
+func (a *Agent) openLocalAPI() (err error) {
+	a.localAPI, err = localapi.Listen(localapi.Config{
+		Home: a.config.Home, Studio: a.studio, ListenAddress: a.config.ListenAddress, LANListenAddress: a.config.LANListenAddress,
+		IsSimulated: a.config.isSimulated(),
+		Group:       a.group, Store: a.store, Ledger: a.ledger, Client: a.client, ByteCounts: &a.byteCounts,
+		Compute: a.compute, Consent: a.consent, Mixes: a.mixes, Logger: a.logger,
+	})
+	return err
+}

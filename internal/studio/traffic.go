@@ -1,0 +1,43 @@
+package studio
+
+import (
+	"context"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/clock"
+)
+
+const (
+	// ledgerFlushInterval bounds the overhead bytes that a crash removes from the ledger.
+	ledgerFlushInterval = 10 * time.Second
+	ledgerPruneInterval = 24 * time.Hour
+)
+
+func (a *Agent) runLedgerLoop(ctx context.Context) error {
+	for step := time.Duration(0); clock.Sleep(ctx, ledgerFlushInterval) == nil; step += ledgerFlushInterval {
+		err := a.ledger.Flush(time.Now())
+		if err == nil && step%ledgerPruneInterval == 0 {
+			err = a.ledger.PruneEntries(time.Now())
+		}
+		if err != nil {
+			return a.group.CheckStoreError(err)
+		}
+	}
+	return nil
+}
+
+// trafficObserver tells the ledger about each transmission of a delta, and passes the traffic on to Config.Observer.
+type trafficObserver struct {
+	client.Observer
+	agent *Agent
+}
+
+// ObserveDelivery does nothing: the client's versions only extend a chain, and deliverVersion reports the deliveries.
+func (trafficObserver) ObserveDelivery(uint64, *apiv1.Receipt) {}
+
+func (o trafficObserver) ObserveUploadSent(header *apiv1.DeltaHeader, digest []byte) {
+	_ = o.agent.group.CheckStoreError(o.agent.ledger.RecordTransmission(header, time.Now()))
+	o.Observer.ObserveUploadSent(header, digest)
+}
