@@ -77,6 +77,23 @@ func (c *Client) CancelMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) 
 	return callForMix(ctx, c, service.CancelMix, &apiv1.MixReference{Mix: mix})
 }
 
+// DeleteMix cancels a mix that the studio has requested, if it is live, and marks it as deleted.
+func (c *Client) DeleteMix(ctx context.Context, mix uint64) (*apiv1.Mix, error) {
+	return callForMix(ctx, c, service.DeleteMix, &apiv1.MixReference{Mix: mix})
+}
+
+// PauseMixes reports why the studio cannot work on mixes at present. An empty reason resumes them.
+func (c *Client) PauseMixes(ctx context.Context, mixes []uint64, reason string) error {
+	_, err := callUnary(ctx, c, service.PauseMixes, &apiv1.PauseMixesRequest{Mixes: mixes, Reason: reason})
+	return err
+}
+
+// SetProfile replaces the studio's entry in the catalogue.
+func (c *Client) SetProfile(ctx context.Context, profile *apiv1.StudioProfile) error {
+	_, err := callUnary(ctx, c, service.SetProfile, &apiv1.SetProfileRequest{Profile: profile})
+	return err
+}
+
 // DropMembers lets the requester finish without the named members, and lets a member veto a mix by naming itself.
 func (c *Client) DropMembers(ctx context.Context, request *apiv1.DropMembersRequest) (*apiv1.Mix, error) {
 	return callForMix(ctx, c, service.DropMembers, request)

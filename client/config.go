@@ -34,6 +34,10 @@ type Config struct {
 	OnAddressesChanged func([]string)
 	// MaxUplinkBytesPerSecond caps the bytes written to the network. 0 means no cap.
 	MaxUplinkBytesPerSecond int
+	// Instances, if set, makes this client the only agent that acts as the studio. The first value is random, not 0, and new
+	// for each process. The others, at most 7, are those of the previous processes on the same disk, which it replaces at once.
+	// While another agent is online, calls wait and HandleDisconnect receives a refusal with REFUSAL_CODE_INSTANCE_FENCED.
+	Instances []uint64
 }
 
 // KnownMix is the version of a mix that the application holds.

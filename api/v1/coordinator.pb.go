@@ -94,8 +94,11 @@ func (x *SessionRequest) GetBacklogMs() uint32 {
 
 // Hello opens a session.
 type Hello struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The oldest protocol version that the client supports.
+	ProtocolVersion uint32 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// The newest one. 0 means protocol_version.
+	MaxProtocolVersion uint32 `protobuf:"varint,4,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
 	// A connection that only uploads receives no mix events.
 	IsSubscribed bool `protobuf:"varint,2,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
 	// The mixes that the client believes to be live, with the version that it holds.
@@ -137,6 +140,13 @@ func (*Hello) Descriptor() ([]byte, []int) {
 func (x *Hello) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetMaxProtocolVersion() uint32 {
+	if x != nil {
+		return x.MaxProtocolVersion
 	}
 	return 0
 }
@@ -210,11 +220,14 @@ func (x *VersionReference) GetVersion() uint32 {
 
 // DeltaHeader says which round a delta is for.
 type DeltaHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mix           uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	Round         uint32                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
-	BaseVersion   uint32                 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
-	Phase         uint32                 `protobuf:"varint,4,opt,name=phase,proto3" json:"phase,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mix   uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
+	// 0 for a preview head, which belongs to no round.
+	Round       uint32 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	BaseVersion uint32 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Phase       uint32 `protobuf:"varint,4,opt,name=phase,proto3" json:"phase,omitempty"`
+	// If it is not 0, it becomes the member's style_revision.
+	StyleRevision uint64 `protobuf:"varint,5,opt,name=style_revision,json=styleRevision,proto3" json:"style_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +286,13 @@ func (x *DeltaHeader) GetBaseVersion() uint32 {
 func (x *DeltaHeader) GetPhase() uint32 {
 	if x != nil {
 		return x.Phase
+	}
+	return 0
+}
+
+func (x *DeltaHeader) GetStyleRevision() uint64 {
+	if x != nil {
+		return x.StyleRevision
 	}
 	return 0
 }
@@ -410,6 +430,8 @@ type SessionResponse struct {
 	UnknownMixes []uint64 `protobuf:"varint,4,rep,packed,name=unknown_mixes,json=unknownMixes,proto3" json:"unknown_mixes,omitempty"`
 	// Client addresses of all nodes; present when they have changed.
 	NodeAddresses []string `protobuf:"bytes,5,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
+	// The cluster's feature level; present with is_synchronized. 0 means level 1. A change of level ends the session.
+	FeatureLevel  uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +499,13 @@ func (x *SessionResponse) GetNodeAddresses() []string {
 		return x.NodeAddresses
 	}
 	return nil
+}
+
+func (x *SessionResponse) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 // Reply answers an Upload or a Skip. Without a refusal, the delta is durable on a majority or the skip is granted.
@@ -1486,6 +1515,177 @@ func (*SetSharingResponse) Descriptor() ([]byte, []int) {
 	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
+type SetProfileRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Profile       *StudioProfile         `protobuf:"bytes,1,opt,name=profile,proto3" json:"profile,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProfileRequest) Reset() {
+	*x = SetProfileRequest{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProfileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProfileRequest) ProtoMessage() {}
+
+func (x *SetProfileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProfileRequest.ProtoReflect.Descriptor instead.
+func (*SetProfileRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SetProfileRequest) GetProfile() *StudioProfile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+type SetProfileResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetProfileResponse) Reset() {
+	*x = SetProfileResponse{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetProfileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetProfileResponse) ProtoMessage() {}
+
+func (x *SetProfileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetProfileResponse.ProtoReflect.Descriptor instead.
+func (*SetProfileResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
+}
+
+// PauseMixesRequest makes the caller absent from the mixes until it resumes them or delivers to them.
+type PauseMixesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that are unknown or have ended are ignored.
+	Mixes []uint64 `protobuf:"varint,1,rep,packed,name=mixes,proto3" json:"mixes,omitempty"`
+	// At most 256 bytes, which the cohort sees. Empty to resume.
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseMixesRequest) Reset() {
+	*x = PauseMixesRequest{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseMixesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseMixesRequest) ProtoMessage() {}
+
+func (x *PauseMixesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseMixesRequest.ProtoReflect.Descriptor instead.
+func (*PauseMixesRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PauseMixesRequest) GetMixes() []uint64 {
+	if x != nil {
+		return x.Mixes
+	}
+	return nil
+}
+
+func (x *PauseMixesRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type PauseMixesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseMixesResponse) Reset() {
+	*x = PauseMixesResponse{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseMixesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseMixesResponse) ProtoMessage() {}
+
+func (x *PauseMixesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseMixesResponse.ProtoReflect.Descriptor instead.
+func (*PauseMixesResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
+}
+
 type ListPartnersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1494,7 +1694,7 @@ type ListPartnersRequest struct {
 
 func (x *ListPartnersRequest) Reset() {
 	*x = ListPartnersRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1706,7 @@ func (x *ListPartnersRequest) String() string {
 func (*ListPartnersRequest) ProtoMessage() {}
 
 func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,23 +1719,26 @@ func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersRequest.ProtoReflect.Descriptor instead.
 func (*ListPartnersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 // Partner is another studio, as the caller may see it.
 type Partner struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Studio             string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
-	IsOnline           bool                   `protobuf:"varint,2,opt,name=is_online,json=isOnline,proto3" json:"is_online,omitempty"`
-	IsSharedWithCaller bool                   `protobuf:"varint,3,opt,name=is_shared_with_caller,json=isSharedWithCaller,proto3" json:"is_shared_with_caller,omitempty"`
-	RequiresApproval   bool                   `protobuf:"varint,4,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Studio   string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	IsOnline bool                   `protobuf:"varint,2,opt,name=is_online,json=isOnline,proto3" json:"is_online,omitempty"`
+	// These two are for the default style.
+	IsSharedWithCaller bool `protobuf:"varint,3,opt,name=is_shared_with_caller,json=isSharedWithCaller,proto3" json:"is_shared_with_caller,omitempty"`
+	RequiresApproval   bool `protobuf:"varint,4,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`
+	// Its styles are exactly those that are shared with the caller.
+	Profile       *StudioProfile `protobuf:"bytes,5,opt,name=profile,proto3" json:"profile,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1750,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1763,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Partner) GetStudio() string {
@@ -1591,18 +1794,29 @@ func (x *Partner) GetRequiresApproval() bool {
 	return false
 }
 
+func (x *Partner) GetProfile() *StudioProfile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
 type ListPartnersResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Partners []*Partner             `protobuf:"bytes,1,rep,name=partners,proto3" json:"partners,omitempty"`
 	// The caller's own consent.
-	Sharing       *Sharing `protobuf:"bytes,2,opt,name=sharing,proto3" json:"sharing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sharing *Sharing `protobuf:"bytes,2,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	// The caller's own entry, as it was set.
+	Profile *StudioProfile `protobuf:"bytes,3,opt,name=profile,proto3" json:"profile,omitempty"`
+	// See Studio.instance_conflict_unix_ms.
+	InstanceConflictUnixMs int64 `protobuf:"varint,4,opt,name=instance_conflict_unix_ms,json=instanceConflictUnixMs,proto3" json:"instance_conflict_unix_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ListPartnersResponse) Reset() {
 	*x = ListPartnersResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1828,7 @@ func (x *ListPartnersResponse) String() string {
 func (*ListPartnersResponse) ProtoMessage() {}
 
 func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1841,7 @@ func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersResponse.ProtoReflect.Descriptor instead.
 func (*ListPartnersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPartnersResponse) GetPartners() []*Partner {
@@ -1644,6 +1858,20 @@ func (x *ListPartnersResponse) GetSharing() *Sharing {
 	return nil
 }
 
+func (x *ListPartnersResponse) GetProfile() *StudioProfile {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
+func (x *ListPartnersResponse) GetInstanceConflictUnixMs() int64 {
+	if x != nil {
+		return x.InstanceConflictUnixMs
+	}
+	return 0
+}
+
 type LeaveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1652,7 +1880,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	mi := &file_api_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1892,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	mi := &file_api_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1905,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 type LeaveResponse struct {
@@ -1690,7 +1918,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[31]
+	mi := &file_api_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1930,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[31]
+	mi := &file_api_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1943,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LeaveResponse) GetStyleHolders() []string {
@@ -1736,20 +1964,22 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05skips\x18\x03 \x03(\v2\x12.sketchmix.v1.SkipR\x05skips\x12\"\n" +
 	"\n" +
 	"backlog_ms\x18\x04 \x01(\rH\x00R\tbacklogMs\x88\x01\x01B\r\n" +
-	"\v_backlog_ms\"\x98\x01\n" +
+	"\v_backlog_ms\"\xca\x01\n" +
 	"\x05Hello\x12)\n" +
-	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12#\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
+	"\x14max_protocol_version\x18\x04 \x01(\rR\x12maxProtocolVersion\x12#\n" +
 	"\ris_subscribed\x18\x02 \x01(\bR\fisSubscribed\x12?\n" +
 	"\vknown_mixes\x18\x03 \x03(\v2\x1e.sketchmix.v1.VersionReferenceR\n" +
 	"knownMixes\">\n" +
 	"\x10VersionReference\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"n\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\x95\x01\n" +
 	"\vDeltaHeader\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12!\n" +
 	"\fbase_version\x18\x03 \x01(\rR\vbaseVersion\x12\x14\n" +
-	"\x05phase\x18\x04 \x01(\rR\x05phase\"t\n" +
+	"\x05phase\x18\x04 \x01(\rR\x05phase\x12%\n" +
+	"\x0estyle_revision\x18\x05 \x01(\x04R\rstyleRevision\"t\n" +
 	"\x06Upload\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x121\n" +
@@ -1759,13 +1989,14 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x10\n" +
 	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\rR\x05round\"\xe5\x01\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\"\x8a\x02\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.sketchmix.v1.ReplyR\areplies\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.sketchmix.v1.MixEventR\x06events\x12'\n" +
 	"\x0fis_synchronized\x18\x03 \x01(\bR\x0eisSynchronized\x12#\n" +
 	"\runknown_mixes\x18\x04 \x03(\x04R\funknownMixes\x12%\n" +
-	"\x0enode_addresses\x18\x05 \x03(\tR\rnodeAddresses\"W\n" +
+	"\x0enode_addresses\x18\x05 \x03(\tR\rnodeAddresses\x12#\n" +
+	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\"W\n" +
 	"\x05Reply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
@@ -1824,19 +2055,30 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12(\n" +
 	"\rbase_revision\x18\x02 \x01(\x04H\x00R\fbaseRevision\x88\x01\x01B\x10\n" +
 	"\x0e_base_revision\"\x14\n" +
-	"\x12SetSharingResponse\"\x15\n" +
-	"\x13ListPartnersRequest\"\x9e\x01\n" +
+	"\x12SetSharingResponse\"J\n" +
+	"\x11SetProfileRequest\x125\n" +
+	"\aprofile\x18\x01 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\"\x14\n" +
+	"\x12SetProfileResponse\"A\n" +
+	"\x11PauseMixesRequest\x12\x14\n" +
+	"\x05mixes\x18\x01 \x03(\x04R\x05mixes\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x14\n" +
+	"\x12PauseMixesResponse\"\x15\n" +
+	"\x13ListPartnersRequest\"\xd5\x01\n" +
 	"\aPartner\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tis_online\x18\x02 \x01(\bR\bisOnline\x121\n" +
 	"\x15is_shared_with_caller\x18\x03 \x01(\bR\x12isSharedWithCaller\x12+\n" +
-	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\"z\n" +
+	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\x125\n" +
+	"\aprofile\x18\x05 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\"\xec\x01\n" +
 	"\x14ListPartnersResponse\x121\n" +
 	"\bpartners\x18\x01 \x03(\v2\x15.sketchmix.v1.PartnerR\bpartners\x12/\n" +
-	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\x0e\n" +
+	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x125\n" +
+	"\aprofile\x18\x03 \x01(\v2\x1b.sketchmix.v1.StudioProfileR\aprofile\x129\n" +
+	"\x19instance_conflict_unix_ms\x18\x04 \x01(\x03R\x16instanceConflictUnixMs\"\x0e\n" +
 	"\fLeaveRequest\"4\n" +
 	"\rLeaveResponse\x12#\n" +
-	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\x90\t\n" +
+	"\rstyle_holders\x18\x01 \x03(\tR\fstyleHolders2\xf6\n" +
+	"\n" +
 	"\x12CoordinatorService\x12N\n" +
 	"\vOpenSession\x12\x1c.sketchmix.v1.SessionRequest\x1a\x1d.sketchmix.v1.SessionResponse(\x010\x01\x12V\n" +
 	"\vUploadDelta\x12 .sketchmix.v1.UploadDeltaRequest\x1a!.sketchmix.v1.UploadDeltaResponse(\x010\x01\x12T\n" +
@@ -1845,7 +2087,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\tCreateMix\x12\x1e.sketchmix.v1.CreateMixRequest\x1a\x19.sketchmix.v1.MixResponse\x12?\n" +
 	"\x06GetMix\x12\x1a.sketchmix.v1.MixReference\x1a\x19.sketchmix.v1.MixResponse\x12L\n" +
 	"\tListMixes\x12\x1e.sketchmix.v1.ListMixesRequest\x1a\x1f.sketchmix.v1.ListMixesResponse\x12B\n" +
-	"\tCancelMix\x12\x1a.sketchmix.v1.MixReference\x1a\x19.sketchmix.v1.MixResponse\x12J\n" +
+	"\tCancelMix\x12\x1a.sketchmix.v1.MixReference\x1a\x19.sketchmix.v1.MixResponse\x12B\n" +
+	"\tDeleteMix\x12\x1a.sketchmix.v1.MixReference\x1a\x19.sketchmix.v1.MixResponse\x12J\n" +
 	"\vDropMembers\x12 .sketchmix.v1.DropMembersRequest\x1a\x19.sketchmix.v1.MixResponse\x12C\n" +
 	"\n" +
 	"ApproveMix\x12\x1a.sketchmix.v1.MixReference\x1a\x19.sketchmix.v1.MixResponse\x12J\n" +
@@ -1853,7 +2096,11 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"GetSharing\x12\x1f.sketchmix.v1.GetSharingRequest\x1a .sketchmix.v1.GetSharingResponse\x12O\n" +
 	"\n" +
-	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a .sketchmix.v1.SetSharingResponse\x12U\n" +
+	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a .sketchmix.v1.SetSharingResponse\x12O\n" +
+	"\n" +
+	"SetProfile\x12\x1f.sketchmix.v1.SetProfileRequest\x1a .sketchmix.v1.SetProfileResponse\x12O\n" +
+	"\n" +
+	"PauseMixes\x12\x1f.sketchmix.v1.PauseMixesRequest\x1a .sketchmix.v1.PauseMixesResponse\x12U\n" +
 	"\fListPartners\x12!.sketchmix.v1.ListPartnersRequest\x1a\".sketchmix.v1.ListPartnersResponse\x12@\n" +
 	"\x05Leave\x12\x1a.sketchmix.v1.LeaveRequest\x1a\x1b.sketchmix.v1.LeaveResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
@@ -1869,7 +2116,7 @@ func file_api_v1_coordinator_proto_rawDescGZIP() []byte {
 	return file_api_v1_coordinator_proto_rawDescData
 }
 
-var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_v1_coordinator_proto_goTypes = []any{
 	(*SessionRequest)(nil),       // 0: sketchmix.v1.SessionRequest
 	(*Hello)(nil),                // 1: sketchmix.v1.Hello
@@ -1898,20 +2145,25 @@ var file_api_v1_coordinator_proto_goTypes = []any{
 	(*GetSharingResponse)(nil),   // 24: sketchmix.v1.GetSharingResponse
 	(*SetSharingRequest)(nil),    // 25: sketchmix.v1.SetSharingRequest
 	(*SetSharingResponse)(nil),   // 26: sketchmix.v1.SetSharingResponse
-	(*ListPartnersRequest)(nil),  // 27: sketchmix.v1.ListPartnersRequest
-	(*Partner)(nil),              // 28: sketchmix.v1.Partner
-	(*ListPartnersResponse)(nil), // 29: sketchmix.v1.ListPartnersResponse
-	(*LeaveRequest)(nil),         // 30: sketchmix.v1.LeaveRequest
-	(*LeaveResponse)(nil),        // 31: sketchmix.v1.LeaveResponse
-	(*Refusal)(nil),              // 32: sketchmix.v1.Refusal
-	(*MixSpec)(nil),              // 33: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),            // 34: sketchmix.v1.MixStatus
-	(*Version)(nil),              // 35: sketchmix.v1.Version
-	(*Checkpoint)(nil),           // 36: sketchmix.v1.Checkpoint
-	(*Model)(nil),                // 37: sketchmix.v1.Model
-	(*MixRequest)(nil),           // 38: sketchmix.v1.MixRequest
-	(*Mix)(nil),                  // 39: sketchmix.v1.Mix
-	(*Sharing)(nil),              // 40: sketchmix.v1.Sharing
+	(*SetProfileRequest)(nil),    // 27: sketchmix.v1.SetProfileRequest
+	(*SetProfileResponse)(nil),   // 28: sketchmix.v1.SetProfileResponse
+	(*PauseMixesRequest)(nil),    // 29: sketchmix.v1.PauseMixesRequest
+	(*PauseMixesResponse)(nil),   // 30: sketchmix.v1.PauseMixesResponse
+	(*ListPartnersRequest)(nil),  // 31: sketchmix.v1.ListPartnersRequest
+	(*Partner)(nil),              // 32: sketchmix.v1.Partner
+	(*ListPartnersResponse)(nil), // 33: sketchmix.v1.ListPartnersResponse
+	(*LeaveRequest)(nil),         // 34: sketchmix.v1.LeaveRequest
+	(*LeaveResponse)(nil),        // 35: sketchmix.v1.LeaveResponse
+	(*Refusal)(nil),              // 36: sketchmix.v1.Refusal
+	(*MixSpec)(nil),              // 37: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),            // 38: sketchmix.v1.MixStatus
+	(*Version)(nil),              // 39: sketchmix.v1.Version
+	(*Checkpoint)(nil),           // 40: sketchmix.v1.Checkpoint
+	(*Model)(nil),                // 41: sketchmix.v1.Model
+	(*MixRequest)(nil),           // 42: sketchmix.v1.MixRequest
+	(*Mix)(nil),                  // 43: sketchmix.v1.Mix
+	(*Sharing)(nil),              // 44: sketchmix.v1.Sharing
+	(*StudioProfile)(nil),        // 45: sketchmix.v1.StudioProfile
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
@@ -1921,59 +2173,68 @@ var file_api_v1_coordinator_proto_depIdxs = []int32{
 	3,  // 4: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	7,  // 5: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
 	8,  // 6: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
-	32, // 7: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
-	33, // 8: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
-	34, // 9: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
-	35, // 10: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
+	36, // 7: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
+	37, // 8: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
+	38, // 9: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
+	39, // 10: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
 	10, // 11: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
 	3,  // 12: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
-	32, // 13: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
+	36, // 13: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
 	2,  // 14: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
-	36, // 15: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
-	35, // 16: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
-	37, // 17: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
-	38, // 18: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
-	39, // 19: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
-	39, // 20: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
-	40, // 21: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
-	40, // 22: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	28, // 23: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
-	40, // 24: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
-	0,  // 25: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
-	9,  // 26: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
-	12, // 27: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
-	14, // 28: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
-	16, // 29: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
-	17, // 30: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
-	19, // 31: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	17, // 32: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
-	21, // 33: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
-	17, // 34: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
-	22, // 35: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
-	23, // 36: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
-	25, // 37: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	27, // 38: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	30, // 39: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	6,  // 40: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	11, // 41: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	13, // 42: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	15, // 43: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	18, // 44: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	18, // 45: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	20, // 46: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	18, // 47: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	18, // 48: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	18, // 49: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	18, // 50: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	24, // 51: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	26, // 52: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	29, // 53: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	31, // 54: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	40, // [40:55] is the sub-list for method output_type
-	25, // [25:40] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	40, // 15: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
+	39, // 16: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
+	41, // 17: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
+	42, // 18: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	43, // 19: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
+	43, // 20: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
+	44, // 21: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
+	44, // 22: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	45, // 23: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
+	45, // 24: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
+	32, // 25: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
+	44, // 26: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
+	45, // 27: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
+	0,  // 28: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
+	9,  // 29: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
+	12, // 30: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
+	14, // 31: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
+	16, // 32: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
+	17, // 33: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
+	19, // 34: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	17, // 35: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
+	17, // 36: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
+	21, // 37: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
+	17, // 38: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
+	22, // 39: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
+	23, // 40: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
+	25, // 41: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	27, // 42: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	29, // 43: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	31, // 44: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	34, // 45: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	6,  // 46: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	11, // 47: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	13, // 48: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	15, // 49: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	18, // 50: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	18, // 51: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	20, // 52: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	18, // 53: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	18, // 54: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	18, // 55: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	18, // 56: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	18, // 57: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	24, // 58: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	26, // 59: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	28, // 60: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	30, // 61: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	33, // 62: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	35, // 63: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	46, // [46:64] is the sub-list for method output_type
+	28, // [28:46] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_coordinator_proto_init() }
@@ -1993,7 +2254,7 @@ func file_api_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_coordinator_proto_rawDesc), len(file_api_v1_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// ProtocolVersion is the version that this build sends in Hello.
+	// ProtocolVersion is the oldest protocol version that this build supports.
 	ProtocolVersion = 1
+	// MaxProtocolVersion is the newest one. Version 2 adds sealed mixes.
+	MaxProtocolVersion = 2
+	// MaxFeatureLevel is the highest feature level whose rules this build has.
+	MaxFeatureLevel = 2
 	// MaxBudgetBytes is the largest budget of a mix. A delta must be smaller than its mix's budget.
 	MaxBudgetBytes = 400_000
 	// MaxInlineBytes is the largest payload that travels inside a session.
@@ -70,4 +74,17 @@ func (x *MixStatus) CountActiveMembers() (count int) {
 		}
 	}
 	return count
+}
+
+// IsSealed reports whether the mix's heads are sealed to the requester.
+func (x *MixSpec) IsSealed() bool { return len(x.GetRequest().GetHeadKey()) > 0 }
+
+// IsPreview reports whether the upload is a preview head.
+func (x *DeltaHeader) IsPreview() bool { return x.GetRound() == 0 }
+
+// IsOutlier reports whether most of the member's deltas exceeded the mix's norm limit.
+func (x *MemberStatus) IsOutlier() bool {
+	// An honest member's first one or two deltas can be large, while its optimizer warms up.
+	const minClippedCount = 3
+	return x.GetClippedCount() >= minClippedCount && 2*x.GetClippedCount() > x.GetContributionCount()
 }

@@ -97,7 +97,7 @@ const (
 	MemberRole_MEMBER_ROLE_UNSPECIFIED MemberRole = 0
 	// The round waits for the member's delta.
 	MemberRole_MEMBER_ROLE_EXPECTED MemberRole = 1
-	// The member is offline or stalled. The round accepts its delta but does not wait for it.
+	// The member is offline, stalled, paused or recently late. The round accepts its delta but does not wait for it.
 	MemberRole_MEMBER_ROLE_OPTIONAL MemberRole = 2
 	// The round cannot reach its quorum now, so a delta would waste the uplink.
 	MemberRole_MEMBER_ROLE_STANDBY MemberRole = 3
@@ -165,7 +165,13 @@ type MixRequest struct {
 	// A delta must be smaller than this. 0 selects the largest budget, 400,000.
 	BudgetBytes uint32 `protobuf:"varint,4,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
 	// Name of the account that made the request, for the audit trail. At most 128 bytes.
-	Designer      string `protobuf:"bytes,5,opt,name=designer,proto3" json:"designer,omitempty"`
+	Designer string `protobuf:"bytes,5,opt,name=designer,proto3" json:"designer,omitempty"`
+	// The requester's public HPKE key, of at most 2,048 bytes. It makes the mix a sealed one: the per-member phase is one
+	// opaque head per member instead of rounds of additive rows. Only a sealed mix may name a style, set round_count or
+	// use a model with momentum. Feature level 2.
+	HeadKey []byte `protobuf:"bytes,6,opt,name=head_key,json=headKey,proto3" json:"head_key,omitempty"`
+	// Number of averaged rounds, at most that of the manifest, whose phases shrink in proportion. 0 selects the manifest's.
+	RoundCount    uint32 `protobuf:"varint,7,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,12 +241,28 @@ func (x *MixRequest) GetDesigner() string {
 	return ""
 }
 
+func (x *MixRequest) GetHeadKey() []byte {
+	if x != nil {
+		return x.HeadKey
+	}
+	return nil
+}
+
+func (x *MixRequest) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
 // Share is one member's part of a blend.
 type Share struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	// In millionths; positive. The coordinator records it and never applies it.
-	WeightPpm     uint32 `protobuf:"varint,2,opt,name=weight_ppm,json=weightPpm,proto3" json:"weight_ppm,omitempty"`
+	WeightPpm uint32 `protobuf:"varint,2,opt,name=weight_ppm,json=weightPpm,proto3" json:"weight_ppm,omitempty"`
+	// Empty for the studio's default style.
+	Style         string `protobuf:"bytes,3,opt,name=style,proto3" json:"style,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +311,13 @@ func (x *Share) GetWeightPpm() uint32 {
 	return 0
 }
 
+func (x *Share) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
 // MixSpec is the immutable part of a mix.
 type MixSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -299,6 +328,8 @@ type MixSpec struct {
 	// The hash of version 0. Its first 8 bytes, big-endian, are the mix's random seed.
 	GenesisHash   []byte `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// The cluster's feature level when the mix was created, which fixes its arithmetic. 0 means level 1.
+	FeatureLevel  uint32 `protobuf:"varint,5,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +392,13 @@ func (x *MixSpec) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *MixSpec) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
 // MemberStatus is the state of one cohort member.
 type MemberStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +414,13 @@ type MemberStatus struct {
 	// Committed rounds that include a delta of this member.
 	ContributionCount uint32 `protobuf:"varint,7,opt,name=contribution_count,json=contributionCount,proto3" json:"contribution_count,omitempty"`
 	// Those of them that are in the per-member phase and were committed before any drop.
-	RowCount      uint32 `protobuf:"varint,8,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	RowCount uint32 `protobuf:"varint,8,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// The revision of the member's style, from its last accepted upload that named one.
+	StyleRevision uint64 `protobuf:"varint,9,opt,name=style_revision,json=styleRevision,proto3" json:"style_revision,omitempty"`
+	// Why the member cannot work on this mix at present. See PauseMixes.
+	PauseReason string `protobuf:"bytes,10,opt,name=pause_reason,json=pauseReason,proto3" json:"pause_reason,omitempty"`
+	// Committed rounds in which the member's delta was scaled down to the norm limit.
+	ClippedCount  uint32 `protobuf:"varint,11,opt,name=clipped_count,json=clippedCount,proto3" json:"clipped_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +511,27 @@ func (x *MemberStatus) GetRowCount() uint32 {
 	return 0
 }
 
+func (x *MemberStatus) GetStyleRevision() uint64 {
+	if x != nil {
+		return x.StyleRevision
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetPauseReason() string {
+	if x != nil {
+		return x.PauseReason
+	}
+	return ""
+}
+
+func (x *MemberStatus) GetClippedCount() uint32 {
+	if x != nil {
+		return x.ClippedCount
+	}
+	return 0
+}
+
 // MixStatus is the mutable part of a mix.
 type MixStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -480,14 +545,16 @@ type MixStatus struct {
 	// Index of that round's phase in the manifest.
 	Phase  uint32 `protobuf:"varint,5,opt,name=phase,proto3" json:"phase,omitempty"`
 	Quorum uint32 `protobuf:"varint,6,opt,name=quorum,proto3" json:"quorum,omitempty"`
-	// The round collects missing rows after the plan's last round.
+	// The round collects missing rows after the plan's last round, or the final heads of a sealed mix. Its quorum is 1.
 	IsCatchUp bool `protobuf:"varint,7,opt,name=is_catch_up,json=isCatchUp,proto3" json:"is_catch_up,omitempty"`
 	// version is final, and the requester trains its generator against it.
 	HasFinishedRounds bool   `protobuf:"varint,8,opt,name=has_finished_rounds,json=hasFinishedRounds,proto3" json:"has_finished_rounds,omitempty"`
 	RefusedRoundCount uint32 `protobuf:"varint,9,opt,name=refused_round_count,json=refusedRoundCount,proto3" json:"refused_round_count,omitempty"`
 	// By member index.
-	Members       []*MemberStatus `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`
-	EndedUnixMs   int64           `protobuf:"varint,11,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	Members     []*MemberStatus `protobuf:"bytes,10,rep,name=members,proto3" json:"members,omitempty"`
+	EndedUnixMs int64           `protobuf:"varint,11,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	// The requester has deleted the mix, and does not rebuild its generator.
+	IsDeleted     bool `protobuf:"varint,12,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +664,13 @@ func (x *MixStatus) GetEndedUnixMs() int64 {
 		return x.EndedUnixMs
 	}
 	return 0
+}
+
+func (x *MixStatus) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 // Mix is a mix as its cohort sees it.
@@ -720,7 +794,11 @@ type Receipt struct {
 	// SHA-256 of the update; empty in the per-member phase, where the contributions are the update.
 	UpdateDigest []byte `protobuf:"bytes,7,opt,name=update_digest,json=updateDigest,proto3" json:"update_digest,omitempty"`
 	// Chains the previous version's hash with the fields above. Empty if the round was refused.
-	Hash          []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The preview heads that were stored since the previous version, in ascending member order. The hash covers them.
+	Previews []*Contribution `protobuf:"bytes,9,rep,name=previews,proto3" json:"previews,omitempty"`
+	// The norm to which larger deltas were scaled down, or 0 if none was. It follows from the mix's deltas so far.
+	NormLimit     uint64 `protobuf:"varint,10,opt,name=norm_limit,json=normLimit,proto3" json:"norm_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,7 +889,21 @@ func (x *Receipt) GetHash() []byte {
 	return nil
 }
 
-// Row is encoded data of one member's per-member tensors.
+func (x *Receipt) GetPreviews() []*Contribution {
+	if x != nil {
+		return x.Previews
+	}
+	return nil
+}
+
+func (x *Receipt) GetNormLimit() uint64 {
+	if x != nil {
+		return x.NormLimit
+	}
+	return 0
+}
+
+// Row is encoded data of one member's per-member tensors. In a sealed mix it is a sealed head, preview or final.
 type Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MemberIndex   uint32                 `protobuf:"varint,1,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
@@ -871,6 +963,7 @@ type Version struct {
 	// In an averaged phase: the requantized mean of the round's deltas.
 	Update []byte `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
 	// In the per-member phase: the deltas that the reader may see. Those of dropped members may be absent.
+	// In a sealed mix, for the requester: the heads that the receipt names, unless they were replaced.
 	Rows          []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -933,7 +1026,9 @@ type Checkpoint struct {
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Shared  []byte                 `protobuf:"bytes,2,opt,name=shared,proto3" json:"shared,omitempty"`
 	// The rows that the reader may see. Those of dropped members may be absent.
-	Rows          []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Rows []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The exact velocity of a model with momentum.
+	Velocity      []byte `protobuf:"bytes,4,opt,name=velocity,proto3" json:"velocity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,27 +1084,39 @@ func (x *Checkpoint) GetRows() []*Row {
 	return nil
 }
 
+func (x *Checkpoint) GetVelocity() []byte {
+	if x != nil {
+		return x.Velocity
+	}
+	return nil
+}
+
 var File_api_v1_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\x9e\x01\n" +
+	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\xda\x01\n" +
 	"\n" +
 	"MixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05model\x18\x02 \x01(\tR\x05model\x12+\n" +
 	"\x06cohort\x18\x03 \x03(\v2\x13.sketchmix.v1.ShareR\x06cohort\x12!\n" +
 	"\fbudget_bytes\x18\x04 \x01(\rR\vbudgetBytes\x12\x1a\n" +
-	"\bdesigner\x18\x05 \x01(\tR\bdesigner\">\n" +
+	"\bdesigner\x18\x05 \x01(\tR\bdesigner\x12\x19\n" +
+	"\bhead_key\x18\x06 \x01(\fR\aheadKey\x12\x1f\n" +
+	"\vround_count\x18\a \x01(\rR\n" +
+	"roundCount\"T\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1d\n" +
 	"\n" +
-	"weight_ppm\x18\x02 \x01(\rR\tweightPpm\"\xa0\x01\n" +
+	"weight_ppm\x18\x02 \x01(\rR\tweightPpm\x12\x14\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\xc5\x01\n" +
 	"\aMixSpec\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12!\n" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\"\xad\x02\n" +
+	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12#\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\x9c\x03\n" +
 	"\fMemberStatus\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.sketchmix.v1.MemberRoleR\x04role\x12\x1f\n" +
 	"\vdrop_reason\x18\x02 \x01(\tR\n" +
@@ -1022,7 +1129,11 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x06 \x01(\bR\tisStalled\x12-\n" +
 	"\x12contribution_count\x18\a \x01(\rR\x11contributionCount\x12\x1b\n" +
-	"\trow_count\x18\b \x01(\rR\browCount\"\x89\x03\n" +
+	"\trow_count\x18\b \x01(\rR\browCount\x12%\n" +
+	"\x0estyle_revision\x18\t \x01(\x04R\rstyleRevision\x12!\n" +
+	"\fpause_reason\x18\n" +
+	" \x01(\tR\vpauseReason\x12#\n" +
+	"\rclipped_count\x18\v \x01(\rR\fclippedCount\"\xa8\x03\n" +
 	"\tMixStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.sketchmix.v1.MixStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -1035,13 +1146,15 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x13refused_round_count\x18\t \x01(\rR\x11refusedRoundCount\x124\n" +
 	"\amembers\x18\n" +
 	" \x03(\v2\x1a.sketchmix.v1.MemberStatusR\amembers\x12\"\n" +
-	"\rended_unix_ms\x18\v \x01(\x03R\vendedUnixMs\"a\n" +
+	"\rended_unix_ms\x18\v \x01(\x03R\vendedUnixMs\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\f \x01(\bR\tisDeleted\"a\n" +
 	"\x03Mix\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\"I\n" +
 	"\fContribution\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x82\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd9\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -1050,19 +1163,24 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\vis_catch_up\x18\x05 \x01(\bR\tisCatchUp\x12@\n" +
 	"\rcontributions\x18\x06 \x03(\v2\x1a.sketchmix.v1.ContributionR\rcontributions\x12#\n" +
 	"\rupdate_digest\x18\a \x01(\fR\fupdateDigest\x12\x12\n" +
-	"\x04hash\x18\b \x01(\fR\x04hash\"B\n" +
+	"\x04hash\x18\b \x01(\fR\x04hash\x126\n" +
+	"\bpreviews\x18\t \x03(\v2\x1a.sketchmix.v1.ContributionR\bpreviews\x12\x1d\n" +
+	"\n" +
+	"norm_limit\x18\n" +
+	" \x01(\x04R\tnormLimit\"B\n" +
 	"\x03Row\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"y\n" +
 	"\aVersion\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.sketchmix.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06update\x18\x02 \x01(\fR\x06update\x12%\n" +
-	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows\"|\n" +
+	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows\"\x98\x01\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.sketchmix.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\fR\x06shared\x12%\n" +
-	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows*\xc7\x01\n" +
+	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows\x12\x1a\n" +
+	"\bvelocity\x18\x04 \x01(\fR\bvelocity*\xc7\x01\n" +
 	"\bMixState\x12\x19\n" +
 	"\x15MIX_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10MIX_STATE_QUEUED\x10\x01\x12\x15\n" +
@@ -1119,15 +1237,16 @@ var file_api_v1_mix_proto_depIdxs = []int32{
 	4,  // 5: sketchmix.v1.Mix.spec:type_name -> sketchmix.v1.MixSpec
 	6,  // 6: sketchmix.v1.Mix.status:type_name -> sketchmix.v1.MixStatus
 	8,  // 7: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
-	9,  // 8: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
-	10, // 9: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
-	9,  // 10: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
-	10, // 11: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 8: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
+	9,  // 9: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
+	10, // 10: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
+	9,  // 11: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
+	10, // 12: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_mix_proto_init() }

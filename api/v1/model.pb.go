@@ -29,6 +29,7 @@ const (
 	// One copy for the cohort. A round adds the plain mean of its deltas.
 	TensorKind_TENSOR_KIND_AVERAGED TensorKind = 1
 	// One row per member. A row accepts deltas only from its member, and is served only to that member and the requester.
+	// In a sealed mix the row is one opaque head, which only the requester can open.
 	TensorKind_TENSOR_KIND_PER_MEMBER TensorKind = 2
 )
 
@@ -223,8 +224,11 @@ type Manifest struct {
 	Phases  []*Phase               `protobuf:"bytes,3,rep,name=phases,proto3" json:"phases,omitempty"`
 	// Time that an expected member may pass without an accepted delta on any mix before it counts as stalled.
 	RoundTimeoutMs uint64 `protobuf:"varint,4,opt,name=round_timeout_ms,json=roundTimeoutMs,proto3" json:"round_timeout_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Server momentum, in thousandths, at most 950. An averaged round sets velocity = velocity * momentum + update and adds
+	// the velocity to the weights, in integers. Each phase starts at velocity 0. Feature level 2.
+	MomentumPermille uint32 `protobuf:"varint,5,opt,name=momentum_permille,json=momentumPermille,proto3" json:"momentum_permille,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -281,6 +285,13 @@ func (x *Manifest) GetPhases() []*Phase {
 func (x *Manifest) GetRoundTimeoutMs() uint64 {
 	if x != nil {
 		return x.RoundTimeoutMs
+	}
+	return 0
+}
+
+func (x *Manifest) GetMomentumPermille() uint32 {
+	if x != nil {
+		return x.MomentumPermille
 	}
 	return 0
 }
@@ -363,12 +374,13 @@ const file_api_v1_model_proto_rawDesc = "" +
 	"\x05Phase\x12\x1f\n" +
 	"\vround_count\x18\x01 \x01(\rR\n" +
 	"roundCount\x12\x18\n" +
-	"\atensors\x18\x02 \x03(\tR\atensors\"\xa5\x01\n" +
+	"\atensors\x18\x02 \x03(\tR\atensors\"\xd2\x01\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\atensors\x18\x02 \x03(\v2\x14.sketchmix.v1.TensorR\atensors\x12+\n" +
 	"\x06phases\x18\x03 \x03(\v2\x13.sketchmix.v1.PhaseR\x06phases\x12(\n" +
-	"\x10round_timeout_ms\x18\x04 \x01(\x04R\x0eroundTimeoutMs\"\x83\x01\n" +
+	"\x10round_timeout_ms\x18\x04 \x01(\x04R\x0eroundTimeoutMs\x12+\n" +
+	"\x11momentum_permille\x18\x05 \x01(\rR\x10momentumPermille\"\x83\x01\n" +
 	"\x05Model\x122\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x16.sketchmix.v1.ManifestR\bmanifest\x12%\n" +
 	"\x0einitial_shared\x18\x02 \x01(\fR\rinitialShared\x12\x1f\n" +

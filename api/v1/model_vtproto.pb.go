@@ -75,6 +75,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r := new(Manifest)
 	r.Name = m.Name
 	r.RoundTimeoutMs = m.RoundTimeoutMs
+	r.MomentumPermille = m.MomentumPermille
 	if rhs := m.Tensors; rhs != nil {
 		tmpContainer := make([]*Tensor, len(rhs))
 		for k, v := range rhs {
@@ -284,6 +285,11 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MomentumPermille != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MomentumPermille))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RoundTimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTimeoutMs))
 		i--
@@ -456,6 +462,9 @@ func (m *Manifest) SizeVT() (n int) {
 	}
 	if m.RoundTimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTimeoutMs))
+	}
+	if m.MomentumPermille != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MomentumPermille))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -964,6 +973,25 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoundTimeoutMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MomentumPermille", wireType)
+			}
+			m.MomentumPermille = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MomentumPermille |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1638,6 +1666,25 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoundTimeoutMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MomentumPermille", wireType)
+			}
+			m.MomentumPermille = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MomentumPermille |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

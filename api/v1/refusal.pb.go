@@ -64,6 +64,12 @@ const (
 	RefusalCode_REFUSAL_CODE_INVITATION_INVALID RefusalCode = 23
 	// The model name is registered with other contents.
 	RefusalCode_REFUSAL_CODE_MODEL_EXISTS RefusalCode = 24
+	// The request needs a feature level that the cluster has not reached, or a newer agent at a partner.
+	RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED RefusalCode = 25
+	// Another agent acts as this studio.
+	RefusalCode_REFUSAL_CODE_INSTANCE_FENCED RefusalCode = 26
+	// The model can no longer be trained.
+	RefusalCode_REFUSAL_CODE_MODEL_RETIRED RefusalCode = 27
 )
 
 // Enum value maps for RefusalCode.
@@ -94,6 +100,9 @@ var (
 		22: "REFUSAL_CODE_WEIGHTS_EXPIRED",
 		23: "REFUSAL_CODE_INVITATION_INVALID",
 		24: "REFUSAL_CODE_MODEL_EXISTS",
+		25: "REFUSAL_CODE_UPGRADE_REQUIRED",
+		26: "REFUSAL_CODE_INSTANCE_FENCED",
+		27: "REFUSAL_CODE_MODEL_RETIRED",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":           0,
@@ -121,6 +130,9 @@ var (
 		"REFUSAL_CODE_WEIGHTS_EXPIRED":       22,
 		"REFUSAL_CODE_INVITATION_INVALID":    23,
 		"REFUSAL_CODE_MODEL_EXISTS":          24,
+		"REFUSAL_CODE_UPGRADE_REQUIRED":      25,
+		"REFUSAL_CODE_INSTANCE_FENCED":       26,
+		"REFUSAL_CODE_MODEL_RETIRED":         27,
 	}
 )
 
@@ -221,7 +233,7 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\aRefusal\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.sketchmix.v1.RefusalCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs*\xb3\x06\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs*\x98\a\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_CODE_INVALID_REQUEST\x10\x01\x12\x1c\n" +
@@ -248,7 +260,10 @@ const file_api_v1_refusal_proto_rawDesc = "" +
 	"\"REFUSAL_CODE_INCOMPATIBLE_PROTOCOL\x10\x15\x12 \n" +
 	"\x1cREFUSAL_CODE_WEIGHTS_EXPIRED\x10\x16\x12#\n" +
 	"\x1fREFUSAL_CODE_INVITATION_INVALID\x10\x17\x12\x1d\n" +
-	"\x19REFUSAL_CODE_MODEL_EXISTS\x10\x18B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x19REFUSAL_CODE_MODEL_EXISTS\x10\x18\x12!\n" +
+	"\x1dREFUSAL_CODE_UPGRADE_REQUIRED\x10\x19\x12 \n" +
+	"\x1cREFUSAL_CODE_INSTANCE_FENCED\x10\x1a\x12\x1e\n" +
+	"\x1aREFUSAL_CODE_MODEL_RETIRED\x10\x1bB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_refusal_proto_rawDescOnce sync.Once

@@ -29,8 +29,13 @@ type Sharing struct {
 	Studios []string `protobuf:"bytes,2,rep,name=studios,proto3" json:"studios,omitempty"`
 	// The studio takes part in another studio's mix only after ApproveMix.
 	RequiresApproval bool `protobuf:"varint,3,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The fields above are for the default style. A named style that is not listed here is private. Feature level 2.
+	Styles []*StyleSharing `protobuf:"bytes,4,rep,name=styles,proto3" json:"styles,omitempty"`
+	// The owner forbids the studio's designers to request mixes with a style that is not shared with the cohort. The
+	// coordinator only stores it. This field, styles and a set requires_approval survive a new enrollment.
+	ForbidsPrivateRequests bool `protobuf:"varint,5,opt,name=forbids_private_requests,json=forbidsPrivateRequests,proto3" json:"forbids_private_requests,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Sharing) Reset() {
@@ -84,6 +89,221 @@ func (x *Sharing) GetRequiresApproval() bool {
 	return false
 }
 
+func (x *Sharing) GetStyles() []*StyleSharing {
+	if x != nil {
+		return x.Styles
+	}
+	return nil
+}
+
+func (x *Sharing) GetForbidsPrivateRequests() bool {
+	if x != nil {
+		return x.ForbidsPrivateRequests
+	}
+	return false
+}
+
+// StyleSharing is the consent for one named style.
+type StyleSharing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 63 bytes of letters, digits, '.', '_' and '-', beginning with a letter or digit.
+	Style string `protobuf:"bytes,1,opt,name=style,proto3" json:"style,omitempty"`
+	// Its own styles field is ignored.
+	Sharing       *Sharing `protobuf:"bytes,2,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StyleSharing) Reset() {
+	*x = StyleSharing{}
+	mi := &file_api_v1_studio_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StyleSharing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StyleSharing) ProtoMessage() {}
+
+func (x *StyleSharing) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_studio_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StyleSharing.ProtoReflect.Descriptor instead.
+func (*StyleSharing) Descriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StyleSharing) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *StyleSharing) GetSharing() *Sharing {
+	if x != nil {
+		return x.Sharing
+	}
+	return nil
+}
+
+// StudioProfile is a studio's entry in the catalogue.
+type StudioProfile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024 bytes.
+	Description string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
+	// The models that the studio can train.
+	Models []string `protobuf:"bytes,2,rep,name=models,proto3" json:"models,omitempty"`
+	// The public HPKE key that the studio's requests carry as head_key.
+	HeadKey []byte `protobuf:"bytes,3,opt,name=head_key,json=headKey,proto3" json:"head_key,omitempty"`
+	// Another studio sees only the styles that are shared with it.
+	Styles        []*StyleProfile `protobuf:"bytes,4,rep,name=styles,proto3" json:"styles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StudioProfile) Reset() {
+	*x = StudioProfile{}
+	mi := &file_api_v1_studio_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StudioProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StudioProfile) ProtoMessage() {}
+
+func (x *StudioProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_studio_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StudioProfile.ProtoReflect.Descriptor instead.
+func (*StudioProfile) Descriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StudioProfile) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *StudioProfile) GetModels() []string {
+	if x != nil {
+		return x.Models
+	}
+	return nil
+}
+
+func (x *StudioProfile) GetHeadKey() []byte {
+	if x != nil {
+		return x.HeadKey
+	}
+	return nil
+}
+
+func (x *StudioProfile) GetStyles() []*StyleProfile {
+	if x != nil {
+		return x.Styles
+	}
+	return nil
+}
+
+// StyleProfile describes one style in the catalogue.
+type StyleProfile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the default style.
+	Style string `protobuf:"bytes,1,opt,name=style,proto3" json:"style,omitempty"`
+	// At most 1,024 bytes.
+	Description string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	// Opaque. It changes when the style's pairs do.
+	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The coordinator sets it from the studio's consent.
+	RequiresApproval bool `protobuf:"varint,4,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StyleProfile) Reset() {
+	*x = StyleProfile{}
+	mi := &file_api_v1_studio_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StyleProfile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StyleProfile) ProtoMessage() {}
+
+func (x *StyleProfile) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_studio_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StyleProfile.ProtoReflect.Descriptor instead.
+func (*StyleProfile) Descriptor() ([]byte, []int) {
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StyleProfile) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *StyleProfile) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *StyleProfile) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *StyleProfile) GetRequiresApproval() bool {
+	if x != nil {
+		return x.RequiresApproval
+	}
+	return false
+}
+
 // Studio is a member of the consortium.
 type Studio struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -100,13 +320,17 @@ type Studio struct {
 	AcceptedDeltaBytes uint64 `protobuf:"varint,8,opt,name=accepted_delta_bytes,json=acceptedDeltaBytes,proto3" json:"accepted_delta_bytes,omitempty"`
 	// Increases whenever sharing is set.
 	SharingRevision uint64 `protobuf:"varint,9,opt,name=sharing_revision,json=sharingRevision,proto3" json:"sharing_revision,omitempty"`
+	// When two agents last tried to act as this studio at once, or 0.
+	InstanceConflictUnixMs int64 `protobuf:"varint,10,opt,name=instance_conflict_unix_ms,json=instanceConflictUnixMs,proto3" json:"instance_conflict_unix_ms,omitempty"`
+	// The protocol version of the studio's last subscribed session, or 0 if it is unknown.
+	ProtocolVersion uint32 `protobuf:"varint,11,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Studio) Reset() {
 	*x = Studio{}
-	mi := &file_api_v1_studio_proto_msgTypes[1]
+	mi := &file_api_v1_studio_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +342,7 @@ func (x *Studio) String() string {
 func (*Studio) ProtoMessage() {}
 
 func (x *Studio) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[1]
+	mi := &file_api_v1_studio_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +355,7 @@ func (x *Studio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Studio.ProtoReflect.Descriptor instead.
 func (*Studio) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Studio) GetId() string {
@@ -197,6 +421,20 @@ func (x *Studio) GetSharingRevision() uint64 {
 	return 0
 }
 
+func (x *Studio) GetInstanceConflictUnixMs() int64 {
+	if x != nil {
+		return x.InstanceConflictUnixMs
+	}
+	return 0
+}
+
+func (x *Studio) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 // Settings are the consortium's replicated limits. In an update, a zero field keeps its value.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -208,7 +446,7 @@ type Settings struct {
 	MaxRoundDurationMs uint64 `protobuf:"varint,3,opt,name=max_round_duration_ms,json=maxRoundDurationMs,proto3" json:"max_round_duration_ms,omitempty"`
 	WeightRetentionMs  uint64 `protobuf:"varint,4,opt,name=weight_retention_ms,json=weightRetentionMs,proto3" json:"weight_retention_ms,omitempty"`
 	ReceiptRetentionMs uint64 `protobuf:"varint,5,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
-	// Running and waiting mixes per requester. Further mixes are queued.
+	// Running mixes per requester. Further mixes are queued.
 	MaxConcurrentMixCount uint64 `protobuf:"varint,6,opt,name=max_concurrent_mix_count,json=maxConcurrentMixCount,proto3" json:"max_concurrent_mix_count,omitempty"`
 	// Queued mixes per requester. Further requests are refused.
 	MaxQueuedMixCount uint64 `protobuf:"varint,7,opt,name=max_queued_mix_count,json=maxQueuedMixCount,proto3" json:"max_queued_mix_count,omitempty"`
@@ -218,7 +456,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_v1_studio_proto_msgTypes[2]
+	mi := &file_api_v1_studio_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +468,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_studio_proto_msgTypes[2]
+	mi := &file_api_v1_studio_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +481,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_v1_studio_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_studio_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Settings) GetOfflineTimeoutMs() uint64 {
@@ -299,11 +537,26 @@ var File_api_v1_studio_proto protoreflect.FileDescriptor
 
 const file_api_v1_studio_proto_rawDesc = "" +
 	"\n" +
-	"\x13api/v1/studio.proto\x12\fsketchmix.v1\"}\n" +
+	"\x13api/v1/studio.proto\x12\fsketchmix.v1\"\xeb\x01\n" +
 	"\aSharing\x12+\n" +
 	"\x12is_shared_with_all\x18\x01 \x01(\bR\x0fisSharedWithAll\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12+\n" +
-	"\x11requires_approval\x18\x03 \x01(\bR\x10requiresApproval\"\xc9\x02\n" +
+	"\x11requires_approval\x18\x03 \x01(\bR\x10requiresApproval\x122\n" +
+	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleSharingR\x06styles\x128\n" +
+	"\x18forbids_private_requests\x18\x05 \x01(\bR\x16forbidsPrivateRequests\"U\n" +
+	"\fStyleSharing\x12\x14\n" +
+	"\x05style\x18\x01 \x01(\tR\x05style\x12/\n" +
+	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\"\x98\x01\n" +
+	"\rStudioProfile\x12 \n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
+	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
+	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
+	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\"\x8f\x01\n" +
+	"\fStyleProfile\x12\x14\n" +
+	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12+\n" +
+	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\"\xaf\x03\n" +
 	"\x06Studio\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +
@@ -316,7 +569,10 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\n" +
 	"backlog_ms\x18\a \x01(\rR\tbacklogMs\x120\n" +
 	"\x14accepted_delta_bytes\x18\b \x01(\x04R\x12acceptedDeltaBytes\x12)\n" +
-	"\x10sharing_revision\x18\t \x01(\x04R\x0fsharingRevision\"\xe5\x02\n" +
+	"\x10sharing_revision\x18\t \x01(\x04R\x0fsharingRevision\x129\n" +
+	"\x19instance_conflict_unix_ms\x18\n" +
+	" \x01(\x03R\x16instanceConflictUnixMs\x12)\n" +
+	"\x10protocol_version\x18\v \x01(\rR\x0fprotocolVersion\"\xe5\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12offline_timeout_ms\x18\x01 \x01(\x04R\x10offlineTimeoutMs\x12,\n" +
 	"\x12absence_timeout_ms\x18\x02 \x01(\x04R\x10absenceTimeoutMs\x121\n" +
@@ -338,19 +594,25 @@ func file_api_v1_studio_proto_rawDescGZIP() []byte {
 	return file_api_v1_studio_proto_rawDescData
 }
 
-var file_api_v1_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_v1_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_v1_studio_proto_goTypes = []any{
-	(*Sharing)(nil),  // 0: sketchmix.v1.Sharing
-	(*Studio)(nil),   // 1: sketchmix.v1.Studio
-	(*Settings)(nil), // 2: sketchmix.v1.Settings
+	(*Sharing)(nil),       // 0: sketchmix.v1.Sharing
+	(*StyleSharing)(nil),  // 1: sketchmix.v1.StyleSharing
+	(*StudioProfile)(nil), // 2: sketchmix.v1.StudioProfile
+	(*StyleProfile)(nil),  // 3: sketchmix.v1.StyleProfile
+	(*Studio)(nil),        // 4: sketchmix.v1.Studio
+	(*Settings)(nil),      // 5: sketchmix.v1.Settings
 }
 var file_api_v1_studio_proto_depIdxs = []int32{
-	0, // 0: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: sketchmix.v1.Sharing.styles:type_name -> sketchmix.v1.StyleSharing
+	0, // 1: sketchmix.v1.StyleSharing.sharing:type_name -> sketchmix.v1.Sharing
+	3, // 2: sketchmix.v1.StudioProfile.styles:type_name -> sketchmix.v1.StyleProfile
+	0, // 3: sketchmix.v1.Studio.sharing:type_name -> sketchmix.v1.Sharing
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_studio_proto_init() }
@@ -364,7 +626,7 @@ func file_api_v1_studio_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_studio_proto_rawDesc), len(file_api_v1_studio_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,8 @@ type Config struct {
 	Home string
 	// Models are registered unless the cluster has a model of the same name.
 	Models []*apiv1.Model
+	// RetiredModels are the names of the built-in models that this build cannot train. Their unfinished mixes fail.
+	RetiredModels []string
 	// Listen opens the client port and the peer port, given the address at which others reach each. Nil listens on
 	// that port of all interfaces, or only on the address itself if it is a loopback address.
 	Listen func(address string) (net.Listener, error)

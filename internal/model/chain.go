@@ -56,6 +56,9 @@ func hashModel(model *apiv1.Model) []byte {
 	}
 	input.addBytes(Digest(model.GetInitialShared()))
 	input.addBytes(Digest(model.GetInitialRow()))
+	if momentum := manifest.GetMomentumPermille(); momentum > 0 {
+		input.addNumbers(uint64(momentum))
+	}
 	return Digest(input)
 }
 
@@ -69,6 +72,13 @@ func HashGenesis(number uint64, request *apiv1.MixRequest, modelDigest []byte) [
 		input.addNumbers(uint64(share.GetWeightPpm()))
 	}
 	input.addBytes(modelDigest)
+	if len(request.GetHeadKey()) > 0 {
+		input.addBytes(request.GetHeadKey())
+		input.addNumbers(uint64(request.GetRoundCount()))
+		for _, share := range request.GetCohort() {
+			input.addStrings(share.GetStyle())
+		}
+	}
 	return Digest(input)
 }
 
@@ -88,6 +98,10 @@ func HashReceipt(previousHash []byte, receipt *apiv1.Receipt) []byte {
 		input.addBytes(contribution.GetDigest())
 	}
 	input.addBytes(receipt.GetUpdateDigest())
+	for _, preview := range receipt.GetPreviews() {
+		input.addNumbers(uint64(preview.GetMemberIndex()))
+		input.addBytes(preview.GetDigest())
+	}
 	return Digest(input)
 }
 

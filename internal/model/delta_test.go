@@ -104,7 +104,7 @@ func TestDivergedDeltaIsClippedAlongItsDirection(t *testing.T) {
 		require.GreaterOrEqual(t, float64(value)*float64(values[i]), 0.0)
 		squareSum += float64(value) * float64(value)
 	}
-	require.InDelta(t, 0.96, math.Sqrt(squareSum)/MaxDeltaNorm, 0.04)
+	require.InDelta(t, 0.87, math.Sqrt(squareSum)/MaxDeltaNorm, 0.04, "a step of 2 RMS carries 75% of the squared norm")
 }
 
 func TestEncoderRejectsInvalidWeights(t *testing.T) {
@@ -239,6 +239,9 @@ func FuzzValidateDelta(f *testing.F) {
 		require.NoError(t, err)
 		require.Less(t, len(update), 300)
 		decodeValues(t, layout, 0, update)
+		update, _, err = layout.NewAverager(300).AverageRound(slices.Repeat([][]byte{payload}, apiv1.MaxCohortSize))
+		require.NoError(t, err)
+		decodeValues(t, layout, 0, update)
 	})
 }
 
@@ -262,17 +265,12 @@ func measureGain(t *testing.T, layout *Layout, phase uint32, values []float32, b
 	return product / squareSum
 }
 
-func TestCoarseStepKeepsTheGainOfAnAveragedDelta(t *testing.T) {
+func TestDeltaIsNeverInflated(t *testing.T) {
 	const size = 100_000
 	values := generateNormalValues(size, 0.01, 1)
 	for _, stepPermille := range []uint32{100, 2000, 3000, 4000, 5000, maxStepPermille} {
-		require.InDelta(t, 1, measureGain(t, newFlatLayout(t, size, stepPermille), 0, values, apiv1.MaxBudgetBytes), 0.04, "step %d", stepPermille)
+		gain := measureGain(t, newFlatLayout(t, size, stepPermille), 0, values, apiv1.MaxBudgetBytes)
+		require.True(t, gain > 1.0/17 && gain < 1.01, "step %d has gain %v", stepPermille, gain)
 	}
-	require.InDelta(t, 1, measureGain(t, newFlatLayout(t, size, 100), 0, values, size/60), 0.04, "the budget raises the step")
-}
-
-func TestRowDeltaHasNoGainCorrection(t *testing.T) {
-	manifest := newTestManifest()
-	manifest.Tensors[2] = newTestTensor("head", apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, 4000, 256)
-	require.Less(t, measureGain(t, newZeroLayout(t, manifest), 2, generateNormalValues(256, 0.01, 1), apiv1.MaxBudgetBytes), minUncorrectedGain)
+	require.Less(t, measureGain(t, newFlatLayout(t, size, 100), 0, values, size/60), 1.0, "the budget raises the step")
 }

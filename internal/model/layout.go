@@ -24,6 +24,9 @@ type Layout struct {
 	shared, row               tensorSet
 	phases                    []tensorSet
 	initialShared, initialRow []int32
+	// roundCounts, by phase, and isSealed are the plan. See ResolvePlan.
+	roundCounts []uint32
+	isSealed    bool
 }
 
 // NewModel returns a model whose initial weights are shared and row: the values of the averaged and of the per-member
@@ -31,6 +34,9 @@ type Layout struct {
 func NewModel(manifest *apiv1.Manifest, shared, row []float32) (*apiv1.Model, error) {
 	layout, err := indexManifest(manifest)
 	if err != nil {
+		return nil, err
+	}
+	if err := CheckTensorNames(manifest); err != nil {
 		return nil, err
 	}
 	sharedVector, err := layout.shared.convertToFixedPoint(shared)
@@ -77,7 +83,8 @@ func indexManifest(manifest *apiv1.Manifest) (*Layout, error) {
 			}
 		}
 	}
-	for i := range layout.phases {
+	for i, phase := range manifest.GetPhases() {
+		layout.roundCounts = append(layout.roundCounts, phase.GetRoundCount())
 		layout.phases[i].vectorSize = layout.getKindSet(layout.IsPerMember(uint32(i))).vectorSize
 	}
 	if err := layout.CheckBudget(apiv1.MaxBudgetBytes); err != nil {
@@ -91,33 +98,6 @@ func (l *Layout) GetManifest() *apiv1.Manifest { return l.manifest }
 
 // GetDigest returns the SHA-256 of the manifest and the initial weights.
 func (l *Layout) GetDigest() []byte { return l.digest }
-
-// GetRoundCount returns the number of rounds in the plan.
-func (l *Layout) GetRoundCount() (count uint32) {
-	for _, phase := range l.manifest.GetPhases() {
-		count += phase.GetRoundCount()
-	}
-	return count
-}
-
-// HasRows reports whether the plan ends with a per-member phase.
-func (l *Layout) HasRows() bool { return l.IsPerMember(uint32(len(l.phases) - 1)) }
-
-// IsPerMember reports whether phase exists and trains per-member tensors.
-func (l *Layout) IsPerMember(phase uint32) bool {
-	return phase < uint32(len(l.phases)) && l.phases[phase].tensors[0].GetKind() == apiv1.TensorKind_TENSOR_KIND_PER_MEMBER
-}
-
-// FindPhase returns the phase of the round on top of baseVersion. Past the plan's end, that is the last phase.
-func (l *Layout) FindPhase(baseVersion uint32) uint32 {
-	for i, phase := range l.manifest.GetPhases() {
-		if baseVersion < phase.GetRoundCount() {
-			return uint32(i)
-		}
-		baseVersion -= phase.GetRoundCount()
-	}
-	return uint32(len(l.phases) - 1)
-}
 
 // CheckBudget returns an error if budgetBytes is too small for a delta of some phase.
 func (l *Layout) CheckBudget(budgetBytes int) error {

@@ -24,6 +24,8 @@ const (
 	maxRoundCount     = 1_000_000
 	maxStepPermille   = 100_000
 	maxRoundTimeoutMs = 7 * 24 * 3600 * 1000
+	// maxMomentumPermille keeps the velocity within 20 updates.
+	maxMomentumPermille = 950
 )
 
 var (
@@ -31,7 +33,22 @@ var (
 	tensorNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._/:-]{0,127}$`)
 	// The names that PyTorch, Keras, Flax and PaddlePaddle give to the statistics of a normalization layer.
 	normalizationBufferPattern = regexp.MustCompile(`(?i)(running|moving)[_.-]?(mean|var|std)|num_?batches_?tracked|batch_?stats|(^|\.)_(mean|variance)$`)
+	// The names that common GAN code gives to its generator. A lone "g" counts only at the start, because attention
+	// layers and weight normalization use it too.
+	generatorPattern = regexp.MustCompile(`(?i)generator|(^|[./:])(gen|net_?g)[._/:-]|^((module|model)[./])?g(_ema|_[ab]{1,2})?[./]`)
 )
+
+// CheckTensorNames returns an error if a tensor is named like a part of a generator. NewLayout omits this rule, because
+// the models that were registered at feature level 1 must stay valid.
+func CheckTensorNames(manifest *apiv1.Manifest) error {
+	for _, tensor := range manifest.GetTensors() {
+		if generatorPattern.MatchString(tensor.GetName()) {
+			return fmt.Errorf("tensor %q of model %q has the name of a generator weight, which must stay in the studio: "+
+				"remove it from the manifest", tensor.GetName(), manifest.GetName())
+		}
+	}
+	return nil
+}
 
 func validateManifest(manifest *apiv1.Manifest) error {
 	if !modelNamePattern.MatchString(manifest.GetName()) {
@@ -40,6 +57,7 @@ func validateManifest(manifest *apiv1.Manifest) error {
 	if err := errors.Join(
 		checkRange("the tensor count", len(manifest.GetTensors()), 1, maxTensorCount),
 		checkRange("the phase count", len(manifest.GetPhases()), 1, maxPhaseCount),
+		checkRange("momentum_permille", manifest.GetMomentumPermille(), 0, maxMomentumPermille),
 		checkRange("round_timeout_ms", manifest.GetRoundTimeoutMs(), 1, maxRoundTimeoutMs),
 	); err != nil {
 		return err

@@ -43,9 +43,13 @@ type tensorSet struct {
 	// vectorSize is the size of all tensors of this kind, and weightCount that of the tensors in the set.
 	vectorSize, weightCount int
 	shapeTag                byte
+	minFractionBits         uint32
 }
 
 func (s *tensorSet) addTensor(tensor tensorRange) {
+	if len(s.tensors) == 0 || tensor.GetFractionBits() < s.minFractionBits {
+		s.minFractionBits = tensor.GetFractionBits()
+	}
 	s.tensors = append(s.tensors, tensor)
 	s.weightCount += tensor.size
 	s.shapeTag = byte((int(s.shapeTag)*31 + tensor.size) % 251)
@@ -111,6 +115,8 @@ type payloadDecoder struct {
 	stepCodes []int
 	// squareSum is that of the current tensor's levels so far.
 	squareSum uint64
+	// squaredNorm is that of a delta's finished tensors, in the unit of minFractionBits. It saturates at maxSquareSum.
+	squaredNorm uint64
 }
 
 func refuseMalformed(format string, arguments ...any) *apiv1.Refusal {
@@ -176,8 +182,8 @@ func isWithinNorm(levelSquareSum uint64, step int32, maxNorm uint64) bool {
 }
 
 // addPayloads validates payloads and adds their values to vector unless that is nil. It interleaves their blocks, so
-// that each part of vector is loaded into the cache once. It returns the largest step code of each tensor.
-func (s *tensorSet) addPayloads(vector []int32, kind payloadKind, payloads ...[]byte) ([]int, *apiv1.Refusal) {
+// that each part of vector is loaded into the cache once. It returns their finished decoders.
+func (s *tensorSet) addPayloads(vector []int32, kind payloadKind, payloads ...[]byte) ([]payloadDecoder, *apiv1.Refusal) {
 	decoders := make([]payloadDecoder, len(payloads))
 	for i, payload := range payloads {
 		var refusal *apiv1.Refusal
@@ -187,7 +193,6 @@ func (s *tensorSet) addPayloads(vector []int32, kind payloadKind, payloads ...[]
 	}
 	coder := blockCoderPool.Get().(*blockCoder)
 	defer blockCoderPool.Put(coder)
-	maxStepCodes := make([]int, len(s.tensors))
 	for tensorIndex, tensor := range s.tensors {
 		for start := 0; start < tensor.size; start += blockSize {
 			for i := range decoders {
@@ -195,11 +200,15 @@ func (s *tensorSet) addPayloads(vector []int32, kind payloadKind, payloads ...[]
 				if code == 0 {
 					continue
 				}
-				maxStepCodes[tensorIndex] = max(maxStepCodes[tensorIndex], code)
 				if refusal := decoders[i].addBlock(coder, tensor, decodeStep(code), start, vector); refusal != nil {
 					return nil, refusal
 				}
 			}
+		}
+		for i := range decoders {
+			step := uint64(decodeStep(decoders[i].stepCodes[tensorIndex]))
+			squaredNorm := decoders[i].squareSum * step * step >> (2 * (tensor.GetFractionBits() - s.minFractionBits))
+			decoders[i].squaredNorm = min(decoders[i].squaredNorm+squaredNorm, maxSquareSum)
 		}
 	}
 	for _, decoder := range decoders {
@@ -207,5 +216,5 @@ func (s *tensorSet) addPayloads(vector []int32, kind payloadKind, payloads ...[]
 			return nil, refuseMalformed("the payload has %d trailing bytes after its last block", byteCount)
 		}
 	}
-	return maxStepCodes, nil
+	return decoders, nil
 }

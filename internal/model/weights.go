@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
@@ -18,11 +16,19 @@ type Weights struct {
 	// A nil vector has its initial values. rows is indexed by member.
 	shared []int32
 	rows   [][]int32
+	// velocity is nil before the first update of a phase, and without momentum.
+	velocity []int32
+	// heads replaces rows in a sealed mix.
+	heads [][]byte
 }
 
 // NewWeights returns version 0 of a mix.
 func (l *Layout) NewWeights(spec *apiv1.MixSpec) *Weights {
-	return &Weights{layout: l, receipt: &apiv1.Receipt{Hash: spec.GetGenesisHash()}, rows: make([][]int32, len(spec.GetRequest().GetCohort()))}
+	memberCount := len(spec.GetRequest().GetCohort())
+	return &Weights{
+		layout: l.ResolvePlan(spec), receipt: &apiv1.Receipt{Hash: spec.GetGenesisHash()},
+		rows: make([][]int32, memberCount), heads: make([][]byte, memberCount),
+	}
 }
 
 // GetVersion returns the version number.
@@ -40,6 +46,9 @@ func (w *Weights) GetShared() []float32 {
 func (w *Weights) GetRow(memberIndex int) []float32 {
 	return w.layout.row.convertToFloat(selectVector(w.rows[memberIndex], w.layout.initialRow))
 }
+
+// GetHead returns the payload of a member's latest sealed head, or nil. Only the requester receives any. See ParseHead.
+func (w *Weights) GetHead(memberIndex int) []byte { return w.heads[memberIndex] }
 
 func selectVector(current, initial []int32) []int32 {
 	if current == nil {
@@ -62,21 +71,62 @@ func (w *Weights) ApplyVersion(version *apiv1.Version) error {
 	if w.layout.IsPerMember(phase) {
 		apply = w.applyRows
 	}
-	if err := apply(&w.layout.phases[phase], version); err != nil {
+	err := w.checkMemberIndexes(version.GetRows())
+	if err == nil {
+		err = apply(&w.layout.phases[phase], version)
+	}
+	if err != nil {
 		return fmt.Errorf("version %d: %w", receipt.GetVersion(), err)
 	}
-	w.receipt = proto.CloneOf(receipt)
+	w.storeHeads(version.GetRows())
+	if w.layout.IsLastOfPhase(w.GetVersion()) {
+		w.velocity = nil
+	}
+	w.receipt = receipt.CloneVT()
 	return nil
 }
 
+func (w *Weights) storeHeads(rows []*apiv1.Row) {
+	if w.layout.isSealed {
+		for _, row := range rows {
+			w.heads[row.GetMemberIndex()] = slices.Clone(row.GetPayload())
+		}
+	}
+}
+
+// filterPlainRows returns rows unless they are sealed heads.
+func (w *Weights) filterPlainRows(rows []*apiv1.Row) []*apiv1.Row {
+	if w.layout.isSealed {
+		return nil
+	}
+	return rows
+}
+
 func (w *Weights) applyUpdate(set *tensorSet, version *apiv1.Version) error {
-	if len(version.GetRows()) > 0 {
-		return fmt.Errorf("got %d rows in an averaged phase", len(version.GetRows()))
+	if rows := w.filterPlainRows(version.GetRows()); len(rows) > 0 {
+		return fmt.Errorf("got %d rows in an averaged phase", len(rows))
 	}
 	if _, refusal := set.addPayloads(nil, updatePayload, version.GetUpdate()); refusal != nil {
 		return refusal
 	}
-	addValidPayload(set, &w.shared, w.layout.initialShared, updatePayload, version.GetUpdate())
+	momentum := int64(w.layout.manifest.GetMomentumPermille())
+	if momentum == 0 {
+		addValidPayload(set, &w.shared, w.layout.initialShared, updatePayload, version.GetUpdate())
+		return nil
+	}
+	if w.velocity == nil {
+		w.velocity = make([]int32, set.vectorSize)
+	}
+	for i, value := range w.velocity {
+		w.velocity[i] = int32(int64(value) * momentum / 1000)
+	}
+	addValidPayload(set, &w.velocity, nil, updatePayload, version.GetUpdate())
+	if w.shared == nil {
+		w.shared = slices.Clone(w.layout.initialShared)
+	}
+	for i, value := range w.velocity {
+		w.shared[i] = int32(max(-maxMagnitude, min(int64(w.shared[i])+int64(value), maxMagnitude)))
+	}
 	return nil
 }
 
@@ -84,15 +134,12 @@ func (w *Weights) applyRows(set *tensorSet, version *apiv1.Version) error {
 	if len(version.GetUpdate()) > 0 {
 		return fmt.Errorf("got an update of %d bytes in the per-member phase", len(version.GetUpdate()))
 	}
-	for _, row := range version.GetRows() {
-		if err := w.checkMemberIndex(row); err != nil {
-			return err
-		}
+	for _, row := range w.filterPlainRows(version.GetRows()) {
 		if _, refusal := set.addPayloads(nil, deltaPayload, row.GetPayload()); refusal != nil {
 			return refusal
 		}
 	}
-	for _, row := range version.GetRows() {
+	for _, row := range w.filterPlainRows(version.GetRows()) {
 		addValidPayload(set, &w.rows[row.GetMemberIndex()], w.layout.initialRow, deltaPayload, row.GetPayload())
 	}
 	return nil
@@ -107,9 +154,11 @@ func addValidPayload(set *tensorSet, vector *[]int32, initial []int32, kind payl
 	}
 }
 
-func (w *Weights) checkMemberIndex(row *apiv1.Row) error {
-	if row.GetMemberIndex() >= uint32(len(w.rows)) {
-		return fmt.Errorf("got a row of member %d in a cohort of %d", row.GetMemberIndex(), len(w.rows))
+func (w *Weights) checkMemberIndexes(rows []*apiv1.Row) error {
+	for _, row := range rows {
+		if row.GetMemberIndex() >= uint32(len(w.rows)) {
+			return fmt.Errorf("got a row of member %d in a cohort of %d", row.GetMemberIndex(), len(w.rows))
+		}
 	}
 	return nil
 }
@@ -125,26 +174,48 @@ func (w *Weights) LoadCheckpoint(checkpoint *apiv1.Checkpoint) error {
 	case receipt.GetVersion() == w.GetVersion() && !slices.Equal(receipt.GetHash(), w.GetHash()):
 		return fmt.Errorf("the checkpoint of version %d has hash %x, expected %x", receipt.GetVersion(), receipt.GetHash(), w.GetHash())
 	}
-	shared, err := w.layout.shared.decodeExact(checkpoint.GetShared())
-	if err != nil {
+	loaded := Weights{
+		layout: w.layout, receipt: receipt.CloneVT(), rows: make([][]int32, len(w.rows)), heads: make([][]byte, len(w.rows)),
+	}
+	if err := loaded.decodeCheckpoint(checkpoint); err != nil {
 		return fmt.Errorf("checkpoint of version %d: %w", receipt.GetVersion(), err)
 	}
-	rows := make([][]int32, len(w.rows))
-	for _, row := range checkpoint.GetRows() {
-		if err = w.checkMemberIndex(row); err == nil {
-			rows[row.GetMemberIndex()], err = w.layout.row.decodeExact(row.GetPayload())
-		}
-		if err != nil {
-			return fmt.Errorf("checkpoint of version %d: %w", receipt.GetVersion(), err)
-		}
-	}
-	w.receipt, w.shared, w.rows = proto.CloneOf(receipt), shared, rows
+	*w = loaded
 	return nil
 }
 
-// EncodeCheckpoint returns the exact weights. It omits each row that no version has changed.
+func (w *Weights) decodeCheckpoint(checkpoint *apiv1.Checkpoint) (err error) {
+	if err := w.checkMemberIndexes(checkpoint.GetRows()); err != nil {
+		return err
+	}
+	if w.shared, err = w.layout.shared.decodeExact(checkpoint.GetShared()); err != nil {
+		return err
+	}
+	for _, row := range w.filterPlainRows(checkpoint.GetRows()) {
+		if w.rows[row.GetMemberIndex()], err = w.layout.row.decodeExact(row.GetPayload()); err != nil {
+			return err
+		}
+	}
+	w.storeHeads(checkpoint.GetRows())
+	if len(checkpoint.GetVelocity()) > 0 {
+		w.velocity, err = w.layout.shared.decodeExact(checkpoint.GetVelocity())
+	}
+	return err
+}
+
+// EncodeCheckpoint returns the exact weights, with the sealed heads. It omits each row that no version has changed.
 func (w *Weights) EncodeCheckpoint() *apiv1.Checkpoint {
-	checkpoint := &apiv1.Checkpoint{Receipt: proto.CloneOf(w.receipt), Shared: w.layout.shared.encodeExact(selectVector(w.shared, w.layout.initialShared))}
+	checkpoint := &apiv1.Checkpoint{
+		Receipt: w.receipt.CloneVT(), Shared: w.layout.shared.encodeExact(selectVector(w.shared, w.layout.initialShared)),
+	}
+	if w.velocity != nil {
+		checkpoint.Velocity = w.layout.shared.encodeExact(w.velocity)
+	}
+	for i, head := range w.heads {
+		if head != nil {
+			checkpoint.Rows = append(checkpoint.Rows, &apiv1.Row{MemberIndex: uint32(i), Payload: head})
+		}
+	}
 	for i, row := range w.rows {
 		if row != nil {
 			checkpoint.Rows = append(checkpoint.Rows, &apiv1.Row{MemberIndex: uint32(i), Payload: w.layout.row.encodeExact(row)})

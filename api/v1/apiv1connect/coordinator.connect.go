@@ -57,6 +57,9 @@ const (
 	// CoordinatorServiceCancelMixProcedure is the fully-qualified name of the CoordinatorService's
 	// CancelMix RPC.
 	CoordinatorServiceCancelMixProcedure = "/sketchmix.v1.CoordinatorService/CancelMix"
+	// CoordinatorServiceDeleteMixProcedure is the fully-qualified name of the CoordinatorService's
+	// DeleteMix RPC.
+	CoordinatorServiceDeleteMixProcedure = "/sketchmix.v1.CoordinatorService/DeleteMix"
 	// CoordinatorServiceDropMembersProcedure is the fully-qualified name of the CoordinatorService's
 	// DropMembers RPC.
 	CoordinatorServiceDropMembersProcedure = "/sketchmix.v1.CoordinatorService/DropMembers"
@@ -72,6 +75,12 @@ const (
 	// CoordinatorServiceSetSharingProcedure is the fully-qualified name of the CoordinatorService's
 	// SetSharing RPC.
 	CoordinatorServiceSetSharingProcedure = "/sketchmix.v1.CoordinatorService/SetSharing"
+	// CoordinatorServiceSetProfileProcedure is the fully-qualified name of the CoordinatorService's
+	// SetProfile RPC.
+	CoordinatorServiceSetProfileProcedure = "/sketchmix.v1.CoordinatorService/SetProfile"
+	// CoordinatorServicePauseMixesProcedure is the fully-qualified name of the CoordinatorService's
+	// PauseMixes RPC.
+	CoordinatorServicePauseMixesProcedure = "/sketchmix.v1.CoordinatorService/PauseMixes"
 	// CoordinatorServiceListPartnersProcedure is the fully-qualified name of the CoordinatorService's
 	// ListPartners RPC.
 	CoordinatorServiceListPartnersProcedure = "/sketchmix.v1.CoordinatorService/ListPartners"
@@ -95,6 +104,8 @@ type CoordinatorServiceClient interface {
 	ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error)
 	// CancelMix is for the requester.
 	CancelMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
+	// DeleteMix is for the requester. It cancels the mix if that is live, and sets is_deleted. Feature level 2.
+	DeleteMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
 	// DropMembers lets the requester finish without the named members, and lets a member veto a mix by naming itself.
 	DropMembers(context.Context, *connect.Request[v1.DropMembersRequest]) (*connect.Response[v1.MixResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
@@ -103,6 +114,10 @@ type CoordinatorServiceClient interface {
 	GetSharing(context.Context, *connect.Request[v1.GetSharingRequest]) (*connect.Response[v1.GetSharingResponse], error)
 	// SetSharing replaces the caller's consent and drops it from every live mix that the new consent forbids.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error)
+	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
+	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
+	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
+	PauseMixes(context.Context, *connect.Request[v1.PauseMixesRequest]) (*connect.Response[v1.PauseMixesResponse], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
 	// Leave removes the caller from the consortium and deletes its rows. Every later call with that key is unauthenticated,
 	// with the LeaveResponse as the error detail.
@@ -168,6 +183,12 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("CancelMix")),
 			connect.WithClientOptions(opts...),
 		),
+		deleteMix: connect.NewClient[v1.MixReference, v1.MixResponse](
+			httpClient,
+			baseURL+CoordinatorServiceDeleteMixProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("DeleteMix")),
+			connect.WithClientOptions(opts...),
+		),
 		dropMembers: connect.NewClient[v1.DropMembersRequest, v1.MixResponse](
 			httpClient,
 			baseURL+CoordinatorServiceDropMembersProcedure,
@@ -198,6 +219,18 @@ func NewCoordinatorServiceClient(httpClient connect.HTTPClient, baseURL string, 
 			connect.WithSchema(coordinatorServiceMethods.ByName("SetSharing")),
 			connect.WithClientOptions(opts...),
 		),
+		setProfile: connect.NewClient[v1.SetProfileRequest, v1.SetProfileResponse](
+			httpClient,
+			baseURL+CoordinatorServiceSetProfileProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("SetProfile")),
+			connect.WithClientOptions(opts...),
+		),
+		pauseMixes: connect.NewClient[v1.PauseMixesRequest, v1.PauseMixesResponse](
+			httpClient,
+			baseURL+CoordinatorServicePauseMixesProcedure,
+			connect.WithSchema(coordinatorServiceMethods.ByName("PauseMixes")),
+			connect.WithClientOptions(opts...),
+		),
 		listPartners: connect.NewClient[v1.ListPartnersRequest, v1.ListPartnersResponse](
 			httpClient,
 			baseURL+CoordinatorServiceListPartnersProcedure,
@@ -223,11 +256,14 @@ type coordinatorServiceClient struct {
 	getMix       *connect.Client[v1.MixReference, v1.MixResponse]
 	listMixes    *connect.Client[v1.ListMixesRequest, v1.ListMixesResponse]
 	cancelMix    *connect.Client[v1.MixReference, v1.MixResponse]
+	deleteMix    *connect.Client[v1.MixReference, v1.MixResponse]
 	dropMembers  *connect.Client[v1.DropMembersRequest, v1.MixResponse]
 	approveMix   *connect.Client[v1.MixReference, v1.MixResponse]
 	completeMix  *connect.Client[v1.CompleteMixRequest, v1.MixResponse]
 	getSharing   *connect.Client[v1.GetSharingRequest, v1.GetSharingResponse]
 	setSharing   *connect.Client[v1.SetSharingRequest, v1.SetSharingResponse]
+	setProfile   *connect.Client[v1.SetProfileRequest, v1.SetProfileResponse]
+	pauseMixes   *connect.Client[v1.PauseMixesRequest, v1.PauseMixesResponse]
 	listPartners *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
 	leave        *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
 }
@@ -272,6 +308,11 @@ func (c *coordinatorServiceClient) CancelMix(ctx context.Context, req *connect.R
 	return c.cancelMix.CallUnary(ctx, req)
 }
 
+// DeleteMix calls sketchmix.v1.CoordinatorService.DeleteMix.
+func (c *coordinatorServiceClient) DeleteMix(ctx context.Context, req *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error) {
+	return c.deleteMix.CallUnary(ctx, req)
+}
+
 // DropMembers calls sketchmix.v1.CoordinatorService.DropMembers.
 func (c *coordinatorServiceClient) DropMembers(ctx context.Context, req *connect.Request[v1.DropMembersRequest]) (*connect.Response[v1.MixResponse], error) {
 	return c.dropMembers.CallUnary(ctx, req)
@@ -295,6 +336,16 @@ func (c *coordinatorServiceClient) GetSharing(ctx context.Context, req *connect.
 // SetSharing calls sketchmix.v1.CoordinatorService.SetSharing.
 func (c *coordinatorServiceClient) SetSharing(ctx context.Context, req *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error) {
 	return c.setSharing.CallUnary(ctx, req)
+}
+
+// SetProfile calls sketchmix.v1.CoordinatorService.SetProfile.
+func (c *coordinatorServiceClient) SetProfile(ctx context.Context, req *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {
+	return c.setProfile.CallUnary(ctx, req)
+}
+
+// PauseMixes calls sketchmix.v1.CoordinatorService.PauseMixes.
+func (c *coordinatorServiceClient) PauseMixes(ctx context.Context, req *connect.Request[v1.PauseMixesRequest]) (*connect.Response[v1.PauseMixesResponse], error) {
+	return c.pauseMixes.CallUnary(ctx, req)
 }
 
 // ListPartners calls sketchmix.v1.CoordinatorService.ListPartners.
@@ -322,6 +373,8 @@ type CoordinatorServiceHandler interface {
 	ListMixes(context.Context, *connect.Request[v1.ListMixesRequest]) (*connect.Response[v1.ListMixesResponse], error)
 	// CancelMix is for the requester.
 	CancelMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
+	// DeleteMix is for the requester. It cancels the mix if that is live, and sets is_deleted. Feature level 2.
+	DeleteMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
 	// DropMembers lets the requester finish without the named members, and lets a member veto a mix by naming itself.
 	DropMembers(context.Context, *connect.Request[v1.DropMembersRequest]) (*connect.Response[v1.MixResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error)
@@ -330,6 +383,10 @@ type CoordinatorServiceHandler interface {
 	GetSharing(context.Context, *connect.Request[v1.GetSharingRequest]) (*connect.Response[v1.GetSharingResponse], error)
 	// SetSharing replaces the caller's consent and drops it from every live mix that the new consent forbids.
 	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error)
+	// SetProfile replaces the caller's entry in the catalogue that ListPartners returns. Feature level 2.
+	SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error)
+	// PauseMixes reports that the caller cannot work on some mixes at present, or that it can again. Feature level 2.
+	PauseMixes(context.Context, *connect.Request[v1.PauseMixesRequest]) (*connect.Response[v1.PauseMixesResponse], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
 	// Leave removes the caller from the consortium and deletes its rows. Every later call with that key is unauthenticated,
 	// with the LeaveResponse as the error detail.
@@ -391,6 +448,12 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		connect.WithSchema(coordinatorServiceMethods.ByName("CancelMix")),
 		connect.WithHandlerOptions(opts...),
 	)
+	coordinatorServiceDeleteMixHandler := connect.NewUnaryHandler(
+		CoordinatorServiceDeleteMixProcedure,
+		svc.DeleteMix,
+		connect.WithSchema(coordinatorServiceMethods.ByName("DeleteMix")),
+		connect.WithHandlerOptions(opts...),
+	)
 	coordinatorServiceDropMembersHandler := connect.NewUnaryHandler(
 		CoordinatorServiceDropMembersProcedure,
 		svc.DropMembers,
@@ -419,6 +482,18 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 		CoordinatorServiceSetSharingProcedure,
 		svc.SetSharing,
 		connect.WithSchema(coordinatorServiceMethods.ByName("SetSharing")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServiceSetProfileHandler := connect.NewUnaryHandler(
+		CoordinatorServiceSetProfileProcedure,
+		svc.SetProfile,
+		connect.WithSchema(coordinatorServiceMethods.ByName("SetProfile")),
+		connect.WithHandlerOptions(opts...),
+	)
+	coordinatorServicePauseMixesHandler := connect.NewUnaryHandler(
+		CoordinatorServicePauseMixesProcedure,
+		svc.PauseMixes,
+		connect.WithSchema(coordinatorServiceMethods.ByName("PauseMixes")),
 		connect.WithHandlerOptions(opts...),
 	)
 	coordinatorServiceListPartnersHandler := connect.NewUnaryHandler(
@@ -451,6 +526,8 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceListMixesHandler.ServeHTTP(w, r)
 		case CoordinatorServiceCancelMixProcedure:
 			coordinatorServiceCancelMixHandler.ServeHTTP(w, r)
+		case CoordinatorServiceDeleteMixProcedure:
+			coordinatorServiceDeleteMixHandler.ServeHTTP(w, r)
 		case CoordinatorServiceDropMembersProcedure:
 			coordinatorServiceDropMembersHandler.ServeHTTP(w, r)
 		case CoordinatorServiceApproveMixProcedure:
@@ -461,6 +538,10 @@ func NewCoordinatorServiceHandler(svc CoordinatorServiceHandler, opts ...connect
 			coordinatorServiceGetSharingHandler.ServeHTTP(w, r)
 		case CoordinatorServiceSetSharingProcedure:
 			coordinatorServiceSetSharingHandler.ServeHTTP(w, r)
+		case CoordinatorServiceSetProfileProcedure:
+			coordinatorServiceSetProfileHandler.ServeHTTP(w, r)
+		case CoordinatorServicePauseMixesProcedure:
+			coordinatorServicePauseMixesHandler.ServeHTTP(w, r)
 		case CoordinatorServiceListPartnersProcedure:
 			coordinatorServiceListPartnersHandler.ServeHTTP(w, r)
 		case CoordinatorServiceLeaveProcedure:
@@ -506,6 +587,10 @@ func (UnimplementedCoordinatorServiceHandler) CancelMix(context.Context, *connec
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.CancelMix is not implemented"))
 }
 
+func (UnimplementedCoordinatorServiceHandler) DeleteMix(context.Context, *connect.Request[v1.MixReference]) (*connect.Response[v1.MixResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.DeleteMix is not implemented"))
+}
+
 func (UnimplementedCoordinatorServiceHandler) DropMembers(context.Context, *connect.Request[v1.DropMembersRequest]) (*connect.Response[v1.MixResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.DropMembers is not implemented"))
 }
@@ -524,6 +609,14 @@ func (UnimplementedCoordinatorServiceHandler) GetSharing(context.Context, *conne
 
 func (UnimplementedCoordinatorServiceHandler) SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetSharingResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.SetSharing is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) SetProfile(context.Context, *connect.Request[v1.SetProfileRequest]) (*connect.Response[v1.SetProfileResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.SetProfile is not implemented"))
+}
+
+func (UnimplementedCoordinatorServiceHandler) PauseMixes(context.Context, *connect.Request[v1.PauseMixesRequest]) (*connect.Response[v1.PauseMixesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.CoordinatorService.PauseMixes is not implemented"))
 }
 
 func (UnimplementedCoordinatorServiceHandler) ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error) {

@@ -119,6 +119,10 @@ func (s *service) CancelMix(ctx context.Context, request *connect.Request[apiv1.
 	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_CancelMix{CancelMix: request.Msg}})
 }
 
+func (s *service) DeleteMix(ctx context.Context, request *connect.Request[apiv1.MixReference]) (*mixResponse, error) {
+	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_DeleteMix{DeleteMix: request.Msg}})
+}
+
 func (s *service) DropMembers(ctx context.Context, request *connect.Request[apiv1.DropMembersRequest]) (*mixResponse, error) {
 	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_DropMembers{DropMembers: request.Msg}})
 }
@@ -214,4 +218,26 @@ func (s *Server) sendVersions(ctx context.Context, after *apiv1.VersionReference
 		sent = next
 	}
 	return nil
+}
+
+func (s *service) SetProfile(
+	ctx context.Context, request *connect.Request[apiv1.SetProfileRequest],
+) (*connect.Response[apiv1.SetProfileResponse], error) {
+	operation := &statepb.Command_SetProfile{SetProfile: request.Msg.GetProfile()}
+	return serveCommand[apiv1.SetProfileResponse](ctx, s, &statepb.Command{Operation: operation})
+}
+
+func (s *service) PauseMixes(
+	ctx context.Context, request *connect.Request[apiv1.PauseMixesRequest],
+) (*connect.Response[apiv1.PauseMixesResponse], error) {
+	operation := &statepb.Command_PauseMixes{PauseMixes: request.Msg}
+	return serveCommand[apiv1.PauseMixesResponse](ctx, s, &statepb.Command{Operation: operation})
+}
+
+// serveCommand serves a call whose response is empty.
+func serveCommand[Response any](ctx context.Context, s *service, command *statepb.Command) (*connect.Response[Response], error) {
+	if _, err := s.proposeAdmitted(ctx, command); err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return connect.NewResponse(new(Response)), nil
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"errors"
-	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -144,7 +143,7 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 			return t.completeMix(target, callerIndex, operation.CompleteMix)
 		})
 	default:
-		return fmt.Errorf("command %T has no handler", operation)
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, "command %T needs feature level 2", operation)
 	}
 }
 

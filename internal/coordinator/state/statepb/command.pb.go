@@ -29,6 +29,10 @@ type Command struct {
 	Studio string `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	// If present, the command is refused unless this is the administration revision of its studio or, without one, of the settings.
 	BaseRevision *uint64 `protobuf:"varint,22,opt,name=base_revision,json=baseRevision,proto3,oneof" json:"base_revision,omitempty"`
+	// The agent process that sent the command, or 0. The command is refused if another one acts as the studio.
+	Instance uint64 `protobuf:"fixed64,23,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The norm of an upload's delta, as the proposing node has measured it.
+	DeltaNorm uint64 `protobuf:"varint,29,opt,name=delta_norm,json=deltaNorm,proto3" json:"delta_norm,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Upload
@@ -50,6 +54,12 @@ type Command struct {
 	//	*Command_RegisterModel
 	//	*Command_UpdateSettings
 	//	*Command_StartEpoch
+	//	*Command_RaiseLevel
+	//	*Command_RetireModel
+	//	*Command_ClaimInstance
+	//	*Command_SetProfile
+	//	*Command_PauseMixes
+	//	*Command_DeleteMix
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -95,6 +105,20 @@ func (x *Command) GetStudio() string {
 func (x *Command) GetBaseRevision() uint64 {
 	if x != nil && x.BaseRevision != nil {
 		return *x.BaseRevision
+	}
+	return 0
+}
+
+func (x *Command) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
+func (x *Command) GetDeltaNorm() uint64 {
+	if x != nil {
+		return x.DeltaNorm
 	}
 	return 0
 }
@@ -277,6 +301,60 @@ func (x *Command) GetStartEpoch() *StartEpoch {
 	return nil
 }
 
+func (x *Command) GetRaiseLevel() *RaiseLevel {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RaiseLevel); ok {
+			return x.RaiseLevel
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRetireModel() *RetireModel {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RetireModel); ok {
+			return x.RetireModel
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClaimInstance() *ClaimInstance {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ClaimInstance); ok {
+			return x.ClaimInstance
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetProfile() *v1.StudioProfile {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetProfile); ok {
+			return x.SetProfile
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPauseMixes() *v1.PauseMixesRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_PauseMixes); ok {
+			return x.PauseMixes
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteMix() *v1.MixReference {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DeleteMix); ok {
+			return x.DeleteMix
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -358,6 +436,31 @@ type Command_StartEpoch struct {
 	StartEpoch *StartEpoch `protobuf:"bytes,20,opt,name=start_epoch,json=startEpoch,proto3,oneof"`
 }
 
+type Command_RaiseLevel struct {
+	RaiseLevel *RaiseLevel `protobuf:"bytes,24,opt,name=raise_level,json=raiseLevel,proto3,oneof"`
+}
+
+type Command_RetireModel struct {
+	// The operations below need feature level 2.
+	RetireModel *RetireModel `protobuf:"bytes,25,opt,name=retire_model,json=retireModel,proto3,oneof"`
+}
+
+type Command_ClaimInstance struct {
+	ClaimInstance *ClaimInstance `protobuf:"bytes,26,opt,name=claim_instance,json=claimInstance,proto3,oneof"`
+}
+
+type Command_SetProfile struct {
+	SetProfile *v1.StudioProfile `protobuf:"bytes,27,opt,name=set_profile,json=setProfile,proto3,oneof"`
+}
+
+type Command_PauseMixes struct {
+	PauseMixes *v1.PauseMixesRequest `protobuf:"bytes,28,opt,name=pause_mixes,json=pauseMixes,proto3,oneof"`
+}
+
+type Command_DeleteMix struct {
+	DeleteMix *v1.MixReference `protobuf:"bytes,30,opt,name=delete_mix,json=deleteMix,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -396,12 +499,25 @@ func (*Command_UpdateSettings) isCommand_Operation() {}
 
 func (*Command_StartEpoch) isCommand_Operation() {}
 
+func (*Command_RaiseLevel) isCommand_Operation() {}
+
+func (*Command_RetireModel) isCommand_Operation() {}
+
+func (*Command_ClaimInstance) isCommand_Operation() {}
+
+func (*Command_SetProfile) isCommand_Operation() {}
+
+func (*Command_PauseMixes) isCommand_Operation() {}
+
+func (*Command_DeleteMix) isCommand_Operation() {}
+
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *v1.DeltaHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *v1.DeltaHeader        `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// It must be the last field on the wire. See kv.Batch.InsertFromCommand.
+	Payload       []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,9 +640,14 @@ func (x *Tick) GetUnixMs() int64 {
 // Presence lists the studios that a node has heard from since its last report. Every node that serves clients proposes
 // one every state.PresenceInterval, also an empty one, and at once when a studio that is offline connects.
 type Presence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Heartbeats    []*Heartbeat           `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Heartbeats []*Heartbeat           `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	// The state machine ignores the fields below. The nodes read them from the log.
+	// The highest feature level of the node's build. 0 means level 1.
+	SupportedLevel uint32 `protobuf:"varint,3,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
+	// The node's latest state hash.
+	StateHash     *StateHash `protobuf:"bytes,4,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,18 +696,88 @@ func (x *Presence) GetHeartbeats() []*Heartbeat {
 	return nil
 }
 
-type Heartbeat struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
-	// Absent if only connections that report no backlog were heard. The studio then keeps its value.
-	BacklogMs     *uint32 `protobuf:"varint,2,opt,name=backlog_ms,json=backlogMs,proto3,oneof" json:"backlog_ms,omitempty"`
+func (x *Presence) GetSupportedLevel() uint32 {
+	if x != nil {
+		return x.SupportedLevel
+	}
+	return 0
+}
+
+func (x *Presence) GetStateHash() *StateHash {
+	if x != nil {
+		return x.StateHash
+	}
+	return nil
+}
+
+// StateHash summarizes the state after a tick, and all states before it.
+type StateHash struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the ticks since feature level 2.
+	TickCount     uint64 `protobuf:"varint,1,opt,name=tick_count,json=tickCount,proto3" json:"tick_count,omitempty"`
+	Hash          []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *StateHash) Reset() {
+	*x = StateHash{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateHash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateHash) ProtoMessage() {}
+
+func (x *StateHash) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
+func (*StateHash) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StateHash) GetTickCount() uint64 {
+	if x != nil {
+		return x.TickCount
+	}
+	return 0
+}
+
+func (x *StateHash) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type Heartbeat struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	// Absent if only connections that report no backlog were heard. The studio then keeps its value.
+	BacklogMs *uint32 `protobuf:"varint,2,opt,name=backlog_ms,json=backlogMs,proto3,oneof" json:"backlog_ms,omitempty"`
+	// The protocol version of the studio's subscribed session, or 0 if it has none on this node.
+	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +789,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +802,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetStudio() string {
@@ -628,6 +819,13 @@ func (x *Heartbeat) GetBacklogMs() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 // Invite lets the holder of one key enroll as the studio, once. It replaces the studio's earlier invitation.
 type Invite struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -639,7 +837,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +849,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +862,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Invite) GetInvitationFingerprint() []byte {
@@ -695,7 +893,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +905,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +918,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Enroll) GetInvitationFingerprint() []byte {
@@ -760,7 +958,7 @@ type RevokeStudio struct {
 
 func (x *RevokeStudio) Reset() {
 	*x = RevokeStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +970,7 @@ func (x *RevokeStudio) String() string {
 func (*RevokeStudio) ProtoMessage() {}
 
 func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +983,7 @@ func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudio.ProtoReflect.Descriptor instead.
 func (*RevokeStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
 }
 
 // RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
@@ -798,7 +996,7 @@ type RemoveStudio struct {
 
 func (x *RemoveStudio) Reset() {
 	*x = RemoveStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +1008,7 @@ func (x *RemoveStudio) String() string {
 func (*RemoveStudio) ProtoMessage() {}
 
 func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1021,7 @@ func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStudio.ProtoReflect.Descriptor instead.
 func (*RemoveStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveStudio) GetIsRequestedByStudio() bool {
@@ -846,7 +1044,7 @@ type StartEpoch struct {
 
 func (x *StartEpoch) Reset() {
 	*x = StartEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1056,7 @@ func (x *StartEpoch) String() string {
 func (*StartEpoch) ProtoMessage() {}
 
 func (x *StartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1069,7 @@ func (x *StartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEpoch.ProtoReflect.Descriptor instead.
 func (*StartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StartEpoch) GetUnixMs() int64 {
@@ -888,14 +1086,152 @@ func (x *StartEpoch) GetRevokesStudios() bool {
 	return false
 }
 
+// RaiseLevel starts the rules of a feature level. The leader proposes it once every member supports that level.
+type RaiseLevel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Level         uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseLevel) Reset() {
+	*x = RaiseLevel{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseLevel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseLevel) ProtoMessage() {}
+
+func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
+func (*RaiseLevel) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RaiseLevel) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+// RetireModel fails the unfinished mixes of a model and refuses new ones.
+type RetireModel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireModel) Reset() {
+	*x = RetireModel{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireModel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireModel) ProtoMessage() {}
+
+func (x *RetireModel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireModel.ProtoReflect.Descriptor instead.
+func (*RetireModel) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RetireModel) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// ClaimInstance makes Command.instance the studio's only agent, if the present one is its predecessor or is offline.
+type ClaimInstance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Predecessors  []uint64               `protobuf:"fixed64,1,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimInstance) Reset() {
+	*x = ClaimInstance{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimInstance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimInstance) ProtoMessage() {}
+
+func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimInstance.ProtoReflect.Descriptor instead.
+func (*ClaimInstance) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ClaimInstance) GetPredecessors() []uint64 {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
 var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xf0\t\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xc1\r\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
-	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x124\n" +
+	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
+	"\binstance\x18\x17 \x01(\x06R\binstance\x12\x1d\n" +
+	"\n" +
+	"delta_norm\x18\x1d \x01(\x04R\tdeltaNorm\x124\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1a.sketchmix.state.v1.UploadH\x00R\x06upload\x12+\n" +
 	"\x05claim\x18\x03 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\x05claim\x12:\n" +
 	"\rrelease_claim\x18\x04 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\freleaseClaim\x12(\n" +
@@ -920,7 +1256,17 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x0eregister_model\x18\x12 \x01(\v2\x13.sketchmix.v1.ModelH\x00R\rregisterModel\x12A\n" +
 	"\x0fupdate_settings\x18\x13 \x01(\v2\x16.sketchmix.v1.SettingsH\x00R\x0eupdateSettings\x12A\n" +
 	"\vstart_epoch\x18\x14 \x01(\v2\x1e.sketchmix.state.v1.StartEpochH\x00R\n" +
-	"startEpochB\v\n" +
+	"startEpoch\x12A\n" +
+	"\vraise_level\x18\x18 \x01(\v2\x1e.sketchmix.state.v1.RaiseLevelH\x00R\n" +
+	"raiseLevel\x12D\n" +
+	"\fretire_model\x18\x19 \x01(\v2\x1f.sketchmix.state.v1.RetireModelH\x00R\vretireModel\x12J\n" +
+	"\x0eclaim_instance\x18\x1a \x01(\v2!.sketchmix.state.v1.ClaimInstanceH\x00R\rclaimInstance\x12>\n" +
+	"\vset_profile\x18\x1b \x01(\v2\x1b.sketchmix.v1.StudioProfileH\x00R\n" +
+	"setProfile\x12B\n" +
+	"\vpause_mixes\x18\x1c \x01(\v2\x1f.sketchmix.v1.PauseMixesRequestH\x00R\n" +
+	"pauseMixes\x12;\n" +
+	"\n" +
+	"delete_mix\x18\x1e \x01(\v2\x1a.sketchmix.v1.MixReferenceH\x00R\tdeleteMixB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionJ\x04\b\r\x10\x0e\"m\n" +
 	"\x06Upload\x121\n" +
@@ -930,16 +1276,24 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"]\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xc4\x01\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12=\n" +
 	"\n" +
 	"heartbeats\x18\x02 \x03(\v2\x1d.sketchmix.state.v1.HeartbeatR\n" +
-	"heartbeats\"V\n" +
+	"heartbeats\x12'\n" +
+	"\x0fsupported_level\x18\x03 \x01(\rR\x0esupportedLevel\x12<\n" +
+	"\n" +
+	"state_hash\x18\x04 \x01(\v2\x1d.sketchmix.state.v1.StateHashR\tstateHash\">\n" +
+	"\tStateHash\x12\x1d\n" +
+	"\n" +
+	"tick_count\x18\x01 \x01(\x04R\ttickCount\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x81\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\"\n" +
 	"\n" +
-	"backlog_ms\x18\x02 \x01(\rH\x00R\tbacklogMs\x88\x01\x01B\r\n" +
+	"backlog_ms\x18\x02 \x01(\rH\x00R\tbacklogMs\x88\x01\x01\x12)\n" +
+	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersionB\r\n" +
 	"\v_backlog_ms\"g\n" +
 	"\x06Invite\x125\n" +
 	"\x16invitation_fingerprint\x18\x01 \x01(\fR\x15invitationFingerprint\x12&\n" +
@@ -955,7 +1309,14 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
 	"StartEpoch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12'\n" +
-	"\x0frevokes_studios\x18\x02 \x01(\bR\x0erevokesStudiosBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\x0frevokes_studios\x18\x02 \x01(\bR\x0erevokesStudios\"\"\n" +
+	"\n" +
+	"RaiseLevel\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"!\n" +
+	"\vRetireModel\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"3\n" +
+	"\rClaimInstance\x12\"\n" +
+	"\fpredecessors\x18\x01 \x03(\x06R\fpredecessorsBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_command_proto_rawDescOnce sync.Once
@@ -969,58 +1330,71 @@ func file_internal_coordinator_state_statepb_command_proto_rawDescGZIP() []byte 
 	return file_internal_coordinator_state_statepb_command_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*Command)(nil),               // 0: sketchmix.state.v1.Command
 	(*Upload)(nil),                // 1: sketchmix.state.v1.Upload
 	(*Tick)(nil),                  // 2: sketchmix.state.v1.Tick
 	(*Presence)(nil),              // 3: sketchmix.state.v1.Presence
-	(*Heartbeat)(nil),             // 4: sketchmix.state.v1.Heartbeat
-	(*Invite)(nil),                // 5: sketchmix.state.v1.Invite
-	(*Enroll)(nil),                // 6: sketchmix.state.v1.Enroll
-	(*RevokeStudio)(nil),          // 7: sketchmix.state.v1.RevokeStudio
-	(*RemoveStudio)(nil),          // 8: sketchmix.state.v1.RemoveStudio
-	(*StartEpoch)(nil),            // 9: sketchmix.state.v1.StartEpoch
-	(*v1.Offer)(nil),              // 10: sketchmix.v1.Offer
-	(*v1.Skip)(nil),               // 11: sketchmix.v1.Skip
-	(*v1.MixRequest)(nil),         // 12: sketchmix.v1.MixRequest
-	(*v1.MixReference)(nil),       // 13: sketchmix.v1.MixReference
-	(*v1.DropMembersRequest)(nil), // 14: sketchmix.v1.DropMembersRequest
-	(*v1.CompleteMixRequest)(nil), // 15: sketchmix.v1.CompleteMixRequest
-	(*v1.SetSharingRequest)(nil),  // 16: sketchmix.v1.SetSharingRequest
-	(*v1.Model)(nil),              // 17: sketchmix.v1.Model
-	(*v1.Settings)(nil),           // 18: sketchmix.v1.Settings
-	(*v1.DeltaHeader)(nil),        // 19: sketchmix.v1.DeltaHeader
-	(*v1.Sharing)(nil),            // 20: sketchmix.v1.Sharing
+	(*StateHash)(nil),             // 4: sketchmix.state.v1.StateHash
+	(*Heartbeat)(nil),             // 5: sketchmix.state.v1.Heartbeat
+	(*Invite)(nil),                // 6: sketchmix.state.v1.Invite
+	(*Enroll)(nil),                // 7: sketchmix.state.v1.Enroll
+	(*RevokeStudio)(nil),          // 8: sketchmix.state.v1.RevokeStudio
+	(*RemoveStudio)(nil),          // 9: sketchmix.state.v1.RemoveStudio
+	(*StartEpoch)(nil),            // 10: sketchmix.state.v1.StartEpoch
+	(*RaiseLevel)(nil),            // 11: sketchmix.state.v1.RaiseLevel
+	(*RetireModel)(nil),           // 12: sketchmix.state.v1.RetireModel
+	(*ClaimInstance)(nil),         // 13: sketchmix.state.v1.ClaimInstance
+	(*v1.Offer)(nil),              // 14: sketchmix.v1.Offer
+	(*v1.Skip)(nil),               // 15: sketchmix.v1.Skip
+	(*v1.MixRequest)(nil),         // 16: sketchmix.v1.MixRequest
+	(*v1.MixReference)(nil),       // 17: sketchmix.v1.MixReference
+	(*v1.DropMembersRequest)(nil), // 18: sketchmix.v1.DropMembersRequest
+	(*v1.CompleteMixRequest)(nil), // 19: sketchmix.v1.CompleteMixRequest
+	(*v1.SetSharingRequest)(nil),  // 20: sketchmix.v1.SetSharingRequest
+	(*v1.Model)(nil),              // 21: sketchmix.v1.Model
+	(*v1.Settings)(nil),           // 22: sketchmix.v1.Settings
+	(*v1.StudioProfile)(nil),      // 23: sketchmix.v1.StudioProfile
+	(*v1.PauseMixesRequest)(nil),  // 24: sketchmix.v1.PauseMixesRequest
+	(*v1.DeltaHeader)(nil),        // 25: sketchmix.v1.DeltaHeader
+	(*v1.Sharing)(nil),            // 26: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
-	10, // 1: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
-	10, // 2: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
-	11, // 3: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
+	14, // 1: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
+	14, // 2: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
+	15, // 3: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
 	2,  // 4: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
 	3,  // 5: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
-	12, // 6: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
-	13, // 7: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
-	14, // 8: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
-	13, // 9: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
-	15, // 10: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
-	16, // 11: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
-	5,  // 12: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
-	6,  // 13: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
-	7,  // 14: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
-	8,  // 15: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
-	17, // 16: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
-	18, // 17: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
-	9,  // 18: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
-	19, // 19: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	4,  // 20: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	20, // 21: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 6: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
+	17, // 7: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
+	18, // 8: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
+	17, // 9: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
+	19, // 10: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
+	20, // 11: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
+	6,  // 12: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
+	7,  // 13: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
+	8,  // 14: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
+	9,  // 15: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
+	21, // 16: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
+	22, // 17: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
+	10, // 18: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	11, // 19: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
+	12, // 20: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
+	13, // 21: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
+	23, // 22: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
+	24, // 23: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
+	17, // 24: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
+	25, // 25: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	5,  // 26: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	4,  // 27: sketchmix.state.v1.Presence.state_hash:type_name -> sketchmix.state.v1.StateHash
+	26, // 28: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -1048,15 +1422,21 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_RegisterModel)(nil),
 		(*Command_UpdateSettings)(nil),
 		(*Command_StartEpoch)(nil),
+		(*Command_RaiseLevel)(nil),
+		(*Command_RetireModel)(nil),
+		(*Command_ClaimInstance)(nil),
+		(*Command_SetProfile)(nil),
+		(*Command_PauseMixes)(nil),
+		(*Command_DeleteMix)(nil),
 	}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_command_proto_rawDesc), len(file_internal_coordinator_state_statepb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

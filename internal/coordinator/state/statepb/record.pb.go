@@ -39,8 +39,16 @@ type Globals struct {
 	AuditEventCount uint64        `protobuf:"varint,9,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
 	// See Command.base_revision.
 	SettingsRevision uint64 `protobuf:"varint,10,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// 0 means level 1, at which all later fields are empty.
+	FeatureLevel uint32     `protobuf:"varint,11,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	StateHash    *StateHash `protobuf:"bytes,12,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// The wrapping sum of 8 bytes of the digest of each version and of each record that is not held in memory.
+	DigestSum     uint64   `protobuf:"fixed64,13,opt,name=digest_sum,json=digestSum,proto3" json:"digest_sum,omitempty"`
+	RetiredModels []string `protobuf:"bytes,14,rep,name=retired_models,json=retiredModels,proto3" json:"retired_models,omitempty"`
+	// The removed studios whose rows are still being deleted, oldest first.
+	Erasures      []*Erasure `protobuf:"bytes,15,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Globals) Reset() {
@@ -143,6 +151,102 @@ func (x *Globals) GetSettingsRevision() uint64 {
 	return 0
 }
 
+func (x *Globals) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *Globals) GetStateHash() *StateHash {
+	if x != nil {
+		return x.StateHash
+	}
+	return nil
+}
+
+func (x *Globals) GetDigestSum() uint64 {
+	if x != nil {
+		return x.DigestSum
+	}
+	return 0
+}
+
+func (x *Globals) GetRetiredModels() []string {
+	if x != nil {
+		return x.RetiredModels
+	}
+	return nil
+}
+
+func (x *Globals) GetErasures() []*Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+// Erasure is the progress of deleting a removed studio's rows from the mixes in (after_mix, last_mix].
+type Erasure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	AfterMix      uint64                 `protobuf:"varint,2,opt,name=after_mix,json=afterMix,proto3" json:"after_mix,omitempty"`
+	LastMix       uint64                 `protobuf:"varint,3,opt,name=last_mix,json=lastMix,proto3" json:"last_mix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Erasure) GetStudio() string {
+	if x != nil {
+		return x.Studio
+	}
+	return ""
+}
+
+func (x *Erasure) GetAfterMix() uint64 {
+	if x != nil {
+		return x.AfterMix
+	}
+	return 0
+}
+
+func (x *Erasure) GetLastMix() uint64 {
+	if x != nil {
+		return x.LastMix
+	}
+	return 0
+}
+
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -153,7 +257,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[1]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +269,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[1]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +282,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{1}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -210,13 +314,15 @@ type StudioRecord struct {
 	StyleHolders          []string `protobuf:"bytes,7,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
 	// See Command.base_revision. It also increases when the studio leaves.
 	AdministrationRevision uint64 `protobuf:"varint,8,opt,name=administration_revision,json=administrationRevision,proto3" json:"administration_revision,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The agent process that acts as the studio, or 0.
+	Instance      uint64 `protobuf:"fixed64,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
 	*x = StudioRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[2]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +334,7 @@ func (x *StudioRecord) String() string {
 func (*StudioRecord) ProtoMessage() {}
 
 func (x *StudioRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[2]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +347,7 @@ func (x *StudioRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudioRecord.ProtoReflect.Descriptor instead.
 func (*StudioRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StudioRecord) GetStudio() *v1.Studio {
@@ -300,6 +406,13 @@ func (x *StudioRecord) GetAdministrationRevision() uint64 {
 	return 0
 }
 
+func (x *StudioRecord) GetInstance() uint64 {
+	if x != nil {
+		return x.Instance
+	}
+	return 0
+}
+
 type MixRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Spec   *v1.MixSpec            `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -317,13 +430,21 @@ type MixRecord struct {
 	// When the mix started or last committed a round.
 	LastCommitMs      uint64 `protobuf:"varint,8,opt,name=last_commit_ms,json=lastCommitMs,proto3" json:"last_commit_ms,omitempty"`
 	AreWeightsExpired bool   `protobuf:"varint,9,opt,name=are_weights_expired,json=areWeightsExpired,proto3" json:"are_weights_expired,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By member index. Empty below feature level 2.
+	MemberRecords []*MemberRecord `protobuf:"bytes,10,rep,name=member_records,json=memberRecords,proto3" json:"member_records,omitempty"`
+	// When the open round reached its quorum.
+	QuorumMs *uint64 `protobuf:"varint,11,opt,name=quorum_ms,json=quorumMs,proto3,oneof" json:"quorum_ms,omitempty"`
+	// The nonzero norms of the phase's latest committed deltas, oldest first.
+	RecentNorms []uint64 `protobuf:"varint,12,rep,packed,name=recent_norms,json=recentNorms,proto3" json:"recent_norms,omitempty"`
+	// The size of the latest stored version, as an estimate for the deletion of any.
+	VersionSizeBytes uint32 `protobuf:"varint,13,opt,name=version_size_bytes,json=versionSizeBytes,proto3" json:"version_size_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
 	*x = MixRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[3]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +456,7 @@ func (x *MixRecord) String() string {
 func (*MixRecord) ProtoMessage() {}
 
 func (x *MixRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[3]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +469,7 @@ func (x *MixRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixRecord.ProtoReflect.Descriptor instead.
 func (*MixRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MixRecord) GetSpec() *v1.MixSpec {
@@ -414,6 +535,188 @@ func (x *MixRecord) GetAreWeightsExpired() bool {
 	return false
 }
 
+func (x *MixRecord) GetMemberRecords() []*MemberRecord {
+	if x != nil {
+		return x.MemberRecords
+	}
+	return nil
+}
+
+func (x *MixRecord) GetQuorumMs() uint64 {
+	if x != nil && x.QuorumMs != nil {
+		return *x.QuorumMs
+	}
+	return 0
+}
+
+func (x *MixRecord) GetRecentNorms() []uint64 {
+	if x != nil {
+		return x.RecentNorms
+	}
+	return nil
+}
+
+func (x *MixRecord) GetVersionSizeBytes() uint32 {
+	if x != nil {
+		return x.VersionSizeBytes
+	}
+	return 0
+}
+
+// MemberRecord is a member's state that outlasts a round.
+type MemberRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time for which the mix has awaited the member since its last delivery, without the present wait.
+	AbsentMs uint64 `protobuf:"varint,1,opt,name=absent_ms,json=absentMs,proto3" json:"absent_ms,omitempty"`
+	// When the present wait began.
+	AwaitedSinceMs *uint64 `protobuf:"varint,2,opt,name=awaited_since_ms,json=awaitedSinceMs,proto3,oneof" json:"awaited_since_ms,omitempty"`
+	// Rounds since its last delivery that waited for the member and committed without it.
+	LateCount uint32 `protobuf:"varint,3,opt,name=late_count,json=lateCount,proto3" json:"late_count,omitempty"`
+	// Rounds below this one wait for the member only if their quorum needs it.
+	OptionalUntilRound uint32 `protobuf:"varint,4,opt,name=optional_until_round,json=optionalUntilRound,proto3" json:"optional_until_round,omitempty"`
+	// A round was refused while the member was expected, and the member has delivered nothing to this mix since.
+	IsOverdue     bool        `protobuf:"varint,5,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
+	Head          *HeadRecord `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberRecord) Reset() {
+	*x = MemberRecord{}
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberRecord) ProtoMessage() {}
+
+func (x *MemberRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
+func (*MemberRecord) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MemberRecord) GetAbsentMs() uint64 {
+	if x != nil {
+		return x.AbsentMs
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetAwaitedSinceMs() uint64 {
+	if x != nil && x.AwaitedSinceMs != nil {
+		return *x.AwaitedSinceMs
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetLateCount() uint32 {
+	if x != nil {
+		return x.LateCount
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetOptionalUntilRound() uint32 {
+	if x != nil {
+		return x.OptionalUntilRound
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetIsOverdue() bool {
+	if x != nil {
+		return x.IsOverdue
+	}
+	return false
+}
+
+func (x *MemberRecord) GetHead() *HeadRecord {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+// HeadRecord describes the one sealed head that is stored for a member.
+type HeadRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of a preview that no receipt names yet.
+	PendingDigest []byte `protobuf:"bytes,1,opt,name=pending_digest,json=pendingDigest,proto3" json:"pending_digest,omitempty"`
+	// The version whose receipt names the head, or 0.
+	Version uint32 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The version that the head was trained on.
+	BaseVersion   uint32 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeadRecord) Reset() {
+	*x = HeadRecord{}
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeadRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeadRecord) ProtoMessage() {}
+
+func (x *HeadRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeadRecord.ProtoReflect.Descriptor instead.
+func (*HeadRecord) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HeadRecord) GetPendingDigest() []byte {
+	if x != nil {
+		return x.PendingDigest
+	}
+	return nil
+}
+
+func (x *HeadRecord) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HeadRecord) GetBaseVersion() uint32 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
 // Slot is a member's part in the open round.
 type Slot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -425,13 +728,15 @@ type Slot struct {
 	ClaimToken      uint64 `protobuf:"fixed64,4,opt,name=claim_token,json=claimToken,proto3" json:"claim_token,omitempty"`
 	// The claim holds while the logical clock is below this time.
 	ClaimExpiryMs uint64 `protobuf:"varint,5,opt,name=claim_expiry_ms,json=claimExpiryMs,proto3" json:"claim_expiry_ms,omitempty"`
+	// The norm of the accepted delta in an averaged phase of a mix of feature level 2.
+	Norm          uint64 `protobuf:"varint,6,opt,name=norm,proto3" json:"norm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +748,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +761,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Slot) GetDigest() []byte {
@@ -494,11 +799,18 @@ func (x *Slot) GetClaimExpiryMs() uint64 {
 	return 0
 }
 
+func (x *Slot) GetNorm() uint64 {
+	if x != nil {
+		return x.Norm
+	}
+	return 0
+}
+
 var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xa8\x03\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\x8a\x05\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -510,11 +822,22 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\rnext_sweep_ms\x18\b \x01(\x04R\vnextSweepMs\x12*\n" +
 	"\x11audit_event_count\x18\t \x01(\x04R\x0fauditEventCount\x12+\n" +
 	"\x11settings_revision\x18\n" +
-	" \x01(\x04R\x10settingsRevision\"D\n" +
+	" \x01(\x04R\x10settingsRevision\x12#\n" +
+	"\rfeature_level\x18\v \x01(\rR\ffeatureLevel\x12<\n" +
+	"\n" +
+	"state_hash\x18\f \x01(\v2\x1d.sketchmix.state.v1.StateHashR\tstateHash\x12\x1d\n" +
+	"\n" +
+	"digest_sum\x18\r \x01(\x06R\tdigestSum\x12%\n" +
+	"\x0eretired_models\x18\x0e \x03(\tR\rretiredModels\x127\n" +
+	"\berasures\x18\x0f \x03(\v2\x1b.sketchmix.state.v1.ErasureR\berasures\"Y\n" +
+	"\aErasure\x12\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
+	"\tafter_mix\x18\x02 \x01(\x04R\bafterMix\x12\x19\n" +
+	"\blast_mix\x18\x03 \x01(\x04R\alastMix\"D\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\x8f\x03\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xab\x03\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -525,7 +848,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x10last_progress_ms\x18\x05 \x01(\x04R\x0elastProgressMs\x126\n" +
 	"\x17removed_key_fingerprint\x18\x06 \x01(\fR\x15removedKeyFingerprint\x12#\n" +
 	"\rstyle_holders\x18\a \x03(\tR\fstyleHolders\x127\n" +
-	"\x17administration_revision\x18\b \x01(\x04R\x16administrationRevision\"\xf9\x02\n" +
+	"\x17administration_revision\x18\b \x01(\x04R\x16administrationRevision\x12\x1a\n" +
+	"\binstance\x18\t \x01(\x06R\binstance\"\xc3\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -535,14 +859,37 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\fhas_deadline\x18\x06 \x01(\bR\vhasDeadline\x12$\n" +
 	"\x0eround_start_ms\x18\a \x01(\x04R\froundStartMs\x12$\n" +
 	"\x0elast_commit_ms\x18\b \x01(\x04R\flastCommitMs\x12.\n" +
-	"\x13are_weights_expired\x18\t \x01(\bR\x11areWeightsExpired\"\xbe\x01\n" +
+	"\x13are_weights_expired\x18\t \x01(\bR\x11areWeightsExpired\x12G\n" +
+	"\x0emember_records\x18\n" +
+	" \x03(\v2 .sketchmix.state.v1.MemberRecordR\rmemberRecords\x12 \n" +
+	"\tquorum_ms\x18\v \x01(\x04H\x00R\bquorumMs\x88\x01\x01\x12!\n" +
+	"\frecent_norms\x18\f \x03(\x04R\vrecentNorms\x12,\n" +
+	"\x12version_size_bytes\x18\r \x01(\rR\x10versionSizeBytesB\f\n" +
+	"\n" +
+	"_quorum_ms\"\x93\x02\n" +
+	"\fMemberRecord\x12\x1b\n" +
+	"\tabsent_ms\x18\x01 \x01(\x04R\babsentMs\x12-\n" +
+	"\x10awaited_since_ms\x18\x02 \x01(\x04H\x00R\x0eawaitedSinceMs\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"late_count\x18\x03 \x01(\rR\tlateCount\x120\n" +
+	"\x14optional_until_round\x18\x04 \x01(\rR\x12optionalUntilRound\x12\x1d\n" +
+	"\n" +
+	"is_overdue\x18\x05 \x01(\bR\tisOverdue\x122\n" +
+	"\x04head\x18\x06 \x01(\v2\x1e.sketchmix.state.v1.HeadRecordR\x04headB\x13\n" +
+	"\x11_awaited_since_ms\"p\n" +
+	"\n" +
+	"HeadRecord\x12%\n" +
+	"\x0epending_digest\x18\x01 \x01(\fR\rpendingDigest\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12!\n" +
+	"\fbase_version\x18\x03 \x01(\rR\vbaseVersion\"\xd2\x01\n" +
 	"\x04Slot\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12)\n" +
 	"\x11has_asked_to_skip\x18\x02 \x01(\bR\x0ehasAskedToSkip\x12*\n" +
 	"\x11expected_since_ms\x18\x03 \x01(\x04R\x0fexpectedSinceMs\x12\x1f\n" +
 	"\vclaim_token\x18\x04 \x01(\x06R\n" +
 	"claimToken\x12&\n" +
-	"\x0fclaim_expiry_ms\x18\x05 \x01(\x04R\rclaimExpiryMsBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\x0fclaim_expiry_ms\x18\x05 \x01(\x04R\rclaimExpiryMs\x12\x12\n" +
+	"\x04norm\x18\x06 \x01(\x04R\x04normBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_record_proto_rawDescOnce sync.Once
@@ -556,34 +903,42 @@ func file_internal_coordinator_state_statepb_record_proto_rawDescGZIP() []byte {
 	return file_internal_coordinator_state_statepb_record_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_coordinator_state_statepb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_coordinator_state_statepb_record_proto_goTypes = []any{
 	(*Globals)(nil),      // 0: sketchmix.state.v1.Globals
-	(*NodeRecord)(nil),   // 1: sketchmix.state.v1.NodeRecord
-	(*StudioRecord)(nil), // 2: sketchmix.state.v1.StudioRecord
-	(*MixRecord)(nil),    // 3: sketchmix.state.v1.MixRecord
-	(*Slot)(nil),         // 4: sketchmix.state.v1.Slot
-	(*v1.Settings)(nil),  // 5: sketchmix.v1.Settings
-	(*Tick)(nil),         // 6: sketchmix.state.v1.Tick
-	(*v1.Studio)(nil),    // 7: sketchmix.v1.Studio
-	(*Invite)(nil),       // 8: sketchmix.state.v1.Invite
-	(*v1.MixSpec)(nil),   // 9: sketchmix.v1.MixSpec
-	(*v1.MixStatus)(nil), // 10: sketchmix.v1.MixStatus
+	(*Erasure)(nil),      // 1: sketchmix.state.v1.Erasure
+	(*NodeRecord)(nil),   // 2: sketchmix.state.v1.NodeRecord
+	(*StudioRecord)(nil), // 3: sketchmix.state.v1.StudioRecord
+	(*MixRecord)(nil),    // 4: sketchmix.state.v1.MixRecord
+	(*MemberRecord)(nil), // 5: sketchmix.state.v1.MemberRecord
+	(*HeadRecord)(nil),   // 6: sketchmix.state.v1.HeadRecord
+	(*Slot)(nil),         // 7: sketchmix.state.v1.Slot
+	(*v1.Settings)(nil),  // 8: sketchmix.v1.Settings
+	(*Tick)(nil),         // 9: sketchmix.state.v1.Tick
+	(*StateHash)(nil),    // 10: sketchmix.state.v1.StateHash
+	(*v1.Studio)(nil),    // 11: sketchmix.v1.Studio
+	(*Invite)(nil),       // 12: sketchmix.state.v1.Invite
+	(*v1.MixSpec)(nil),   // 13: sketchmix.v1.MixSpec
+	(*v1.MixStatus)(nil), // 14: sketchmix.v1.MixStatus
 }
 var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
-	5,  // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
-	6,  // 1: sketchmix.state.v1.Globals.last_tick:type_name -> sketchmix.state.v1.Tick
-	1,  // 2: sketchmix.state.v1.Globals.nodes:type_name -> sketchmix.state.v1.NodeRecord
-	7,  // 3: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
-	8,  // 4: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
-	9,  // 5: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
-	10, // 6: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
-	4,  // 7: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
+	9,  // 1: sketchmix.state.v1.Globals.last_tick:type_name -> sketchmix.state.v1.Tick
+	2,  // 2: sketchmix.state.v1.Globals.nodes:type_name -> sketchmix.state.v1.NodeRecord
+	10, // 3: sketchmix.state.v1.Globals.state_hash:type_name -> sketchmix.state.v1.StateHash
+	1,  // 4: sketchmix.state.v1.Globals.erasures:type_name -> sketchmix.state.v1.Erasure
+	11, // 5: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
+	12, // 6: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
+	13, // 7: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
+	14, // 8: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
+	7,  // 9: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
+	5,  // 10: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
+	6,  // 11: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_record_proto_init() }
@@ -592,13 +947,15 @@ func file_internal_coordinator_state_statepb_record_proto_init() {
 		return
 	}
 	file_internal_coordinator_state_statepb_command_proto_init()
+	file_internal_coordinator_state_statepb_record_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_record_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_record_proto_rawDesc), len(file_internal_coordinator_state_statepb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

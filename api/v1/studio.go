@@ -1,0 +1,42 @@
+package apiv1
+
+import "regexp"
+
+const maxNameBytes = 63
+
+var (
+	studioIDPattern  = regexp.MustCompile(`^[a-z0-9][a-z0-9-]*$`)
+	styleNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]*$`)
+)
+
+// CheckStudioID returns a refusal unless id is a valid studio ID.
+func CheckStudioID(id string) error {
+	if len(id) > maxNameBytes || !studioIDPattern.MatchString(id) {
+		return NewRefusal(RefusalCode_REFUSAL_CODE_INVALID_REQUEST,
+			"studio ID %.80q must have 1 to 63 lowercase letters, digits or '-', and begin with a letter or digit", id)
+	}
+	return nil
+}
+
+// CheckStyleName returns a refusal unless name is valid for a named style.
+func CheckStyleName(name string) error {
+	if len(name) > maxNameBytes || !styleNamePattern.MatchString(name) {
+		return NewRefusal(RefusalCode_REFUSAL_CODE_INVALID_REQUEST,
+			"style name %.80q must have 1 to 63 bytes of letters, digits, '.', '_' or '-', and begin with a letter or digit", name)
+	}
+	return nil
+}
+
+// FindStyle returns the consent for a style, where "" is the default style. The nil result for an unlisted style
+// covers no studio.
+func (x *Sharing) FindStyle(style string) *Sharing {
+	if style == "" {
+		return x
+	}
+	for _, named := range x.GetStyles() {
+		if named.GetStyle() == style {
+			return named.GetSharing()
+		}
+	}
+	return nil
+}
