@@ -81,7 +81,7 @@ func waitAndPrintMix(call agentCall, mix *apiv1.LocalMix) error {
 		return err
 	}
 	if state := mix.GetMix().GetStatus().GetState(); state != apiv1.MixState_MIX_STATE_COMPLETE && state != apiv1.MixState_MIX_STATE_PARTIAL {
-		return errors.New(replaceControlCharacters(fmt.Sprintf("mix %s did not finish. %s", id, mix.GetExplanation())))
+		return mixFailure{errors.New(replaceControlCharacters(fmt.Sprintf("mix %s did not finish. %s", id, mix.GetExplanation())))}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,6 +13,16 @@ import (
 
 	"github.com/spf13/cobra"
 )
+
+const (
+	exitCodeError = 1
+	// exitCodeMixFailed means that the command worked, and that the mix that it waited for ended without a generator.
+	// The Go runtime uses 2 for a panic.
+	exitCodeMixFailed = 3
+)
+
+// mixFailure is an error that gives exitCodeMixFailed.
+type mixFailure struct{ error }
 
 // Run executes the command that arguments name and returns the process's exit code. It reports the error or the
 // signal that ended the command.
@@ -36,7 +47,10 @@ func Run(arguments []string) int {
 	} else {
 		fmt.Fprintln(os.Stderr, "sketchmix:", err)
 	}
-	return 1
+	if _, isMixFailure := errors.AsType[mixFailure](err); isMixFailure {
+		return exitCodeMixFailed
+	}
+	return exitCodeError
 }
 
 func newRootCommand() *cobra.Command {
@@ -47,8 +61,8 @@ func newRootCommand() *cobra.Command {
 		Version:       getBuildVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
-		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			if err := applySettings(command); err != nil {
+		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
+			if err := errors.Join(applySettings(command), expandPathArguments(command, arguments)); err != nil {
 				return err
 			}
 			return addUsageHint(command, command.ValidateRequiredFlags())
@@ -61,25 +75,30 @@ func newRootCommand() *cobra.Command {
 	flags.String("log-format", "text", "`format` of log records: text or json")
 	flags.TextVar(new(slog.Level), "log-level", slog.LevelInfo, "lowest `level` that is logged: debug, info, warn or error")
 	_ = root.MarkPersistentFlagDirname("home") // cannot fail: the flag exists
-	root.AddCommand(
+	addCommandGroup(root, "For designers", newDrawCommand(), newMixCommand())
+	addCommandGroup(root, "For studio owners", newDatasetCommand(), newStudioCommand())
+	addCommandGroup(root, "For the consortium's administrator", newAdminCommand(), newClusterCommand(), newCoordinatorCommand())
+	addCommandGroup(root, "For evaluating and developing sketchmix",
 		// One line per command.
 		newAblateCommand(),
-		newAdminCommand(),
 		newBenchCommand(),
-		newClusterCommand(),
-		newCoordinatorCommand(),
-		newDatasetCommand(),
 		newDemoCommand(),
 		newScenarioCommand(),
 		newSimulateCommand(),
-		newDrawCommand(),
-		newMixCommand(),
-		newStudioCommand(),
 		newVerifyCommand(),
-		newVersionCommand(),
 	)
+	root.AddCommand(newVersionCommand())
 	explainArgumentErrors(root)
 	return root
+}
+
+// addCommandGroup adds commands, which the help lists under title.
+func addCommandGroup(parent *cobra.Command, title string, commands ...*cobra.Command) {
+	parent.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	parent.AddCommand(commands...)
 }
 
 // addUsageHint appends the usage line of command to err, unless err is nil.

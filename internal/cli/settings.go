@@ -55,7 +55,10 @@ func applySettings(command *cobra.Command) error {
 		}
 	})
 	if err == nil {
-		err = applyConfigFile(command)
+		err = expandPathFlags(flags) // --home and --config locate the configuration file.
+	}
+	if err == nil {
+		err = errors.Join(applyConfigFile(command), expandPathFlags(flags))
 	}
 	if format := command.Flag("log-format").Value.String(); err == nil && format != "text" && format != "json" {
 		return fmt.Errorf("--log-format is %q, expected text or json", format)
