@@ -1,5 +1,4 @@
-// Package admin implements the operations of the consortium's administrator, and the studio's side of enrollment and
-// certificate renewal. The commands and the simulator call it.
+// Package admin implements the operations of the consortium's administrator. The commands and the simulator call it.
 package admin
 
 import (
@@ -17,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -29,7 +29,7 @@ type Client struct {
 	home        string
 	credentials *pki.Credentials
 	dial        client.DialFunc
-	pool        *nodePool
+	pool        *nodepool.Pool
 }
 
 // NewClient returns a client with the identity in the administrator's home. A nil dial connects directly.
@@ -38,12 +38,12 @@ func NewClient(home string, dial client.DialFunc) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := &nodePool{httpClient: newHTTPClient(credentials.GetClientTLS(), dial), getAddresses: credentials.GetAddresses}
+	pool := nodepool.New(credentials.GetClientTLS(), dial, credentials.GetAddresses)
 	return &Client{home: home, credentials: credentials, dial: dial, pool: pool}, nil
 }
 
 // Close closes the client's idle connections.
-func (c *Client) Close() { c.pool.httpClient.CloseIdleConnections() }
+func (c *Client) Close() { c.pool.Close() }
 
 // ValidateStudioID checks the ID of a new studio.
 func ValidateStudioID(studio string) error {
@@ -131,7 +131,7 @@ func (c *Client) ListReceipts(ctx context.Context, mix uint64) ([]*apiv1.Receipt
 // WriteBackup replaces the file at path with a backup of the live cluster. A failure leaves the file unchanged.
 func (c *Client) WriteBackup(ctx context.Context, path string) error {
 	var fileErr error // a local failure, which another node cannot repair
-	err := c.pool.callAnyNode(ctx, func(url string) error {
+	err := c.pool.CallAnyNode(ctx, func(url string) error {
 		err := atomicfile.WriteStream(path, func(writer io.Writer) error { return c.downloadBackup(ctx, url, writer) })
 		if _, isNodeError := errors.AsType[*connect.Error](err); isNodeError {
 			return err
@@ -143,7 +143,7 @@ func (c *Client) WriteBackup(ctx context.Context, path string) error {
 }
 
 func (c *Client) downloadBackup(ctx context.Context, url string, writer io.Writer) error {
-	stream, err := apiv1connect.NewAdminServiceClient(c.pool.httpClient, url).GetBackup(ctx, connect.NewRequest(&apiv1.GetBackupRequest{}))
+	stream, err := apiv1connect.NewAdminServiceClient(c.pool.HTTPClient, url).GetBackup(ctx, connect.NewRequest(&apiv1.GetBackupRequest{}))
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (c *Client) downloadBackup(ctx context.Context, url string, writer io.Write
 // changeAtRevision sends request with the current revision of studio in its field baseRevision. It repeats both steps
 // after a conflict, which an earlier attempt of the same call can cause. Once it has succeeded, no earlier request can apply.
 func changeAtRevision[Request, Response any](
-	ctx context.Context, c *Client, method unaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request, studio string, baseRevision *uint64,
+	ctx context.Context, c *Client, method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request, studio string, baseRevision *uint64,
 ) (*Response, error) {
 	for {
 		current, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRevision, &apiv1.GetRevisionRequest{Studio: studio})
@@ -176,9 +176,9 @@ func changeAtRevision[Request, Response any](
 	}
 }
 
-func callAdmin[Request, Response any](ctx context.Context, c *Client, method unaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request) (*Response, error) {
+func callAdmin[Request, Response any](ctx context.Context, c *Client, method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request) (*Response, error) {
 	if expiry := c.credentials.GetExpiry(); time.Now().After(expiry) {
 		return nil, fmt.Errorf("the administrator's certificate expired on %s: run `sketchmix cluster renew`", expiry.Format(time.DateOnly))
 	}
-	return callUnary(ctx, c.pool, apiv1connect.NewAdminServiceClient, method, request)
+	return nodepool.CallUnary(ctx, c.pool, apiv1connect.NewAdminServiceClient, method, request)
 }

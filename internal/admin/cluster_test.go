@@ -20,6 +20,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -156,7 +157,7 @@ func TestCertificatesRenewAndNodesRestartInTheMiddleOfAMix(t *testing.T) {
 	previous := listCertificates()
 	_, err := f.Admin.RenewCertificates(ctx)
 	require.NoError(t, err)
-	require.NoError(t, admin.RenewStudioCertificate(ctx, f.studios[0].Credentials, nil))
+	require.NoError(t, enrollment.RenewStudioCertificate(ctx, f.studios[0].Credentials, nil))
 	renewed := listCertificates()
 	for i := range renewed {
 		require.NotEqual(t, previous[i], renewed[i])
@@ -331,4 +332,9 @@ func TestEachRoleReachesOnlyItsEndpoints(t *testing.T) {
 	require.Contains(t, metrics, "sketchmix_node_leader 1\n")
 	require.Contains(t, metrics, `sketchmix_live_mixes{state="queued"} 0`)
 	require.Contains(t, metrics, `sketchmix_studio_backlog_seconds{studio="studio-b"} 0`)
+}
+
+func requireRefusal(t *testing.T, expected apiv1.RefusalCode, err error) {
+	t.Helper()
+	require.Equal(t, expected, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
 }

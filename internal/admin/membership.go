@@ -14,6 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -146,7 +147,7 @@ func (c *Client) refreshMembers(ctx context.Context) ([]pki.Node, error) {
 	return decodeNodes(overview.GetMembers()), c.storeMembers(overview.GetMembers())
 }
 
-func changeMembership[Request any](ctx context.Context, c *Client, method unaryMethod[apiv1connect.AdminServiceClient, Request, apiv1.MembershipResponse], request *Request) error {
+func changeMembership[Request any](ctx context.Context, c *Client, method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, apiv1.MembershipResponse], request *Request) error {
 	response, err := callAdmin(ctx, c, method, request)
 	if err != nil {
 		return err
@@ -164,9 +165,9 @@ func (c *Client) storeMembers(members []*apiv1.NodeAddress) error {
 
 // callNode gives call a connection of its own to one node.
 func (c *Client) callNode(node pki.Node, config *tls.Config, call func(apiv1connect.AdminServiceClient) error) error {
-	httpClient := newHTTPClient(config, c.dial)
+	httpClient := nodepool.NewHTTPClient(config, c.dial)
 	defer httpClient.CloseIdleConnections()
-	return explainCertificateError(call(apiv1connect.NewAdminServiceClient(httpClient, "https://"+node.ClientAddress)))
+	return nodepool.ExplainCertificateError(call(apiv1connect.NewAdminServiceClient(httpClient, "https://"+node.ClientAddress)))
 }
 
 func getNodeStatus(ctx context.Context, service apiv1connect.AdminServiceClient) (*apiv1.NodeStatus, error) {

@@ -14,7 +14,7 @@ type NodeMetrics map[string]float64
 
 // ReadNodeMetrics returns the metrics of each node that answers within 5 seconds, by node name.
 func (c *Client) ReadNodeMetrics(ctx context.Context) map[string]NodeMetrics {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	results := map[string]NodeMetrics{}
 	var mutex sync.Mutex
@@ -37,7 +37,7 @@ func (c *Client) readMetrics(ctx context.Context, address string) (NodeMetrics, 
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.pool.httpClient.Do(request)
+	response, err := c.pool.HTTPClient.Do(request)
 	if err != nil {
 		return nil, err
 	}

@@ -15,9 +15,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 )
 
 // interceptFirstRequest starts a cluster that answers the first request for procedure as an unavailable node. It passes
@@ -52,7 +52,7 @@ func TestLateInvitationDoesNotReadmitARemovedStudio(t *testing.T) {
 	_, err := cluster.Admin.RemoveStudio(coordinatortest.NewContext(t), "studio-a")
 	require.NoError(t, err)
 	handleRequest()
-	_, err = admin.Join(coordinatortest.NewContext(t), request)
+	_, err = enrollment.Join(coordinatortest.NewContext(t), request)
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID, err)
 }
 

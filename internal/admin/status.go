@@ -127,7 +127,7 @@ func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeR
 	if index < 0 {
 		return nil, errors.New("no node can serve: a majority of the nodes must run and reach each other, and a recovering node also needs the nodes that it waits for")
 	}
-	c.pool.preferAddress(reports[index].ClientAddress)
+	c.pool.PreferAddress(reports[index].ClientAddress)
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
 	return c.GetOverview(ctx)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 )
 
 // SummarizeOverview returns the part of a status that describes studios and mixes.
@@ -21,7 +22,7 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 	studios, roundCounts := map[string]*StudioReport{}, map[string]uint32{}
 	for _, studio := range overview.GetStudios() {
 		studios[studio.GetId()] = &StudioReport{
-			ID: studio.GetId(), State: describeStudioState(studio), Sharing: DescribeSharing(studio.GetSharing()),
+			ID: studio.GetId(), State: describeStudioState(studio), Sharing: enrollment.DescribeSharing(studio.GetSharing()),
 			BacklogMs: studio.GetBacklogMs(), AcceptedDeltaBytes: studio.GetAcceptedDeltaBytes(), BlockedMixes: []string{}, PendingMixes: []string{},
 		}
 	}
@@ -102,18 +103,6 @@ func describeStudioState(studio *apiv1.Studio) string {
 	default:
 		return "online"
 	}
-}
-
-// DescribeSharing returns a consent in the syntax of --share-with, followed by any need for approval.
-func DescribeSharing(sharing *apiv1.Sharing) string {
-	description := cmp.Or(strings.Join(sharing.GetStudios(), ","), "none")
-	if sharing.GetIsSharedWithAll() {
-		description = "all"
-	}
-	if sharing.GetRequiresApproval() {
-		description += " (after approval)"
-	}
-	return description
 }
 
 // CountRounds returns the number of rounds in a model's plan.

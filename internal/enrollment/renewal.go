@@ -1,4 +1,4 @@
-package admin
+package enrollment
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -27,7 +28,7 @@ func RenewStudioCertificate(ctx context.Context, credentials *pki.Credentials, d
 	if err != nil {
 		return err
 	}
-	pool := &nodePool{httpClient: newHTTPClient(config, dial), getAddresses: credentials.GetAddresses}
+	pool := nodepool.New(config, dial, credentials.GetAddresses)
 	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.RenewCertificate, &apiv1.RenewCertificateRequest{})
 	if err != nil {
 		return err

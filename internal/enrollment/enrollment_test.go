@@ -1,4 +1,4 @@
-package admin_test
+package enrollment_test
 
 import (
 	"context"
@@ -17,8 +17,8 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -27,10 +27,10 @@ func requireRefusal(t *testing.T, expected apiv1.RefusalCode, err error) {
 	require.Equal(t, expected, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
 }
 
-func newJoinRequest(t *testing.T, cluster *coordinatortest.Cluster, studio string, lifetime time.Duration) admin.JoinRequest {
+func newJoinRequest(t *testing.T, cluster *coordinatortest.Cluster, studio string, lifetime time.Duration) enrollment.JoinRequest {
 	invitation, err := cluster.Admin.Invite(coordinatortest.NewContext(t), studio, lifetime)
 	require.NoError(t, err)
-	return admin.JoinRequest{Token: invitation.Token, Home: t.TempDir(), Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+	return enrollment.JoinRequest{Token: invitation.Token, Home: t.TempDir(), Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
 }
 
 // callAsStudio makes one call over a new connection.
@@ -47,13 +47,13 @@ func TestInvitationIsSingleUseButAnInterruptedJoinCanBeRepeated(t *testing.T) {
 	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
 	request := newJoinRequest(t, cluster, "studio-a", time.Hour)
 	request.DataDirectory = t.TempDir()
-	first, err := admin.Join(ctx, request)
+	first, err := enrollment.Join(ctx, request)
 	require.NoError(t, err)
 	fingerprint := first.GetIdentity().KeyFingerprint
 
 	// This is the home of a process that died after the cluster had enrolled its key.
 	require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(request.Home), "credentials.pem")))
-	_, err = admin.Join(ctx, request)
+	_, err = enrollment.Join(ctx, request)
 	require.NoError(t, err)
 	stored, err := pki.OpenRoleCredentials(request.Home, pki.RoleStudio)
 	require.NoError(t, err)
@@ -63,7 +63,7 @@ func TestInvitationIsSingleUseButAnInterruptedJoinCanBeRepeated(t *testing.T) {
 	require.NoError(t, callAsStudio(t, stored))
 
 	request.Home = t.TempDir()
-	_, err = admin.Join(ctx, request)
+	_, err = enrollment.Join(ctx, request)
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID, err)
 }
 
@@ -72,19 +72,19 @@ func TestExpiredReplacedAndForeignInvitationsAreRefused(t *testing.T) {
 	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
 	expired := newJoinRequest(t, cluster, "studio-a", time.Millisecond)
 	time.Sleep(2 * time.Millisecond)
-	_, err := admin.Join(ctx, expired)
+	_, err := enrollment.Join(ctx, expired)
 	require.ErrorContains(t, err, "has expired")
 
 	replaced := newJoinRequest(t, cluster, "studio-a", time.Hour)
 	current := newJoinRequest(t, cluster, "studio-a", time.Hour)
-	_, err = admin.Join(ctx, replaced)
+	_, err = enrollment.Join(ctx, replaced)
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID, err)
 
 	token, err := pki.ParseToken(current.Token)
 	require.NoError(t, err)
 	token.Addresses = []string{coordinatortest.StartCluster(t, 1).Nodes[0].ClientAddress}
 	current.Token = token.Encode()
-	_, err = admin.Join(ctx, current)
+	_, err = enrollment.Join(ctx, current)
 	require.ErrorContains(t, err, "the server belongs to authority")
 }
 
@@ -96,9 +96,9 @@ func TestStudioWithAWrongClockJoinsAndConnects(t *testing.T) {
 		// The cluster runs outside the bubble, on the real clock.
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Until(wrongTime))
-			credentials, err := admin.Join(t.Context(), request)
+			credentials, err := enrollment.Join(t.Context(), request)
 			require.NoError(t, err, "offset %s", offset)
-			require.NoError(t, admin.RenewStudioCertificate(t.Context(), credentials, nil), "offset %s", offset)
+			require.NoError(t, enrollment.RenewStudioCertificate(t.Context(), credentials, nil), "offset %s", offset)
 		})
 		credentials, err := pki.OpenCredentials(request.Home)
 		require.NoError(t, err)
@@ -124,7 +124,7 @@ func TestStudioThatWasOfflinePastExpiryRenewsByItself(t *testing.T) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
-	group.Go(func() { admin.RunRenewalLoop(ctx, credentials, nil, slog.New(slog.DiscardHandler)) })
+	group.Go(func() { enrollment.RunRenewalLoop(ctx, credentials, nil, slog.New(slog.DiscardHandler)) })
 	coordinatortest.WaitUntil(t, "the certificate is renewed", func() bool { return credentials.GetRenewalTime().After(time.Now()) })
 	require.NoError(t, callAsStudio(t, credentials))
 }
@@ -148,11 +148,11 @@ func TestRevocationEndsSessionsAndRenewalUntilTheStudioJoinsWithANewKey(t *testi
 
 	request := newJoinRequest(t, cluster, "studio-a", time.Hour)
 	request.Home = studio.Home
-	_, err = admin.Join(ctx, request)
+	_, err = enrollment.Join(ctx, request)
 	require.NoError(t, err)
 	require.NoError(t, callAsStudio(t, studio.Credentials), "open credentials use the new key without a restart")
 	require.ErrorIs(t, callAsStudio(t, stolen), client.ErrNotAuthorized)
-	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, admin.RenewStudioCertificate(ctx, stolen, nil))
+	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, enrollment.RenewStudioCertificate(ctx, stolen, nil))
 }
 
 // Anyone can present a self-signed certificate, and so reach the identity service.

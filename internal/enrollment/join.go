@@ -1,19 +1,23 @@
-package admin
+// Package enrollment is a studio's side of its identity: it redeems an invitation and keeps the certificate valid.
+package enrollment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -112,7 +116,7 @@ func enrollKey(ctx context.Context, request JoinRequest, token *pki.Token) (*pki
 	if err != nil {
 		return nil, nil, err
 	}
-	pool := &nodePool{httpClient: newHTTPClient(config, request.Dial), getAddresses: func() []string { return token.Addresses }}
+	pool := nodepool.New(config, request.Dial, func() []string { return token.Addresses })
 	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, &apiv1.EnrollRequest{PublicKey: publicKey, Sharing: request.Sharing})
 	if err != nil {
 		return nil, nil, err
@@ -121,7 +125,19 @@ func enrollKey(ctx context.Context, request JoinRequest, token *pki.Token) (*pki
 	return credentials, response, err
 }
 
-func requestCertificate[Request any](ctx context.Context, pool *nodePool, method unaryMethod[apiv1connect.IdentityServiceClient, Request, apiv1.CertificateResponse], request *Request) (*apiv1.CertificateResponse, error) {
-	defer pool.httpClient.CloseIdleConnections()
-	return callUnary(ctx, pool, apiv1connect.NewIdentityServiceClient, method, request)
+func requestCertificate[Request any](ctx context.Context, pool *nodepool.Pool, method nodepool.UnaryMethod[apiv1connect.IdentityServiceClient, Request, apiv1.CertificateResponse], request *Request) (*apiv1.CertificateResponse, error) {
+	defer pool.Close()
+	return nodepool.CallUnary(ctx, pool, apiv1connect.NewIdentityServiceClient, method, request)
+}
+
+// DescribeSharing returns a consent in the syntax of --share-with, followed by any need for approval.
+func DescribeSharing(sharing *apiv1.Sharing) string {
+	description := cmp.Or(strings.Join(sharing.GetStudios(), ","), "none")
+	if sharing.GetIsSharedWithAll() {
+		description = "all"
+	}
+	if sharing.GetRequiresApproval() {
+		description += " (after approval)"
+	}
+	return description
 }

@@ -1,4 +1,6 @@
-package admin
+// Package nodepool makes single calls to whichever coordinator node answers. It serves the callers that have no studio
+// session: administrators, and studios that enroll or renew.
+package nodepool
 
 import (
 	"context"
@@ -29,16 +31,25 @@ const (
 	maxRetryInterval = time.Second
 )
 
-// nodePool sends each call to one node, and repeats it on the others until it has an answer.
-type nodePool struct {
-	httpClient   *http.Client
+// Pool sends each call to one node, and repeats it on the others until it has an answer.
+type Pool struct {
+	HTTPClient   *http.Client
 	getAddresses func() []string
 
 	mutex       sync.Mutex // guards lastAddress
 	lastAddress string     // the node that answered last
 }
 
-func newHTTPClient(config *tls.Config, dial client.DialFunc) *http.Client {
+// New returns a pool that calls getAddresses before each pass over the nodes.
+func New(config *tls.Config, dial client.DialFunc, getAddresses func() []string) *Pool {
+	return &Pool{HTTPClient: NewHTTPClient(config, dial), getAddresses: getAddresses}
+}
+
+// Close closes the pool's idle connections.
+func (p *Pool) Close() { p.HTTPClient.CloseIdleConnections() }
+
+// NewHTTPClient returns an HTTP/2 client that detects a silent node. A nil dial uses the proxy of the environment.
+func NewHTTPClient(config *tls.Config, dial client.DialFunc) *http.Client {
 	if dial == nil {
 		dial, _ = client.NewDialer("") // cannot fail without a proxy URL
 	}
@@ -55,16 +66,17 @@ func newHTTPClient(config *tls.Config, dial client.DialFunc) *http.Client {
 	}}
 }
 
-// unaryMethod is a method expression of a generated client, such as apiv1connect.AdminServiceClient.Invite.
-type unaryMethod[Service, Request, Response any] = func(Service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+// UnaryMethod is a method expression of a generated client, such as apiv1connect.AdminServiceClient.Invite.
+type UnaryMethod[Service, Request, Response any] = func(Service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
 
-func callUnary[Service, Request, Response any](
-	ctx context.Context, pool *nodePool, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
-	method unaryMethod[Service, Request, Response], request *Request,
+// CallUnary is CallAnyNode for one unary method.
+func CallUnary[Service, Request, Response any](
+	ctx context.Context, pool *Pool, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service,
+	method UnaryMethod[Service, Request, Response], request *Request,
 ) (*Response, error) {
 	var message *Response
-	err := pool.callAnyNode(ctx, func(url string) error {
-		response, err := method(newService(pool.httpClient, url), ctx, connect.NewRequest(request))
+	err := pool.CallAnyNode(ctx, func(url string) error {
+		response, err := method(newService(pool.HTTPClient, url), ctx, connect.NewRequest(request))
 		if err == nil {
 			message = response.Msg
 		}
@@ -73,22 +85,22 @@ func callUnary[Service, Request, Response any](
 	return message, err
 }
 
-// callAnyNode calls attempt with the URL of one node after another, until it succeeds, fails permanently or ctx ends.
-func (p *nodePool) callAnyNode(ctx context.Context, attempt func(url string) error) error {
+// CallAnyNode calls attempt with the URL of one node after another, until it succeeds, fails permanently or ctx ends.
+func (p *Pool) CallAnyNode(ctx context.Context, attempt func(url string) error) error {
 	failures := map[string]error{}
 	for interval := retryInterval; ; interval = min(2*interval, maxRetryInterval) {
 		addresses, certificateErrorCount := p.listAddresses(), 0
 		for _, address := range addresses {
 			err := attempt("https://" + address)
 			if err == nil {
-				p.preferAddress(address)
+				p.PreferAddress(address)
 				return nil
 			}
 			if permanentErr := findPermanentError(err); permanentErr != nil {
 				return permanentErr
 			}
 			if ctx.Err() == nil || failures[address] == nil {
-				failures[address] = explainCertificateError(err)
+				failures[address] = ExplainCertificateError(err)
 			}
 			if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError {
 				certificateErrorCount++
@@ -103,14 +115,15 @@ func (p *nodePool) callAnyNode(ctx context.Context, attempt func(url string) err
 	}
 }
 
-func (p *nodePool) preferAddress(address string) {
+// PreferAddress makes the next call begin with the node at address.
+func (p *Pool) PreferAddress(address string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastAddress = address
 }
 
 // listAddresses returns all addresses, beginning with the node that answered last.
-func (p *nodePool) listAddresses() []string {
+func (p *Pool) listAddresses() []string {
 	addresses := p.getAddresses()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -142,7 +155,8 @@ func findPermanentError(err error) error {
 	}
 }
 
-func explainCertificateError(err error) error {
+// ExplainCertificateError adds the remedy to the error of an expired certificate.
+func ExplainCertificateError(err error) error {
 	if invalid, isInvalid := errors.AsType[x509.CertificateInvalidError](err); isInvalid && invalid.Reason == x509.Expired {
 		return fmt.Errorf("%w: correct this machine's clock, or have the administrator run `sketchmix cluster renew`", err)
 	}

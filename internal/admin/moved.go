@@ -1,0 +1,14 @@
+package admin
+
+import "github.com/sketchmix/sketchmix/internal/enrollment"
+
+// JoinRequest has moved to package enrollment.
+type JoinRequest = enrollment.JoinRequest
+
+// These functions have moved to package enrollment.
+var (
+	Join                   = enrollment.Join
+	RunRenewalLoop         = enrollment.RunRenewalLoop
+	RenewStudioCertificate = enrollment.RenewStudioCertificate
+	DescribeSharing        = enrollment.DescribeSharing
+)
