@@ -3,10 +3,21 @@ package atomicfile
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	// maxLinkCount is the limit of Linux on a chain of symbolic links.
+	maxLinkCount = 40
+	// Windows refuses to replace a file that another process has open. Readers and virus scanners hold it briefly.
+	renameTimeout, renameRetryInterval = 2 * time.Second, 10 * time.Millisecond
 )
 
 // WriteFile durably replaces path with data. Only the owner can read the file.
@@ -17,9 +28,69 @@ func WriteFile(path string, data []byte) error {
 	})
 }
 
-// WriteStream durably replaces path with the output of write. If write fails, path is unchanged.
+// WriteStream durably replaces path with the output of write. If write fails, path is unchanged. A symbolic link
+// remains, and its target is replaced. A stream (see IsStream) also remains, and receives the output directly.
 func WriteStream(path string, write func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
+	if output := findStandardOutput(path); output != nil {
+		return write(output)
+	}
+	if IsStream(path) {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(write(file), file.Close())
+	}
+	target, err := resolveLinks(path)
+	if err != nil {
+		return err
+	}
+	return replaceFile(target, write)
+}
+
+// IsStream reports whether path is a FIFO, a device or a standard output of this process, where a write cannot be undone.
+func IsStream(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeDevice|fs.ModeSocket) != 0 || findStandardOutput(path) != nil
+}
+
+// findStandardOutput recognizes /dev/stdout also when the shell has redirected it to a regular file.
+func findStandardOutput(path string) *os.File {
+	if info, err := os.Stat(path); err == nil {
+		for _, output := range []*os.File{os.Stdout, os.Stderr} {
+			if outputInfo, err := output.Stat(); err == nil && os.SameFile(info, outputInfo) {
+				return output
+			}
+		}
+	}
+	return nil
+}
+
+// resolveLinks is filepath.EvalSymlinks for a file that need not exist.
+func resolveLinks(path string) (string, error) {
+	for range maxLinkCount {
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(directory + ".")
+		if err != nil {
+			return "", err
+		}
+		path = filepath.Join(directory, name)
+		target, _ := os.Readlink(path) // empty unless path is a link
+		switch {
+		case target == "":
+			return path, nil
+		case filepath.IsAbs(target):
+			path = target
+		default:
+			path = directory + string(filepath.Separator) + target // filepath.Join would resolve ".." lexically
+		}
+	}
+	return "", fmt.Errorf("%s is part of a chain of more than %d symbolic links", path, maxLinkCount)
+}
+
+func replaceFile(path string, write func(io.Writer) error) error {
+	// The name is truncated to 50 characters, so that the temporary name stays within 255 bytes.
+	file, err := os.CreateTemp(filepath.Dir(path), fmt.Sprintf(".%.50s.*.tmp", filepath.Base(path)))
 	if err != nil {
 		return err
 	}
@@ -37,15 +108,37 @@ func WriteStream(path string, write func(io.Writer) error) error {
 
 // Rename renames oldPath and makes the directory entry of newPath durable.
 func Rename(oldPath, newPath string) error {
-	if err := os.Rename(oldPath, newPath); err != nil {
-		return err
-	}
+	err := os.Rename(oldPath, newPath)
 	if runtime.GOOS == "windows" {
-		return nil // Windows cannot flush a directory; NTFS journals the rename.
+		for start := time.Now(); err != nil && !errors.Is(err, fs.ErrNotExist) && time.Since(start) < renameTimeout; {
+			time.Sleep(renameRetryInterval)
+			err = os.Rename(oldPath, newPath)
+		}
 	}
-	directory, err := os.Open(filepath.Dir(newPath))
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return SyncDirectory(filepath.Dir(newPath))
+}
+
+// SyncDirectory makes the entries of a directory durable, where the file system offers that operation.
+func SyncDirectory(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // Windows cannot flush a directory; NTFS journals the rename.
+	}
+	directory, err := os.Open(path)
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	if IsSyncUnsupported(err) {
+		return nil
+	}
+	return err
+}
+
+// IsSyncUnsupported reports whether err is a refusal to sync a directory, as opposed to an I/O failure. SMB, FUSE and
+// write-only directories refuse it.
+func IsSyncUnsupported(err error) bool {
+	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EBADF) ||
+		errors.Is(err, fs.ErrPermission)
 }

@@ -1,4 +1,4 @@
-package enrollment_test
+package admin_test
 
 import (
 	"context"
