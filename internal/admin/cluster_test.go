@@ -333,8 +333,3 @@ func TestEachRoleReachesOnlyItsEndpoints(t *testing.T) {
 	require.Contains(t, metrics, `sketchmix_live_mixes{state="queued"} 0`)
 	require.Contains(t, metrics, `sketchmix_studio_backlog_seconds{studio="studio-b"} 0`)
 }
-
-func requireRefusal(t *testing.T, expected apiv1.RefusalCode, err error) {
-	t.Helper()
-	require.Equal(t, expected, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
-}
