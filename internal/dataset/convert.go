@@ -2,7 +2,6 @@ package dataset
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 )
 
@@ -10,29 +9,25 @@ const (
 	white = 255.0
 	// minCoverage separates cells that hold part of the image from rounding error.
 	minCoverage = 1e-9
-	// minPaperLuminance is the darkest paper that is corrected to white.
-	minPaperLuminance = 128
-	// paperTolerance is the luminance range below the brightest cells that still counts as paper grain.
-	paperTolerance = 12
-	// maxInvertedBorderLuminance is the median border luminance below which a sketch has light lines on dark paper.
-	maxInvertedBorderLuminance = 64
 	// maxBackdropLuminance is the mean luminance above which a cut-out garment would vanish on white.
 	maxBackdropLuminance = 224
 )
 
-// flattenAlpha returns the mean luminance of the image's part of the cell, with backdrop behind transparent pixels.
-func (c cell) flattenAlpha(backdrop float64) float64 {
+// flattenAlpha returns a plane's mean over the image's part of the cell, with backdrop behind transparent pixels.
+func (c *cell) flattenAlpha(plane int, backdrop float64) float64 {
 	if c.coverage < minCoverage {
 		return backdrop
 	}
-	return (c.luminance + (c.coverage-c.opacity)*backdrop) / c.coverage
+	return (c.planes[plane] + (c.coverage-c.planes[opacityPlane]/white)*backdrop) / c.coverage
 }
 
-// convertToPhoto fills transparency with white (black behind a white garment) and pads with the border's median.
+// convertToPhoto fills transparency with white (black behind a white garment) and pads with the border's median. The
+// photo is in color if reduced has the color planes.
 func convertToPhoto(reduced *reducedImage) ([]uint8, error) {
 	var totalLuminance, totalOpacity float64
 	for _, value := range reduced.cells {
-		totalLuminance, totalOpacity = totalLuminance+value.luminance, totalOpacity+value.opacity
+		totalLuminance += value.planes[luminancePlane]
+		totalOpacity += value.planes[opacityPlane] / white
 	}
 	if totalOpacity < minCoverage {
 		return nil, errors.New("photo is fully transparent; export it again")
@@ -41,67 +36,29 @@ func convertToPhoto(reduced *reducedImage) ([]uint8, error) {
 	if totalLuminance/totalOpacity > maxBackdropLuminance {
 		backdrop = 0
 	}
-	padding := reduced.measureBorder(backdrop)
-	photo := make([]uint8, len(reduced.cells))
-	for index, value := range reduced.cells {
-		photo[index] = roundToByte(value.coverage*value.flattenAlpha(backdrop) + (1-value.coverage)*padding)
+	var padding, pixel [colorPlaneCount]float64
+	for plane := luminancePlane; plane < reduced.planeCount; plane++ {
+		padding[plane] = computeMedian(reduced.listBorder(reduced.findBounds(), plane, backdrop))
+	}
+	photo := make([]uint8, 0, len(reduced.cells)*(reduced.planeCount-luminancePlane))
+	for _, value := range reduced.cells {
+		for plane := luminancePlane; plane < reduced.planeCount; plane++ {
+			pixel[plane] = value.coverage*value.flattenAlpha(plane, backdrop) + (1-value.coverage)*padding[plane]
+		}
+		if reduced.planeCount == grayPlaneCount {
+			photo = append(photo, roundToByte(pixel[luminancePlane]))
+			continue
+		}
+		green := (pixel[luminancePlane]*(1<<16) - pixel[redPlane]*redWeight - pixel[bluePlane]*blueWeight) / greenWeight
+		photo = append(photo, roundToByte(pixel[redPlane]), roundToByte(green), roundToByte(pixel[bluePlane]))
 	}
 	return photo, nil
 }
 
-// convertToSketch returns ink as the fraction of the paper's luminance that is absorbed. Transparency and padding are paper.
-func convertToSketch(reduced *reducedImage) ([]uint8, error) {
-	paper, border := reduced.measurePaper(), reduced.measureBorder(white)
-	if paper < minPaperLuminance || border < maxInvertedBorderLuminance {
-		return nil, fmt.Errorf("sketch is not dark lines on light paper (paper luminance %.0f and border luminance %.0f of 255); "+
-			"invert, brighten or crop it", paper, border)
-	}
-	sketch := make([]uint8, len(reduced.cells))
-	for index, value := range reduced.cells {
-		sketch[index] = roundToByte(value.coverage * white * (1 - value.flattenAlpha(white)/paper))
-	}
-	if slices.Max(sketch) == 0 {
-		return nil, errors.New("sketch is blank; scan or export it again")
-	}
-	return sketch, nil
-}
-
-// measurePaper returns the paper's luminance: white if 5% of the cells are white, so that a clean file is unchanged
-// however much of it is toned, and otherwise the median of the cells near the 95th percentile.
-func (r *reducedImage) measurePaper() float64 {
-	luminances := make([]float64, 0, len(r.cells))
-	whiteCount := 0
-	for _, value := range r.cells {
-		if value.coverage >= minCoverage {
-			luminances = append(luminances, value.flattenAlpha(white))
-			if value.flattenAlpha(white) > white-0.5 {
-				whiteCount++
-			}
-		}
-	}
-	if whiteCount*20 >= len(luminances) {
-		return white
-	}
-	slices.Sort(luminances)
-	first, _ := slices.BinarySearch(luminances, luminances[len(luminances)*19/20]-paperTolerance)
-	return luminances[(first+len(luminances))/2]
-}
-
-// measureBorder returns the median luminance of the image's outermost cells.
-func (r *reducedImage) measureBorder(backdrop float64) float64 {
-	isAbsent := func(x, y int) bool {
-		return x < 0 || y < 0 || x >= r.size || y >= r.size || r.cells[y*r.size+x].coverage < minCoverage
-	}
-	luminances := make([]float64, 0, 4*r.size)
-	for y := range r.size {
-		for x := range r.size {
-			if !isAbsent(x, y) && (isAbsent(x-1, y) || isAbsent(x+1, y) || isAbsent(x, y-1) || isAbsent(x, y+1)) {
-				luminances = append(luminances, r.cells[y*r.size+x].flattenAlpha(backdrop))
-			}
-		}
-	}
-	slices.Sort(luminances)
-	return luminances[len(luminances)/2]
+// computeMedian sorts values, which must not be empty.
+func computeMedian(values []float64) float64 {
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // roundToByte rounds halves up even with floating-point error, so that all encodings of one picture give equal pixels.

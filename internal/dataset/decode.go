@@ -29,8 +29,15 @@ const (
 	MaxFileBytes = 512 << 20
 )
 
-// decodeBudget bounds the pixels that the whole process decodes at once, and so the decoders' memory.
-var decodeBudget = semaphore.NewWeighted(MaxImagePixels)
+const (
+	// decodeBytesPerPixel is the size of the widest decoded pixel, which is 16-bit RGBA.
+	decodeBytesPerPixel = 8
+	// decodeBudgetBytes admits one image of the largest size, or six of 12 megapixels.
+	decodeBudgetBytes = decodeBytesPerPixel * MaxImagePixels
+)
+
+// decodeBudget bounds the memory of the images that the whole process decodes at once.
+var decodeBudget = semaphore.NewWeighted(decodeBudgetBytes)
 
 // format is an image file format. It is recognized by its signature, whatever the file's extension.
 type format struct {
@@ -70,66 +77,65 @@ const formatNames = "PNG, JPEG, TIFF, WebP or BMP"
 
 var imageExtensions = []string{".png", ".jpg", ".jpeg", ".jpe", ".jfif", ".tif", ".tiff", ".webp", ".bmp", ".dib"}
 
-// ReadPhoto decodes one image file to size×size luminance values, exactly as Load decodes a training photo.
-func ReadPhoto(reader io.Reader, size int) ([]uint8, error) {
-	if err := validateSize(size); err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(io.LimitReader(reader, MaxFileBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	reduced, err := decodeImage(context.Background(), io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))), size)
-	if err != nil {
-		return nil, err
-	}
-	return convertToPhoto(reduced)
-}
-
-func validateSize(size int) error {
-	const maxSize = 1024
-	if size < 1 || size > maxSize {
-		return fmt.Errorf("model image size %d is outside the range 1 to %d", size, maxSize)
-	}
-	return nil
-}
-
-// decodeImage decodes file, applies its orientation and reduces it to size×size cells.
-func decodeImage(ctx context.Context, file *io.SectionReader, size int) (reduced *reducedImage, err error) {
-	fileFormat, err := detectFormat(file)
-	if err != nil {
-		return nil, err
-	}
-	describeFailure := func(cause any) error {
-		return fmt.Errorf("corrupt or unsupported %s file (%v); copy it again or export it as PNG", fileFormat.name, cause)
-	}
-	// A decoder's panic on one malformed file must not end the agent.
+// runDecoder describes an error or a panic of decode. One malformed file must not end the agent.
+func (f *format) runDecoder(decode func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			reduced, err = nil, describeFailure(cause)
+			err = fmt.Errorf("%v", cause)
+		}
+		if err != nil {
+			err = fmt.Errorf("corrupt or unsupported %s file (%s); copy it again or export it as PNG", f.name, err.Error())
 		}
 	}()
-	config, err := fileFormat.decodeConfig(file)
-	if err != nil {
-		return nil, describeFailure(err)
+	return decode()
+}
+
+// decodeHeader returns the file's format and its dimensions, which are within the limits.
+func decodeHeader(file *io.SectionReader) (fileFormat *format, config image.Config, err error) {
+	if fileFormat, err = detectFormat(file); err != nil {
+		return nil, config, err
 	}
-	pixelCount := int64(config.Width) * int64(config.Height)
-	if min(config.Width, config.Height) < 1 {
-		return nil, describeFailure(fmt.Sprintf("%dx%d pixels", config.Width, config.Height))
-	}
-	if max(config.Width, config.Height) > MaxImageSidePixels || pixelCount > MaxImagePixels {
-		return nil, fmt.Errorf("image of %dx%d pixels exceeds the limit of %d pixels in total and %d per side; scale it down",
+	err = fileFormat.runDecoder(func() (err error) {
+		if config, err = fileFormat.decodeConfig(file); err == nil && min(config.Width, config.Height) < 1 {
+			err = fmt.Errorf("%dx%d pixels", config.Width, config.Height)
+		}
+		return err
+	})
+	if err == nil && (max(config.Width, config.Height) > MaxImageSidePixels || config.Width*config.Height > MaxImagePixels) {
+		err = fmt.Errorf("image of %dx%d pixels exceeds the limit of %d pixels in total and %d per side; scale it down",
 			config.Width, config.Height, MaxImagePixels, MaxImageSidePixels)
 	}
-	if err := decodeBudget.Acquire(ctx, pixelCount); err != nil {
+	if err != nil {
+		return nil, image.Config{}, err
+	}
+	return fileFormat, config, nil
+}
+
+// decodeImage decodes file, reduces it and applies its orientation.
+func decodeImage(ctx context.Context, file *io.SectionReader, target reduction) (reduced *reducedImage, err error) {
+	fileFormat, config, err := decodeHeader(file)
+	if err != nil {
 		return nil, err
 	}
-	defer decodeBudget.Release(pixelCount)
-	decoded, err := fileFormat.decode(file)
-	if err != nil {
-		return nil, describeFailure(err)
+	if target.part != wholeImage && config.Width <= config.Height {
+		return nil, fmt.Errorf("image of %dx%d pixels is not a side-by-side pair, which is wider than high", config.Width, config.Height)
 	}
-	return reduceImage(decoded, size).applyOrientation(readOrientation(fileFormat.findExif(file))), nil
+	memoryBytes := min(decodeBudgetBytes, int64(config.Width)*int64(config.Height)*decodeBytesPerPixel)
+	if err := decodeBudget.Acquire(ctx, memoryBytes); err != nil {
+		return nil, err
+	}
+	defer decodeBudget.Release(memoryBytes)
+	err = fileFormat.runDecoder(func() error {
+		decoded, err := fileFormat.decode(file)
+		if err == nil {
+			reduced, err = reduceImage(decoded, target)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reduced.applyOrientation(readOrientation(fileFormat.findExif(file))), nil
 }
 
 func detectFormat(file *io.SectionReader) (*format, error) {

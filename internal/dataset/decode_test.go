@@ -22,16 +22,12 @@ import (
 	"pgregory.net/rapid"
 )
 
-func openBytes(content []byte) *io.SectionReader {
-	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
-}
-
 func readSketch(t testing.TB, content []byte, size int) ([]uint8, error) {
-	reduced, err := decodeImage(t.Context(), openBytes(content), size)
+	reduced, err := decodeImage(t.Context(), openBytes(content), reduction{size: size, isSketch: true})
 	if err != nil {
 		return nil, err
 	}
-	return convertToSketch(reduced)
+	return convertToSketch(reduced, size)
 }
 
 func encodePNG(t require.TestingT, source image.Image) []byte {
@@ -144,7 +140,9 @@ func TestReductionEqualsExactAreaAverage(t *testing.T) {
 		width, height := rapid.IntRange(1, 12).Draw(t, "width"), rapid.IntRange(1, 12).Draw(t, "height")
 		size := rapid.IntRange(1, 6).Draw(t, "size")
 		pixels := rapid.SliceOfN(rapid.Uint8(), width*height, width*height).Draw(t, "pixels")
-		reduced := reduceImage(standardImage{drawGray(width, height, func(x, y int) uint8 { return pixels[y*width+x] })}, size)
+		source := standardImage{drawGray(width, height, func(x, y int) uint8 { return pixels[y*width+x] })}
+		reduced, err := reduceImage(source, reduction{size: size})
+		require.NoError(t, err)
 		side := max(width, height)
 		luminances, coverages := make([]float64, size*size), make([]float64, size*size)
 		for y := range 2 * size * height {
@@ -155,7 +153,7 @@ func TestReductionEqualsExactAreaAverage(t *testing.T) {
 			}
 		}
 		for index, actual := range reduced.cells {
-			require.InDelta(t, luminances[index], actual.luminance, 1e-6)
+			require.InDelta(t, luminances[index], actual.planes[luminancePlane], 1e-6)
 			require.InDelta(t, coverages[index], actual.coverage, 1e-6)
 		}
 	})
@@ -252,8 +250,8 @@ func TestContactSheetEnlargesEachImage(t *testing.T) {
 	require.NoError(t, WriteContactSheet(&encoded, []SheetRow{NewPhotoRow("", pixels), NewSketchRow("", pixels[:256])}, 16, 2))
 	decoded, err := png.Decode(&encoded)
 	require.NoError(t, err)
-	require.Equal(t, 2*64*64, bytes.Count(decoded.(*image.Gray).Pix, []byte{1}))
-	require.Equal(t, 64*64, bytes.Count(decoded.(*image.Gray).Pix, []byte{254}))
+	require.Equal(t, 2*64*64, bytes.Count(decoded.(*image.RGBA).Pix, []byte{1, 1, 1}))
+	require.Equal(t, 64*64, bytes.Count(decoded.(*image.RGBA).Pix, []byte{254, 254, 254}))
 }
 
 func FuzzReadOrientation(f *testing.F) {
@@ -273,15 +271,13 @@ func FuzzDecodeImage(f *testing.F) {
 		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		reduced, err := decodeImage(t.Context(), openBytes(content), 16)
-		if err != nil {
+		if photo, err := DecodePhoto(t.Context(), content, 16, ColorChannelCount); err != nil {
 			require.NotContains(t, err.Error(), "runtime error")
-			return
+		} else {
+			require.Len(t, photo.Pixels, 16*16*ColorChannelCount)
 		}
-		for _, convert := range converters {
-			if pixels, err := convert(reduced); err == nil {
-				require.Len(t, pixels, 16*16)
-			}
+		if sketch, err := readSketch(t, content, 16); err == nil {
+			require.Len(t, sketch, 16*16)
 		}
 	})
 }

@@ -1,141 +1,249 @@
 package dataset
 
 import (
-	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"io"
-	"log/slog"
-	"os"
-	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// Contents is the result of loading a Listing.
-type Contents struct {
-	Pairs *Pairs
-	// Names holds the path of each pair's photo, relative to the data set's directory.
-	Names []string
-	// Problems lists the files that are not used, sorted by path.
+// LoadOptions selects the form of the images and how they are read.
+type LoadOptions struct {
+	// Size is the width and height in pixels, and ChannelCount is that of the photos: 1 or 3.
+	Size, ChannelCount int
+	// Cache may be nil.
+	Cache *Cache
+	// RunParallel calls process for each index below count until one fails. If it is nil, every core is used.
+	RunParallel func(ctx context.Context, count int, process func(ctx context.Context, index int) error) error
+}
+
+// Entry is one usable pair.
+type Entry struct {
+	// ID is a hash of the content of both files. It survives a rename, and is equal at every image size.
+	ID uint64
+	// Path is that of the photo, relative to the data set's directory.
+	Path string
+
+	files filePair
+}
+
+// Index describes the pairs of a style after each has been decoded once. It holds no pixels.
+type Index struct {
+	// Entries is in the order of the pairs' names.
+	Entries []Entry
+	// DistinctSketchCount is the number of sketches that differ in at least one pixel.
+	DistinctSketchCount int
+	// Problems lists the style's files that are not used, sorted by path.
 	Problems []Problem
 	// Warnings lists the files that are used but may be wrong.
 	Warnings []Problem
+	// ReadErrorCount is the number of Problems that are file system errors. Another Import may read those files.
+	ReadErrorCount int
 	// DecodedFileCount is the number of files that were decoded and not taken from the cache.
 	DecodedFileCount int
+
+	directory string
 }
 
-// slot is the destination of one file's pixels.
-type slot struct {
-	file        imageFile
-	pixels      []uint8 // aliases the Pairs being loaded
-	aspectRatio float32 // 0 until pixels is filled
-	failure     error
+// loadedPair holds an image or a failure for each side.
+type loadedPair struct {
+	images           [sideCount]*loadedImage
+	failures         [sideCount]error
+	decodedFileCount int
 }
 
-func (s *slot) isFilled() bool { return s.aspectRatio != 0 }
+func loadPair(ctx context.Context, directory string, files filePair, options LoadOptions) (pair loadedPair) {
+	for side, file := range files {
+		var isDecoded bool
+		if pair.images[side], isDecoded, pair.failures[side] = file.loadImage(ctx, directory, side, options); isDecoded {
+			pair.decodedFileCount++
+		}
+	}
+	return pair
+}
 
-var converters = [sideCount]func(*reducedImage) ([]uint8, error){convertToPhoto, convertToSketch}
+func (p *loadedPair) isComplete() bool {
+	return p.images[photoSide] != nil && p.images[sketchSide] != nil
+}
 
-// Load decodes the listed pairs in parallel, at size×size pixels and in the order of their names. An unusable file is a
-// Problem and not an error. If cacheDirectory is not empty, it keeps the decoded images there and decodes only new and
-// changed files. Each data set needs its own cacheDirectory. A lost, corrupt or unwritable cache costs only time.
-func (l *Listing) Load(ctx context.Context, size int, cacheDirectory string) (*Contents, error) {
-	if err := validateSize(size); err != nil {
+func (p *loadedPair) computeID() uint64 {
+	digests := binary.LittleEndian.AppendUint64(nil, p.images[photoSide].digest)
+	hash := sha256.Sum256(binary.LittleEndian.AppendUint64(digests, p.images[sketchSide].digest))
+	return binary.LittleEndian.Uint64(hash[:])
+}
+
+// Import decodes the pairs that options.Cache lacks. An unusable file is a Problem and not an error.
+func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error) {
+	files, warnings, err := s.orientPairs(ctx)
+	if err != nil {
 		return nil, err
 	}
-	filePairs, unpaired := matchFiles(l.files)
-	pairs := NewPairs(len(filePairs), size)
-	slots := make([]slot, 0, sideCount*len(filePairs)) // pair i is at [sideCount*i, sideCount*(i+1))
-	for index, pair := range filePairs {
-		slots = append(slots, slot{file: pair[photoSide], pixels: pairs.GetPhoto(index)}, slot{file: pair[sketchSide], pixels: pairs.GetSketch(index)})
-	}
-	var recordCount int
-	if cacheDirectory != "" {
-		recordCount = readCache(cacheDirectory, size, slots)
-	}
-	cachedCount := countFilledSlots(slots)
-	runParallel(ctx, len(slots), func(index int) {
-		if target := &slots[index]; !target.isFilled() {
-			target.failure = l.fillSlot(ctx, target, index%sideCount, size)
+	pairs, sketchDigests := make([]loadedPair, len(files)), make([][sha256.Size]byte, len(files))
+	err = options.processPairs(ctx, len(files), func(ctx context.Context, position int) error {
+		if pairs[position] = loadPair(ctx, s.directory, files[position], options); pairs[position].isComplete() {
+			images := pairs[position].images
+			sketchDigests[position] = sha256.Sum256(images[sketchSide].pixels)
+			images[photoSide].pixels, images[sketchSide].pixels = nil, nil
 		}
+		return ctx.Err()
 	})
-	decodedCount := countFilledSlots(slots) - cachedCount
-	// A cancelled load also stores its progress, so that a large import survives restarts.
-	if cacheDirectory != "" && (decodedCount > 0 || recordCount != cachedCount) {
-		if err := writeCache(cacheDirectory, size, slots); err != nil {
-			slog.WarnContext(ctx, "cannot write the data set cache; the next load decodes the files again", "error", err)
-		}
-	}
-	if err := ctx.Err(); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	contents := &Contents{Pairs: pairs, Problems: slices.Concat(l.problems, unpaired), DecodedFileCount: decodedCount}
-	contents.keepCompletePairs(slots)
-	return contents, nil
-}
-
-func countFilledSlots(slots []slot) (count int) {
-	for index := range slots {
-		if slots[index].isFilled() {
-			count++
+	index := &Index{directory: s.directory, Problems: slices.Clone(s.problems), Warnings: warnings}
+	distinctSketches := map[[sha256.Size]byte]bool{}
+	for position, pair := range pairs {
+		if index.addPair(files[position], pair); pair.isComplete() {
+			distinctSketches[sketchDigests[position]] = true
 		}
 	}
-	return count
+	index.DistinctSketchCount = len(distinctSketches)
+	slices.SortFunc(index.Problems, func(left, right Problem) int { return strings.Compare(left.Path, right.Path) })
+	index.Problems = slices.Compact(index.Problems) // Both halves of a side-by-side file fail alike.
+	return index, nil
 }
 
-func (l *Listing) fillSlot(ctx context.Context, target *slot, side, size int) error {
-	// A file up to this size is read with one system call. A larger one is streamed.
-	const maxBufferedBytes = 1 << 20
-	file, err := os.Open(filepath.Join(l.directory, target.file.path))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	var source io.ReaderAt = file
-	sizeBytes := target.file.status.sizeBytes
-	if sizeBytes <= maxBufferedBytes {
-		content := make([]byte, sizeBytes)
-		if _, err := io.ReadFull(file, content); err != nil {
-			return err
-		}
-		source = bytes.NewReader(content)
-	}
-	reduced, err := decodeImage(ctx, io.NewSectionReader(source, 0, sizeBytes), size)
-	if err != nil {
-		return err
-	}
-	pixels, err := converters[side](reduced)
-	if err != nil {
-		return err
-	}
-	copy(target.pixels, pixels)
-	target.aspectRatio = float32(reduced.aspectRatio)
-	return nil
-}
-
-// keepCompletePairs compacts c.Pairs to the pairs of which both files were read, and reports the other files.
-func (c *Contents) keepCompletePairs(slots []slot) {
+func (i *Index) addPair(files filePair, pair loadedPair) {
+	// maxAspectRatioQuotient tolerates rounding and a slightly different crop.
 	const maxAspectRatioQuotient = 1.05
-	for pair := range slices.Chunk(slots, sideCount) {
-		for _, failed := range pair {
-			if failed.failure != nil {
-				c.Problems = append(c.Problems, newProblem(failed.file.path, failed.failure))
-			}
+	i.DecodedFileCount += pair.decodedFileCount
+	for side, failure := range pair.failures {
+		if failure != nil {
+			i.Problems = append(i.Problems, newProblem(files[side].path, failure))
 		}
-		photo, sketch := pair[photoSide], pair[sketchSide]
-		if !photo.isFilled() || !sketch.isFilled() {
-			continue
+		if isReadError(failure) {
+			i.ReadErrorCount++
 		}
-		if quotient := photo.aspectRatio / sketch.aspectRatio; max(quotient, 1/quotient) > maxAspectRatioQuotient {
-			c.Warnings = append(c.Warnings, Problem{sketch.file.path, fmt.Sprintf(
-				"aspect ratio %.2f differs from the photo's %.2f, so the two may be misaligned; crop them alike", sketch.aspectRatio, photo.aspectRatio)})
-		}
-		copy(c.Pairs.GetPhoto(len(c.Names)), photo.pixels)
-		copy(c.Pairs.GetSketch(len(c.Names)), sketch.pixels)
-		c.Names = append(c.Names, photo.file.path)
 	}
-	byteCount := len(c.Names) * c.Pairs.Size * c.Pairs.Size
-	c.Pairs.Photos, c.Pairs.Sketches = c.Pairs.Photos[:byteCount], c.Pairs.Sketches[:byteCount]
-	slices.SortFunc(c.Problems, func(left, right Problem) int { return strings.Compare(left.Path, right.Path) })
+	if !pair.isComplete() {
+		return
+	}
+	i.Entries = append(i.Entries, Entry{ID: pair.computeID(), Path: files[photoSide].path, files: files})
+	photo, sketch, sketchPath := pair.images[photoSide], pair.images[sketchSide], files[sketchSide].path
+	photoRatio, sketchRatio := float64(photo.width)/float64(photo.height), float64(sketch.width)/float64(sketch.height)
+	if photo.digest == sketch.digest {
+		i.Warnings = append(i.Warnings, Problem{sketchPath, "the sketch is a copy of its photo; " +
+			"side-by-side files belong in one directory named train, with no photos and sketches directories"})
+	} else if max(photoRatio/sketchRatio, sketchRatio/photoRatio) > maxAspectRatioQuotient {
+		i.Warnings = append(i.Warnings, Problem{sketchPath, fmt.Sprintf(
+			"aspect ratio %.2f differs from the photo's %.2f, so the two may be misaligned; crop them alike", sketchRatio, photoRatio)})
+	}
+}
+
+// ReadPairs returns the pixels of entries, and the entries that they belong to. It omits a pair that is unusable at this
+// image size. If a file cannot be read or has changed, it fails, so that no trainer receives part of a data set.
+func (i *Index) ReadPairs(ctx context.Context, entries []Entry, options LoadOptions) (*Pairs, []Entry, error) {
+	if err := validateSize(options.Size); err != nil {
+		return nil, nil, err
+	}
+	pairs, isComplete := NewPairsWithChannels(len(entries), options.Size, options.ChannelCount), make([]bool, len(entries))
+	err := options.processPairs(ctx, len(entries), func(ctx context.Context, position int) error {
+		entry := entries[position]
+		pair := loadPair(ctx, i.directory, entry.files, options)
+		if side := slices.IndexFunc(pair.failures[:], isReadError); side >= 0 {
+			return fmt.Errorf("read %q: %w", entry.files[side].path, pair.failures[side])
+		}
+		if isComplete[position] = pair.isComplete(); isComplete[position] {
+			if pair.computeID() != entry.ID {
+				return fmt.Errorf("read the pair of %q: %w", entry.Path, errFileChanged)
+			}
+			copy(pairs.GetPhoto(position), pair.images[photoSide].pixels)
+			copy(pairs.GetSketch(position), pair.images[sketchSide].pixels)
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var positions []int
+	var kept []Entry
+	for position, entry := range entries {
+		if isComplete[position] {
+			positions, kept = append(positions, position), append(kept, entry)
+		}
+	}
+	if len(kept) < len(entries) {
+		pairs = pairs.SelectPairs(positions)
+	}
+	return pairs, kept, nil
+}
+
+// SelectEntries returns at most maxCount entries, in their order. It selects by ID, so the sample is unbiased and changes
+// little when pairs are added.
+func (i *Index) SelectEntries(maxCount int) []Entry {
+	if len(i.Entries) <= maxCount {
+		return i.Entries
+	}
+	ids := slices.Compact(slices.Sorted(slices.Values(ListIDs(i.Entries))))
+	isPending := map[uint64]bool{}
+	for _, id := range ids[:min(len(ids), maxCount)] {
+		isPending[id] = true
+	}
+	return slices.DeleteFunc(slices.Clone(i.Entries), func(entry Entry) bool {
+		defer delete(isPending, entry.ID)
+		return !isPending[entry.ID]
+	})
+}
+
+// ListIDs returns the ID of each entry.
+func ListIDs(entries []Entry) []uint64 {
+	ids := make([]uint64, len(entries))
+	for position, entry := range entries {
+		ids[position] = entry.ID
+	}
+	return ids
+}
+
+// LoadPairs returns every usable pair of a style of the data set in directory, without a cache.
+func LoadPairs(ctx context.Context, directory, styleName string, size, channelCount int) (*Pairs, error) {
+	listing, err := Scan(ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	style := listing.FindStyle(styleName)
+	if style == nil {
+		return nil, fmt.Errorf("data set %q has no style %q", directory, styleName)
+	}
+	options := LoadOptions{Size: size, ChannelCount: channelCount}
+	index, err := style.Import(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	pairs, _, err := index.ReadPairs(ctx, index.Entries, options)
+	return pairs, err
+}
+
+func (o LoadOptions) processPairs(ctx context.Context, count int, process func(ctx context.Context, index int) error) error {
+	if err := validateSize(o.Size); err != nil {
+		return err
+	}
+	if o.RunParallel != nil {
+		return o.RunParallel(ctx, count, process)
+	}
+	return runOnAllCores(ctx, count, process)
+}
+
+func runOnAllCores(ctx context.Context, count int, process func(ctx context.Context, index int) error) error {
+	var nextIndex atomic.Int64
+	group, groupCtx := errgroup.WithContext(ctx)
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		group.Go(func() error {
+			for index := int(nextIndex.Add(1)) - 1; index < count && groupCtx.Err() == nil; index = int(nextIndex.Add(1)) - 1 {
+				if err := process(groupCtx, index); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
 }

@@ -25,11 +25,7 @@ type filePair [sideCount]imageFile
 // fileGroup holds each side's files that have one key.
 type fileGroup [sideCount][]imageFile
 
-// getName returns the file's path below the photos or sketches directory.
-func getName(file imageFile) string {
-	_, name, _ := strings.Cut(file.path, "/")
-	return name
-}
+func getName(file imageFile) string { return file.name }
 
 func getStem(file imageFile) string { return strings.TrimSuffix(getName(file), path.Ext(file.path)) }
 
@@ -37,9 +33,9 @@ func getStem(file imageFile) string { return strings.TrimSuffix(getName(file), p
 var caseFolding = cases.Fold()
 
 // getKey returns the name without its extension, case and Unicode normalization form.
-func getKey(file imageFile) string {
-	return norm.NFD.String(caseFolding.String(norm.NFD.String(getStem(file))))
-}
+func getKey(file imageFile) string { return foldName(getStem(file)) }
+
+func foldName(name string) string { return norm.NFD.String(caseFolding.String(norm.NFD.String(name))) }
 
 func groupFiles(files fileGroup, computeKey func(imageFile) string) map[string]*fileGroup {
 	groups := make(map[string]*fileGroup, len(files[photoSide]))

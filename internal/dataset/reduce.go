@@ -1,43 +1,123 @@
 package dataset
 
-import "math"
+import (
+	"image"
+	"math"
+	"slices"
+)
 
-// cell is one model pixel before transparency and padding are filled. Each field is a mean over the cell's area.
+// reduction describes the form to which an image is reduced.
+type reduction struct {
+	size    int
+	part    imagePart
+	isColor bool
+	// isSketch selects the grid of getAnalysisSize, and fills cell.maxDarkness.
+	isSketch bool
+}
+
+// cell is one model pixel before transparency and padding are filled.
 type cell struct {
-	luminance float64 // premultiplied by opacity, 0 to 255
-	opacity   float64 // 0 where the image is transparent or absent
-	coverage  float64 // 0 where the image is absent
+	// planes holds means over the cell's area, from 0 to 255. They are 0 where the image is transparent or absent.
+	planes [colorPlaneCount]float64
+	// coverage is the fraction of the cell's area that the image covers.
+	coverage float64
+	// maxDarkness is that of the darkest pixel that touches the cell, on a white backdrop, from 0 to 255.
+	maxDarkness float64
 }
 
 // reducedImage is an image scaled to fit size×size cells and centered in them.
 type reducedImage struct {
-	size        int
-	cells       []cell
-	aspectRatio float64 // width divided by height
+	size, planeCount int
+	cells            []cell
+	// width and height are those of the source, in pixels.
+	width, height int
 }
 
 // reduceImage averages source by exact area. Two images of one aspect ratio stay aligned at any resolutions.
-func reduceImage(source rowSource, size int) *reducedImage {
-	width, height := source.getDimensions()
-	reduced := &reducedImage{size: size, cells: make([]cell, size*size), aspectRatio: float64(width) / float64(height)}
+func reduceImage(source rowSource, target reduction) (*reducedImage, error) {
+	sourceWidth, height := source.getDimensions()
+	width, left := sourceWidth, 0
+	if target.part != wholeImage {
+		width = max(1, sourceWidth/2)
+	}
+	if target.part == rightHalf {
+		left = sourceWidth - width
+	}
+	size, planeCount := target.size, grayPlaneCount
+	if target.isSketch {
+		size = getAnalysisSize(size, max(width, height))
+	}
+	if target.isColor {
+		planeCount = colorPlaneCount
+	}
+	reduced := &reducedImage{size: size, planeCount: planeCount, cells: make([]cell, size*size), width: width, height: height}
 	cellPixels := float64(max(width, height)) / float64(size)
 	columnEdges, rowEdges := computeCellEdges(width, size, cellPixels), computeCellEdges(height, size, cellPixels)
-	luminance, opacity := make([]uint16, width), make([]uint16, width)
+	sourceRow := newPixelRow(sourceWidth, planeCount)
+	pixels, bufferedY := sourceRow.selectColumns(left, left+width), -1
 	for row := range size {
 		top, bottom := rowEdges[row], rowEdges[row+1]
 		for y := int(top); float64(y) < bottom; y++ {
-			source.readRow(y, luminance, opacity)
+			if y != bufferedY {
+				if err := source.readRow(y, sourceRow); err != nil {
+					return nil, err
+				}
+				bufferedY = y
+			}
 			weight := (min(bottom, float64(y+1)) - max(top, float64(y))) / (cellPixels * cellPixels)
 			for column := range size {
-				left, right := columnEdges[column], columnEdges[column+1]
-				target := &reduced.cells[row*size+column]
-				target.luminance += weight * integrateRow(luminance, left, right) * (255.0 / math.MaxUint16)
-				target.opacity += weight * integrateRow(opacity, left, right) * (1.0 / math.MaxUint16)
-				target.coverage += weight * (right - left)
+				reduced.cells[row*size+column].addPixels(pixels, columnEdges[column], columnEdges[column+1], weight, target.isSketch)
 			}
 		}
 	}
-	return reduced
+	return reduced, nil
+}
+
+// addPixels adds the part of one row from left to right. weight is the fraction of the cell that one pixel covers.
+func (c *cell) addPixels(pixels pixelRow, left, right, weight float64, measuresDarkness bool) {
+	const scale = white / math.MaxUint16
+	for plane, values := range pixels {
+		c.planes[plane] += weight * integrateRow(values, left, right) * scale
+	}
+	c.coverage += weight * (right - left)
+	if measuresDarkness && left < right {
+		maxDarkness, luminance := 0, pixels[luminancePlane][int(left):]
+		for x, opacity := range pixels[opacityPlane][int(left):int(math.Ceil(right))] {
+			maxDarkness = max(maxDarkness, int(opacity)-int(luminance[x]))
+		}
+		c.maxDarkness = max(c.maxDarkness, float64(maxDarkness)*scale)
+	}
+}
+
+// findBounds returns the cells that the image covers.
+func (r *reducedImage) findBounds() image.Rectangle {
+	first := slices.IndexFunc(r.cells, func(value cell) bool { return value.coverage >= minCoverage })
+	return image.Rect(first%r.size, first/r.size, r.size-first%r.size, r.size-first/r.size) // The image is centered.
+}
+
+// listValues returns a plane of the cells in area, with backdrop behind transparent pixels.
+func (r *reducedImage) listValues(area image.Rectangle, plane int, backdrop float64) []float64 {
+	values := make([]float64, 0, area.Dx()*area.Dy())
+	for y := area.Min.Y; y < area.Max.Y; y++ {
+		for x := area.Min.X; x < area.Max.X; x++ {
+			values = append(values, r.cells[y*r.size+x].flattenAlpha(plane, backdrop))
+		}
+	}
+	return values
+}
+
+// listBorder is listValues for the outermost cells of area.
+func (r *reducedImage) listBorder(area image.Rectangle, plane int, backdrop float64) (values []float64) {
+	for y := area.Min.Y; y < area.Max.Y; y++ {
+		step := max(1, area.Dx()-1)
+		if y == area.Min.Y || y == area.Max.Y-1 {
+			step = 1
+		}
+		for x := area.Min.X; x < area.Max.X; x += step {
+			values = append(values, r.cells[y*r.size+x].flattenAlpha(plane, backdrop))
+		}
+	}
+	return values
 }
 
 // computeCellEdges returns the size+1 cell boundaries along one axis, in source pixels, clamped to the image.
@@ -68,10 +148,11 @@ func (r *reducedImage) applyOrientation(orientation int) *reducedImage {
 	if orientation == uprightOrientation {
 		return r
 	}
-	oriented := &reducedImage{size: r.size, cells: make([]cell, len(r.cells)), aspectRatio: r.aspectRatio}
+	oriented := new(*r)
+	oriented.cells = make([]cell, len(r.cells))
 	isTransposed := orientation >= 5
 	if isTransposed {
-		oriented.aspectRatio = 1 / r.aspectRatio
+		oriented.width, oriented.height = r.height, r.width
 	}
 	for index := range oriented.cells {
 		x, y := index%r.size, index/r.size

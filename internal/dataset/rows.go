@@ -2,19 +2,61 @@ package dataset
 
 import (
 	"image"
+	"image/color"
 	"math"
 )
+
+// The planes of a pixelRow and of a cell. Green follows from the other colors, so that luminance needs one plane only.
+const (
+	opacityPlane = iota
+	luminancePlane
+	redPlane
+	bluePlane
+	colorPlaneCount
+	grayPlaneCount = redPlane
+)
+
+// pixelRow holds grayPlaneCount or colorPlaneCount planes of equal length, premultiplied by opacity.
+type pixelRow [][]uint16
+
+func newPixelRow(width, planeCount int) pixelRow {
+	row := make(pixelRow, planeCount)
+	for plane := range row {
+		row[plane] = make([]uint16, width)
+	}
+	return row
+}
+
+// selectColumns returns a row that aliases the columns from left up to right.
+func (r pixelRow) selectColumns(left, right int) pixelRow {
+	selected := make(pixelRow, len(r))
+	for plane := range r {
+		selected[plane] = r[plane][left:right]
+	}
+	return selected
+}
+
+// setPixel takes premultiplied 16-bit components.
+func (r pixelRow) setPixel(x int, red, green, blue, opacity uint32) {
+	r[opacityPlane][x], r[luminancePlane][x] = uint16(opacity), uint16(computeLuma(red, green, blue))
+	if len(r) == colorPlaneCount {
+		r[redPlane][x], r[bluePlane][x] = uint16(red), uint16(blue)
+	}
+}
 
 // rowSource is a decoded image.
 type rowSource interface {
 	getDimensions() (width, height int)
-	// readRow fills luminance (premultiplied by opacity) and opacity with the first len(luminance) pixels of row y.
-	readRow(y int, luminance, opacity []uint16)
+	// readRow fills row with the first pixels of row y. y must not decrease from one call to the next.
+	readRow(y int, row pixelRow) error
 }
 
-// computeLuma returns the ITU-R BT.601 luma of 16-bit components, which is what JPEG stores.
+// The ITU-R BT.601 weights, which JPEG uses, in units of 2⁻¹⁶.
+const redWeight, greenWeight, blueWeight = 19595, 38470, 7471
+
+// computeLuma takes components of at most 16 bits.
 func computeLuma(red, green, blue uint32) uint32 {
-	return (19595*red + 38470*green + 7471*blue + 1<<15) >> 16
+	return (redWeight*red + greenWeight*green + blueWeight*blue + 1<<15) >> 16
 }
 
 // standardImage adapts the result of a library's decoder, whose bounds start at the origin.
@@ -22,52 +64,50 @@ type standardImage struct{ image.Image }
 
 func (s standardImage) getDimensions() (width, height int) { return s.Bounds().Dx(), s.Bounds().Dy() }
 
-func (s standardImage) readRow(y int, luminance, opacity []uint16) {
+func (s standardImage) readRow(y int, row pixelRow) error {
 	switch typed := s.Image.(type) {
 	case *image.Gray:
-		widenRow(typed.Pix[y*typed.Stride:], luminance, opacity)
+		widenRow(typed.Pix[y*typed.Stride:], row)
+		for _, plane := range row[grayPlaneCount:] {
+			copy(plane, row[luminancePlane])
+		}
 	case *image.YCbCr:
-		widenRow(typed.Y[y*typed.YStride:], luminance, opacity)
+		readYCbCrRow(typed, y, row)
 	case *image.NYCbCrA:
-		luma, alpha := typed.Y[y*typed.YStride:], typed.A[y*typed.AStride:]
-		for x := range luminance {
-			luminance[x], opacity[x] = uint16(uint32(luma[x])*uint32(alpha[x])*0x101/0xff), uint16(alpha[x])*0x101
+		readYCbCrRow(&typed.YCbCr, y, row)
+		for _, plane := range row {
+			for x, value := range plane {
+				plane[x] = uint16(uint32(value) * uint32(typed.A[y*typed.AStride+x]) / 0xff)
+			}
 		}
 	default:
 		// Every image type of the standard library implements RGBA64Image.
 		generic := s.Image.(image.RGBA64Image)
-		for x := range luminance {
+		for x := range row[opacityPlane] {
 			value := generic.RGBA64At(x, y)
-			luminance[x], opacity[x] = uint16(computeLuma(uint32(value.R), uint32(value.G), uint32(value.B))), value.A
+			row.setPixel(x, uint32(value.R), uint32(value.G), uint32(value.B), uint32(value.A))
 		}
+	}
+	return nil
+}
+
+func readYCbCrRow(source *image.YCbCr, y int, row pixelRow) {
+	luma := source.Y[y*source.YStride:]
+	widenRow(luma, row)
+	if len(row) < colorPlaneCount {
+		return
+	}
+	reds, blues := row[redPlane], row[bluePlane]
+	for x := range reds {
+		offset := source.COffset(x, y)
+		red, _, blue := color.YCbCrToRGB(luma[x], source.Cb[offset], source.Cr[offset])
+		reds[x], blues[x] = uint16(red)*0x101, uint16(blue)*0x101
 	}
 }
 
-func widenRow(luma []uint8, luminance, opacity []uint16) {
+func widenRow(luma []uint8, row pixelRow) {
+	luminance, opacity := row[luminancePlane], row[opacityPlane]
 	for x := range luminance {
 		luminance[x], opacity[x] = uint16(luma[x])*0x101, math.MaxUint16
 	}
-}
-
-// luminanceImage stores rows in the form that readRow returns.
-type luminanceImage struct {
-	width, height int
-	values        []uint16 // per row: luminance, then opacity
-}
-
-func newLuminanceImage(width, height int) *luminanceImage {
-	return &luminanceImage{width, height, make([]uint16, 2*width*height)}
-}
-
-func (l *luminanceImage) getDimensions() (width, height int) { return l.width, l.height }
-
-func (l *luminanceImage) getRow(y int) (luminance, opacity []uint16) {
-	row := l.values[2*y*l.width:]
-	return row[:l.width], row[l.width : 2*l.width]
-}
-
-func (l *luminanceImage) readRow(y int, luminance, opacity []uint16) {
-	storedLuminance, storedOpacity := l.getRow(y)
-	copy(luminance, storedLuminance)
-	copy(opacity, storedOpacity)
 }

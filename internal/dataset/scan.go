@@ -3,39 +3,150 @@ package dataset
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
+
+// DefaultStyle is the name of the style in the data set's own photos and sketches directories.
+const DefaultStyle = ""
 
 // Listing is the state of a data set's files at one time. It holds no pixels.
 type Listing struct {
-	directory string
-	files     fileGroup
-	problems  []Problem
-	// visited holds the resolved photos and sketches directories and their subdirectories.
+	// Styles is sorted by name, so the default style, if there is one, is first.
+	Styles []*Style
+	// Problems lists the entries of the styles directory that give no style.
+	Problems []Problem
+	// visited holds the resolved directories of all images.
 	visited map[string]string
 }
 
-// Scan lists the image files below directory/photos and directory/sketches without opening them.
+// Style is the list of one style's pairs.
+type Style struct {
+	Name string
+
+	directory string
+	pairs     []filePair
+	problems  []Problem
+	// hasUnnamedSides is set if only the content tells which file of a pair is the photo.
+	hasUnnamedSides bool
+}
+
+// styleRoot is a directory with one of the layouts.
+type styleRoot struct {
+	name, path     string
+	subdirectories []string
+}
+
+// Scan lists the image files of every style in directory without opening them.
 func Scan(ctx context.Context, directory string) (*Listing, error) {
-	subdirectories, err := findSubdirectories(directory)
+	listing := &Listing{}
+	roots, definitions, err := listing.findStyles(directory)
 	if err != nil {
 		return nil, err
 	}
-	listing := &Listing{directory: directory}
 	images := newWalker(directory)
-	for side, subdirectory := range subdirectories {
-		if err := images.walkDirectory(ctx, subdirectory); err != nil {
-			return nil, fmt.Errorf("read subdirectory %q of data set %q: %w", subdirectory, directory, err)
+	for _, root := range roots {
+		for _, subdirectory := range root.subdirectories {
+			images.reserveTree(path.Join(root.path, subdirectory))
 		}
-		listing.files[side], images.files = images.files, nil
 	}
-	listing.problems, listing.visited = images.problems, images.visited
+	for _, root := range roots {
+		style, err := images.scanStyle(ctx, root.name, root.path, root.subdirectories)
+		switch {
+		case err == nil:
+			listing.Styles = append(listing.Styles, style)
+		case root.name == DefaultStyle || ctx.Err() != nil:
+			return nil, err
+		default:
+			listing.Problems, images.files, images.problems = append(listing.Problems, newProblem(root.path, err)), nil, nil
+		}
+	}
+	listing.applyDefinitions(directory, definitions)
+	listing.visited = images.visited
+	slices.SortFunc(listing.Styles, func(left, right *Style) int { return strings.Compare(left.Name, right.Name) })
 	return listing, nil
+}
+
+// findStyles returns an error unless directory has at least one style.
+func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions []definition, err error) {
+	subdirectories, layoutErr := findLayout(directory)
+	if layoutErr == nil {
+		roots = append(roots, styleRoot{DefaultStyle, ".", subdirectories})
+	} else if !errors.Is(layoutErr, errNoLayout) {
+		return nil, nil, layoutErr
+	}
+	stylesName, entries, err := readStylesDirectory(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	pathsByName := map[string]string{}
+	for _, entry := range entries {
+		entryPath := path.Join(stylesName, entry.Name())
+		name := norm.NFC.String(entry.Name())
+		isDefinition := !entry.IsDir() && strings.EqualFold(path.Ext(name), definitionExtension)
+		if isDefinition {
+			name = strings.TrimSuffix(name, path.Ext(name))
+		}
+		err := ValidateStyleName(name)
+		if err == nil && pathsByName[foldName(name)] != "" {
+			err = fmt.Errorf("%q has the same style name; rename one of them", pathsByName[foldName(name)])
+		}
+		pathsByName[foldName(name)] = entryPath
+		if isDefinition {
+			// Without the definition, a private style's pairs would be part of the style that they were taken from. So an
+			// unreadable one fails the scan, and one with an invalid name still removes its pairs.
+			prefixes, readErr := readDefinition(filepath.Join(directory, entryPath))
+			if readErr != nil {
+				return nil, nil, fmt.Errorf("read the style definition %q: %w", entryPath, readErr)
+			}
+			definitions = append(definitions, definition{name: name, path: entryPath, prefixes: prefixes, isValid: err == nil})
+		} else if err == nil {
+			if subdirectories, err = findLayout(filepath.Join(directory, entryPath)); err == nil {
+				roots = append(roots, styleRoot{name, entryPath, subdirectories})
+			}
+		}
+		if err != nil {
+			l.Problems = append(l.Problems, newProblem(entryPath, err))
+		}
+	}
+	if len(roots) == 0 {
+		return nil, nil, layoutErr
+	}
+	return roots, definitions, nil
+}
+
+// readStylesDirectory returns the actual name of the styles directory and its entries. It need not exist.
+func readStylesDirectory(directory string) (name string, entries []os.DirEntry, err error) {
+	if entries, err = os.ReadDir(directory); err == nil {
+		name, err = findEntry(entries, StylesDirectory)
+	}
+	if err != nil || name == "" {
+		return StylesDirectory, nil, err
+	}
+	entries, err = os.ReadDir(filepath.Join(directory, name))
+	return name, slices.DeleteFunc(entries, isSystemEntry), err
+}
+
+// CheckLayout returns an error unless directory has the subdirectories of at least one style. It reads no image.
+func CheckLayout(directory string) error {
+	_, _, err := (&Listing{}).findStyles(directory)
+	return err
+}
+
+// FindStyle returns nil if the listing has no style of that name.
+func (l *Listing) FindStyle(name string) *Style {
+	if index := slices.IndexFunc(l.Styles, func(style *Style) bool { return style.Name == name }); index >= 0 {
+		return l.Styles[index]
+	}
+	return nil
 }
 
 // ContainsPath reports whether the existing path is a directory that Scan read, or a file directly in one.
@@ -47,57 +158,39 @@ func (l *Listing) ContainsPath(path string) bool {
 	return l.visited[resolved] != "" || l.visited[filepath.Dir(resolved)] != ""
 }
 
-// CheckLayout returns an error unless directory has the photos and sketches subdirectories. It reads no image.
-func CheckLayout(directory string) error {
-	_, err := findSubdirectories(directory)
-	return err
-}
-
-// findSubdirectories returns the names of the photos and sketches directories, which may be in any case.
-func findSubdirectories(directory string) (names [sideCount]string, err error) {
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return names, fmt.Errorf("read the data set directory: %w", err)
-	}
-	for side, expected := range [sideCount]string{PhotosDirectory, SketchesDirectory} {
-		for _, entry := range entries {
-			if !strings.EqualFold(entry.Name(), expected) {
-				continue
-			}
-			if names[side] != "" {
-				return names, fmt.Errorf("data set %q has both %q and %q; merge them into one directory", directory, names[side], entry.Name())
-			}
-			names[side] = entry.Name()
-		}
-		if names[side] == "" {
-			return names, fmt.Errorf("data set %q has no %q subdirectory; the expected layout is %s/NAME.png and %s/NAME.png",
-				directory, expected, PhotosDirectory, SketchesDirectory)
+func (l *Listing) listKeys() map[versionKey]bool {
+	keys := map[versionKey]bool{}
+	for _, style := range l.Styles {
+		for _, pair := range style.pairs {
+			keys[pair[photoSide].computeVersionKey()], keys[pair[sketchSide].computeVersionKey()] = true, true
 		}
 	}
-	return names, nil
+	return keys
 }
 
-// GetFingerprint returns a string that changes when an image file is added, removed, renamed or rewritten. To follow
-// a directory, call Scan periodically and call Load when the fingerprint differs from that of the loaded listing.
-func (l *Listing) GetFingerprint() string {
+// GetPairCount returns the number of pairs of files, including those that Import will find unusable.
+func (s *Style) GetPairCount() int { return len(s.pairs) }
+
+// GetFingerprint returns a string that changes when a pair is added, removed, renamed or rewritten, or a problem changes.
+func (s *Style) GetFingerprint() string {
 	digest := sha256.New()
-	for _, files := range l.files {
-		for _, file := range files {
+	for _, pair := range s.pairs {
+		for _, file := range pair {
 			key := file.computeVersionKey()
 			digest.Write(key[:])
 		}
 	}
+	_, _ = fmt.Fprint(digest, s.problems)
 	return hex.EncodeToString(digest.Sum(nil))
 }
 
-// versionKey identifies one version of one file.
-type versionKey [16]byte
-
-func (f imageFile) computeVersionKey() versionKey {
-	encoded := make([]byte, 0, 256)
-	for _, value := range [...]int64{f.status.sizeBytes, f.status.modifiedNs, f.status.changedNs} {
-		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(value))
+// ContainsIndex reports whether every pair of an earlier Import is still in the style, with unchanged files.
+func (s *Style) ContainsIndex(index *Index) bool {
+	pairs := make(map[filePair]bool, len(s.pairs))
+	for _, pair := range s.pairs {
+		pairs[pair] = true
 	}
-	digest := sha256.Sum256(append(encoded, f.path...))
-	return versionKey(digest[:])
+	return !slices.ContainsFunc(index.Entries, func(entry Entry) bool {
+		return !pairs[entry.files] && !pairs[filePair{entry.files[sketchSide], entry.files[photoSide]}]
+	})
 }

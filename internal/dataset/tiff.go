@@ -37,7 +37,10 @@ type tiffDecoder struct {
 	blockWidth, blockHeight int
 	blockCount              int // per plane
 	offsets, byteCounts     []int64
-	output                  *luminanceImage
+	width, height           int
+	// band holds one row of blocks, which ends above the image's row bandEnd.
+	band    []pixelRow
+	bandEnd int
 }
 
 func decodeTIFFConfig(file *io.SectionReader) (image.Config, error) {
@@ -62,21 +65,42 @@ func decodeTIFF(file *io.SectionReader) (rowSource, error) {
 	if err := d.readBlockLayout(width, height); err != nil {
 		return nil, err
 	}
-	d.output = newLuminanceImage(width, height)
+	d.width, d.height = width, height
+	return d, nil
+}
+
+func (d *tiffDecoder) getDimensions() (width, height int) { return d.width, d.height }
+
+func (d *tiffDecoder) readRow(y int, row pixelRow) error {
+	for len(d.band) < min(d.blockHeight, d.height) {
+		d.band = append(d.band, newPixelRow(d.width, len(row)))
+	}
+	if y >= d.bandEnd {
+		if err := d.decodeBand(y / d.blockHeight); err != nil {
+			return err
+		}
+	}
+	for plane := range row {
+		copy(row[plane], d.band[y%d.blockHeight][plane])
+	}
+	return nil
+}
+
+func (d *tiffDecoder) decodeBand(bandIndex int) error {
 	decodeBlock := d.decodeSampleBlock
 	if d.compression == compressionJPEG {
 		decodeBlock = d.decodeJPEGBlock
 	}
-	blockIndex := 0
-	for top := 0; top < height; top += d.blockHeight {
-		for left := 0; left < width; left += d.blockWidth {
-			if err := decodeBlock(blockIndex, image.Rect(left, top, min(left+d.blockWidth, width), min(top+d.blockHeight, height))); err != nil {
-				return nil, fmt.Errorf("strip or tile %d: %w", blockIndex, err)
-			}
-			blockIndex++
+	blockIndex := bandIndex * ((d.width-1)/d.blockWidth + 1)
+	d.bandEnd = min((bandIndex+1)*d.blockHeight, d.height)
+	for left := 0; left < d.width; left += d.blockWidth {
+		visible := image.Rect(left, bandIndex*d.blockHeight, min(left+d.blockWidth, d.width), d.bandEnd)
+		if err := decodeBlock(blockIndex, visible); err != nil {
+			return fmt.Errorf("strip or tile %d: %w", blockIndex, err)
 		}
+		blockIndex++
 	}
-	return d.output, nil
+	return nil
 }
 
 func (d *tiffDecoder) readBlockLayout(width, height int) error {
@@ -138,15 +162,14 @@ func (d *tiffDecoder) decodeSampleBlock(blockIndex int, visible image.Rectangle)
 	}
 	encoded := make([]byte, (d.blockWidth*layout.sampleCount/layout.planeCount*layout.bitsPerSample+7)/8)
 	samples := make([]uint16, visible.Dx()*layout.sampleCount)
-	for y := visible.Min.Y; y < visible.Max.Y; y++ {
+	for y := range visible.Dy() {
 		for plane, reader := range planes {
 			if _, err := io.ReadFull(reader, encoded); err != nil {
 				return err
 			}
 			layout.unpackPlane(encoded, plane, samples)
 		}
-		luminance, opacity := d.output.getRow(y)
-		layout.convertRow(samples, luminance[visible.Min.X:visible.Max.X], opacity[visible.Min.X:visible.Max.X])
+		layout.convertRow(samples, d.band[y].selectColumns(visible.Min.X, visible.Max.X))
 	}
 	return nil
 }
@@ -175,8 +198,7 @@ func (d *tiffDecoder) decodeJPEGBlock(blockIndex int, visible image.Rectangle) e
 		return err
 	}
 	for y := range visible.Dy() {
-		luminance, opacity := d.output.getRow(visible.Min.Y + y)
-		standardImage{block}.readRow(y, luminance[visible.Min.X:visible.Max.X], opacity[visible.Min.X:visible.Max.X])
+		_ = standardImage{block}.readRow(y, d.band[y].selectColumns(visible.Min.X, visible.Max.X)) // It cannot fail.
 	}
 	return nil
 }

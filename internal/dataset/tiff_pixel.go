@@ -91,35 +91,37 @@ func (f *tiffPixelFormat) unpackPlane(encoded []byte, plane int, samples []uint1
 	}
 }
 
-// convertRow converts interleaved samples to premultiplied luminance and opacity.
-func (f *tiffPixelFormat) convertRow(samples, luminance, opacity []uint16) {
+// convertRow converts interleaved samples to premultiplied pixels.
+func (f *tiffPixelFormat) convertRow(samples []uint16, row pixelRow) {
 	const full = math.MaxUint16
 	scale := uint32(full / (1<<f.bitsPerSample - 1))
-	for x := range luminance {
+	for x := range row[opacityPlane] {
 		pixel := samples[x*f.sampleCount:]
 		getSample := func(index int) uint32 { return uint32(pixel[index]) * scale }
 		// base is the value of full brightness: the alpha if the samples are premultiplied.
-		value, alpha, base := getSample(0), uint32(full), uint32(full)
+		alpha, base := uint32(full), uint32(full)
 		if f.alphaKind == associatedAlpha || f.alphaKind == unassociatedAlpha {
 			alpha = getSample(f.colorCount)
 		}
 		if f.alphaKind == associatedAlpha {
 			base = alpha
 		}
-		switch f.photometric {
-		case photometricWhiteIsZero:
-			value = base - min(base, value)
-		case photometricRGB:
-			value = computeLuma(value, getSample(1), getSample(2))
-		case photometricPalette:
-			colors, entryCount := f.colorMap[pixel[0]:], len(f.colorMap)/3
-			value = computeLuma(uint32(uint16(colors[0])), uint32(uint16(colors[entryCount])), uint32(uint16(colors[2*entryCount])))
-		case photometricCMYK:
-			value = (base - min(base, computeLuma(value, getSample(1), getSample(2)))) * (base - min(base, getSample(3))) / max(1, base)
+		var colors [ColorChannelCount]uint32
+		for channel := range colors {
+			value := getSample(min(channel, f.colorCount-1))
+			switch f.photometric {
+			case photometricWhiteIsZero:
+				value = base - min(base, value)
+			case photometricPalette:
+				value = uint32(uint16(f.colorMap[int(pixel[0])+channel*len(f.colorMap)/ColorChannelCount]))
+			case photometricCMYK:
+				value = (base - min(base, value)) * (base - min(base, getSample(3))) / max(1, base)
+			}
+			if f.alphaKind == unassociatedAlpha {
+				value = value * alpha / full
+			}
+			colors[channel] = value
 		}
-		if f.alphaKind == unassociatedAlpha {
-			value = value * alpha / full
-		}
-		luminance[x], opacity[x] = uint16(value), uint16(alpha)
+		row.setPixel(x, colors[0], colors[1], colors[2], alpha)
 	}
 }

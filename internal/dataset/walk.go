@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 )
 
 // Problem names a file or directory and what is wrong with it.
@@ -22,20 +20,10 @@ type Problem struct {
 	Reason string `json:"reason"`
 }
 
-type fileStatus struct {
-	isDirectory, isRegular           bool
-	sizeBytes, modifiedNs, changedNs int64
-}
-
-// imageFile is a file with an image extension.
-type imageFile struct {
-	path   string // relative to the walker's root, with forward slashes
-	status fileStatus
-}
-
 // systemNames are the lower-case names, besides those that start with a dot, that operating systems and file servers create.
 var systemNames = []string{
-	"thumbs.db", "ehthumbs.db", "desktop.ini", "icon\r", "__macosx", "@eadir", "#recycle", "$recycle.bin", "system volume information", "lost+found",
+	"thumbs.db", "ehthumbs.db", "desktop.ini", "icon\r", "__macosx", "@eadir", "#recycle", "$recycle.bin",
+	"system volume information", "lost+found",
 }
 
 // walker collects the image files below root.
@@ -45,9 +33,19 @@ type walker struct {
 	problems []Problem
 	// visited maps each resolved directory to its first relative path, which ends cycles of symbolic links.
 	visited map[string]string
+	// reserved maps the resolved root of each tree that will be walked to its relative path.
+	reserved map[string]string
+	// pendingLinks holds the symbolic links to directories that walkTree has yet to follow.
+	pendingLinks []string
 }
 
-func newWalker(root string) *walker { return &walker{root: root, visited: map[string]string{}} }
+func isSystemEntry(entry fs.DirEntry) bool {
+	return strings.HasPrefix(entry.Name(), ".") || slices.Contains(systemNames, strings.ToLower(entry.Name()))
+}
+
+func newWalker(root string) *walker {
+	return &walker{root: root, visited: map[string]string{}, reserved: map[string]string{}}
+}
 
 // resolvePath returns the absolute form of an existing path without symbolic links.
 func resolvePath(name string) (string, error) {
@@ -63,17 +61,51 @@ func resolvePath(name string) (string, error) {
 // subdirectories are problems.
 func ListImages(directory string) ([]string, []Problem, error) {
 	images := newWalker(directory)
-	if err := images.walkDirectory(context.Background(), "."); err != nil {
+	if err := images.walkTree(context.Background(), "."); err != nil {
 		return nil, nil, fmt.Errorf("list images in %q: %w", directory, err)
 	}
 	paths := make([]string, len(images.files))
 	for index, file := range images.files {
 		paths[index] = filepath.Join(directory, file.path)
 	}
+	slices.Sort(paths)
 	return paths, images.problems, nil
 }
 
-// walkDirectory follows symbolic links.
+// reserveTree keeps symbolic links from leading into directory, where they would take its files.
+func (w *walker) reserveTree(directory string) {
+	if resolved, err := resolvePath(filepath.Join(w.root, directory)); err == nil && w.reserved[resolved] == "" {
+		w.reserved[resolved] = directory
+	}
+}
+
+// walkTree follows symbolic links only after the real directories, so that a directory keeps its own name.
+func (w *walker) walkTree(ctx context.Context, directory string) error {
+	err := w.walkDirectory(ctx, directory)
+	for ; len(w.pendingLinks) > 0; w.pendingLinks = w.pendingLinks[1:] {
+		if failure := w.followLink(ctx, w.pendingLinks[0]); failure != nil {
+			w.problems = append(w.problems, newProblem(w.pendingLinks[0], failure))
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (w *walker) followLink(ctx context.Context, linkPath string) error {
+	target, err := resolvePath(filepath.Join(w.root, linkPath))
+	if err != nil {
+		return err
+	}
+	for _, tree := range slices.Sorted(maps.Keys(w.reserved)) {
+		if relative, err := filepath.Rel(tree, target); err == nil && filepath.IsLocal(relative) {
+			return fmt.Errorf("same directory as %q; remove the link", path.Join(w.reserved[tree], filepath.ToSlash(relative)))
+		}
+		if relative, err := filepath.Rel(target, tree); err == nil && filepath.IsLocal(relative) {
+			return fmt.Errorf("the link's target contains %q; remove the link", w.reserved[tree])
+		}
+	}
+	return w.walkDirectory(ctx, linkPath)
+}
+
 func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	resolved, err := resolvePath(filepath.Join(w.root, directory))
 	if err != nil {
@@ -87,16 +119,17 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
-		return strings.HasPrefix(entry.Name(), ".") || slices.Contains(systemNames, strings.ToLower(entry.Name()))
-	})
+	entries = slices.DeleteFunc(entries, isSystemEntry)
 	statuses, failures := make([]fileStatus, len(entries)), make([]error, len(entries))
-	runParallel(ctx, len(entries), func(index int) {
+	_ = runOnAllCores(ctx, len(entries), func(_ context.Context, index int) error { // It fails only with ctx.Err().
 		statuses[index], failures[index] = readFileStatus(filepath.Join(resolved, entries[index].Name()))
+		return nil
 	})
 	for index, entry := range entries {
-		file, failure := imageFile{path.Join(directory, entry.Name()), statuses[index]}, failures[index]
-		if failure == nil && ctx.Err() == nil {
+		file, failure := imageFile{path: path.Join(directory, entry.Name()), status: statuses[index]}, failures[index]
+		if file.status.isDirectory && !entry.IsDir() {
+			w.pendingLinks = append(w.pendingLinks, file.path)
+		} else if failure == nil && ctx.Err() == nil {
 			failure = w.addEntry(ctx, file)
 		}
 		if failure != nil {
@@ -126,18 +159,4 @@ func newProblem(relativePath string, cause error) Problem {
 		cause = pathError.Err
 	}
 	return Problem{Path: relativePath, Reason: cause.Error()}
-}
-
-// runParallel calls process for each index below count on every core. It stops early when ctx is cancelled.
-func runParallel(ctx context.Context, count int, process func(index int)) {
-	var nextIndex atomic.Int64
-	var workers sync.WaitGroup
-	for range min(count, runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
-			for index := int(nextIndex.Add(1)) - 1; index < count && ctx.Err() == nil; index = int(nextIndex.Add(1)) - 1 {
-				process(index)
-			}
-		})
-	}
-	workers.Wait()
 }

@@ -9,15 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-)
-
-// Names of the two subdirectories of a data set.
-const (
-	PhotosDirectory   = "photos"
-	SketchesDirectory = "sketches"
 )
 
 // encoderBuffers reuses the PNG encoder's compressor, which is far larger than a model-size image.
@@ -32,12 +27,25 @@ func (b *encoderBuffers) Put(buffer *png.EncoderBuffer) { b.pool.Put(buffer) }
 
 var pngEncoder = png.Encoder{CompressionLevel: png.BestSpeed, BufferPool: &encoderBuffers{}}
 
-// WritePhoto encodes size×size luminance values as a grayscale PNG.
+// WritePhoto encodes size×size gray or color pixels as an opaque PNG.
 func WritePhoto(writer io.Writer, photo []uint8, size int) error {
-	if size < 1 || len(photo) != size*size {
-		return fmt.Errorf("image has %d pixels, expected %d for size %d", len(photo), size*size, size)
+	if size < 1 || (len(photo) != size*size && len(photo) != ColorChannelCount*size*size) {
+		return fmt.Errorf("image has %d values, expected %d per channel for size %d", len(photo), size*size, size)
 	}
-	return pngEncoder.Encode(writer, &image.Gray{Pix: photo, Stride: size, Rect: image.Rect(0, 0, size, size)})
+	return pngEncoder.Encode(writer, buildImage(photo, size))
+}
+
+// buildImage takes size×size gray or color pixels.
+func buildImage(pixels []uint8, size int) image.Image {
+	bounds := image.Rect(0, 0, size, size)
+	if len(pixels) == size*size {
+		return &image.Gray{Pix: pixels, Stride: size, Rect: bounds}
+	}
+	colored := &image.RGBA{Pix: make([]uint8, 0, 4*size*size), Stride: 4 * size, Rect: bounds}
+	for pixel := range slices.Chunk(pixels, ColorChannelCount) {
+		colored.Pix = append(append(colored.Pix, pixel...), 0xff)
+	}
+	return colored
 }
 
 // WriteSketch encodes size×size ink values as a grayscale PNG of dark lines on light paper.
@@ -47,22 +55,23 @@ func WriteSketch(writer io.Writer, sketch []uint8, size int) error {
 
 // WritePairs writes pair i to directory/photos/NNNNNN.png and directory/sketches/NNNNNN.png, with NNNNNN = i.
 func WritePairs(directory string, pairs *Pairs) error {
-	if err := writeImages(filepath.Join(directory, PhotosDirectory), pairs.Photos, pairs.Size); err != nil {
+	if err := writeImages(filepath.Join(directory, PhotosDirectory), pairs.Photos, pairs.Size, pairs.GetChannelCount()); err != nil {
 		return err
 	}
-	return writeImages(filepath.Join(directory, SketchesDirectory), invertPixels(pairs.Sketches), pairs.Size)
+	return writeImages(filepath.Join(directory, SketchesDirectory), invertPixels(pairs.Sketches), pairs.Size, 1)
 }
 
-func writeImages(directory string, luminance []uint8, size int) error {
+func writeImages(directory string, pixels []uint8, size, channelCount int) error {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index := range len(luminance) / (size * size) {
+	length := size * size * channelCount
+	for index := range len(pixels) / length {
 		group.Go(func() error {
 			var encoded bytes.Buffer
-			if err := WritePhoto(&encoded, getImage(luminance, index, size), size); err != nil {
+			if err := WritePhoto(&encoded, pixels[index*length:][:length], size); err != nil {
 				return err
 			}
 			return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%06d.png", index)), encoded.Bytes(), 0o600)

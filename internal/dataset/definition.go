@@ -1,0 +1,197 @@
+package dataset
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+)
+
+const (
+	definitionExtension = ".txt"
+	// maxDefinitionBytes admits 200,000 paths of 160 bytes.
+	maxDefinitionBytes = 32 << 20
+)
+
+// definition is the file styles/NAME.txt. Each line is the path of a photo or of a directory of photos, relative to the data
+// set's directory or to its photos directory. Those pairs leave their style and form the style NAME.
+type definition struct {
+	name, path string
+	prefixes   []string
+	isValid    bool
+}
+
+// ValidateStyleName returns an error unless name can be that of a named style.
+func ValidateStyleName(name string) error { return apiv1.CheckStyleName(name) }
+
+func readDefinition(path string) (prefixes []string, err error) {
+	if status, err := readFileStatus(path); err == nil && (!status.isRegular || status.sizeBytes > maxDefinitionBytes) {
+		return nil, fmt.Errorf("expected a regular file of at most %d bytes", maxDefinitionBytes)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	text, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
+	for line := range strings.FieldsFuncSeq(string(text), func(character rune) bool { return character == '\n' || character == '\r' }) {
+		if line = strings.TrimSpace(line); line != "" {
+			prefixes = append(prefixes, line)
+		}
+	}
+	return prefixes, err
+}
+
+// normalizePath returns the form in which the paths that a person typed are compared with those of files.
+func normalizePath(name string) string {
+	return foldName(path.Join(".", strings.ReplaceAll(strings.Trim(name, `"`), `\`, "/")))
+}
+
+// PathSet finds which of a list of photos and directories contains a photo.
+type PathSet map[string][]int
+
+// NewPathSet takes paths that are relative to the data set's directory or to its photos directory.
+func NewPathSet(paths []string) PathSet {
+	set := PathSet{}
+	for index, name := range paths {
+		for _, key := range []string{normalizePath(name), path.Join(PhotosDirectory, normalizePath(name))} {
+			set[key] = append(set[key], index)
+		}
+	}
+	return set
+}
+
+// FindContaining returns the indexes of the paths that contain the file, grouped by path, the longest first.
+func (s PathSet) FindContaining(filePath string) (groups [][]int) {
+	for key := normalizePath(filePath); key != "."; key = path.Dir(key) {
+		if len(s[key]) > 0 {
+			groups = append(groups, s[key])
+		}
+	}
+	return groups
+}
+
+// applyDefinitions moves each pair to the definition with the longest line that contains it.
+func (l *Listing) applyDefinitions(directory string, definitions []definition) {
+	if len(definitions) == 0 {
+		return
+	}
+	var lines []string
+	var owners []int // the definition of each line
+	defined := make([]*Style, len(definitions))
+	for index, entry := range definitions {
+		defined[index] = &Style{Name: entry.name, directory: directory}
+		lines, owners = append(lines, entry.prefixes...), append(owners, slices.Repeat([]int{index}, len(entry.prefixes))...)
+	}
+	set, isMatched := NewPathSet(lines), make([]bool, len(lines))
+	for _, source := range l.Styles {
+		source.pairs = slices.DeleteFunc(source.pairs, func(pair filePair) bool {
+			groups := append(set.FindContaining(pair[photoSide].path), set.FindContaining(pair[sketchSide].path)...)
+			if len(groups) == 0 {
+				return false
+			}
+			for _, line := range slices.Concat(groups...) {
+				isMatched[line] = true
+			}
+			first, last := owners[groups[0][0]], owners[groups[0][len(groups[0])-1]]
+			if target := defined[first]; first == last {
+				target.pairs, target.hasUnnamedSides = append(target.pairs, pair), source.hasUnnamedSides
+			} else {
+				target.problems = append(target.problems, Problem{pair[photoSide].path,
+					fmt.Sprintf("the pair is in both %q and %q; remove it from one", definitions[first].path, definitions[last].path)})
+			}
+			return true
+		})
+	}
+	for line, owner := range owners {
+		if !isMatched[line] {
+			problem := Problem{definitions[owner].path, fmt.Sprintf("line %q matches no pair; correct or remove it", lines[line])}
+			defined[owner].problems = append(defined[owner].problems, problem)
+		}
+	}
+	for index, entry := range definitions {
+		if entry.isValid {
+			l.Styles = append(l.Styles, defined[index])
+		}
+	}
+}
+
+// DefineStyle writes or replaces the definition that makes the pairs at paths a style, without moving them. Each path is that
+// of a photo or a directory of photos. It is absolute, or relative to directory or to its photos directory.
+func DefineStyle(ctx context.Context, directory, name string, paths []string) error {
+	if err := ValidateStyleName(name); err != nil {
+		return err
+	}
+	listing, err := Scan(ctx, directory)
+	if err != nil {
+		return err
+	}
+	if len(paths) == 0 {
+		return fmt.Errorf("style %q needs at least one subdirectory", name)
+	}
+	lines := MakePathsRelative(directory, paths)
+	listing.applyDefinitions(directory, []definition{{name: name, prefixes: lines, isValid: true}})
+	if problems := listing.Styles[len(listing.Styles)-1].problems; len(problems) > 0 {
+		return fmt.Errorf("style %q: %s", name, strings.TrimPrefix(problems[0].Reason, "line "))
+	}
+	if index := slices.IndexFunc(lines, func(line string) bool { return strings.ContainsAny(line, "\r\n") }); index >= 0 {
+		return fmt.Errorf("path %q contains a line break; rename it", lines[index])
+	}
+	definitionPath, err := getDefinitionPath(directory, name)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(definitionPath), 0o750); err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(definitionPath, []byte(strings.Join(lines, "\n")+"\n"))
+}
+
+// RemoveStyleDefinition reverts DefineStyle. The pairs return to the style in whose directories they are.
+func RemoveStyleDefinition(directory, name string) error {
+	if err := ValidateStyleName(name); err != nil {
+		return err
+	}
+	definitionPath, err := getDefinitionPath(directory, name)
+	if err != nil {
+		return err
+	}
+	return os.Remove(definitionPath)
+}
+
+// MakePathsRelative returns paths with forward slashes, and with each absolute one made relative to directory.
+func MakePathsRelative(directory string, paths []string) (relativePaths []string) {
+	root, _ := filepath.Abs(directory) // If it fails, an absolute path matches no pair.
+	for _, name := range paths {
+		if relative, err := filepath.Rel(root, name); err == nil && filepath.IsAbs(name) {
+			name = relative
+		}
+		relativePaths = append(relativePaths, filepath.ToSlash(name))
+	}
+	return relativePaths
+}
+
+func getDefinitionPath(directory, name string) (string, error) {
+	stylesName, entries, err := readStylesDirectory(directory)
+	if err != nil {
+		return "", err
+	}
+	if existing, _ := findEntry(entries, name); existing != "" {
+		return "", fmt.Errorf("style %q is the directory %q; move its files to change it", name, path.Join(stylesName, existing))
+	}
+	fileName, err := findEntry(entries, name+definitionExtension)
+	if fileName == "" {
+		fileName = name + definitionExtension
+	}
+	return filepath.Join(directory, stylesName, fileName), err
+}

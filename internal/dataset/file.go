@@ -1,0 +1,141 @@
+package dataset
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// imagePart selects a part of a file's picture.
+type imagePart uint8
+
+const (
+	wholeImage imagePart = iota
+	leftHalf
+	rightHalf
+)
+
+type fileStatus struct {
+	isDirectory, isRegular           bool
+	sizeBytes, modifiedNs, changedNs int64
+}
+
+// imageFile is a file with an image extension.
+type imageFile struct {
+	path   string // relative to the walker's root, with forward slashes
+	name   string // what must match between a photo and its sketch: path without the side's directory and suffix
+	part   imagePart
+	status fileStatus
+}
+
+// versionKey identifies one version of one file.
+type versionKey [16]byte
+
+func (f imageFile) computeVersionKey() versionKey {
+	encoded := append(make([]byte, 0, 256), byte(f.part))
+	for _, value := range [...]int64{f.status.sizeBytes, f.status.modifiedNs, f.status.changedNs} {
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(value))
+	}
+	digest := sha256.Sum256(append(encoded, f.path...))
+	return versionKey(digest[:])
+}
+
+// loadedImage is a photo or a sketch at model size.
+type loadedImage struct {
+	pixels []uint8
+	// digest identifies the file's content and part, whatever its name and timestamps.
+	digest        uint64
+	width, height int
+}
+
+var (
+	errFileChanged     = errors.New("the file changed while it was read")
+	errGeneratedSketch = errors.New("the sketch was drawn by sketchmix, so it holds other studios' styles; remove it")
+)
+
+// isReadError reports whether err comes from the file system. It says nothing of the file's content, so it may be temporary.
+func isReadError(err error) bool {
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError || errors.Is(err, errFileChanged)
+}
+
+// readContent passes the file's content to use.
+func (f imageFile) readContent(directory string, use func(content *io.SectionReader) error) error {
+	// A file up to this size is read with one system call. A larger one is streamed.
+	const maxBufferedBytes = 1 << 20
+	file, err := os.Open(filepath.Join(directory, f.path))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	source := &errorRecordingReader{source: file}
+	content := io.NewSectionReader(source, 0, f.status.sizeBytes)
+	if content.Size() <= maxBufferedBytes {
+		content = openBytes(readBytes(content, 0, int(content.Size())))
+	}
+	if err = use(content); errors.Is(source.err, io.EOF) {
+		return errFileChanged
+	} else if source.err != nil {
+		return source.err
+	}
+	return err
+}
+
+// errorRecordingReader keeps a read error, which a decoder would report as a corrupt file or ignore.
+type errorRecordingReader struct {
+	source io.ReaderAt
+	err    error
+}
+
+func (r *errorRecordingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.source.ReadAt(buffer, offset)
+	if err != nil {
+		r.err = err
+	}
+	return count, err
+}
+
+// loadImage returns the file as one side of a pair, from the cache if possible.
+func (f imageFile) loadImage(ctx context.Context, directory string, side int, options LoadOptions) (*loadedImage, bool, error) {
+	target := reduction{size: options.Size, part: f.part, isSketch: side == sketchSide}
+	format, key := cacheFormat{side, options.Size, options.Size * options.Size}, f.computeVersionKey()
+	if side == photoSide && options.ChannelCount == ColorChannelCount {
+		target.isColor, format.pixelBytes = true, format.pixelBytes*ColorChannelCount
+	}
+	if cached := options.Cache.readImage(format, key); cached != nil {
+		return cached, false, nil
+	}
+	loaded := &loadedImage{}
+	err := f.readContent(directory, func(content *io.SectionReader) error {
+		const prefixBytes = 64
+		if target.isSketch && IsGeneratedSketch(readBytes(content, 0, prefixBytes)) {
+			return errGeneratedSketch
+		}
+		reduced, err := decodeImage(ctx, content, target)
+		if err != nil {
+			return err
+		}
+		digest := sha256.New()
+		if _, err := io.Copy(digest, io.LimitReader(content, content.Size())); err != nil {
+			return err
+		}
+		loaded.digest = binary.LittleEndian.Uint64(digest.Sum(nil)) + uint64(f.part)
+		loaded.width, loaded.height = reduced.width, reduced.height
+		if target.isSketch {
+			loaded.pixels, err = convertToSketch(reduced, options.Size)
+		} else {
+			loaded.pixels, err = convertToPhoto(reduced)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	options.Cache.writeImage(format, key, loaded)
+	return loaded, true, nil
+}
