@@ -1,0 +1,144 @@
+package main
+
+const operandBytes = 24 // Size of kernel.operandCursor: a pointer, a row stride and a block gap.
+
+var elementwiseArguments = argumentsType{
+	name:     "elementwiseArguments",
+	pointers: []string{"operands", "constants"},
+	integers: []string{"blockCount", "rowCount", "vectorCount", "zero"},
+}
+
+// element holds the addresses and registers of one vector of an element-wise routine.
+type element struct {
+	*routine
+	operands   []address
+	constants  []vector
+	w, x, y, z vector // Scratch registers.
+}
+
+// elementwiseKernel defines the kernel.Function of the same name.
+type elementwiseKernel struct {
+	name                        string
+	operandCount, constantCount int
+	emit                        func(e element)
+}
+
+// read loads an operand into destination, and returns destination.
+func (e element) read(destination vector, operandIndex int) vector {
+	e.load(destination, e.operands[operandIndex])
+	return destination
+}
+
+// addProduct adds left*right to an operand. It overwrites e.w.
+func (e element) addProduct(operandIndex int, left, right vector) {
+	e.multiplyAdd(e.read(e.w, operandIndex), left, right)
+	e.store(e.operands[operandIndex], e.w)
+}
+
+// computeSigmoid sets e.y to 1/(2*sqrt(1+g*g)) and e.x to 1/2 + g*e.y, for the operand g. Constants 0 and 1 are 1 and 1/2.
+func (e element) computeSigmoid(operandIndex int) {
+	e.move(e.y, e.constants[0])
+	e.multiplyAdd(e.y, e.read(e.w, operandIndex), e.w)
+	e.computeSquareRoot(e.y, e.y)
+	e.apply(divide, e.y, e.constants[1], e.y)
+	e.move(e.x, e.constants[1])
+	e.multiplyAdd(e.x, e.w, e.y)
+}
+
+var elementwiseKernels = []elementwiseKernel{
+	{"Copy", 2, 0, func(e element) { e.store(e.operands[0], e.read(e.x, 1)) }},
+	{"Combine", 3, 3, func(e element) {
+		e.move(e.y, e.constants[2])
+		e.multiplyAdd(e.y, e.read(e.x, 1), e.constants[0])
+		e.multiplyAdd(e.y, e.read(e.x, 2), e.constants[1])
+		e.store(e.operands[0], e.y)
+	}},
+	{"Multiply", 3, 0, func(e element) {
+		e.apply(multiply, e.x, e.read(e.x, 1), e.read(e.y, 2))
+		e.store(e.operands[0], e.x)
+	}},
+	{"AddProduct", 3, 0, func(e element) { e.addProduct(0, e.read(e.x, 1), e.read(e.y, 2)) }},
+	{"LeakyReLU", 2, 1, func(e element) {
+		e.apply(multiply, e.y, e.read(e.x, 1), e.constants[0])
+		e.apply(maximum, e.y, e.y, e.x)
+		e.store(e.operands[0], e.y)
+	}},
+	{"LeakyReLUBackward", 3, 1, func(e element) {
+		e.scaleWhereNotPositive(e.read(e.x, 1), e.constants[0], e.read(e.y, 2))
+		e.apply(add, e.x, e.x, e.read(e.y, 0))
+		e.store(e.operands[0], e.x)
+	}},
+	{"Gate", 3, 2, func(e element) {
+		e.computeSigmoid(2)
+		e.apply(multiply, e.x, e.x, e.read(e.y, 1))
+		e.store(e.operands[0], e.x)
+	}},
+	{"GateBackward", 5, 3, func(e element) {
+		e.computeSigmoid(4)
+		e.addProduct(0, e.read(e.z, 2), e.x)
+		e.apply(multiply, e.z, e.z, e.read(e.x, 3))
+		e.apply(multiply, e.x, e.y, e.y)
+		e.apply(multiply, e.y, e.y, e.constants[2])
+		e.apply(multiply, e.x, e.x, e.y)
+		e.addProduct(1, e.z, e.x)
+	}},
+	{"Clamp", 2, 2, func(e element) {
+		e.apply(maximum, e.x, e.constants[0], e.read(e.x, 1))
+		e.apply(minimum, e.x, e.constants[1], e.x)
+		e.store(e.operands[0], e.x)
+	}},
+	{"ClampBackward", 4, 0, func(e element) {
+		e.apply(subtract, e.y, e.read(e.y, 3), e.read(e.x, 2))
+		e.apply(multiply, e.y, e.y, e.read(e.x, 1))
+		e.move(e.z, e.x)
+		e.setZero(e.w)
+		e.scaleWhereNotPositive(e.z, e.w, e.y)
+		e.apply(subtract, e.x, e.x, e.z)
+		e.apply(add, e.x, e.x, e.read(e.y, 0))
+		e.store(e.operands[0], e.x)
+	}},
+	{"Adam", 4, 4, func(e element) {
+		e.apply(subtract, e.z, e.read(e.w, 3), e.read(e.x, 1))
+		e.multiplyAdd(e.x, e.z, e.constants[0])
+		e.store(e.operands[1], e.x)
+		e.apply(multiply, e.z, e.w, e.w)
+		e.apply(add, e.z, e.z, e.constants[3])
+		e.apply(subtract, e.z, e.z, e.read(e.y, 2))
+		e.multiplyAdd(e.y, e.z, e.constants[1])
+		e.store(e.operands[2], e.y)
+		e.computeSquareRoot(e.y, e.y)
+		e.apply(divide, e.x, e.x, e.y)
+		e.multiplySubtract(e.read(e.w, 0), e.x, e.constants[2])
+		e.store(e.operands[0], e.w)
+	}},
+}
+
+// emitElementwise emits the loops over blocks, rows and the vectors of a row.
+func emitElementwise(r *routine, kernel elementwiseKernel) {
+	e := element{routine: r, constants: r.allocateVectors(kernel.constantCount)}
+	e.w, e.x, e.y, e.z = r.allocateVector(), r.allocateVector(), r.allocateVector(), r.allocateVector()
+	offset, table := r.loadArgument("constants"), r.loadArgument("operands")
+	for i, constant := range e.constants {
+		r.broadcast(constant, address{base: offset, displacement: 4 * i})
+	}
+	for i := range kernel.operandCount {
+		e.operands = append(e.operands, address{base: r.allocateRegister(), index: offset})
+		r.loadInteger(e.operands[i].base, address{base: table, displacement: i * operandBytes})
+	}
+	advanceOperands := func(fieldOffset int) {
+		for i, operand := range e.operands {
+			r.addInteger(operand.base, address{base: table, displacement: i*operandBytes + fieldOffset})
+		}
+	}
+	r.emitLoop("blockCount", func() {
+		r.emitLoop("rowCount", func() {
+			r.loadInteger(offset, r.getArgument("zero"))
+			r.emitLoop("vectorCount", func() {
+				kernel.emit(e)
+				r.addImmediate(offset, r.getVectorBytes())
+			})
+			advanceOperands(8)
+		})
+		advanceOperands(16)
+	})
+}

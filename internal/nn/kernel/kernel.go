@@ -1,0 +1,69 @@
+// Package kernel holds the vectorized inner loops of the package nn: one indirect matrix product, a transposition and a few
+// element-wise functions.
+//
+// Each has a plain Go reference, and assembly for AVX-512, AVX2 and NEON that is selected at start-up. The assembly comes
+// from the module in ./generator. It has no bounds checks, so every exported function checks its operands first.
+package kernel
+
+//go:generate go run -C generator .
+
+import (
+	"fmt"
+	"unsafe"
+)
+
+// LaneCount is the number of floats in the widest vector register. Column counts should be multiples of it.
+const LaneCount = 16
+
+const floatBytes = 4
+
+// routine is an index that callRoutine maps to an assembly function.
+type routine int
+
+// instructionSet lists the routines of one instruction set.
+type instructionSet struct {
+	name         string
+	laneCount    int
+	tileRowCount int
+	products     []routine // Entry i computes i+1 registers of columns.
+	transpose    routine
+	elementwise  [functionCount]routine
+}
+
+// active is the fastest supported instruction set, or nil for the Go reference. Only tests change it.
+var active = append(getSupportedInstructionSets(), nil)[0]
+
+func getPointer[T any](values []T) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(values)) }
+
+func checkLength(name string, length, minLength int) {
+	if length < minLength {
+		panicOnLength(name, length, minLength)
+	}
+}
+
+func panicOnLength(name string, length, minLength int) {
+	panic(fmt.Sprintf("kernel: %s has length %d, expected at least %d", name, length, minLength))
+}
+
+// Transpose sets result[column*resultStride+row] to source[row*columnCount+column].
+func Transpose(result, source []float32, rowCount, columnCount, resultStride int) {
+	checkLength("a row of result", resultStride, rowCount)
+	checkLength("source", len(source), rowCount*columnCount)
+	checkLength("result", len(result), (columnCount-1)*resultStride+rowCount)
+	firstRow := 0
+	if active != nil && columnCount%active.laneCount == 0 && rowCount >= active.laneCount {
+		firstRow = rowCount - rowCount%active.laneCount
+		for column := 0; column < columnCount; column += active.laneCount {
+			callRoutine(active.transpose, unsafe.Pointer(&transposeArguments{
+				result: getPointer(result[column*resultStride:]), resultStrideBytes: resultStride * floatBytes,
+				source: getPointer(source[column:]), sourceStrideBytes: columnCount * floatBytes,
+				blockCount: rowCount / active.laneCount,
+			}))
+		}
+	}
+	for row := firstRow; row < rowCount; row++ {
+		for column, value := range source[row*columnCount:][:columnCount] {
+			result[column*resultStride+row] = value
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package nn
+
+import (
+	"math"
+
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
+)
+
+// viewPhase returns the pixels of values whose coordinates modulo factor are (phase/factor, phase%factor), with one
+// block per row of the batch.
+func viewPhase(values []float32, shape Shape, factor, phase int) kernel.Operand {
+	return kernel.Operand{
+		Values:      values[shape.GetOffset(0, phase/factor, phase%factor):],
+		BlockStride: factor * shape.Width * shape.ChannelCount, RowStride: factor * shape.ChannelCount,
+	}
+}
+
+func getPhaseExtent(coarse Shape) kernel.Extent {
+	return kernel.Extent{BlockCount: coarse.BatchSize * coarse.Height, RowCount: coarse.Width, ColumnCount: coarse.ChannelCount}
+}
+
+func (s Shape) enlarge(factor int) Shape {
+	return Shape{s.BatchSize, s.Height * factor, s.Width * factor, s.ChannelCount}
+}
+
+func (s Shape) reduce(factor int) Shape {
+	coarse := Shape{s.BatchSize, s.Height / factor, s.Width / factor, s.ChannelCount}
+	checkShape("a tensor that is downsampled", s, coarse.enlarge(factor))
+	return coarse
+}
+
+// addPooled adds scale times the sum of each block of factor×factor pixels of fine to coarse.
+func addPooled(coarse, fine []float32, coarseShape Shape, factor int, scale float32) {
+	for phase := range factor * factor {
+		source := viewPhase(fine, coarseShape.enlarge(factor), factor, phase)
+		addOperand(getPhaseExtent(coarseShape), viewPhase(coarse, coarseShape, 1, 0), source, scale)
+	}
+}
+
+// AveragePool returns the mean of each block of factor×factor pixels.
+func (t *Tape) AveragePool(x *Tensor, factor int) *Tensor {
+	call := operation{output: t.NewInput(x.reduce(factor)), inputs: [3]*Tensor{x}, integers: [3]int{factor}}
+	clear(call.output.Values)
+	addPooled(call.output.Values, x.Values, call.output.Shape, factor, 1/float32(factor*factor))
+	call.backpropagate = func(t *Tape, call *operation) {
+		x, output, factor := call.inputs[0], call.output, call.integers[0]
+		for phase := range factor * factor {
+			addOperand(getPhaseExtent(output.Shape), viewPhase(t.GetGradients(x), x.Shape, factor, phase),
+				viewPhase(output.gradients, output.Shape, 1, 0), 1/float32(factor*factor))
+		}
+	}
+	return t.record(call)
+}
+
+// Upsample repeats each pixel factor×factor times.
+func (t *Tape) Upsample(x *Tensor, factor int) *Tensor {
+	zeros := t.NewInput(x.enlarge(factor))
+	clear(zeros.Values)
+	return t.AddUpsampled(zeros, x, 1)
+}
+
+// AddUpsampled returns fine plus scale times coarse, whose pixels are repeated to the size of fine.
+func (t *Tape) AddUpsampled(fine, coarse *Tensor, scale float32) *Tensor {
+	factor := fine.Width / coarse.Width
+	checkShape("fine", fine.Shape, coarse.enlarge(factor))
+	call := operation{output: t.NewInput(fine.Shape), inputs: [3]*Tensor{fine, coarse}, scalars: [2]float32{scale}}
+	for phase := range factor * factor {
+		kernel.Apply(kernel.Combine, getPhaseExtent(coarse.Shape), kernel.Constants{1, scale},
+			viewPhase(call.output.Values, fine.Shape, factor, phase), viewPhase(fine.Values, fine.Shape, factor, phase),
+			viewPhase(coarse.Values, coarse.Shape, 1, 0))
+	}
+	call.backpropagate = func(t *Tape, call *operation) {
+		fine, coarse := call.inputs[0], call.inputs[1]
+		if coarse.needsGradients {
+			addPooled(t.GetGradients(coarse), call.output.gradients, coarse.Shape, fine.Width/coarse.Width, call.scalars[0])
+		}
+		AddScaledValues(t.GetGradients(fine), call.output.gradients, 1)
+	}
+	return t.record(call)
+}
+
+// viewBlockRow returns the values of one row of every factor×factor block: in an image of fineShape, and in the channels of
+// its coarse form.
+func viewBlockRow(fine, coarse []float32, fineShape Shape, factor, row int) (kernel.Extent, kernel.Operand, kernel.Operand) {
+	rowShape := fineShape.reduce(factor).WithChannels(factor * fineShape.ChannelCount)
+	coarseView := viewPhase(coarse[row*rowShape.ChannelCount:], rowShape.WithChannels(factor*rowShape.ChannelCount), 1, 0)
+	return getPhaseExtent(rowShape), viewPhase(fine, fineShape, factor, row*factor), coarseView
+}
+
+// MoveSpaceToDepth turns each block of factor×factor pixels into one pixel. Its channels are ordered by row, column and
+// original channel.
+func (t *Tape) MoveSpaceToDepth(x *Tensor, factor int) *Tensor {
+	output := t.NewInput(x.reduce(factor).WithChannels(factor * factor * x.ChannelCount))
+	for row := range factor {
+		extent, fine, coarse := viewBlockRow(x.Values, output.Values, x.Shape, factor, row)
+		copyOperand(extent, coarse, fine)
+	}
+	return t.record(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
+		x, factor := call.inputs[0], call.inputs[0].Width/call.output.Width
+		for row := range factor {
+			extent, fine, coarse := viewBlockRow(t.GetGradients(x), call.output.gradients, x.Shape, factor, row)
+			addOperand(extent, fine, coarse, 1)
+		}
+	}})
+}
+
+// MoveDepthToSpace is the inverse of MoveSpaceToDepth.
+func (t *Tape) MoveDepthToSpace(x *Tensor, factor int) *Tensor {
+	output := t.NewInput(x.enlarge(factor).WithChannels(x.ChannelCount / (factor * factor)))
+	checkShape("x", x.Shape, x.WithChannels(factor*factor*output.ChannelCount))
+	for row := range factor {
+		extent, fine, coarse := viewBlockRow(output.Values, x.Values, output.Shape, factor, row)
+		copyOperand(extent, fine, coarse)
+	}
+	return t.record(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
+		x, factor := call.inputs[0], call.output.Width/call.inputs[0].Width
+		for row := range factor {
+			extent, fine, coarse := viewBlockRow(call.output.gradients, t.GetGradients(x), call.output.Shape, factor, row)
+			addOperand(extent, coarse, fine, 1)
+		}
+	}})
+}
+
+// NewGaussianTaps returns a Gaussian filter that is truncated at 2.5 sigma and sums to 1.
+func NewGaussianTaps(sigma float64) []float32 {
+	radius := int(math.Ceil(2.5 * sigma))
+	taps, sum := make([]float32, 2*radius+1), float32(0)
+	for i := range taps {
+		taps[i] = float32(math.Exp(-float64((i-radius)*(i-radius)) / (2 * sigma * sigma)))
+		sum += taps[i]
+	}
+	CombineValues(taps, taps, 1/sum, taps, 0)
+	return taps
+}
+
+// Blur filters each channel along both axes, with zeros beyond the border. taps[i] weighs the pixel at the offset
+// i - (len(taps)-1)/2.
+func (t *Tape) Blur(x *Tensor, taps []float32) *Tensor {
+	output := t.NewInput(x.Shape)
+	clear(output.Values)
+	t.addBlurred(output.Values, x.Values, x.Shape, taps, 1)
+	return t.record(operation{output: output, inputs: [3]*Tensor{x}, saved: taps, backpropagate: func(t *Tape, call *operation) {
+		t.addBlurred(t.GetGradients(call.inputs[0]), call.output.gradients, call.output.Shape, call.saved, -1)
+	}})
+}
+
+// addBlurred adds the filtered source to result. A direction of -1 mirrors the taps.
+func (t *Tape) addBlurred(result, source []float32, shape Shape, taps []float32, direction int) {
+	defer t.rewind(t.arenaPosition)
+	horizontal := t.allocateZeros(len(source))
+	for i, tap := range taps {
+		addShifted(horizontal, shape, source, shape, 0, direction*(i-(len(taps)-1)/2), tap)
+	}
+	for i, tap := range taps {
+		addShifted(result, shape, horizontal, shape, direction*(i-(len(taps)-1)/2), 0, tap)
+	}
+}

@@ -1,0 +1,140 @@
+package nn
+
+// arenaChunkSize is 1 MiB of floats, which holds a whole step of the smallest networks.
+const arenaChunkSize = 1 << 18
+
+// arena hands out uninitialized floats, and reuses them after its position is set back.
+type arena struct {
+	chunks [][]float32
+	arenaPosition
+}
+
+type arenaPosition struct{ chunkIndex, offset int }
+
+func (a *arena) allocate(count int) []float32 {
+	for ; ; a.chunkIndex, a.offset = a.chunkIndex+1, 0 {
+		if a.chunkIndex == len(a.chunks) {
+			a.chunks = append(a.chunks, nil)
+		}
+		if a.offset == 0 && len(a.chunks[a.chunkIndex]) < count {
+			a.chunks[a.chunkIndex] = NewFloats(max(count, arenaChunkSize))
+		}
+		if start := a.offset; start+count <= len(a.chunks[a.chunkIndex]) {
+			a.offset += roundUpToLanes(count)
+			return a.chunks[a.chunkIndex][start : start+count : start+count]
+		}
+	}
+}
+
+func (a *arena) allocateZeros(count int) []float32 {
+	values := a.allocate(count)
+	clear(values)
+	return values
+}
+
+// rewind frees everything that was allocated after position.
+func (a *arena) rewind(position arenaPosition) { a.arenaPosition = position }
+
+// operation is one recorded call. It is a struct instead of a closure so that recording allocates nothing.
+type operation struct {
+	backpropagate func(*Tape, *operation)
+	output        *Tensor
+	inputs        [3]*Tensor
+	scalars       [2]float32
+	integers      [3]int
+	saved         []float32
+	convolution   *convolutionPlan
+	custom        func()
+}
+
+// Tape computes tensors and their gradients. The zero value is ready to use. It is not safe for concurrent use. It keeps
+// its memory and the tables of each convolution shape, so it should be reused.
+type Tape struct {
+	// FLOPCount is the number of floating-point operations in the convolutions so far, without those on padded channels.
+	FLOPCount int64
+
+	arena
+	tensors      []*Tensor
+	tensorCount  int
+	operations   []operation
+	isInference  bool
+	convolutions map[convolutionGeometry]*convolutionPlan
+}
+
+// Reset starts a training step. It invalidates every tensor of the tape.
+func (t *Tape) Reset() {
+	t.rewind(arenaPosition{})
+	t.tensorCount, t.operations, t.isInference = 0, t.operations[:0], false
+}
+
+// ResetForInference is Reset for a pass that needs no gradients.
+func (t *Tape) ResetForInference() {
+	t.Reset()
+	t.isInference = true
+}
+
+// WrapValues returns a constant that shares values. WrapValues(x.Shape, x.Values) detaches x from its gradients.
+func (t *Tape) WrapValues(shape Shape, values []float32) *Tensor {
+	if t.tensorCount == len(t.tensors) {
+		t.tensors = append(t.tensors, new(Tensor))
+	}
+	tensor := t.tensors[t.tensorCount]
+	t.tensorCount++
+	*tensor = Tensor{Shape: shape, Values: values[:shape.CountValues()]}
+	return tensor
+}
+
+// NewInput returns a constant whose values are undefined until the caller sets all of them.
+func (t *Tape) NewInput(shape Shape) *Tensor {
+	return t.WrapValues(shape, t.allocate(shape.CountValues()))
+}
+
+// NewVariable is NewInput for a tensor that receives gradients.
+func (t *Tape) NewVariable(shape Shape) *Tensor {
+	tensor := t.NewInput(shape)
+	tensor.needsGradients = true
+	return tensor
+}
+
+// GetGradients returns the gradients of the loss with respect to x, or nil if x is a constant. They start at zero. Adding
+// to them before Backpropagate adds a term to the loss.
+func (t *Tape) GetGradients(x *Tensor) []float32 {
+	if x == nil || !x.needsGradients {
+		return nil
+	}
+	if x.gradients == nil {
+		x.gradients = t.allocateZeros(len(x.Values))
+	}
+	return x.gradients
+}
+
+// record stores call if one of its inputs needs gradients, and returns its output.
+func (t *Tape) record(call operation) *Tensor {
+	for _, input := range call.inputs {
+		if input != nil && input.needsGradients && !t.isInference {
+			call.output.needsGradients = true
+			t.operations = append(t.operations, call)
+			break
+		}
+	}
+	return call.output
+}
+
+// RecordCustom declares that the caller computed output from at most three inputs, and returns output. backpropagate must
+// add to the gradients of the inputs, given those of output.
+func (t *Tape) RecordCustom(output *Tensor, backpropagate func(), inputs ...*Tensor) *Tensor {
+	call := operation{output: output, custom: backpropagate, backpropagate: func(_ *Tape, call *operation) { call.custom() }}
+	copy(call.inputs[:len(inputs)], inputs)
+	return t.record(call)
+}
+
+// Backpropagate adds the gradients of all losses since Reset to the parameters and variables, and forgets the recorded
+// operations. Values stay valid.
+func (t *Tape) Backpropagate() {
+	for i := len(t.operations) - 1; i >= 0; i-- {
+		if call := &t.operations[i]; call.output.gradients != nil {
+			call.backpropagate(t, call)
+		}
+	}
+	t.operations = t.operations[:0]
+}
