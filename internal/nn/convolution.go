@@ -16,13 +16,16 @@ func (t *Tape) Convolve(x, weights, biases *Tensor, stride int) *Tensor {
 		weights, biases = t.padChannels(weights), t.padChannels(biases)
 	}
 
-	plan := t.getPlan(convolutionGeometry{x.Shape, size, stride, weights.ChannelCount})
-	output, padded := t.NewInput(plan.getOutputShape()), t.padImages(x.Values, x.Shape, plan.getMargin())
-	plan.getForward().Compute(output.Values, biases.Values, padded, weights.Values)
+	plan := t.getPlan(convolutionGeometry{x.Shape, size, stride, weights.ChannelCount, t.AllowsBFloat16 && kernel.HasBFloat16()})
+	output := t.NewInput(plan.getOutputShape())
+	scratchStart, isPacked := t.arenaPosition, plan.packsInputChannels()
+	padded := t.padImages(x.Values, x.Shape, plan.getMargin(), isPacked)
+	plan.getForward().Compute(output.Values, biases.Values, padded, t.packRows(weights.Values, plan.outputCount, isPacked))
+	t.rewind(scratchStart)
 	flopCount := 2 * output.CountPixels() * plan.getFanIn() * outputCount
 	t.FLOPCount += int64(flopCount)
 	t.record(operation{
-		output: output, inputs: [3]*Tensor{x, weights, biases}, saved: padded, convolution: plan, integers: [3]int{flopCount},
+		output: output, inputs: [3]*Tensor{x, weights, biases}, convolution: plan, integers: [3]int{flopCount},
 		backpropagate: backpropagateConvolution,
 	})
 	if output.ChannelCount != outputCount {
@@ -43,39 +46,79 @@ func (t *Tape) getPlan(geometry convolutionGeometry) *convolutionPlan {
 	return plan
 }
 
-// padImages returns values with a border of margin zeros around each image.
-func (t *Tape) padImages(values []float32, shape Shape, margin int) []float32 {
-	if margin == 0 {
+// padImages returns values with a border of margin zeros around each image, and with pairs of channels if isPacked is set.
+func (t *Tape) padImages(values []float32, shape Shape, margin int, isPacked bool) []float32 {
+	if margin == 0 && !isPacked {
 		return values
 	}
-	padded := t.allocateZeros(shape.addMargin(margin).CountValues())
-	copyOperand(getImageExtent(shape), viewImages(padded, shape.addMargin(margin), margin, margin), viewImages(values, shape, 0, 0))
+	inner, function := shape.packChannels(isPacked), kernel.Copy
+	if isPacked {
+		function = kernel.PackAdjacent
+	}
+	outer := inner.addMargin(margin)
+	padded := t.allocate(outer.CountValues())
+	if margin > 0 {
+		clear(padded)
+	}
+	kernel.Apply(function, getImageExtent(inner), kernel.Constants{}, viewImages(padded, outer, margin, margin), viewImages(values, shape, 0, 0))
 	return padded
 }
 
+// packRows returns matrix with rows 2i and 2i+1 as one row of pairs if isPacked is set, and matrix otherwise.
+func (t *Tape) packRows(matrix []float32, columnCount int, isPacked bool) []float32 {
+	if !isPacked {
+		return matrix
+	}
+	packed := t.allocate(len(matrix) / 2)
+	extent := kernel.Extent{BlockCount: 1, RowCount: len(packed) / columnCount, ColumnCount: columnCount}
+	kernel.Apply(kernel.PackOperands, extent, kernel.PackConstants,
+		viewRows(packed, columnCount), viewRows(matrix, 2*columnCount), viewRows(matrix[columnCount:], 2*columnCount))
+	return packed
+}
+
+// packShifted returns the pairs of values[i] and values[i+offset].
+func (t *Tape) packShifted(values []float32, offset int) []float32 {
+	packed := t.allocate(len(values) - offset)
+	kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, packed, values, values[offset:])
+	return packed
+}
+
 func backpropagateConvolution(t *Tape, call *operation) {
-	x, weights, plan, outputGradients := call.inputs[0], call.inputs[1], call.convolution, call.output.gradients
+	x, weights, outputGradients := call.inputs[0], call.inputs[1], call.output.gradients
 	AddChannelSums(t.GetGradients(call.inputs[2]), outputGradients)
 	if weights.needsGradients {
-		plan.getWeightGradient().Accumulate(t.GetGradients(weights), call.saved, outputGradients)
+		t.addWeightGradients(call.convolution, t.GetGradients(weights), x.Values, outputGradients)
 		t.FLOPCount += int64(call.integers[0])
 	}
-	if !x.needsGradients {
-		return
+	if x.needsGradients {
+		t.addInputGradients(call.convolution, t.GetGradients(x), weights.Values, outputGradients)
+		t.FLOPCount += int64(call.integers[0])
 	}
-	t.FLOPCount += int64(call.integers[0])
-	gradients := t.GetGradients(x)
+}
+
+func (t *Tape) addWeightGradients(plan *convolutionPlan, gradients, inputs, outputGradients []float32) {
 	defer t.rewind(t.arenaPosition)
-	rowLength := roundUpToLanes(plan.getFanIn())
+	product, padded := plan.getWeightGradient(), t.padImages(inputs, plan.input, plan.getMargin(), false)
+	if plan.packsPixels() {
+		padded, outputGradients = t.packShifted(padded, plan.secondHalfOffset), t.packShifted(outputGradients, len(outputGradients)/2)
+	}
+	product.Accumulate(gradients, padded, outputGradients)
+}
+
+func (t *Tape) addInputGradients(plan *convolutionPlan, gradients, weights, outputGradients []float32) {
+	defer t.rewind(t.arenaPosition)
+	rowLength, isPacked := roundUpToLanes(plan.getFanIn()), plan.packsOutputChannels()
 	transposed := t.allocate(plan.outputCount * rowLength)
-	if x.ChannelCount%kernel.LaneCount != 0 {
+	if rowLength > plan.getFanIn() {
 		clear(transposed)
-		kernel.Transpose(transposed, weights.Values, plan.getFanIn(), plan.outputCount, rowLength)
-		t.addPatchGradients(plan, gradients, outputGradients, transposed)
+	}
+	kernel.Transpose(transposed, weights, plan.getFanIn(), plan.outputCount, rowLength)
+	transposed = t.packRows(transposed, rowLength, isPacked)
+	if plan.input.ChannelCount%kernel.LaneCount != 0 {
+		t.addPatchGradients(plan, gradients, t.padImages(outputGradients, plan.getOutputShape(), 0, isPacked), transposed)
 		return
 	}
-	kernel.Transpose(transposed, weights.Values, plan.getFanIn(), plan.outputCount, rowLength)
-	padded := t.padImages(outputGradients, call.output.Shape, plan.getMargin())
+	padded := t.padImages(outputGradients, plan.getOutputShape(), plan.getMargin(), isPacked)
 	for _, product := range plan.getInputGradients() {
 		product.Accumulate(gradients, padded, transposed)
 	}

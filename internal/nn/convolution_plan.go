@@ -6,6 +6,28 @@ import "github.com/sketchmix/sketchmix/internal/nn/kernel"
 type convolutionGeometry struct {
 	input                     Shape
 	size, stride, outputCount int
+	usesBFloat16              bool
+}
+
+// With bfloat16, each product sums over pairs: of adjacent channels in the forward pass and the input gradient, and of a pixel
+// from each half of the batch in the weight gradient. Its tables are those of a geometry with half as many channels or pixels.
+
+// minPackedReuseCount is the number of products that a value must take part in for packing it to pay.
+const minPackedReuseCount = 32
+
+func (g convolutionGeometry) packsInputChannels() bool {
+	return g.usesBFloat16 && g.input.ChannelCount%2 == 0 && g.input.Width*g.input.ChannelCount%(2*kernel.LaneCount) == 0 &&
+		g.size*g.size*g.outputCount >= minPackedReuseCount
+}
+
+func (g convolutionGeometry) packsOutputChannels() bool {
+	return g.usesBFloat16 && g.getOutputShape().Width*g.outputCount%(2*kernel.LaneCount) == 0 && roundUpToLanes(g.getFanIn()) >= minPackedReuseCount
+}
+
+func (g convolutionGeometry) packsPixels() bool {
+	output := g.getOutputShape()
+	hasEqualHalves := output.BatchSize%2 == 0 || output.BatchSize == 1 && output.Height%2 == 0
+	return g.usesBFloat16 && hasEqualHalves && g.size*g.size*g.outputCount >= minPackedReuseCount
 }
 
 func (g convolutionGeometry) getOutputShape() Shape {
@@ -25,6 +47,14 @@ func (s Shape) addMargin(margin int) Shape {
 	return Shape{s.BatchSize, s.Height + 2*margin, s.Width + 2*margin, s.ChannelCount}
 }
 
+// packChannels returns the shape in pairs of channels if isPacked is set, and s otherwise.
+func (s Shape) packChannels(isPacked bool) Shape {
+	if isPacked {
+		s.ChannelCount /= 2
+	}
+	return s
+}
+
 // visitPixels calls visit for the pixels (top + i*step, left + j*step) of each image, in memory order.
 func (s Shape) visitPixels(top, left, step int, visit func(imageIndex, y, x int)) {
 	for imageIndex := range s.BatchSize {
@@ -41,6 +71,7 @@ type convolutionPlan struct {
 	convolutionGeometry
 	forward, weightGradient, patchGradient *kernel.Product
 	inputGradients                         []*kernel.Product
+	secondHalfOffset                       int // Distance between the two pixels of a pair in the padded input.
 }
 
 // listPatches returns, per output pixel, the offsets of its patch in the padded input and of its channels in the output.
@@ -76,7 +107,9 @@ func convertToTerms(rows []kernel.Row) []kernel.Term {
 // getForward returns the product of the padded input and the kernel.
 func (p *convolutionPlan) getForward() *kernel.Product {
 	if p.forward == nil {
-		p.forward = kernel.NewProduct(p.listPatches(), convertToTerms(p.listTaps()), p.outputCount)
+		packed := p.convolutionGeometry
+		packed.input = p.input.packChannels(p.packsInputChannels())
+		p.forward = kernel.NewProduct(packed.listPatches(), convertToTerms(packed.listTaps()), p.outputCount).WithPairs(p.packsInputChannels())
 	}
 	return p.forward
 }
@@ -84,7 +117,11 @@ func (p *convolutionPlan) getForward() *kernel.Product {
 // getWeightGradient returns the product of the padded input and the output gradients.
 func (p *convolutionPlan) getWeightGradient() *kernel.Product {
 	if p.weightGradient == nil {
-		p.weightGradient = kernel.NewProduct(p.listTaps(), convertToTerms(p.listPatches()), p.outputCount)
+		patches := p.listPatches()
+		if half := len(patches) / 2; p.packsPixels() {
+			patches, p.secondHalfOffset = patches[:half], patches[half].Left-patches[0].Left
+		}
+		p.weightGradient = kernel.NewProduct(p.listTaps(), convertToTerms(patches), p.outputCount).WithPairs(p.packsPixels())
 	}
 	return p.weightGradient
 }
@@ -96,7 +133,7 @@ func (p *convolutionPlan) getInputGradients() []*kernel.Product {
 		return p.inputGradients
 	}
 	margin := p.getMargin()
-	padded, taps := p.getOutputShape().addMargin(margin), Shape{1, p.size, p.size, p.input.ChannelCount}
+	padded, taps := p.getOutputShape().packChannels(p.packsOutputChannels()).addMargin(margin), Shape{1, p.size, p.size, p.input.ChannelCount}
 	for phase := range p.stride * p.stride {
 		var rows []kernel.Row
 		var terms []kernel.Term
@@ -107,12 +144,12 @@ func (p *convolutionPlan) getInputGradients() []*kernel.Product {
 		top, left := phase/p.stride+p.getCenter(), phase%p.stride+p.getCenter()
 		taps.visitPixels(top%p.stride, left%p.stride, p.stride, func(_, y, x int) {
 			outputOffset := padded.GetOffset(0, margin+(top-y)/p.stride, margin+(left-x)/p.stride)
-			for channel := range p.outputCount {
+			for channel := range padded.ChannelCount {
 				terms = append(terms, kernel.Term{Left: outputOffset + channel, Right: channel*p.getFanIn() + taps.GetOffset(0, y, x)})
 			}
 		})
 		if len(rows) > 0 && len(terms) > 0 {
-			p.inputGradients = append(p.inputGradients, kernel.NewProduct(rows, terms, p.input.ChannelCount))
+			p.inputGradients = append(p.inputGradients, kernel.NewProduct(rows, terms, p.input.ChannelCount).WithPairs(p.packsOutputChannels()))
 		}
 	}
 	return p.inputGradients
@@ -121,7 +158,9 @@ func (p *convolutionPlan) getInputGradients() []*kernel.Product {
 // getPatchGradient returns the product of the output gradients and the transposed kernel that has one patch per row.
 func (p *convolutionPlan) getPatchGradient() *kernel.Product {
 	if p.patchGradient == nil {
-		p.patchGradient = newMatrixProduct(p.getOutputShape().CountPixels(), p.outputCount, roundUpToLanes(p.getFanIn()), false)
+		output := p.getOutputShape().packChannels(p.packsOutputChannels())
+		product := newMatrixProduct(output.CountPixels(), output.ChannelCount, roundUpToLanes(p.getFanIn()), false)
+		p.patchGradient = product.WithPairs(p.packsOutputChannels())
 	}
 	return p.patchGradient
 }

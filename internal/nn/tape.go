@@ -52,6 +52,9 @@ type operation struct {
 type Tape struct {
 	// FLOPCount is the number of floating-point operations in the convolutions so far, without those on padded channels.
 	FLOPCount int64
+	// AllowsBFloat16 lets convolutions round their operands to 8 significant bits on processors where that is faster. Sums
+	// and stored values stay float32. Set it for training, but not for results that must be equal on every machine.
+	AllowsBFloat16 bool
 
 	arena
 	tensors      []*Tensor

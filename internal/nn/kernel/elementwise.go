@@ -22,6 +22,8 @@ const (
 	Clamp                             // a = min(max(b, k0), k1)
 	ClampBackward                     // a += b, unless (d-c)*b > 0
 	Adam                              // b += k0*(d-b), c += k1*(d*d+k3-c), and then a -= k2*b/sqrt(c)
+	PackAdjacent                      // a = the pair of b's columns 2i and 2i+1, so b has twice as many columns
+	PackOperands                      // a = the pair of b and c; it takes PackConstants
 	functionCount
 )
 
@@ -29,7 +31,7 @@ const maxOperandCount = 5
 
 var operandCounts = [functionCount]int{
 	Copy: 2, Combine: 3, Multiply: 3, AddProduct: 3, LeakyReLU: 2, LeakyReLUBackward: 3, Gate: 3, GateBackward: 5,
-	Clamp: 2, ClampBackward: 4, Adam: 4,
+	Clamp: 2, ClampBackward: 4, Adam: 4, PackAdjacent: 2, PackOperands: 3,
 }
 
 // Constants are the scalar arguments of a Function.
@@ -76,12 +78,12 @@ func Apply(function Function, extent Extent, constants Constants, operands ...Op
 			panic(fmt.Sprintf("kernel: operand %d has a negative stride", i))
 		}
 		lastRow := (extent.BlockCount-1)*operand.BlockStride + (extent.RowCount-1)*operand.RowStride
-		checkLength("an operand", len(operand.Values), lastRow+extent.ColumnCount)
+		checkLength("an operand", len(operand.Values), lastRow+extent.ColumnCount*function.getColumnStride(i))
 		cursors[i].pointer, cursors[i].rowStrideBytes = getPointer(operand.Values), operand.RowStride*floatBytes
 		cursors[i].blockGapBytes = (operand.BlockStride - extent.RowCount*operand.RowStride) * floatBytes
 	}
 	firstColumn := 0
-	if active != nil && extent.ColumnCount >= active.laneCount {
+	if active != nil && extent.ColumnCount >= active.laneCount && (function < PackAdjacent || HasBFloat16()) {
 		vectorCount := extent.ColumnCount / active.laneCount
 		firstColumn = vectorCount * active.laneCount
 		callRoutine(active.elementwise[function], unsafe.Pointer(&elementwiseArguments{
@@ -92,11 +94,18 @@ func Apply(function Function, extent Extent, constants Constants, operands ...Op
 	for column := firstColumn; column < extent.ColumnCount; column++ {
 		for block := range extent.BlockCount {
 			for i := range operands {
-				cursors[i].pointer = getPointer(operands[i].Values[block*operands[i].BlockStride+column:])
+				cursors[i].pointer = getPointer(operands[i].Values[block*operands[i].BlockStride+column*function.getColumnStride(i):])
 			}
 			applyToColumn(function, extent.RowCount, &constants, &cursors)
 		}
 	}
+}
+
+func (f Function) getColumnStride(operandIndex int) int {
+	if f == PackAdjacent && operandIndex == 1 {
+		return 2
+	}
+	return 1
 }
 
 func (c operandCursor) getElement(row int) *float32 {
@@ -152,6 +161,10 @@ func applyToElement(function Function, k *Constants, a, b, c, d, e *float32) {
 		if (*d-*c)**b <= 0 {
 			*a += *b
 		}
+	case PackAdjacent:
+		*a = packPair(*b, unsafe.Slice(b, 2)[1])
+	case PackOperands:
+		*a = packPair(*b, *c)
 	case Adam:
 		*b += k[0] * (*d - *b)
 		*c += k[1] * (*d**d + k[3] - *c)

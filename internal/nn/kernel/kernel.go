@@ -22,12 +22,13 @@ type routine int
 
 // instructionSet lists the routines of one instruction set.
 type instructionSet struct {
-	name         string
-	laneCount    int
-	tileRowCount int
-	products     []routine // Entry i computes i+1 registers of columns.
-	transpose    routine
-	elementwise  [functionCount]routine
+	name            string
+	laneCount       int
+	tileRowCount    int
+	products        []routine // Entry i computes i+1 registers of columns.
+	pairProducts    []routine // The same for pairs of bfloat16 values, or nil.
+	transpose, peak routine
+	elementwise     [functionCount]routine
 }
 
 // active is the fastest supported instruction set, or nil for the Go reference. Only tests change it.

@@ -34,6 +34,7 @@ type Product struct {
 	terms                                 []offsetPair
 	rowCount, columnCount                 int
 	leftLength, rightLength, resultLength int
+	hasPairs                              bool
 }
 
 // NewProduct returns the product of at least one row and term. columnCount is a multiple of LaneCount, and the results of
@@ -64,6 +65,14 @@ func newOffsetPair(left, other int) offsetPair {
 	return offsetPair{uint32(left * floatBytes), uint32(other * floatBytes)}
 }
 
+// WithPairs returns p for operands whose elements are pairs of bfloat16 values, if hasPairs is set. A term is then the dot
+// product of two pairs.
+func (p *Product) WithPairs(hasPairs bool) *Product {
+	changed := *p
+	changed.hasPairs = hasPairs
+	return &changed
+}
+
 // Compute overwrites result with the product plus biases, which has one value per column.
 func (p *Product) Compute(result, biases, left, right []float32) {
 	checkLength("biases", len(biases), p.columnCount)
@@ -80,11 +89,14 @@ func (p *Product) run(result, initial []float32, initialMask int, left, right []
 	checkLength("result", len(result), p.resultLength)
 	checkLength("left", len(left), p.leftLength)
 	checkLength("right", len(right), p.rightLength)
-	if active == nil {
+	if active == nil || p.hasPairs && !HasBFloat16() {
 		p.runReference(result, initial, initialMask, left, right)
 		return
 	}
 	routines, blockSize := active.products, len(p.terms)
+	if p.hasPairs {
+		routines = active.pairProducts
+	}
 	if blockSize > maxUnblockedTermCount {
 		blockSize = termBlockSize
 	}
@@ -114,7 +126,11 @@ func (p *Product) runReference(result, initial []float32, initialMask int, left,
 		for _, term := range p.terms {
 			factor := left[(row.left+term.left)/floatBytes]
 			for column, value := range right[term.other/floatBytes:][:len(sums)] {
-				sums[column] += factor * value
+				if p.hasPairs {
+					sums[column] += multiplyPairs(factor, value)
+				} else {
+					sums[column] += factor * value
+				}
 			}
 		}
 	}

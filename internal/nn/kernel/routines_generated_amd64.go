@@ -9,19 +9,23 @@ var instructionSetAVX512 = instructionSet{
 	laneCount:    16,
 	tileRowCount: 8,
 	transpose:    0,
-	products:     []routine{1, 2, 3},
+	peak:         1,
+	products:     []routine{2, 3, 4},
+	pairProducts: []routine{5, 6, 7},
 	elementwise: [functionCount]routine{
-		Copy:              4,
-		Combine:           5,
-		Multiply:          6,
-		AddProduct:        7,
-		LeakyReLU:         8,
-		LeakyReLUBackward: 9,
-		Gate:              10,
-		GateBackward:      11,
-		Clamp:             12,
-		ClampBackward:     13,
-		Adam:              14,
+		Copy:              8,
+		Combine:           9,
+		Multiply:          10,
+		AddProduct:        11,
+		LeakyReLU:         12,
+		LeakyReLUBackward: 13,
+		Gate:              14,
+		GateBackward:      15,
+		Clamp:             16,
+		ClampBackward:     17,
+		Adam:              18,
+		PackAdjacent:      19,
+		PackOperands:      20,
 	},
 }
 
@@ -29,20 +33,21 @@ var instructionSetAVX2 = instructionSet{
 	name:         "AVX2",
 	laneCount:    8,
 	tileRowCount: 6,
-	transpose:    15,
-	products:     []routine{16, 17},
+	transpose:    21,
+	peak:         22,
+	products:     []routine{23, 24},
 	elementwise: [functionCount]routine{
-		Copy:              18,
-		Combine:           19,
-		Multiply:          20,
-		AddProduct:        21,
-		LeakyReLU:         22,
-		LeakyReLUBackward: 23,
-		Gate:              24,
-		GateBackward:      25,
-		Clamp:             26,
-		ClampBackward:     27,
-		Adam:              28,
+		Copy:              25,
+		Combine:           26,
+		Multiply:          27,
+		AddProduct:        28,
+		LeakyReLU:         29,
+		LeakyReLUBackward: 30,
+		Gate:              31,
+		GateBackward:      32,
+		Clamp:             33,
+		ClampBackward:     34,
+		Adam:              35,
 	},
 }
 
@@ -51,66 +56,83 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 0:
 		transposeAVX512(arguments)
 	case 1:
-		product1AVX512(arguments)
+		peakAVX512(arguments)
 	case 2:
-		product2AVX512(arguments)
+		product1AVX512(arguments)
 	case 3:
-		product3AVX512(arguments)
+		product2AVX512(arguments)
 	case 4:
-		applyCopyAVX512(arguments)
+		product3AVX512(arguments)
 	case 5:
-		applyCombineAVX512(arguments)
+		pairProduct1AVX512(arguments)
 	case 6:
-		applyMultiplyAVX512(arguments)
+		pairProduct2AVX512(arguments)
 	case 7:
-		applyAddProductAVX512(arguments)
+		pairProduct3AVX512(arguments)
 	case 8:
-		applyLeakyReLUAVX512(arguments)
+		applyCopyAVX512(arguments)
 	case 9:
-		applyLeakyReLUBackwardAVX512(arguments)
+		applyCombineAVX512(arguments)
 	case 10:
-		applyGateAVX512(arguments)
+		applyMultiplyAVX512(arguments)
 	case 11:
-		applyGateBackwardAVX512(arguments)
+		applyAddProductAVX512(arguments)
 	case 12:
-		applyClampAVX512(arguments)
+		applyLeakyReLUAVX512(arguments)
 	case 13:
-		applyClampBackwardAVX512(arguments)
+		applyLeakyReLUBackwardAVX512(arguments)
 	case 14:
-		applyAdamAVX512(arguments)
+		applyGateAVX512(arguments)
 	case 15:
-		transposeAVX2(arguments)
+		applyGateBackwardAVX512(arguments)
 	case 16:
-		product1AVX2(arguments)
+		applyClampAVX512(arguments)
 	case 17:
-		product2AVX2(arguments)
+		applyClampBackwardAVX512(arguments)
 	case 18:
-		applyCopyAVX2(arguments)
+		applyAdamAVX512(arguments)
 	case 19:
-		applyCombineAVX2(arguments)
+		applyPackAdjacentAVX512(arguments)
 	case 20:
-		applyMultiplyAVX2(arguments)
+		applyPackOperandsAVX512(arguments)
 	case 21:
-		applyAddProductAVX2(arguments)
+		transposeAVX2(arguments)
 	case 22:
-		applyLeakyReLUAVX2(arguments)
+		peakAVX2(arguments)
 	case 23:
-		applyLeakyReLUBackwardAVX2(arguments)
+		product1AVX2(arguments)
 	case 24:
-		applyGateAVX2(arguments)
+		product2AVX2(arguments)
 	case 25:
-		applyGateBackwardAVX2(arguments)
+		applyCopyAVX2(arguments)
 	case 26:
-		applyClampAVX2(arguments)
+		applyCombineAVX2(arguments)
 	case 27:
-		applyClampBackwardAVX2(arguments)
+		applyMultiplyAVX2(arguments)
 	case 28:
+		applyAddProductAVX2(arguments)
+	case 29:
+		applyLeakyReLUAVX2(arguments)
+	case 30:
+		applyLeakyReLUBackwardAVX2(arguments)
+	case 31:
+		applyGateAVX2(arguments)
+	case 32:
+		applyGateBackwardAVX2(arguments)
+	case 33:
+		applyClampAVX2(arguments)
+	case 34:
+		applyClampBackwardAVX2(arguments)
+	case 35:
 		applyAdamAVX2(arguments)
 	}
 }
 
 //go:noescape
 func transposeAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func peakAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func product1AVX512(arguments unsafe.Pointer)
@@ -120,6 +142,15 @@ func product2AVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func product3AVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func pairProduct1AVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func pairProduct2AVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func pairProduct3AVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func applyCopyAVX512(arguments unsafe.Pointer)
@@ -155,7 +186,16 @@ func applyClampBackwardAVX512(arguments unsafe.Pointer)
 func applyAdamAVX512(arguments unsafe.Pointer)
 
 //go:noescape
+func applyPackAdjacentAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyPackOperandsAVX512(arguments unsafe.Pointer)
+
+//go:noescape
 func transposeAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func peakAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func product1AVX2(arguments unsafe.Pointer)

@@ -9,19 +9,20 @@ var instructionSetNEON = instructionSet{
 	laneCount:    4,
 	tileRowCount: 6,
 	transpose:    0,
-	products:     []routine{1, 2, 3, 4},
+	peak:         1,
+	products:     []routine{2, 3, 4, 5},
 	elementwise: [functionCount]routine{
-		Copy:              5,
-		Combine:           6,
-		Multiply:          7,
-		AddProduct:        8,
-		LeakyReLU:         9,
-		LeakyReLUBackward: 10,
-		Gate:              11,
-		GateBackward:      12,
-		Clamp:             13,
-		ClampBackward:     14,
-		Adam:              15,
+		Copy:              6,
+		Combine:           7,
+		Multiply:          8,
+		AddProduct:        9,
+		LeakyReLU:         10,
+		LeakyReLUBackward: 11,
+		Gate:              12,
+		GateBackward:      13,
+		Clamp:             14,
+		ClampBackward:     15,
+		Adam:              16,
 	},
 }
 
@@ -30,40 +31,45 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 0:
 		transposeNEON(arguments)
 	case 1:
-		product1NEON(arguments)
+		peakNEON(arguments)
 	case 2:
-		product2NEON(arguments)
+		product1NEON(arguments)
 	case 3:
-		product3NEON(arguments)
+		product2NEON(arguments)
 	case 4:
-		product4NEON(arguments)
+		product3NEON(arguments)
 	case 5:
-		applyCopyNEON(arguments)
+		product4NEON(arguments)
 	case 6:
-		applyCombineNEON(arguments)
+		applyCopyNEON(arguments)
 	case 7:
-		applyMultiplyNEON(arguments)
+		applyCombineNEON(arguments)
 	case 8:
-		applyAddProductNEON(arguments)
+		applyMultiplyNEON(arguments)
 	case 9:
-		applyLeakyReLUNEON(arguments)
+		applyAddProductNEON(arguments)
 	case 10:
-		applyLeakyReLUBackwardNEON(arguments)
+		applyLeakyReLUNEON(arguments)
 	case 11:
-		applyGateNEON(arguments)
+		applyLeakyReLUBackwardNEON(arguments)
 	case 12:
-		applyGateBackwardNEON(arguments)
+		applyGateNEON(arguments)
 	case 13:
-		applyClampNEON(arguments)
+		applyGateBackwardNEON(arguments)
 	case 14:
-		applyClampBackwardNEON(arguments)
+		applyClampNEON(arguments)
 	case 15:
+		applyClampBackwardNEON(arguments)
+	case 16:
 		applyAdamNEON(arguments)
 	}
 }
 
 //go:noescape
 func transposeNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func peakNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func product1NEON(arguments unsafe.Pointer)

@@ -11,6 +11,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/pass"
@@ -97,14 +98,24 @@ func emitArchitecture(backends ...backend) []byte {
 		}
 		source = fmt.Appendf(source, "\nvar instructionSet%s = instructionSet{\nname: %[1]q,\nlaneCount: %d,\ntileRowCount: %d,\n",
 			target.name, target.laneCount, target.tileRowCount)
-		source = fmt.Appendf(source, "transpose: %d,\nproducts: []routine{", define("transpose", transposeArguments, emitTranspose))
-		for width := 1; width <= target.maxTileWidth; width++ {
-			emit := func(r *routine) { emitProduct(r, width, r.multiplyAddBroadcast) }
-			source = fmt.Appendf(source, "%d,", define(fmt.Sprint("product", width), productArguments, emit))
+		source = fmt.Appendf(source, "transpose: %d,\n", define("transpose", transposeArguments, emitTranspose))
+		source = fmt.Appendf(source, "peak: %d,\n", define("peak", productArguments, emitPeak))
+		defineProducts := func(name string, accumulate accumulateFunction) {
+			source = fmt.Appendf(source, "%ss: []routine{", name)
+			for width := 1; width <= target.maxTileWidth; width++ {
+				emit := func(r *routine) { emitProduct(r, width, accumulate) }
+				source = fmt.Appendf(source, "%d,", define(fmt.Sprint(name, width), productArguments, emit))
+			}
+			source = append(source, "},\n"...)
 		}
-		source = append(source, "},\n"...)
+		defineProducts("product", emitter.multiplyAddBroadcast)
+		kernels := elementwiseKernels
+		if x, isAVX512 := emitter.(avx512); isAVX512 {
+			defineProducts("pairProduct", x.accumulatePairs)
+			kernels = slices.Concat(kernels, bfloat16Kernels)
+		}
 		source = append(source, "elementwise: [functionCount]routine{\n"...)
-		for _, kernel := range elementwiseKernels {
+		for _, kernel := range kernels {
 			emit := func(r *routine) { emitElementwise(r, kernel) }
 			source = fmt.Appendf(source, "%s: %d,\n", kernel.name, define("apply"+kernel.name, elementwiseArguments, emit))
 		}

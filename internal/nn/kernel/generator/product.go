@@ -97,3 +97,14 @@ func emitProduct(r *routine, width int, accumulate accumulateFunction) {
 	r.jump(tileLoop)
 	r.defineLabel(end)
 }
+
+// emitPeak emits termCount iterations of 12 independent multiply-adds on registers, which measure the processor's limit.
+func emitPeak(r *routine) {
+	vectors := r.allocateVectors(13)
+	r.setZeros(vectors)
+	r.emitLoop("termCount", func() {
+		for _, accumulator := range vectors[1:] {
+			r.multiplyAdd(accumulator, vectors[0], vectors[0])
+		}
+	})
+}

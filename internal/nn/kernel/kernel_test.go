@@ -1,0 +1,109 @@
+package kernel
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newRandomValues(random *rand.Rand, count int) []float32 {
+	values := make([]float32, count)
+	for i := range values { // An odd mantissa is never a tie between two bfloat16 values.
+		values[i] = math.Float32frombits(math.Float32bits(float32(random.NormFloat64())) | 1)
+	}
+	return values
+}
+
+// compareWithReference runs compute on the same random inputs with the Go reference and with each instruction set.
+func compareWithReference(t *testing.T, compute func(*rand.Rand) []float32) {
+	defer func(original *instructionSet) { active = original }(active)
+	for seed := range uint64(30) {
+		active = nil
+		expected := compute(rand.New(rand.NewPCG(seed, 0)))
+		for _, active = range getSupportedInstructionSets() {
+			for i, actual := range compute(rand.New(rand.NewPCG(seed, 0))) {
+				if isClose := math.Abs(float64(actual-expected[i])) < 1e-3; !isClose {
+					t.Fatalf("%s, seed %d: value %d is %v, expected %v", active.name, seed, i, actual, expected[i])
+				}
+			}
+		}
+	}
+}
+
+func TestElementwiseFunctionsMatchReference(t *testing.T) {
+	for function := range functionCount {
+		compareWithReference(t, func(random *rand.Rand) (results []float32) {
+			extent, constants := Extent{1 + random.IntN(3), 1 + random.IntN(3), 1 + random.IntN(50)}, Constants{0.2, 0.7, 0.3, 0.1}
+			operands := make([]Operand, operandCounts[function])
+			for i := range operands {
+				rowStride := 2*extent.ColumnCount + random.IntN(5)
+				blockStride := extent.RowCount*rowStride + random.IntN(5)
+				operands[i] = Operand{newRandomValues(random, extent.BlockCount*blockStride), blockStride, rowStride}
+			}
+			switch function {
+			case Gate, GateBackward:
+				constants = GateConstants
+			case PackOperands:
+				constants = PackConstants
+			case Adam:
+				ApplyFlat(Multiply, Constants{}, operands[2].Values, operands[2].Values, operands[2].Values)
+			}
+			Apply(function, extent, constants, operands...)
+			for _, operand := range operands {
+				results = append(results, operand.Values...)
+			}
+			if function >= PackAdjacent {
+				for _, pair := range operands[0].Values {
+					first, _ := unpackPair(pair)
+					results = append(results, float32(math.Float32bits(first)>>16))
+				}
+			}
+			return results
+		})
+	}
+}
+
+func TestProductMatchesReference(t *testing.T) {
+	compareWithReference(t, func(random *rand.Rand) []float32 {
+		rows, terms := make([]Row, 1+random.IntN(20)), make([]Term, 1+random.IntN([]int{4, 40, 1000}[random.IntN(3)]))
+		columnCount, hasPairs := LaneCount*(1+random.IntN(7)), random.IntN(2) == 0
+		for i, position := range random.Perm(len(rows)) {
+			rows[i] = Row{random.IntN(100), position * (columnCount + 3)}
+		}
+		for i := range terms {
+			terms[i] = Term{random.IntN(100), random.IntN(100)}
+		}
+		operands := newRandomValues(random, 1024)
+		if hasPairs {
+			ApplyFlat(PackAdjacent, Constants{}, operands[:512], slices.Clone(operands))
+		}
+		product, result := NewProduct(rows, terms, columnCount).WithPairs(hasPairs), newRandomValues(random, len(rows)*(columnCount+3))
+		product.Compute(result, newRandomValues(random, columnCount), operands, operands[256:])
+		product.Accumulate(result, operands[256:], operands)
+		return result
+	})
+}
+
+func TestTransposeMatchesReference(t *testing.T) {
+	compareWithReference(t, func(random *rand.Rand) []float32 {
+		rowCount, columnCount := 1+random.IntN(60), 8*(1+random.IntN(6))
+		result := newRandomValues(random, columnCount*(rowCount+2))
+		Transpose(result, newRandomValues(random, rowCount*columnCount), rowCount, columnCount, rowCount+2)
+		return result
+	})
+}
+
+func TestShortOperandsPanic(t *testing.T) {
+	values := make([]float32, 32)
+	product := NewProduct([]Row{{16, 16}}, []Term{{15, 16}}, 16)
+	product.Accumulate(values, values, values)
+	require.Panics(t, func() { product.Accumulate(values[1:], values, values) })
+	require.Panics(t, func() { product.Accumulate(values, values[1:], values) })
+	require.Panics(t, func() { product.Accumulate(values, values, values[1:]) })
+	require.Panics(t, func() { ApplyFlat(Copy, Constants{}, values, values[1:]) })
+	require.Panics(t, func() { ApplyFlat(PackAdjacent, Constants{}, values[16:], values[1:]) })
+	require.Panics(t, func() { Transpose(values[1:], values, 2, 16, 2) })
+}
