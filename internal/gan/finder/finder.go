@@ -1,0 +1,137 @@
+// Package finder finds the garment in a color photo, so that no generator or discriminator sees a backdrop. A studio starts
+// from the public finder, and adapts it to its own photos if their sketches disagree with it. A finder is never uploaded.
+//
+// An encoded finder is a version byte, then for each tensor a little-endian float32 step and one int8 level per weight.
+package finder
+
+import (
+	_ "embed"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/unet"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+const (
+	// Size is the resolution at which the network runs. Other photos are resized.
+	Size = 128
+
+	featureCount  = 6
+	formatVersion = 1
+	// minAreaShare is the share of the photo below which the network is taken to have missed the garment.
+	minAreaShare = 0.01
+	// minComponentRatio is the smallest area of a second garment, such as the other shoe, relative to the largest.
+	minComponentRatio = 0.2
+	// maxHoleShare is the share of the photo up to which a hole in the mask is a print in the backdrop's color.
+	maxHoleShare = 0.06
+)
+
+// publicWeights is the output of "sketchmix freehand train-finder" on Alexey Grigorev's clothing-dataset-small (CC0).
+//
+//go:embed public.bin
+var publicWeights []byte
+
+var tapes = sync.Pool{New: func() any { return new(nn.Tape) }}
+
+// Finder is immutable and safe for concurrent use.
+type Finder struct {
+	network *unet.Network
+	encoded []byte
+}
+
+func newNetwork() *unet.Network {
+	return unet.New("finder", featureCount*unet.BlockSize*unet.BlockSize, 16, 32, 32, 48, 48)
+}
+
+// LoadPublic returns the finder that was trained on public photos alone.
+func LoadPublic() (*Finder, error) { return Decode(publicWeights) }
+
+// computeFeatures returns the network's input for an RGB photo of Size pixels: colors relative to those of its border.
+// It also returns each pixel's distance from the border's colors, where 1 is Otsu's threshold.
+func computeFeatures(photo []plane.Plane) (features []float32, contrasts plane.Plane) {
+	offsets, contrasts := CompareWithBackdrop(photo, selectBorder(photo))
+	threshold, luminance := max(contrasts.ComputeOtsuThreshold(), 0.5), plane.ComputeLuminance(photo)
+	compressValue := func(value, knee float32) float32 { return 2 * value / (knee + float32(math.Abs(float64(value)))) }
+	features = make([]float32, 0, featureCount*Size*Size)
+	for index, distance := range contrasts.Values {
+		contrasts.Values[index] /= threshold
+		features = append(features, compressValue(offsets[0].Values[index], 20), compressValue(offsets[1].Values[index], 10),
+			compressValue(offsets[2].Values[index], 10), 3*luminance.Values[index]-1.5,
+			compressValue(contrasts.Values[index]-1, 1), 1.5*compressValue(distance, 3)-1.5)
+	}
+	return features, contrasts
+}
+
+func resizePhoto(photo []plane.Plane) []plane.Plane {
+	return plane.MapChannels(photo, func(channel plane.Plane) plane.Plane { return channel.Resize(Size, Size) })
+}
+
+// FindMask returns the share of each pixel of a square RGB photo that the garment covers.
+func (f *Finder) FindMask(photo []plane.Plane) plane.Plane {
+	features, contrasts := computeFeatures(resizePhoto(photo))
+	tape := tapes.Get().(*nn.Tape)
+	defer tapes.Put(tape)
+	tape.ResetForInference()
+	blocks := tape.MoveSpaceToDepth(tape.WrapValues(nn.NewShape(1, Size, Size, featureCount), features), unet.BlockSize)
+	logits := plane.Plane{Width: Size, Height: Size, Values: f.network.Apply(tape, blocks).Values}
+	if logits.SelectAbove(0).ComputeMean() < minAreaShare {
+		logits = contrasts.MapValues(func(contrast float32) float32 { return contrast - 1 })
+	}
+	size := photo[0].Width
+	logits = logits.Blur(0.7).Resize(size, size)
+	mask := logits.SelectAbove(0).KeepLargeComponents(minComponentRatio).FillHoles(int(maxHoleShare * float64(size*size)))
+	// The logit divided by its slope is the distance to the outline, which gives an edge one pixel wide at any confidence.
+	for index, slope := range plane.ComputeEdges(logits).Values {
+		x, y := index%size, index/size
+		logits.Values[index] = plane.Clamp(0.5+logits.Values[index]/(slope+1e-6), 0, 1)
+		if slopeX, slopeY := mask.ComputeGradient(x, y); slopeX == 0 && slopeY == 0 {
+			logits.Values[index] = mask.Values[index]
+		}
+	}
+	return logits
+}
+
+// ListParameters returns the weights, which the caller must not change.
+func (f *Finder) ListParameters() nn.Parameters { return f.network.Parameters }
+
+// Encode returns the bytes that Decode reads. The caller must not change them.
+func (f *Finder) Encode() []byte { return slices.Clip(f.encoded) }
+
+func encodeNetwork(network *unet.Network) []byte {
+	encoded := []byte{formatVersion}
+	for _, parameter := range network.Parameters {
+		step := max(slices.Max(parameter.Values), -slices.Min(parameter.Values), 1e-9) / math.MaxInt8
+		encoded = binary.LittleEndian.AppendUint32(encoded, math.Float32bits(step))
+		for _, value := range parameter.Values {
+			encoded = append(encoded, byte(int8(math.Round(float64(value/step)))))
+		}
+	}
+	return encoded
+}
+
+// Decode reads the result of Encode.
+func Decode(encoded []byte) (*Finder, error) {
+	const maxStep = 1e3
+	network := newNetwork()
+	expectedLength := 1 + 4*len(network.Parameters) + network.Parameters.CountValues()
+	if len(encoded) != expectedLength || encoded[0] != formatVersion {
+		return nil, fmt.Errorf("garment finder has %d bytes; expected %d bytes of version %d", len(encoded), expectedLength, formatVersion)
+	}
+	remaining := encoded[1:]
+	for _, parameter := range network.Parameters {
+		step := math.Float32frombits(binary.LittleEndian.Uint32(remaining))
+		if !(step > 0 && step < maxStep) {
+			return nil, fmt.Errorf("tensor %s has the quantization step %g; expected (0, %g)", parameter.Name, step, maxStep)
+		}
+		for index := range parameter.Values {
+			parameter.Values[index] = step * float32(int8(remaining[4+index]))
+		}
+		remaining = remaining[4+len(parameter.Values):]
+	}
+	return &Finder{network: network, encoded: slices.Clone(encoded)}, nil
+}

@@ -1,0 +1,63 @@
+package finder
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/unet"
+	"github.com/sketchmix/sketchmix/internal/nn"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+const (
+	batchSize = 4
+	// Muon's learning rates, for random weights and for a trained finder.
+	initialRate, adaptationRate = 0.012, 0.008
+)
+
+// Example is a square RGB photo with the share of each pixel that the garment covers.
+type Example struct {
+	Photo []plane.Plane
+	Mask  plane.Plane
+}
+
+// Train returns a finder after stepCount steps from start, or from random weights if start is nil.
+// sampleExample may be called concurrently.
+func Train(ctx context.Context, start *Finder, stepCount int, sampleExample func(random *rand.Rand) Example) (*Finder, error) {
+	network, optimizer := newNetwork(), nn.NewOptimizer(0.9, 0.99)
+	if start == nil {
+		network.Initialize(rand.New(rand.NewPCG(0, 0)))
+		network.AddToOptimizer(optimizer, initialRate, initialRate)
+	} else {
+		if err := network.Parameters.SetValues(start.network.Parameters.AppendValues(nil)); err != nil {
+			return nil, err
+		}
+		network.AddToOptimizer(optimizer, adaptationRate, adaptationRate)
+	}
+	var tape nn.Tape
+	for step := range stepCount {
+		tape.Reset()
+		inputs, masks := tape.NewInput(nn.NewShape(batchSize, Size, Size, featureCount)), tape.NewInput(nn.NewShape(batchSize, Size, Size, 1))
+		err := training.RunParallel(ctx, batchSize, func(ctx context.Context, index int) error {
+			example := sampleExample(rand.New(rand.NewPCG(uint64(step), uint64(index))))
+			features, _ := computeFeatures(resizePhoto(example.Photo))
+			copy(inputs.Values[inputs.GetOffset(index, 0, 0):], features)
+			copy(masks.Values[masks.GetOffset(index, 0, 0):], example.Mask.Resize(Size, Size).Values)
+			return training.Yield(ctx)
+		})
+		if err != nil {
+			return nil, err
+		}
+		logits := network.Apply(&tape, tape.MoveSpaceToDepth(inputs, unet.BlockSize))
+		gradients := tape.GetGradients(logits)
+		for index, logit := range logits.Values { // The logistic loss. The clamp keeps gradients from becoming denormal.
+			probability := 1 / (1 + math.Exp(float64(-plane.Clamp(logit, -12, 12))))
+			gradients[index] = (float32(probability) - masks.Values[index]) / float32(len(gradients))
+		}
+		tape.Backpropagate()
+		optimizer.ApplyStep(unet.ComputeRateFactor(step, stepCount))
+	}
+	return Decode(encodeNetwork(network))
+}

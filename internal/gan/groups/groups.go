@@ -1,0 +1,189 @@
+// Package groups detects that the sketches of one style form clearly different groups, such as the hands of two designers,
+// or flats and illustrations. journal/style-groups.md has the measurements behind the constants.
+package groups
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+)
+
+const (
+	// maxSampleCount bounds the number of sketches that are clustered. The others join the group of their nearest sample.
+	maxSampleCount = 768
+	// minGroupSize is the number of samples below which a cluster counts as outliers.
+	minGroupSize = 10
+	// maxClusterCount is the number of clusters before merging: about twice the hands of a large studio.
+	maxClusterCount = 32
+	// minSeparation is the distance between two groups, in standard deviations. Halves of a uniform distribution have 3.5.
+	minSeparation = 4.5
+	// minDeviation is added to each cluster's spread, so that garment categories in one exact style are not groups.
+	minDeviation = 0.1
+)
+
+// cluster holds descriptors that are close to each other.
+type cluster []descriptor
+
+func (c cluster) computeMean() (mean descriptor) {
+	for _, member := range c {
+		for index, value := range member {
+			mean[index] += value / float64(len(c))
+		}
+	}
+	return mean
+}
+
+// measureSeparation returns the distance between the means of two clusters, in standard deviations along that direction.
+func measureSeparation(first, second cluster) float64 {
+	direction := first.computeMean().subtract(second.computeMean())
+	squaredDistance, variance := direction.computeDot(direction)+1e-12, minDeviation*minDeviation
+	for _, c := range []cluster{first, second} {
+		mean := c.computeMean()
+		for _, member := range c {
+			offset := member.subtract(mean).computeDot(direction)
+			variance += offset * offset / squaredDistance / float64(2*len(c))
+		}
+	}
+	return math.Sqrt(squaredDistance / variance)
+}
+
+func findNearest(candidates []descriptor, query descriptor) (nearestIndex int) {
+	minDistance := math.Inf(1)
+	for index, candidate := range candidates {
+		if distance := query.computeDistance(candidate); distance < minDistance {
+			nearestIndex, minDistance = index, distance
+		}
+	}
+	return nearestIndex
+}
+
+// partitionSamples runs k-means from the most distant samples. Then it dissolves small clusters, one at a time.
+func partitionSamples(samples []descriptor) []cluster {
+	const iterationCount = 8
+	centers, distances := []descriptor{samples[0]}, slices.Repeat([]float64{math.Inf(1)}, len(samples))
+	for len(centers) < min(maxClusterCount, len(samples)/minGroupSize) {
+		for index, sample := range samples {
+			distances[index] = min(distances[index], sample.computeDistance(centers[len(centers)-1]))
+		}
+		centers = append(centers, samples[slices.Index(distances, slices.Max(distances))])
+	}
+	for iteration := 0; ; iteration++ {
+		clusters := make([]cluster, len(centers))
+		for _, sample := range samples {
+			index := findNearest(centers, sample)
+			clusters[index] = append(clusters[index], sample)
+		}
+		slices.SortStableFunc(clusters, func(first, second cluster) int { return len(second) - len(first) })
+		if last := len(clusters) - 1; iteration >= iterationCount {
+			if last == 0 || len(clusters[last]) >= minGroupSize {
+				return clusters
+			}
+			centers = centers[:last]
+		}
+		for index := range centers {
+			centers[index] = clusters[index].computeMean()
+		}
+	}
+}
+
+// mergeClusters joins the least separated clusters until all are minSeparation apart.
+func mergeClusters(clusters []cluster) []cluster {
+	for {
+		lowest, kept, removed := minSeparation, -1, -1
+		for second := range clusters {
+			for first := range second {
+				if separation := measureSeparation(clusters[first], clusters[second]); separation < lowest {
+					lowest, kept, removed = separation, first, second
+				}
+			}
+		}
+		if kept < 0 {
+			return clusters
+		}
+		clusters[kept] = append(clusters[kept], clusters[removed]...)
+		clusters = slices.Delete(clusters, removed, removed+1)
+	}
+}
+
+// describer computes each pair's descriptor at most once.
+type describer struct {
+	pairs *dataset.Pairs
+	cache map[int]descriptor
+}
+
+func (d describer) describePairs(indices ...int) cluster {
+	descriptors := make(cluster, len(indices))
+	for position, index := range indices {
+		if _, isCached := d.cache[index]; !isCached {
+			d.cache[index] = describeSketch(plane.DecodeBytes(d.pairs.GetSketch(index), d.pairs.Size)[0])
+		}
+		descriptors[position] = d.cache[index]
+	}
+	return descriptors
+}
+
+// sortByDistance sorts the indices of described pairs by their distance from center.
+func (d describer) sortByDistance(indices []int, center descriptor) {
+	slices.SortStableFunc(indices, func(first, second int) int {
+		return cmp.Compare(d.cache[first].computeDistance(center), d.cache[second].computeDistance(center))
+	})
+}
+
+func (d describer) findGroups() [][]int {
+	count := d.pairs.GetCount()
+	if count < 2*minGroupSize {
+		return nil
+	}
+	sampled := rand.New(rand.NewPCG(0, 0)).Perm(count)[:min(count, maxSampleCount)]
+	clusters := mergeClusters(partitionSamples(d.describePairs(sampled...)))
+	if len(clusters) == 1 {
+		return nil
+	}
+	var labels []int
+	for label, members := range clusters {
+		labels = append(labels, slices.Repeat([]int{label}, len(members))...)
+	}
+	samples, groups := slices.Concat(clusters...), make([][]int, len(clusters))
+	for index := range count {
+		label := labels[findNearest(samples, d.describePairs(index)[0])]
+		groups[label] = append(groups[label], index)
+	}
+	for _, group := range groups {
+		d.sortByDistance(group, d.describePairs(group...).computeMean())
+	}
+	slices.SortStableFunc(groups, func(first, second []int) int { return len(second) - len(first) })
+	return groups
+}
+
+// FindGroups returns nil if the sketches of pairs are one group. Otherwise it returns the pair indices of each group: the
+// largest group first, and in each group the most typical pairs first. Every pair is in one group.
+func FindGroups(pairs *dataset.Pairs) [][]int {
+	return describer{pairs, map[int]descriptor{}}.findGroups()
+}
+
+// SelectOneHand returns the pairs on which a teacher is trained, so that it draws one hand and not patches of several: pairs
+// itself if they are one group, and otherwise the largest group. A teacher could memorize fewer than dataset.MinPairCount
+// sketches, so the most similar other pairs fill a smaller group up to that count.
+func SelectOneHand(pairs *dataset.Pairs) *dataset.Pairs {
+	d := describer{pairs, map[int]descriptor{}}
+	groups := d.findGroups()
+	if groups == nil {
+		return pairs
+	}
+	selected, others := groups[0], slices.Concat(groups[1:]...)
+	d.sortByDistance(others, d.describePairs(selected...).computeMean())
+	// Copies of one sketch have one descriptor, and count once.
+	distinct := map[descriptor]bool{}
+	for _, index := range selected {
+		distinct[d.cache[index]] = true
+	}
+	for ; len(others) > 0 && len(distinct) < dataset.MinPairCount; others = others[1:] {
+		selected, distinct[d.cache[others[0]]] = append(selected, others[0]), true
+	}
+	slices.Sort(selected)
+	return pairs.SelectPairs(selected)
+}

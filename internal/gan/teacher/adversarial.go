@@ -1,0 +1,119 @@
+package teacher
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/unet"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+const (
+	batchSize = 4
+	cropSize  = 64
+	// Muon's learning rates for the kernels, and Adam's for the tile.
+	generatorRate, criticRate, tileRate = 0.012, 0.012, 0.02
+	// instanceNoise is added to the critic's input, so that it cannot tell real sketches by their exactly white paper.
+	instanceNoise = 0.05
+	// averagingRate is the rate of the moving average of the weights, which removes the oscillation of adversarial training.
+	averagingRate = 0.02
+)
+
+// critic is the teacher's private discriminator. It sees only sketches, so displaced lines do not reveal the real ones.
+type critic struct {
+	parameters nn.Parameters
+	layers     []nn.Layer
+	// logits has a projection for each layer but the first, which judges texture at that layer's scale.
+	logits []nn.Layer
+}
+
+func newCritic(random *rand.Rand, optimizer *nn.Optimizer) *critic {
+	c := &critic{}
+	newLayer := func(size, inputCount, outputCount int, deviation float32) nn.Layer {
+		layer := nn.NewLayer(fmt.Sprint("critic", len(c.parameters)/2), size, inputCount, outputCount)
+		nn.FillNormal(layer.Kernel.Values, deviation, random)
+		c.parameters = append(c.parameters, layer.Kernel, layer.Bias)
+		if optimizer.AddAdam(criticRate, layer.Bias); outputCount > 1 {
+			optimizer.AddMuon(criticRate, layer.Kernel)
+		} else {
+			optimizer.AddAdam(criticRate, layer.Kernel)
+		}
+		return layer
+	}
+	c.layers = []nn.Layer{newLayer(5, 1, 32, 1), newLayer(3, 32, 32, 1), newLayer(3, 32, 48, 1)}
+	c.logits = []nn.Layer{newLayer(1, 32, 1, 0.1), newLayer(1, 48, 1, 0.1)}
+	return c
+}
+
+// addLoss adds weight times the least-squares loss of classifying sketches as label: 1 is real and 0 is generated.
+func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float32, random *rand.Rand) {
+	const inputGain = 3 // Ink has an RMS near 1/3.
+	noise := tape.NewInput(sketches.Shape)
+	clear(noise.Values)
+	addNoise(noise.Values, instanceNoise, random)
+	hidden := tape.Combine(sketches, inputGain, noise, inputGain)
+	for index, layer := range c.layers {
+		if hidden = tape.ApplyLeakyReLU(tape.ApplyLayer(hidden, layer, 2), unet.Slope); index > 0 {
+			tape.AddSquaredError(tape.ApplyAffine(tape.ApplyLayer(hidden, c.logits[index-1], 1), 1, 0.5-label), nil, weight/2)
+		}
+	}
+}
+
+// lossConfig weighs the generator's losses.
+type lossConfig struct {
+	// toneSigma is the blur, in pixels, under which the generated and the real sketch are compared.
+	toneSigma         float64
+	adversarialWeight float32
+}
+
+var (
+	alignedLoss  = lossConfig{toneSigma: 0.7, adversarialWeight: 0.5}
+	freehandLoss = lossConfig{toneSigma: 1.2, adversarialWeight: 1}
+)
+
+// sampleCrops returns the same random crops of registered photos and of their sketches.
+func (r *run) sampleCrops(random *rand.Rand) (photos, sketches *nn.Tensor) {
+	size := r.pairs.Size
+	side := min(cropSize, size)
+	photos = r.tape.NewInput(nn.NewShape(batchSize, side, side, finder.ChannelCount))
+	sketches = r.tape.NewInput(photos.WithChannels(1))
+	for image := range batchSize {
+		index, top, left := random.IntN(len(r.registered)), random.IntN(size-side+1), random.IntN(size-side+1)
+		for y := range side {
+			start := (top+y)*size + left
+			row := r.registered[index][finder.ChannelCount*start:][:finder.ChannelCount*side]
+			finder.ConvertPrepared(photos.Values[photos.GetOffset(image, y, 0):], row)
+			inks := sketches.Values[sketches.GetOffset(image, y, 0):]
+			for x, ink := range r.pairs.GetSketch(index)[start:][:side] {
+				inks[x] = float32(ink) * (1.0 / 255)
+			}
+		}
+	}
+	return photos, sketches
+}
+
+// trainStep updates the generator, the critic and the moving average once.
+func (r *run) trainStep() {
+	random, tape := rand.New(rand.NewPCG(r.options.Seed, uint64(r.stepIndex)+1)), &r.tape
+	tape.Reset()
+	photos, reals := r.sampleCrops(random)
+	fakes := r.live.generateSketches(tape, photos, random)
+	tape.AddSquaredError(tape.Blur(tape.Combine(fakes, 1, reals, -1), r.toneTaps), nil, r.toneWeight)
+	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
+	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {
+		r.critic.parameters.SetTrainable(false)
+		r.critic.addLoss(tape, fakes, 1, ramp*r.loss.adversarialWeight, random)
+	}
+	tape.Backpropagate()
+	r.critic.parameters.SetTrainable(true)
+	r.critic.addLoss(tape, tape.WrapValues(fakes.Shape, fakes.Values), 0, 1, random)
+	r.critic.addLoss(tape, reals, 1, 1, random)
+	tape.Backpropagate()
+	r.optimizer.ApplyStep(unet.ComputeRateFactor(r.stepIndex, r.plan.stepCount))
+	r.stepIndex++
+	rate, averages := min(1, max(averagingRate, 8/float32(r.stepIndex))), r.average.ListParameters()
+	for index, parameter := range r.live.ListParameters() {
+		nn.CombineValues(averages[index].Values, averages[index].Values, 1-rate, parameter.Values, rate)
+	}
+}

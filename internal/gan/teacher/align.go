@@ -1,0 +1,56 @@
+package teacher
+
+import (
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/registration"
+)
+
+const (
+	// alignmentSampleCount is the number of pairs from which the alignment test decides.
+	alignmentSampleCount = 64
+	// minSmallAlignment is the alignment below which 16- and 32-pixel pairs are registered. Aligned styles measured at least
+	// 0.61, and freehand ones 0.39 to 0.75. Registering an aligned style does more harm than missing a shift of one pixel.
+	minSmallAlignment = 0.55
+)
+
+// AlignPairs returns small gray pairs with each photo warped onto its sketch, or pairs itself if they are aligned already.
+// It is for the sizes that have no Finder. Train registers larger pairs itself.
+func AlignPairs(pairs *dataset.Pairs) *dataset.Pairs {
+	var test registration.AlignmentTest
+	registerPair := func(index int) (photo, mask, sketch plane.Plane, warp registration.Warp) {
+		photo, sketch = plane.DecodeBytes(pairs.GetPhoto(index), pairs.Size)[0], plane.DecodeBytes(pairs.GetSketch(index), pairs.Size)[0]
+		mask = selectByContrast(photo)
+		return photo, mask, sketch, registration.Register(mask, []plane.Plane{photo}, sketch)
+	}
+	for _, index := range spreadIndices(pairs.GetCount(), alignmentSampleCount) {
+		_, mask, sketch, warp := registerPair(index)
+		test.AddPair(mask, sketch, &warp)
+	}
+	if test.ComputeAlignment() >= minSmallAlignment {
+		return pairs
+	}
+	aligned := &dataset.Pairs{Size: pairs.Size, Photos: make([]uint8, len(pairs.Photos)), Sketches: pairs.Sketches}
+	for index := range pairs.GetCount() {
+		photo, _, _, warp := registerPair(index)
+		copy(aligned.GetPhoto(index), plane.EncodeBytes(warp.Apply(photo)...))
+	}
+	return aligned
+}
+
+// spreadIndices returns at most maxCount evenly spaced indices below count.
+func spreadIndices(count, maxCount int) []int {
+	indices := make([]int, min(count, maxCount))
+	for position := range indices {
+		indices[position] = position * count / len(indices)
+	}
+	return indices
+}
+
+// selectByContrast returns the mask of the regions of a gray photo that differ from the median of its border.
+func selectByContrast(photo plane.Plane) plane.Plane {
+	backdrop := photo.ComputeBorderMedian()
+	contrast := photo.MapValues(func(value float32) float32 { return max(value-backdrop, backdrop-value) })
+	// Otsu's threshold itself cuts off the garment's faint parts.
+	return contrast.SelectAbove(0.6 * contrast.ComputeOtsuThreshold()).KeepLargeComponents(0.15).FillHoles(len(photo.Values))
+}

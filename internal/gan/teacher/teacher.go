@@ -1,0 +1,174 @@
+// Package teacher is a style's one-time training on real photos: it finds the garments, registers the photos onto their
+// sketches, and trains a private GAN, the teacher, on the result. The teacher's sketches are aligned with their photos, and
+// are the only sketches on which an uploaded weight is trained. journal/teacher.md has the measurements behind the constants.
+//
+// An encoded teacher is, in little-endian order: a version byte, the image size as uint16, every weight as float32, and the
+// encoded finder.
+package teacher
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/unet"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+const (
+	formatVersion = 1
+	headerLength  = 3
+	// sizeStep divides every image and crop size, so that each level of the network has whole pixels.
+	sizeStep = 16
+	maxSize  = 1024
+
+	blockArea  = unet.BlockSize * unet.BlockSize
+	noiseCount = 4
+	// The tile is a learned periodic texture, read at a random offset. It carries a hatch's phase across a plain garment.
+	tileSize, tileChannelCount = 24, 12
+)
+
+var tapes = sync.Pool{New: func() any { return new(nn.Tape) }}
+
+// Teacher draws one style. It is immutable and safe for concurrent use.
+type Teacher struct {
+	// Finder prepares the photos that Draw takes.
+	Finder *finder.Finder
+
+	size    int
+	network *unet.Network
+	tile    *nn.Parameter
+}
+
+func newTeacher(size int) (*Teacher, error) {
+	if size <= 0 || size > maxSize || size%sizeStep != 0 {
+		return nil, fmt.Errorf("teacher's image size is %d; expected a multiple of %d up to %d", size, sizeStep, maxSize)
+	}
+	return &Teacher{
+		size: size, network: unet.New("teacher", finder.ChannelCount*blockArea+noiseCount+tileChannelCount, 32, 32, 48, 48),
+		tile: nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
+	}, nil
+}
+
+// GetSize returns the side of the teacher's images in pixels.
+func (t *Teacher) GetSize() int { return t.size }
+
+// ListParameters returns the weights without the finder's. The caller must not change them.
+func (t *Teacher) ListParameters() nn.Parameters {
+	return append(slices.Clip(t.network.Parameters), t.tile)
+}
+
+// Draw returns the ink for the result of t.Finder.Prepare. seed selects the random texture.
+func (t *Teacher) Draw(prepared []uint8, seed uint64) []uint8 {
+	tape := tapes.Get().(*nn.Tape)
+	defer tapes.Put(tape)
+	tape.ResetForInference()
+	photo := tape.NewInput(nn.NewShape(1, t.size, t.size, finder.ChannelCount))
+	finder.ConvertPrepared(photo.Values, prepared)
+	ink := t.generateSketches(tape, photo, rand.New(rand.NewPCG(seed, 0)))
+	return plane.EncodeBytes(plane.Plane{Width: t.size, Height: t.size, Values: ink.Values})
+}
+
+func (t *Teacher) generateSketches(tape *nn.Tape, photos *nn.Tensor, random *rand.Rand) *nn.Tensor {
+	blocks := tape.MoveSpaceToDepth(photos, unet.BlockSize)
+	return tape.Clamp(t.network.Apply(tape, tape.ConcatenateChannels(blocks, t.sampleTexture(tape, blocks, random))), 0, 1)
+}
+
+// sampleTexture returns white noise and the tile for each block, multiplied by the garment's mask.
+func (t *Teacher) sampleTexture(tape *nn.Tape, blocks *nn.Tensor, random *rand.Rand) *nn.Tensor {
+	const channelCount = noiseCount + tileChannelCount
+	texture, offsets := tape.NewInput(blocks.WithChannels(channelCount)), make([]int, blocks.BatchSize)
+	for index := range offsets {
+		offsets[index] = random.IntN(tileSize * tileSize)
+	}
+	visitGarmentBlocks := func(visit func(textureIndex, tileIndex int, mask float32)) {
+		for pixel := range blocks.CountPixels() {
+			if mask := blocks.Values[pixel*blocks.ChannelCount]; mask > 0 {
+				row, offset := pixel/blocks.Width%blocks.Height, offsets[pixel/(blocks.Width*blocks.Height)]
+				visit(pixel*channelCount, t.tile.GetOffset(0, (row+offset/tileSize)%tileSize, (pixel%blocks.Width+offset)%tileSize), mask)
+			}
+		}
+	}
+	clear(texture.Values)
+	visitGarmentBlocks(func(textureIndex, tileIndex int, mask float32) {
+		addNoise(texture.Values[textureIndex:][:noiseCount], 0.3*mask, random)
+		for channel, value := range t.tile.Values[tileIndex:][:tileChannelCount] {
+			texture.Values[textureIndex+noiseCount+channel] = mask * value
+		}
+	})
+	return tape.RecordCustom(texture, func() {
+		gradients, tileGradients := tape.GetGradients(texture), tape.GetGradients(&t.tile.Tensor)
+		visitGarmentBlocks(func(textureIndex, tileIndex int, mask float32) {
+			for channel, gradient := range gradients[textureIndex+noiseCount:][:tileChannelCount] {
+				tileGradients[tileIndex+channel] += mask * gradient
+			}
+		})
+	}, &t.tile.Tensor)
+}
+
+// addNoise adds uniform noise with mean 0 and the given standard deviation. It takes 8 random bits per value.
+func addNoise(values []float32, deviation float32, random *rand.Rand) {
+	const byteDeviation = 73.9
+	var bits uint64
+	for index := range values {
+		if index%8 == 0 {
+			bits = random.Uint64()
+		}
+		values[index] += (float32(uint8(bits)) - 127.5) * (deviation * (1 / byteDeviation))
+		bits >>= 8
+	}
+}
+
+// Encode returns the bytes that Decode reads.
+func (t *Teacher) Encode() []byte {
+	header := binary.LittleEndian.AppendUint16([]byte{formatVersion}, uint16(t.size))
+	return append(appendFloats(header, t.ListParameters().AppendValues(nil)), t.Finder.Encode()...)
+}
+
+// Decode reads the result of Encode.
+func Decode(encoded []byte) (*Teacher, error) {
+	if len(encoded) < headerLength || encoded[0] != formatVersion {
+		return nil, fmt.Errorf("teacher of %d bytes does not start with version %d", len(encoded), formatVersion)
+	}
+	t, err := newTeacher(int(binary.LittleEndian.Uint16(encoded[1:])))
+	if err != nil {
+		return nil, err
+	}
+	encoded = encoded[headerLength:]
+	for _, parameter := range t.ListParameters() {
+		if encoded, err = readFloats(parameter.Values, encoded); err != nil {
+			return nil, fmt.Errorf("tensor %s: %w", parameter.Name, err)
+		}
+	}
+	if t.Finder, err = finder.Decode(encoded); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+func appendFloats(encoded []byte, values []float32) []byte {
+	for _, value := range values {
+		encoded = binary.LittleEndian.AppendUint32(encoded, math.Float32bits(value))
+	}
+	return encoded
+}
+
+// readFloats fills values from the start of encoded, and returns the remaining bytes.
+func readFloats(values []float32, encoded []byte) ([]byte, error) {
+	if len(encoded) < 4*len(values) {
+		return nil, errors.New("the values are truncated")
+	}
+	for index := range values {
+		values[index] = math.Float32frombits(binary.LittleEndian.Uint32(encoded[4*index:]))
+		if value := float64(values[index]); math.IsNaN(value) || math.IsInf(value, 0) {
+			return nil, fmt.Errorf("value %d is %g", index, value)
+		}
+	}
+	return encoded[4*len(values):], nil
+}

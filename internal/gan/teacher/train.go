@@ -1,0 +1,175 @@
+package teacher
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/groups"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/gan/registration"
+	"github.com/sketchmix/sketchmix/internal/nn"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// Options configures Train. The zero value trains from public weights alone.
+type Options struct {
+	Seed uint64
+	// Previous is the style's teacher before pairs were added, and Parent is the teacher of another style that may influence
+	// this one. Training starts from the first that is not nil and has the size of the pairs, and is then much shorter.
+	Previous, Parent *Teacher
+	// Checkpoint resumes a run with the same pairs and options. Any other checkpoint is ignored.
+	Checkpoint []byte
+	// Report, if not nil, receives the completed fraction. encodeCheckpoint is valid during the call. An error ends the run.
+	Report func(fraction float64, encodeCheckpoint func() []byte) error
+	// StepCount replaces the default number of steps if it is not 0.
+	StepCount int
+}
+
+// plan is the amount of work of a run.
+type plan struct {
+	stepCount int
+	// maxPairCount bounds the pairs that are prepared and registered. It is at least dataset.MinPairCount.
+	maxPairCount int
+}
+
+var (
+	firstPlan = plan{stepCount: 4000, maxPairCount: 1024}
+	// updatePlan and childPlan start from Options.Previous and Options.Parent. 14 children cost less than 2 first runs.
+	updatePlan = plan{stepCount: 600, maxPairCount: 512}
+	childPlan  = plan{stepCount: 500, maxPairCount: 256}
+)
+
+// reportInterval is the number of steps between calls of Options.Report.
+const reportInterval = 25
+
+// run is the state of one call of Train.
+type run struct {
+	options Options
+	plan    plan
+	pairs   *dataset.Pairs
+	// startDigest identifies the weights from which the run started.
+	startDigest [sha256.Size]byte
+
+	// These fields are in a checkpoint. warps is empty if the pairs are aligned.
+	stepIndex     int
+	live, average *Teacher
+	critic        *critic
+	optimizer     *nn.Optimizer
+	warps         []registration.Warp
+
+	// prepared holds each pair's prepared photo, and registered the same in the frame of its sketch.
+	prepared, registered [][]uint8
+	loss                 lossConfig
+	toneTaps             []float32
+	toneWeight           float32
+	tape                 nn.Tape
+}
+
+// Train returns the teacher of a style with color photos. The result depends only on pairs and options, and not on the
+// checkpoint from which it resumes.
+func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher, error) {
+	if !pairs.IsColor || pairs.GetCount() == 0 {
+		return nil, fmt.Errorf("teacher needs color pairs; got %d pairs with %d channels", pairs.GetCount(), pairs.GetChannelCount())
+	}
+	r, err := newRun(groups.SelectOneHand(pairs), options)
+	if err != nil {
+		return nil, err
+	}
+	if r.restoreCheckpoint(options.Checkpoint) {
+		err = r.preparePairs(ctx)
+	} else {
+		err = r.analyzePairs(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.selectLoss()
+	for r.stepIndex < r.plan.stepCount {
+		if err := r.prepareStep(ctx); err != nil {
+			return nil, err
+		}
+		r.trainStep()
+	}
+	return Decode(r.average.Encode()) // Decode refuses weights that are not finite.
+}
+
+func (r *run) prepareStep(ctx context.Context) error {
+	if r.options.Report != nil && r.stepIndex%reportInterval == 0 {
+		if err := r.options.Report(float64(r.stepIndex)/float64(r.plan.stepCount), r.encodeCheckpoint); err != nil {
+			return err
+		}
+	}
+	if r.stepIndex == r.plan.stepCount/4 {
+		if err := r.refineWarps(ctx); err != nil {
+			return err
+		}
+	}
+	return training.Yield(ctx)
+}
+
+func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
+	r := &run{options: options, plan: firstPlan, optimizer: nn.NewOptimizer(0.6, 0.99)}
+	start, err := newTeacher(pairs.Size)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	switch {
+	case options.Previous != nil && options.Previous.size == pairs.Size:
+		start, r.plan = options.Previous, updatePlan
+	case options.Parent != nil && options.Parent.size == pairs.Size:
+		start, r.plan = options.Parent, childPlan
+	default:
+		start.network.Initialize(random)
+		nn.FillNormal(start.tile.Values, 0.1, random)
+		if start.Finder, err = finder.LoadPublic(); err != nil {
+			return nil, err
+		}
+	}
+	r.plan.stepCount = cmp.Or(options.StepCount, r.plan.stepCount)
+	r.pairs = selectDistinctPairs(pairs, r.plan.maxPairCount)
+	r.startDigest = sha256.Sum256(start.Encode())
+	for _, clone := range []**Teacher{&r.live, &r.average} {
+		if *clone, err = Decode(start.Encode()); err != nil {
+			return nil, err
+		}
+	}
+	r.live.network.AddToOptimizer(r.optimizer, generatorRate, generatorRate/5)
+	r.optimizer.AddAdam(tileRate, r.live.tile)
+	r.critic = newCritic(random, r.optimizer)
+	return r, nil
+}
+
+// selectDistinctPairs returns at most maxCount pairs with different sketches. A teacher could memorize a repeated sketch.
+func selectDistinctPairs(pairs *dataset.Pairs, maxCount int) *dataset.Pairs {
+	var indices []int
+	isSelected := map[string]bool{}
+	for _, index := range rand.New(rand.NewPCG(0, 0)).Perm(pairs.GetCount()) {
+		if sketch := pairs.GetSketch(index); len(indices) < maxCount && !isSelected[string(sketch)] {
+			indices, isSelected[string(sketch)] = append(indices, index), true
+		}
+	}
+	return pairs.SelectPairs(indices)
+}
+
+// selectLoss scales the tone loss so that blank paper has a loss of 1, whatever the pen.
+func (r *run) selectLoss() {
+	if r.loss = alignedLoss; len(r.warps) > 0 {
+		r.loss = freehandLoss
+	}
+	indices, meanSquare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount), float32(1e-4)
+	for _, index := range indices {
+		blurred := r.decodeSketch(index).Blur(r.loss.toneSigma)
+		meanSquare += blurred.MultiplyValues(blurred).ComputeMean() / float32(len(indices))
+	}
+	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(r.loss.toneSigma), 1/meanSquare
+}
+
+func (r *run) decodeSketch(index int) plane.Plane {
+	return plane.DecodeBytes(r.pairs.GetSketch(index), r.pairs.Size)[0]
+}
