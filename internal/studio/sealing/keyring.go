@@ -1,0 +1,210 @@
+// Package sealing encrypts a member's head so that only the mix's requester can read it, and derives the secret seed from which
+// the head starts.
+//
+// The scheme is HPKE (RFC 9180) in base mode, with X25519, HKDF-SHA256 and ChaCha20-Poly1305. The keys are independent of the
+// TLS identity, so a renewal or a new enrollment does not change them. They are files in the identity directory, which a
+// backup includes.
+package sealing
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/hmac"
+	"crypto/hpke"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+const (
+	// OverheadBytes bounds what SealHead adds: an encapsulated key of 32 bytes, a tag of 16, and the head's frame.
+	OverheadBytes = 64
+
+	keyringFormatVersion = 1
+	secretBytes          = 32
+)
+
+// ErrKeyMissing reports a mix that was requested with a key that this home does not have.
+var ErrKeyMissing = errors.New("the key to which its heads are sealed is not in this home")
+
+// keyringFile is the contents of sealing-keys.json.
+type keyringFile struct {
+	FormatVersion int `json:"format_version"`
+	// Secrets determine the private keys. The first is the current one, and the others come from restored backups.
+	Secrets [][]byte `json:"secrets"`
+	// PinnedKeys holds the public key of each requester to which this studio has sealed a head.
+	PinnedKeys map[string][]byte `json:"pinned_keys"`
+}
+
+// Keyring holds a studio's private keys and its partners' pinned public keys. It is safe for concurrent use.
+type Keyring struct {
+	home        string
+	privateKeys []hpke.PrivateKey
+	seedSecret  []byte
+
+	// mutex orders the changes of file. Readers do not take it, so they wait for no fsync.
+	mutex sync.Mutex
+	file  atomic.Pointer[keyringFile]
+}
+
+// GetKeyringPath returns the file that holds the keys of the studio in home.
+func GetKeyringPath(home string) string {
+	return filepath.Join(pki.GetIdentityDirectory(home), "sealing-keys.json")
+}
+
+func readKeyringFile(home string) (keyringFile, error) {
+	file := keyringFile{FormatVersion: keyringFormatVersion}
+	err := jsonfile.ReadFile(GetKeyringPath(home), keyringFormatVersion, &file)
+	if file.PinnedKeys == nil {
+		file.PinnedKeys = map[string][]byte{}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return file, err
+}
+
+func getKEM() hpke.KEM { return hpke.DHKEM(ecdh.X25519()) }
+
+// OpenKeyring reads the keyring of the studio in home, and creates its first key if it has none.
+func OpenKeyring(home string) (*Keyring, error) {
+	file, err := readKeyringFile(home)
+	if err == nil && len(file.Secrets) == 0 {
+		file.Secrets = [][]byte{make([]byte, secretBytes)}
+		_, _ = rand.Read(file.Secrets[0]) // It never fails.
+		err = jsonfile.WriteFile(GetKeyringPath(home), file)
+	}
+	if err != nil {
+		return nil, err
+	}
+	keyring := &Keyring{home: home, seedSecret: deriveBytes(file.Secrets[0], []byte("head seeds"))}
+	keyring.file.Store(&file)
+	for _, secret := range file.Secrets {
+		key, err := getKEM().DeriveKeyPair(deriveBytes(secret, []byte("private key")))
+		if err != nil {
+			return nil, err
+		}
+		keyring.privateKeys = append(keyring.privateKeys, key)
+	}
+	return keyring, nil
+}
+
+// MergeKeyrings adds the keys of the studio in sourceHome to those in home, whose current key and pinned keys stay.
+func MergeKeyrings(sourceHome, home string) error {
+	source, sourceErr := readKeyringFile(sourceHome)
+	merged, err := readKeyringFile(home)
+	if err := errors.Join(sourceErr, err); err != nil || len(source.Secrets) == 0 {
+		return err
+	}
+	maps.Copy(source.PinnedKeys, merged.PinnedKeys)
+	merged.Secrets, merged.PinnedKeys = append(merged.Secrets, source.Secrets...), source.PinnedKeys
+	return jsonfile.WriteFile(GetKeyringPath(home), merged)
+}
+
+func deriveBytes(secret, label []byte) []byte {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write(label)
+	return mac.Sum(nil)
+}
+
+// GetPublicKey returns the head_key of the studio's new requests.
+func (k *Keyring) GetPublicKey() []byte { return k.privateKeys[0].PublicKey().Bytes() }
+
+// DeriveHeadSeed returns the seed of the studio's head in a mix. No other party can compute it.
+func (k *Keyring) DeriveHeadSeed(spec *apiv1.MixSpec) uint64 {
+	return binary.BigEndian.Uint64(deriveBytes(k.seedSecret, spec.GetGenesisHash()))
+}
+
+// HasKeyChanged reports whether the mix's requester has a pinned key other than the mix's. That includes a mix without a key,
+// with which a coordinator could otherwise obtain an unsealed head.
+func (k *Keyring) HasKeyChanged(spec *apiv1.MixSpec) bool {
+	pinned := k.file.Load().PinnedKeys[spec.GetRequester()]
+	return len(pinned) > 0 && !bytes.Equal(pinned, spec.GetRequest().GetHeadKey())
+}
+
+// PinKey durably makes the mix's key the pinned key of its requester.
+func (k *Keyring) PinKey(spec *apiv1.MixSpec) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.storePin(spec)
+}
+
+// PinFirstKey is PinKey for a requester without a pinned key. It returns an error if another key is pinned.
+func (k *Keyring) PinFirstKey(spec *apiv1.MixSpec) error {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.HasKeyChanged(spec) {
+		return fmt.Errorf("the key of mix %d is not the pinned key of %s", spec.GetNumber(), spec.GetRequester())
+	}
+	return k.storePin(spec)
+}
+
+func (k *Keyring) storePin(spec *apiv1.MixSpec) error {
+	if bytes.Equal(k.file.Load().PinnedKeys[spec.GetRequester()], spec.GetRequest().GetHeadKey()) {
+		return nil
+	}
+	next := *k.file.Load()
+	next.PinnedKeys = maps.Clone(next.PinnedKeys)
+	next.PinnedKeys[spec.GetRequester()] = spec.GetRequest().GetHeadKey()
+	err := jsonfile.WriteFile(GetKeyringPath(k.home), next)
+	if err == nil {
+		k.file.Store(&next)
+	}
+	return err
+}
+
+// buildInfo binds a ciphertext to its mix, its member and its kind, so that it cannot be presented as another head.
+func buildInfo(spec *apiv1.MixSpec, memberIndex int, isFinal bool) []byte {
+	return fmt.Appendf(nil, "sketchmix head 1 %x %d %t", spec.GetGenesisHash(), memberIndex, isFinal)
+}
+
+// SealHead returns the payload of a member's encoded head. It seals only to the requester's pinned key.
+func (k *Keyring) SealHead(spec *apiv1.MixSpec, memberIndex int, plaintext []byte, isFinal bool) ([]byte, error) {
+	recipient, err := getKEM().NewPublicKey(spec.GetRequest().GetHeadKey())
+	if err != nil {
+		return nil, fmt.Errorf("head_key of mix %d: %w", spec.GetNumber(), err)
+	}
+	if err := k.PinFirstKey(spec); err != nil {
+		return nil, err
+	}
+	ciphertext, err := hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(spec, memberIndex, isFinal), plaintext)
+	return model.FrameHead(ciphertext, isFinal), err
+}
+
+func (k *Keyring) findPrivateKey(spec *apiv1.MixSpec) hpke.PrivateKey {
+	for _, key := range k.privateKeys {
+		if bytes.Equal(key.PublicKey().Bytes(), spec.GetRequest().GetHeadKey()) {
+			return key
+		}
+	}
+	return nil
+}
+
+// CanOpenHeads reports whether the keyring has the private key of a mix.
+func (k *Keyring) CanOpenHeads(spec *apiv1.MixSpec) bool { return k.findPrivateKey(spec) != nil }
+
+// OpenHead inverts SealHead at the requester.
+func (k *Keyring) OpenHead(spec *apiv1.MixSpec, memberIndex int, payload []byte) (plaintext []byte, isFinal bool, err error) {
+	key := k.findPrivateKey(spec)
+	if key == nil {
+		return nil, false, ErrKeyMissing
+	}
+	ciphertext, isFinal, err := model.ParseHead(payload)
+	if err != nil {
+		return nil, false, err
+	}
+	plaintext, err = hpke.Open(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(spec, memberIndex, isFinal), ciphertext)
+	return plaintext, isFinal, err
+}

@@ -1,0 +1,79 @@
+package sealing
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+func openKeyring(t *testing.T, home string) *Keyring {
+	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(home), 0o700))
+	keyring, err := OpenKeyring(home)
+	require.NoError(t, err)
+	return keyring
+}
+
+func newSpec(genesisHash string, key []byte) *apiv1.MixSpec {
+	request := &apiv1.MixRequest{HeadKey: key, Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}
+	return &apiv1.MixSpec{GenesisHash: []byte(genesisHash), Request: request}
+}
+
+func TestOnlyTheRequesterOpensAHeadAndOnlyAsWhatItWasSealed(t *testing.T) {
+	requester, member := openKeyring(t, t.TempDir()), openKeyring(t, t.TempDir())
+	spec, head := newSpec("first", requester.GetPublicKey()), []byte("the weights of a head")
+	payload, err := member.SealHead(spec, 1, head, false)
+	require.NoError(t, err)
+	require.NotContains(t, string(payload), string(head))
+	require.LessOrEqual(t, len(payload), len(head)+OverheadBytes)
+
+	plaintext, isFinal, err := openKeyring(t, requester.home).OpenHead(spec, 1, payload)
+	require.NoError(t, err)
+	require.Equal(t, head, plaintext)
+	require.False(t, isFinal)
+
+	_, _, err = member.OpenHead(spec, 1, payload)
+	require.ErrorIs(t, err, ErrKeyMissing)
+	_, _, err = requester.OpenHead(spec, 0, payload)
+	require.Error(t, err)
+	_, _, err = requester.OpenHead(newSpec("second", requester.GetPublicKey()), 1, payload)
+	require.Error(t, err)
+	ciphertext, _, err := model.ParseHead(payload)
+	require.NoError(t, err)
+	_, _, err = requester.OpenHead(spec, 1, model.FrameHead(ciphertext, true))
+	require.Error(t, err)
+}
+
+func TestHeadSeedIsStableAndParticularToStudioAndMix(t *testing.T) {
+	keyring, spec := openKeyring(t, t.TempDir()), newSpec("first", nil)
+	seed := keyring.DeriveHeadSeed(spec)
+	require.Equal(t, seed, openKeyring(t, keyring.home).DeriveHeadSeed(spec))
+	require.NotEqual(t, seed, keyring.DeriveHeadSeed(newSpec("second", nil)))
+	require.NotEqual(t, seed, openKeyring(t, t.TempDir()).DeriveHeadSeed(spec))
+}
+
+func TestChangedOrMissingKeyIsRefusedUntilItIsPinned(t *testing.T) {
+	member := openKeyring(t, t.TempDir())
+	_, err := member.SealHead(newSpec("first", openKeyring(t, t.TempDir()).GetPublicKey()), 1, nil, true)
+	require.NoError(t, err)
+	member = openKeyring(t, member.home)
+	changed := newSpec("second", openKeyring(t, t.TempDir()).GetPublicKey())
+	require.True(t, member.HasKeyChanged(newSpec("unsealed", nil)))
+	_, err = member.SealHead(changed, 1, nil, true)
+	require.ErrorContains(t, err, "not the pinned key of a")
+	require.NoError(t, member.PinKey(changed))
+	_, err = member.SealHead(changed, 1, nil, true)
+	require.NoError(t, err)
+}
+
+func TestMergedKeyringKeepsItsKeyAndOpensOlderMixes(t *testing.T) {
+	lost, current := openKeyring(t, t.TempDir()), openKeyring(t, t.TempDir())
+	require.NoError(t, MergeKeyrings(lost.home, current.home))
+	merged := openKeyring(t, current.home)
+	require.Equal(t, current.GetPublicKey(), merged.GetPublicKey())
+	require.True(t, merged.CanOpenHeads(newSpec("first", lost.GetPublicKey())))
+}
