@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
@@ -120,7 +120,7 @@ func (a *Agent) GetURL() string { return a.localAPI.GetURL() }
 func (a *Agent) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, a.group.Stop)()
 	a.group.StartLoop(a.runLedgerLoop)
-	a.group.StartGoroutine(func() { admin.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
+	a.group.StartGoroutine(func() { enrollment.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
 	a.group.StartLoop(a.consent.RunSynchronizationLoop)
 	a.group.StartLoop(a.compute.ServeWorkers)
 	a.group.StartLoop(func(ctx context.Context) error {

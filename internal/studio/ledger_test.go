@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -69,7 +69,7 @@ func TestLedgerEqualsTheBytesThatAProxyReceives(t *testing.T) {
 	defer server.Close()
 	requester.config.ProxyURL = server.URL
 	startAgents(studios...)
-	require.NoError(t, admin.RenewStudioCertificate(requester.ctx, requester.agent.credentials, requester.agent.dial))
+	require.NoError(t, enrollment.RenewStudioCertificate(requester.ctx, requester.agent.credentials, requester.agent.dial))
 	requester.createMix("coats", "b")
 	requester.requireFinalState("coats", stateComplete)
 	requester.stopAgent()

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -20,13 +21,14 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 const maxRecordBytes = 1 << 30
 
-// WriteArchive writes the identity in home, without excludedFiles, and a snapshot of records.
+// WriteArchive writes the identity in home, without excludedFiles, and the contents of records.
 func WriteArchive(output io.Writer, home string, records *store.Store, excludedFiles ...string) error {
 	writeRecord := func(record *storepb.BackupRecord) error {
 		_, err := protodelim.MarshalTo(output, record)
@@ -51,7 +53,14 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 			return err
 		}
 	}
-	return records.ExportRecords(func(key, value []byte) error { return writeRecord(&storepb.BackupRecord{Key: key, Value: value}) })
+	// A generator is stored before its record shows it, so the archive has the generator of each of its records.
+	err = records.ExportRecords(func(key, value []byte) error { return writeRecord(&storepb.BackupRecord{Key: key, Value: value}) })
+	if err != nil {
+		return err
+	}
+	return records.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
+		return writeRecord(&storepb.BackupRecord{GeneratorRecord: record, Value: generator})
+	})
 }
 
 // RestoreArchive restores an archive into home, which must have no store. It never replaces a file: if the studio has
@@ -74,7 +83,27 @@ func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err 
 	if isIdentityRestored, err = installIdentity(staging, home); err != nil {
 		return false, err
 	}
+	generatorDirectory := store.GetGeneratorDirectory(store.GetDirectory(home))
+	if err := moveMissingFiles(store.GetGeneratorDirectory(store.GetDirectory(staging)), generatorDirectory); err != nil {
+		return false, err
+	}
 	return isIdentityRestored, atomicfile.Rename(store.GetDirectory(staging), store.GetDirectory(home))
+}
+
+// moveMissingFiles moves the files of sourceDirectory, except those that destinationDirectory has.
+func moveMissingFiles(sourceDirectory, destinationDirectory string) error {
+	entries, err := os.ReadDir(sourceDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	err = errors.Join(err, os.MkdirAll(destinationDirectory, 0o700))
+	for _, entry := range entries {
+		destination := filepath.Join(destinationDirectory, entry.Name())
+		if _, statErr := os.Lstat(destination); statErr != nil {
+			err = errors.Join(err, atomicfile.Rename(filepath.Join(sourceDirectory, entry.Name()), destination))
+		}
+	}
+	return err
 }
 
 func installIdentity(staging, home string) (bool, error) {
@@ -90,7 +119,10 @@ func installIdentity(staging, home string) (bool, error) {
 		err = fmt.Errorf("the backup is of %s in consortium %s, but %s belongs to %s in consortium %s; use another --home",
 			archived.GetIdentity().Name, archived.GetConsortiumID(), home, existing.GetIdentity().Name, existing.GetConsortiumID())
 	}
-	return false, err
+	if err != nil {
+		return false, err
+	}
+	return false, sealing.MergeKeyrings(staging, home)
 }
 
 func extractArchive(input *bufio.Reader, home string) (err error) {
@@ -110,11 +142,14 @@ func extractArchive(input *bufio.Reader, home string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, records.Close()) }()
+	isVersion1, version1Values := record.GetFormatVersion() == 1, map[string][]byte{}
 	for err == nil {
 		if _, err := input.Peek(1); err == io.EOF { // A wrapped io.EOF reports a truncated file.
-			return nil
+			return records.ImportVersion1Records(version1Values)
 		}
-		if err = options.UnmarshalFrom(input, record); err == nil {
+		if err = options.UnmarshalFrom(input, record); isVersion1 && len(record.GetKey()) > 0 {
+			version1Values[string(record.GetKey())] = record.GetValue()
+		} else if err == nil {
 			err = extractRecord(record, home, records)
 		}
 	}
@@ -125,6 +160,9 @@ func extractRecord(record *storepb.BackupRecord, home string, records *store.Sto
 	switch name := record.GetFileName(); {
 	case len(record.GetKey()) > 0:
 		return records.ImportRecord(record.GetKey(), record.GetValue())
+	case record.GetGeneratorRecord() != nil:
+		mix := record.GetGeneratorRecord()
+		return records.PutGenerator(mix, &storepb.Generator{Info: mix.GetGenerator(), Generator: record.GetValue()})
 	case !filepath.IsLocal(name) || name != filepath.Base(name):
 		return fmt.Errorf("file name %q is not allowed", name)
 	default:

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -26,7 +27,8 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	home := cluster.EnrollStudio("studio-a").Home
 	records := openStore(t, home)
-	require.NoError(t, records.PutGenerator(7, &storepb.Generator{Generator: []byte("generator")}))
+	require.NoError(t, records.PutGenerator(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}},
+		&storepb.Generator{Generator: []byte("generator")}))
 	var archive bytes.Buffer
 	require.NoError(t, WriteArchive(&archive, home, records))
 

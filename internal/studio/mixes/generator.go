@@ -142,7 +142,7 @@ func (r *Runner) trainGenerator(ctx context.Context, kind scheduler.Kind, mix *a
 	}
 	// The check of ctx under the mutex keeps an outdated generator from replacing the current one.
 	err = r.runLocked(ctx, func() error {
-		return r.store.PutGenerator(number, &storepb.Generator{Info: info, Generator: result.GetGenerator()})
+		return r.store.PutGenerator(&storepb.MixRecord{Mix: mix}, &storepb.Generator{Info: info, Generator: result.GetGenerator()})
 	})
 	if err != nil {
 		return err

@@ -103,7 +103,7 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) error {
 	}
 	defer r.notifyWatchers(spec)
 	r.deletions.markIfDeleted(record)
-	err := r.store.PutMix(record, r.isRequester(spec))
+	err := r.store.PutMix(record)
 	if isProgress {
 		r.progressWriteCount = r.store.GetWriteCount()
 	}

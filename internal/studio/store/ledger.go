@@ -17,16 +17,14 @@ func (s *Store) PutLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
 
 // DeleteLedgerEntry removes the entry that PutLedgerEntry stored with the same arguments.
 func (s *Store) DeleteLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
-	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
-		return batch.Delete(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), nil)
-	})
+	return s.deleteValue(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id))
 }
 
 // PruneLedger deletes the entries before beforeUnixMs, except those among the newest keptCount.
 func (s *Store) PruneLedger(beforeUnixMs int64, keptCount int) error {
 	keys, cutoff := makePrefixRange(prefixLedger), makeKey(prefixLedger, uint64(max(0, beforeUnixMs)))
 	hasExpired := false
-	err := visitRange(s.database, keys, func(key, _ []byte) error {
+	err := s.visitRange(keys, func(key, _ []byte) error {
 		hasExpired = bytes.Compare(key, cutoff) < 0
 		return ErrStop
 	})
@@ -34,7 +32,7 @@ func (s *Store) PruneLedger(beforeUnixMs int64, keptCount int) error {
 		return err
 	}
 	keys.isReversed = true
-	return visitRange(s.database, keys, func(key, _ []byte) error {
+	return s.visitRange(keys, func(key, _ []byte) error {
 		if keptCount--; keptCount >= 0 || bytes.Compare(key, cutoff) >= 0 {
 			return nil
 		}

@@ -3,6 +3,9 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"math"
+	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -19,40 +22,121 @@ func (s *Store) GetMix(mix uint64) (*storepb.MixRecord, error) {
 // FindMix returns the number of the mix that this studio requested with id, or 0.
 func (s *Store) FindMix(id string) (uint64, error) { return s.getNumber(makeTextKey(prefixID, id)) }
 
-// PutMix stores record. isRequester indexes it by ID. If the mix has ended, its delta and versions are deleted,
-// and if record marks it as deleted, so is its generator.
-func (s *Store) PutMix(record *storepb.MixRecord, isRequester bool) error {
-	spec := record.GetMix().GetSpec()
-	mix := spec.GetNumber()
-	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
-		encoded, err := proto.Marshal(record)
-		err = errors.Join(err, batch.Set(makeKey(prefixMix, mix), encoded, nil))
-		if isRequester {
-			err = errors.Join(err, batch.Set(makeTextKey(prefixID, spec.GetRequest().GetId()), binary.AppendUvarint(nil, mix), nil))
-		}
-		if record.GetIsDeleted() {
-			err = errors.Join(err, batch.Delete(makeKey(prefixGenerator, mix), nil))
-		}
-		if !record.GetMix().GetStatus().GetState().IsFinal() {
-			return errors.Join(err, batch.Set(makeKey(prefixLive, mix), nil, nil))
-		}
-		return errors.Join(err, batch.Delete(makeKey(prefixLive, mix), nil), batch.Delete(makeKey(prefixDelta, mix), nil), s.deleteVersions(batch, mix))
-	})
+// getStudio inverts FormatOwner.
+func (s *Store) getStudio() string {
+	studio, _, _ := strings.Cut(s.owner, " ")
+	return studio
 }
 
-// VisitMixes visits all mix records, newest first.
+// PutMix stores record. If the mix has ended, its live state is deleted, and if record marks it as deleted, so are its
+// generator and its warm starts.
+func (s *Store) PutMix(record *storepb.MixRecord) error {
+	mix := record.GetMix().GetSpec().GetNumber()
+	err := s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+		if err := s.setMix(batch, record); err != nil || !record.GetMix().GetStatus().GetState().IsFinal() {
+			return err
+		}
+		return errors.Join(batch.Delete(makeKey(prefixLive, mix), nil), batch.Delete(makeKey(prefixDelta, mix), nil),
+			batch.Delete(makeKey(prefixTraining, mix), nil), s.deleteVersions(batch, mix))
+	})
+	if err != nil || !record.GetIsDeleted() {
+		return err
+	}
+	return errors.Join(os.RemoveAll(getMixPath(GetGeneratorDirectory(s.directory), mix)), s.DeleteWarmStarts(mix))
+}
+
+// setMix writes record and its indexes.
+func (s *Store) setMix(writer pebble.Writer, record *storepb.MixRecord) error {
+	spec := record.GetMix().GetSpec()
+	mix := spec.GetNumber()
+	encoded, err := proto.Marshal(record)
+	err = errors.Join(err, s.setValue(writer, makeKey(prefixMix, mix), encoded))
+	if spec.FindMember(s.getStudio()) == 0 {
+		err = errors.Join(err, s.setValue(writer, makeTextKey(prefixID, spec.GetRequest().GetId()), binary.AppendUvarint(nil, mix)))
+	}
+	if !record.GetMix().GetStatus().GetState().IsFinal() {
+		err = errors.Join(err, s.setValue(writer, makeKey(prefixLive, mix), nil))
+	}
+	return err
+}
+
+// GetRequest returns the record that PutRequest stored for a mix ID.
+func (s *Store) GetRequest(id string) (*storepb.MixRecord, error) {
+	return getMessage[storepb.MixRecord](s, makeTextKey(prefixRequest, id))
+}
+
+// PutRequest stores the fields that the record of the studio's mix with id starts from.
+func (s *Store) PutRequest(id string, record *storepb.MixRecord) error {
+	return s.putMessage(makeTextKey(prefixRequest, id), record)
+}
+
+// DeleteRequest undoes PutRequest.
+func (s *Store) DeleteRequest(id string) error { return s.deleteValue(makeTextKey(prefixRequest, id)) }
+
+// A mix of the studio's own styles has no coordinator to number it, and takes its number from this range. A coordinator
+// would reach the range after a billion mixes.
+const (
+	FirstLocalMix = 1_000_000_001
+	LastLocalMix  = 1_999_999_999
+)
+
+func makeLocalMixRange() keyRange {
+	return keyRange{lower: makeKey(prefixMix, FirstLocalMix), upper: makeKey(prefixMix, LastLocalMix+1), isReversed: true}
+}
+
+// FindNextLocalMix returns the number above those of all recorded local mixes.
+func (s *Store) FindNextLocalMix() (uint64, error) {
+	next := uint64(FirstLocalMix)
+	err := s.visitRange(makeLocalMixRange(), func(key, _ []byte) error {
+		next = binary.BigEndian.Uint64(key[1:]) + 1
+		return ErrStop
+	})
+	return next, err
+}
+
+// VisitMixes visits all mix records, newest first: the coordinator's by number, and the local ones between them by time.
 func (s *Store) VisitMixes(visit func(*storepb.MixRecord) error) error {
+	var localRecords []*storepb.MixRecord
+	err := visitMessages(s, makeLocalMixRange(), func(record *storepb.MixRecord) error {
+		localRecords = append(localRecords, record)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var visitErr error
+	visitLocalRecords := func(sinceUnixMs int64) {
+		for visitErr == nil && len(localRecords) > 0 && localRecords[0].GetMix().GetSpec().GetCreatedUnixMs() >= sinceUnixMs {
+			visitErr, localRecords = visit(localRecords[0]), localRecords[1:]
+		}
+	}
 	keys := makePrefixRange(prefixMix)
 	keys.isReversed = true
-	return visitMessages(s, keys, visit)
+	err = visitMessages(s, keys, func(record *storepb.MixRecord) error {
+		if spec := record.GetMix().GetSpec(); spec.GetNumber() < FirstLocalMix || spec.GetNumber() > LastLocalMix {
+			if visitLocalRecords(spec.GetCreatedUnixMs()); visitErr == nil {
+				visitErr = visit(record)
+			}
+		}
+		return visitErr
+	})
+	if err != nil {
+		return err
+	}
+	if visitLocalRecords(math.MinInt64); errors.Is(visitErr, ErrStop) {
+		return nil
+	}
+	return visitErr
 }
 
 // ListLiveMixes returns the records of the mixes that have not ended, oldest first.
 func (s *Store) ListLiveMixes() ([]*storepb.MixRecord, error) {
 	var records []*storepb.MixRecord
-	err := visitRange(s.database, makePrefixRange(prefixLive), func(key, _ []byte) error {
+	err := s.visitRange(makePrefixRange(prefixLive), func(key, _ []byte) error {
 		record, err := s.GetMix(binary.BigEndian.Uint64(key[1:]))
-		records = append(records, record)
+		if record != nil {
+			records = append(records, record)
+		}
 		return err
 	})
 	return records, err
@@ -64,9 +148,28 @@ func (s *Store) GetListCursor() (uint64, error) { return s.getNumber([]byte{pref
 // PutListCursor records that the store holds every mix of the studio up to this number.
 func (s *Store) PutListCursor(mix uint64) error { return s.putNumber([]byte{prefixCursor}, mix) }
 
-// PutVersion stores the version or checkpoint that took a live mix to version.
-func (s *Store) PutVersion(mix uint64, version uint32, link *apiv1.GetVersionsResponse) error {
-	return s.putMessage(makeKey(prefixVersion, mix, uint64(version)), link)
+// PutVersion stores the version or checkpoint that took a live mix to version. A checkpoint replaces all earlier ones.
+func (s *Store) PutVersion(mix uint64, version uint32, update *apiv1.GetVersionsResponse) error {
+	encoded, err := proto.Marshal(update)
+	if err != nil {
+		return err
+	}
+	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) (err error) {
+		if update.GetCheckpoint() != nil {
+			err = s.deleteVersions(batch, mix)
+		}
+		return errors.Join(err, s.setValue(batch, makeKey(prefixVersion, mix, uint64(version)), encoded))
+	})
+}
+
+// GetTrainingState returns the studio's private state in a live mix.
+func (s *Store) GetTrainingState(mix uint64) (*storepb.TrainingState, error) {
+	return getMessage[storepb.TrainingState](s, makeKey(prefixTraining, mix))
+}
+
+// PutTrainingState replaces the studio's private state in a live mix.
+func (s *Store) PutTrainingState(mix uint64, state *storepb.TrainingState) error {
+	return s.putMessage(makeKey(prefixTraining, mix), state)
 }
 
 // VisitVersions visits the stored versions and checkpoints of a live mix in ascending order.
@@ -84,21 +187,11 @@ func (s *Store) PutDelta(mix uint64, delta *storepb.Delta) error {
 	return s.putMessage(makeKey(prefixDelta, mix), delta)
 }
 
-// GetGenerator returns the generator of a mix.
-func (s *Store) GetGenerator(mix uint64) (*storepb.Generator, error) {
-	return getMessage[storepb.Generator](s, makeKey(prefixGenerator, mix))
-}
-
-// PutGenerator stores the generator of a mix.
-func (s *Store) PutGenerator(mix uint64, generator *storepb.Generator) error {
-	return s.putMessage(makeKey(prefixGenerator, mix), generator)
-}
-
 func makeVersionRange(mix uint64) keyRange {
 	return keyRange{lower: makeKey(prefixVersion, mix), upper: makeKey(prefixVersion, mix+1)}
 }
 
 // deleteVersions uses point deletions, because each range deletion slows every read until the memtable is flushed.
 func (s *Store) deleteVersions(batch *pebble.Batch, mix uint64) error {
-	return visitRange(s.database, makeVersionRange(mix), func(key, _ []byte) error { return batch.Delete(key, nil) })
+	return visitRawRange(s.database, makeVersionRange(mix), func(key, _ []byte) error { return batch.Delete(key, nil) })
 }

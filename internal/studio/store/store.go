@@ -1,31 +1,36 @@
-// Package store holds a studio agent's state in one Pebble database.
+// Package store holds a studio agent's state: records in one Pebble database, and each generator in a file of its own.
 //
-// Writes reach the log in call order and are durable after the next Sync. Concurrent Sync calls share one fsync. So a
-// crash loses a suffix of the unsynced writes, and never an earlier write without the later ones.
+// Writes of records reach the log in call order and are durable after the next Sync. Concurrent Sync calls share one fsync.
+// So a crash loses a suffix of the unsynced writes, and never an earlier write without the later ones.
 //
-// Keys begin with one byte. Numbers are big-endian, so that keys sort by them.
+// Damage costs at most the damaged generator, mix record or ledger entry, and what can be downloaded or computed again.
+// The store rebuilds a damaged database by itself (rebuild.go).
 //
-//	f                    format version
-//	s                    studio and cluster that own the store
-//	c                    highest mix number copied from the coordinator's list
-//	m mix                storepb.MixRecord
-//	i id                 number of the studio's own mix with that ID
-//	l mix                present while the mix is live
-//	v mix version        apiv1.GetVersionsResponse, while the mix is live
-//	d mix                storepb.Delta, while the mix is live
-//	g mix                storepb.Generator; removed only when a designer deletes the mix
-//	b model              pretrained base generator
-//	w model 0x00 studio  warm start of a style
-//	e time sequence      apiv1.LedgerEntry
+// Keys begin with one byte. Numbers are big-endian, so that keys sort by them. All values but those of f and s are in an
+// envelope (envelope.go).
+//
+//	f                format version
+//	s                studio and cluster that own the store
+//	n                number of times that the database has been opened
+//	c                highest mix number copied from the coordinator's list
+//	m mix            storepb.MixRecord
+//	i id             number of the studio's own mix with that ID
+//	r id             storepb.MixRecord of a request whose mix is not recorded yet
+//	l mix            present while the mix is live
+//	v mix version    apiv1.GetVersionsResponse, while the mix is live, from its latest checkpoint on
+//	d mix            storepb.Delta, while the mix is live
+//	t mix            storepb.TrainingState, while the mix is live
+//	e time sequence  apiv1.LedgerEntry
 package store
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,19 +40,21 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-// FormatVersion is the version of the keys and records that this release writes.
-const FormatVersion = 1
+// FormatVersion is the version of the keys, records and files that this release writes.
+const FormatVersion = 2
 
 const (
 	prefixFormat    = 'f'
 	prefixOwner     = 's'
+	prefixOpenCount = 'n'
 	prefixCursor    = 'c'
 	prefixMix       = 'm'
 	prefixID        = 'i'
+	prefixRequest   = 'r'
 	prefixLive      = 'l'
 	prefixVersion   = 'v'
 	prefixDelta     = 'd'
-	prefixGenerator = 'g'
+	prefixTraining  = 't'
 	prefixBase      = 'b'
 	prefixWarmStart = 'w'
 	prefixLedger    = 'e'
@@ -55,12 +62,46 @@ const (
 
 // Store is safe for concurrent use. A getter returns nil for a record that does not exist.
 type Store struct {
-	database *pebble.DB
-	owner    string
-	logger   pebbleLogger
+	fileSystem       vfs.FS
+	directory, owner string
+	logger           *slog.Logger
+	// lock excludes other processes, also while the database is closed for a rebuild.
+	lock io.Closer
 	// writeCount counts the completed writes. The first syncedCount of them are durable.
 	writeCount, syncedCount atomic.Uint64
+	// sequence is that of the latest envelope.
+	sequence atomic.Uint64
+
+	// mutex guards database. Each use of the database holds a read lock, and its replacement the write lock.
+	mutex    sync.RWMutex
+	database *pebble.DB
+	// isDamaged is set when Pebble reports corruption, which a background compaction can find too.
+	isDamaged atomic.Bool
 }
+
+// Open opens or creates the store whose database is in directory, and locks it against other processes. The generators are
+// beside directory, on the operating system's file system. owner identifies the studio and its cluster. Mix numbers are
+// unique only within a cluster, so a store of another owner is refused.
+func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {
+	store := &Store{fileSystem: fileSystem, directory: directory, owner: owner, logger: logger.With("directory", directory)}
+	err := store.createDirectory(fileSystem.PathDir(directory))
+	if err == nil {
+		store.lock, err = fileSystem.Lock(directory + ".lock")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock the state directory %s (is another agent running with the same --home?): %w", directory, err)
+	}
+	if err := store.openDatabase(); err != nil {
+		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), store.lock.Close())
+	}
+	if err := store.restoreRecordsFromGenerators(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
+}
+
+// Close syncs and closes the store.
+func (s *Store) Close() error { return errors.Join(s.Sync(), s.database.Close(), s.lock.Close()) }
 
 // GetDirectory returns the store's directory in a studio's home.
 func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirectory(home), "store") }
@@ -68,54 +109,6 @@ func GetDirectory(home string) string { return filepath.Join(pki.GetStateDirecto
 // FormatOwner returns the owner of the store of the studio that has credentials.
 func FormatOwner(credentials *pki.Credentials) string {
 	return fmt.Sprintf("%s in consortium %s", credentials.GetIdentity().Name, credentials.GetConsortiumID())
-}
-
-// Open opens or creates the store in directory, and locks it against other processes. owner identifies the studio and
-// its cluster. Mix numbers are unique only within a cluster, so a store of another owner is refused.
-func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {
-	databaseLogger := pebbleLogger{logger.With("directory", directory)}
-	database, err := pebble.Open(directory, &pebble.Options{
-		FS: vfs.OnDiskFull(fileSystem, func() {
-			databaseLogger.Fatalf("the disk of the state directory is full; free some space and start the agent again")
-		}),
-		// The default format takes damage to synced writes for the end of the log, and drops all later ones.
-		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		Logger:             databaseLogger,
-		// The default is fatal. The read that found the corruption returns an error, and the other records stay readable.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			databaseLogger.Errorf("%s is corrupt; move the state directory away, and then restore a backup or start the agent, which rebuilds it", info.Path)
-		}},
-	})
-	if pebble.IsCorruptionError(err) {
-		return nil, fmt.Errorf("the state directory %s is corrupt; move it away, and then restore a backup or start the agent, which rebuilds it: %w", directory, err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("open the state directory %s (is another agent running with the same --home?): %w", directory, err)
-	}
-	store := &Store{database: database, owner: owner, logger: databaseLogger}
-	if err := store.checkHeader(); err != nil {
-		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
-	}
-	return store, nil
-}
-
-func (s *Store) checkHeader() error {
-	version, err := s.getNumber([]byte{prefixFormat})
-	if err != nil {
-		return err
-	}
-	if version == 0 {
-		// Flush also replaces the first log file, which Pebble creates before it raises the format.
-		return errors.Join(s.putValue([]byte{prefixOwner}, []byte(s.owner)), s.putNumber([]byte{prefixFormat}, FormatVersion), s.database.Flush())
-	}
-	if version > FormatVersion {
-		return fmt.Errorf("format version %d is newer than %d; install a newer sketchmix", version, FormatVersion)
-	}
-	storedOwner, err := s.getValue([]byte{prefixOwner})
-	if err == nil && string(storedOwner) != s.owner {
-		return fmt.Errorf("it belongs to %s, but the identity is %s; use another --home", storedOwner, s.owner)
-	}
-	return err
 }
 
 // Sync makes all earlier writes durable.
@@ -138,22 +131,6 @@ func (s *Store) SyncThrough(writeCount uint64) error {
 	}
 	return s.Sync()
 }
-
-// Close syncs and closes the store.
-func (s *Store) Close() error { return errors.Join(s.Sync(), s.database.Close()) }
-
-// ExportRecords visits a consistent snapshot of all records but the header. Its arguments are valid only during the call.
-func (s *Store) ExportRecords(visit func(key, value []byte) error) error {
-	return visitRange(s.database, keyRange{}, func(key, value []byte) error {
-		if key[0] == prefixFormat || key[0] == prefixOwner {
-			return nil
-		}
-		return visit(key, value)
-	})
-}
-
-// ImportRecord stores a record of ExportRecords.
-func (s *Store) ImportRecord(key, value []byte) error { return s.putValue(key, value) }
 
 // GetOwner returns the owner that Open was given.
 func (s *Store) GetOwner() string { return s.owner }
@@ -186,37 +163,6 @@ func makeKey(prefix byte, numbers ...uint64) []byte {
 		key = binary.BigEndian.AppendUint64(key, number)
 	}
 	return key
-}
-
-func (s *Store) getValue(key []byte) ([]byte, error) {
-	value, closer, err := s.database.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return append([]byte{}, value...), closer.Close()
-}
-
-// commitBatch is the only path of a write. Pebble panics, with its locks held, once its log has failed.
-func (s *Store) commitBatch(options *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
-	defer func() {
-		if cause := recover(); cause != nil {
-			s.logger.Fatalf("cannot write to the state directory: %v", cause)
-		}
-	}()
-	batch := s.database.NewBatch()
-	err := fill(batch)
-	if err == nil {
-		err = batch.Commit(options)
-		s.writeCount.Add(1)
-	}
-	return errors.Join(err, batch.Close())
-}
-
-func (s *Store) putValue(key, value []byte) error {
-	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return batch.Set(key, value, nil) })
 }
 
 // getNumber returns 0 for a key that does not exist.
@@ -253,61 +199,12 @@ func (s *Store) putMessage(key []byte, message proto.Message) error {
 	return s.putValue(key, value)
 }
 
-// ErrStop is what a visitor returns to end an iteration without an error.
-var ErrStop = errors.New("stop the iteration")
-
-// keyRange is the keys from lower up to, and not including, upper.
-type keyRange struct {
-	lower, upper []byte
-	isReversed   bool
-}
-
-func makePrefixRange(prefix byte) keyRange {
-	return keyRange{lower: []byte{prefix}, upper: []byte{prefix + 1}}
-}
-
-// visitRange calls visit with a key and a value that are valid only during the call.
-func visitRange(reader pebble.Reader, keys keyRange, visit func(key, value []byte) error) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: keys.lower, UpperBound: keys.upper})
-	if err != nil {
-		return err
-	}
-	seek, advance := iterator.First, iterator.Next
-	if keys.isReversed {
-		seek, advance = iterator.Last, iterator.Prev
-	}
-	for isValid := seek(); isValid && err == nil; isValid = advance() {
-		err = visit(iterator.Key(), iterator.Value())
-	}
-	if errors.Is(err, ErrStop) {
-		err = nil
-	}
-	return errors.Join(err, iterator.Close())
-}
-
 func visitMessages[T any, P messagePointer[T]](store *Store, keys keyRange, visit func(P) error) error {
-	return visitRange(store.database, keys, func(key, value []byte) error {
+	return store.visitRange(keys, func(key, value []byte) error {
 		message := P(new(T))
 		if err := proto.Unmarshal(value, message); err != nil {
 			return fmt.Errorf("record %x is corrupt: %w", key, err)
 		}
 		return visit(message)
 	})
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (p pebbleLogger) Infof(format string, arguments ...any) {
-	p.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (p pebbleLogger) Errorf(format string, arguments ...any) {
-	p.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf ends the process, because Pebble cannot continue. After a panic, which an HTTP handler's server recovers from,
-// every later write would block.
-func (p pebbleLogger) Fatalf(format string, arguments ...any) {
-	p.Errorf(format, arguments...)
-	os.Exit(1)
 }

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -27,19 +27,22 @@ func openTestStore(t *testing.T, fileSystem vfs.FS) *Store {
 }
 
 func newRecord(state apiv1.MixState) *storepb.MixRecord {
-	return &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7, Request: &apiv1.MixRequest{Id: "coats"}}, Status: &apiv1.MixStatus{State: state}}}
+	request := &apiv1.MixRequest{Id: "coats", Cohort: []*apiv1.Share{{Studio: "studio-a"}, {Studio: "studio-b"}}}
+	return &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7, Request: request}, Status: &apiv1.MixStatus{State: state}}}
 }
 
 func fillLiveMix(t *testing.T, store *Store) {
-	require.NoError(t, store.PutMix(newRecord(apiv1.MixState_MIX_STATE_RUNNING), true))
+	require.NoError(t, store.PutMix(newRecord(apiv1.MixState_MIX_STATE_RUNNING)))
 	require.NoError(t, store.PutVersion(7, 1, &apiv1.GetVersionsResponse{}))
 	require.NoError(t, store.PutDelta(7, &storepb.Delta{Payload: []byte("delta")}))
-	require.NoError(t, store.PutGenerator(7, &storepb.Generator{Generator: []byte("generator")}))
+	require.NoError(t, store.PutTrainingState(7, &storepb.TrainingState{}))
 }
 
 func listPrefixes(t *testing.T, store *Store) (prefixes string) {
-	require.NoError(t, store.ExportRecords(func(key, _ []byte) error {
-		prefixes += string(key[0])
+	require.NoError(t, visitRawRange(store.database, keyRange{}, func(key, _ []byte) error {
+		if len(key) > 1 {
+			prefixes += string(key[0])
+		}
 		return nil
 	}))
 	return prefixes
@@ -51,9 +54,9 @@ func TestSyncThroughSyncsOnlyWhatNoEarlierSyncCovered(t *testing.T) {
 	fillLiveMix(t, store)
 	writeCount := store.GetWriteCount()
 	require.NoError(t, store.SyncThrough(writeCount))
-	require.NoError(t, store.PutBase("model", []byte("unsynced")))
+	require.NoError(t, store.PutDelta(8, &storepb.Delta{Payload: []byte("unsynced")}))
 	require.NoError(t, store.SyncThrough(writeCount))
-	require.Equal(t, "dgilmv", listPrefixes(t, openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))))
+	require.Equal(t, "dilmtv", listPrefixes(t, openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))))
 }
 
 func TestSyncedWritesSurvivePowerLoss(t *testing.T) {
@@ -61,24 +64,56 @@ func TestSyncedWritesSurvivePowerLoss(t *testing.T) {
 	store := openTestStore(t, fileSystem)
 	fillLiveMix(t, store)
 	require.NoError(t, store.Sync())
-	require.NoError(t, store.PutBase("model", []byte("unsynced")))
+	require.NoError(t, store.PutDelta(8, &storepb.Delta{Payload: []byte("unsynced")}))
 
 	recovered := openTestStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
-	require.Equal(t, "dgilmv", listPrefixes(t, recovered))
-	generator, err := recovered.GetGenerator(7)
-	require.NoError(t, err)
-	require.Equal(t, "generator", string(generator.GetGenerator()))
+	require.Equal(t, "dilmtv", listPrefixes(t, recovered))
 }
 
-func TestOnlyDeletionRemovesGenerator(t *testing.T) {
-	store := openTestStore(t, vfs.NewMem())
+func TestOnlyDeletionRemovesGeneratorAndWarmStarts(t *testing.T) {
+	store := openDiskStore(t, t.TempDir())
+	defer store.Close()
 	fillLiveMix(t, store)
 	ended := newRecord(apiv1.MixState_MIX_STATE_CANCELLED)
-	require.NoError(t, store.PutMix(ended, true))
-	require.Equal(t, "gim", listPrefixes(t, store))
-	ended.IsDeleted = true
-	require.NoError(t, store.PutMix(ended, true))
-	require.Equal(t, "im", listPrefixes(t, store))
+	require.NoError(t, store.PutGenerator(ended, &storepb.Generator{Generator: []byte("generator")}))
+	require.NoError(t, store.PutWarmStarts(7, [][]byte{[]byte("warm start")}))
+	for _, ended.IsDeleted = range []bool{false, true} {
+		require.NoError(t, store.PutMix(ended))
+		require.Equal(t, "im", listPrefixes(t, store))
+		stored, err := store.GetGenerator(7)
+		require.NoError(t, err)
+		require.Equal(t, ended.GetIsDeleted(), stored == nil)
+		require.Equal(t, ended.GetIsDeleted(), store.GetWarmStarts(7) == nil)
+	}
+}
+
+func TestCheckpointReplacesEarlierVersions(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	for version := range uint32(5) {
+		require.NoError(t, store.PutVersion(7, version, &apiv1.GetVersionsResponse{}))
+	}
+	require.NoError(t, store.PutVersion(7, 5, &apiv1.GetVersionsResponse{Checkpoint: &apiv1.Checkpoint{}}))
+	require.Equal(t, "v", listPrefixes(t, store))
+}
+
+func TestLocalMixesAreListedByTime(t *testing.T) {
+	store := openTestStore(t, vfs.NewMem())
+	expected := []uint64{FirstLocalMix + 2, 2, FirstLocalMix + 1, 1, FirstLocalMix}
+	for i, number := range expected {
+		record := newRecord(apiv1.MixState_MIX_STATE_COMPLETE)
+		record.Mix.Spec.Number, record.Mix.Spec.CreatedUnixMs, record.Name = number, int64(100-i), strings.Repeat("n", pageBytes/2)
+		require.NoError(t, store.PutMix(record))
+	}
+	for limit := 1; limit <= len(expected); limit++ {
+		var numbers []uint64
+		require.NoError(t, store.VisitMixes(func(record *storepb.MixRecord) error {
+			if numbers = append(numbers, record.GetMix().GetSpec().GetNumber()); len(numbers) == limit {
+				return ErrStop
+			}
+			return nil
+		}))
+		require.Equal(t, expected[:limit], numbers)
+	}
 }
 
 func TestOpenRefusesOtherOwnerAndNewerFormat(t *testing.T) {
@@ -91,10 +126,10 @@ func TestOpenRefusesOtherOwnerAndNewerFormat(t *testing.T) {
 
 	store, err = Open(fileSystem, "store", "studio-a", discardLogger)
 	require.NoError(t, err)
-	require.NoError(t, store.putNumber([]byte{prefixFormat}, FormatVersion+1))
+	require.NoError(t, store.database.Set([]byte{prefixFormat}, []byte{FormatVersion + 1}, nil))
 	require.NoError(t, store.Close())
 	_, err = Open(fileSystem, "store", "studio-a", discardLogger)
-	require.ErrorContains(t, err, "format version 2 is newer")
+	require.ErrorContains(t, err, "format version 3 is newer")
 }
 
 // writeUntilFailure writes as an HTTP handler would, whose panics are recovered.
@@ -145,7 +180,7 @@ func TestPruningKeepsRecentAndNewestLedgerEntries(t *testing.T) {
 	require.Len(t, pruneAndList(100, 6), 6)
 	require.Equal(t, []int64{2, 3, 4, 5}, pruneAndList(2, 1))
 	require.Equal(t, []int64{4, 5}, pruneAndList(100, 2))
-	require.Equal(t, "deegilmv", listPrefixes(t, store))
+	require.Equal(t, "deeilmtv", listPrefixes(t, store))
 }
 
 func TestInterruptedWriteIsNotTakenForCorruption(t *testing.T) {
@@ -155,62 +190,11 @@ func TestInterruptedWriteIsNotTakenForCorruption(t *testing.T) {
 		fillLiveMix(t, store)
 		require.NoError(t, store.Sync())
 		for range 5 + seed {
-			require.NoError(t, store.PutBase("model", make([]byte, 20<<10)))
+			require.NoError(t, store.PutDelta(8, &storepb.Delta{Payload: make([]byte, 20<<10)}))
 		}
 		crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 70, RNG: rand.New(rand.NewPCG(seed, 0))})
-		generator, err := openTestStore(t, crashed).GetGenerator(7)
+		record, err := openTestStore(t, crashed).GetMix(7)
 		require.NoError(t, err)
-		require.NotNil(t, generator)
+		require.NotNil(t, record)
 	}
-}
-
-// corruptFile inverts one byte, at a quarter of the length, of the largest file whose name has the suffix.
-func corruptFile(t *testing.T, directory, suffix string) {
-	paths, err := filepath.Glob(filepath.Join(directory, "*"+suffix))
-	require.NoError(t, err)
-	var largestPath string
-	var largest []byte
-	for _, path := range paths {
-		contents, err := os.ReadFile(path)
-		require.NoError(t, err)
-		if len(contents) > len(largest) {
-			largestPath, largest = path, contents
-		}
-	}
-	largest[len(largest)/4] ^= 0xff
-	require.NoError(t, os.WriteFile(largestPath, largest, 0o600))
-}
-
-func writeGenerators(t *testing.T, directory string) *Store {
-	store, err := Open(vfs.Default, directory, "studio-a", discardLogger)
-	require.NoError(t, err)
-	for mix := range uint64(8) {
-		generator := make([]byte, 16<<10)
-		_, _ = rand.NewChaCha8([32]byte{byte(mix)}).Read(generator)
-		require.NoError(t, store.PutGenerator(mix, &storepb.Generator{Generator: generator}))
-		require.NoError(t, store.Sync())
-	}
-	return store
-}
-
-func TestCorruptLogIsNotTakenForAnInterruptedWrite(t *testing.T) {
-	directory := t.TempDir()
-	require.NoError(t, writeGenerators(t, directory).Close())
-	corruptFile(t, directory, ".log")
-	_, err := Open(vfs.Default, directory, "studio-a", discardLogger)
-	require.ErrorContains(t, err, "is corrupt; move it away")
-}
-
-func TestCorruptTableIsAnErrorAndNotAPanic(t *testing.T) {
-	directory := t.TempDir()
-	store := writeGenerators(t, directory)
-	require.NoError(t, store.database.Flush())
-	require.NoError(t, store.Close())
-	corruptFile(t, directory, ".sst")
-	store, err := Open(vfs.Default, directory, "studio-a", discardLogger)
-	if err == nil {
-		defer store.Close()
-		err = store.ExportRecords(func(_, _ []byte) error { return nil })
-	}
-	require.ErrorContains(t, err, "checksum mismatch")
 }

@@ -164,7 +164,7 @@ func storeEndedMixes(t *testing.T, home string, count int) {
 		}
 		status := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_CANCELLED, Reason: "cancelled by paris", Members: []*apiv1.MemberStatus{{}, {}}}
 		mix := &apiv1.Mix{Spec: &apiv1.MixSpec{Number: uint64(number), Request: request}, Status: status}
-		require.NoError(t, mixes.PutMix(&storepb.MixRecord{Mix: mix, Name: fmt.Sprint("Look ", number)}, true))
+		require.NoError(t, mixes.PutMix(&storepb.MixRecord{Mix: mix, Name: fmt.Sprint("Look ", number)}))
 	}
 	require.NoError(t, mixes.Sync())
 	require.NoError(t, mixes.Close())

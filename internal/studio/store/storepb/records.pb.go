@@ -34,7 +34,16 @@ type MixRecord struct {
 	// Why the missing generator of a finished mix cannot be trained again.
 	RecoveryError string `protobuf:"bytes,5,opt,name=recovery_error,json=recoveryError,proto3" json:"recovery_error,omitempty"`
 	// The owner has withdrawn the studio from this mix, whether or not the coordinator knows yet.
-	IsVetoed      bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
+	IsVetoed bool `protobuf:"varint,6,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
+	// The number of the mix that this one refreshes or retries, or 0.
+	RepeatedMix uint64 `protobuf:"varint,7,opt,name=repeated_mix,json=repeatedMix,proto3" json:"repeated_mix,omitempty"`
+	// Empty, or two or more styles into which the requester's share is divided. The first is the style of that share. The
+	// weights sum to 1.
+	OwnStyles []*v1.StudioWeight `protobuf:"bytes,8,rep,name=own_styles,json=ownStyles,proto3" json:"own_styles,omitempty"`
+	// Every revision of the studio's styles that shaped an upload or the generator, oldest first.
+	UsedRevisions []*StyleRevision `protobuf:"bytes,9,rep,name=used_revisions,json=usedRevisions,proto3" json:"used_revisions,omitempty"`
+	// It is durable before the upload that raises it. Unspecified means that nothing was sent.
+	Disclosure    v1.Disclosure `protobuf:"varint,10,opt,name=disclosure,proto3,enum=sketchmix.v1.Disclosure" json:"disclosure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,20 +120,284 @@ func (x *MixRecord) GetIsVetoed() bool {
 	return false
 }
 
+func (x *MixRecord) GetRepeatedMix() uint64 {
+	if x != nil {
+		return x.RepeatedMix
+	}
+	return 0
+}
+
+func (x *MixRecord) GetOwnStyles() []*v1.StudioWeight {
+	if x != nil {
+		return x.OwnStyles
+	}
+	return nil
+}
+
+func (x *MixRecord) GetUsedRevisions() []*StyleRevision {
+	if x != nil {
+		return x.UsedRevisions
+	}
+	return nil
+}
+
+func (x *MixRecord) GetDisclosure() v1.Disclosure {
+	if x != nil {
+		return x.Disclosure
+	}
+	return v1.Disclosure(0)
+}
+
+// StyleRevision identifies one state of a style's pairs.
+type StyleRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	Style         string                 `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StyleRevision) Reset() {
+	*x = StyleRevision{}
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StyleRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StyleRevision) ProtoMessage() {}
+
+func (x *StyleRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StyleRevision.ProtoReflect.Descriptor instead.
+func (*StyleRevision) Descriptor() ([]byte, []int) {
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StyleRevision) GetStudio() string {
+	if x != nil {
+		return x.Studio
+	}
+	return ""
+}
+
+func (x *StyleRevision) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *StyleRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// TrainingState is the studio's private state in a live mix. An older copy is valid too, and costs only training steps.
+type TrainingState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in RoundResult.
+	LocalState []byte `protobuf:"bytes,1,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
+	// The part of the studio's committed deltas that their payloads did not carry.
+	Residual []float32 `protobuf:"fixed32,2,rep,packed,name=residual,proto3" json:"residual,omitempty"`
+	// The studio's contribution_count to which residual belongs.
+	ContributionCount uint32 `protobuf:"varint,3,opt,name=contribution_count,json=contributionCount,proto3" json:"contribution_count,omitempty"`
+	// The revisions of the studio's style that shaped local_state and residual, oldest first.
+	Revisions     []uint64 `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrainingState) Reset() {
+	*x = TrainingState{}
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrainingState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrainingState) ProtoMessage() {}
+
+func (x *TrainingState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrainingState.ProtoReflect.Descriptor instead.
+func (*TrainingState) Descriptor() ([]byte, []int) {
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TrainingState) GetLocalState() []byte {
+	if x != nil {
+		return x.LocalState
+	}
+	return nil
+}
+
+func (x *TrainingState) GetResidual() []float32 {
+	if x != nil {
+		return x.Residual
+	}
+	return nil
+}
+
+func (x *TrainingState) GetContributionCount() uint32 {
+	if x != nil {
+		return x.ContributionCount
+	}
+	return 0
+}
+
+func (x *TrainingState) GetRevisions() []uint64 {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+// WarmStarts is what the requester learned of its partners' styles in one mix. The styles of that mix's generator shaped it.
+type WarmStarts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of GeneratorInfo.styles.
+	WarmStarts    [][]byte `protobuf:"bytes,1,rep,name=warm_starts,json=warmStarts,proto3" json:"warm_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmStarts) Reset() {
+	*x = WarmStarts{}
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmStarts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmStarts) ProtoMessage() {}
+
+func (x *WarmStarts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmStarts.ProtoReflect.Descriptor instead.
+func (*WarmStarts) Descriptor() ([]byte, []int) {
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WarmStarts) GetWarmStarts() [][]byte {
+	if x != nil {
+		return x.WarmStarts
+	}
+	return nil
+}
+
+// GeneratorHeader precedes the generator in its file. It makes the file sufficient to restore the mix.
+type GeneratorHeader struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The mix's record when the generator was stored. Its generator field describes this generator.
+	Record        *MixRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GeneratorHeader) Reset() {
+	*x = GeneratorHeader{}
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GeneratorHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GeneratorHeader) ProtoMessage() {}
+
+func (x *GeneratorHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GeneratorHeader.ProtoReflect.Descriptor instead.
+func (*GeneratorHeader) Descriptor() ([]byte, []int) {
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GeneratorHeader) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *GeneratorHeader) GetRecord() *MixRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 // Delta is the latest delta that the studio computed for a live mix.
 type Delta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Phase uint32                 `protobuf:"varint,1,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The base version in an averaged phase, and the studio's row count in the per-member phase.
-	Base          uint32 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
-	Payload       []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	Base    uint32 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
+	Payload []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	// As in TrainingState.
+	Revisions     []uint64 `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[1]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -136,7 +409,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[1]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -149,7 +422,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{1}
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Delta) GetPhase() uint32 {
@@ -173,6 +446,13 @@ func (x *Delta) GetPayload() []byte {
 	return nil
 }
 
+func (x *Delta) GetRevisions() []uint64 {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
 // Generator is a finished generator.
 type Generator struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +464,7 @@ type Generator struct {
 
 func (x *Generator) Reset() {
 	*x = Generator{}
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[2]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +476,7 @@ func (x *Generator) String() string {
 func (*Generator) ProtoMessage() {}
 
 func (x *Generator) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[2]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +489,7 @@ func (x *Generator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generator.ProtoReflect.Descriptor instead.
 func (*Generator) Descriptor() ([]byte, []int) {
-	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{2}
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Generator) GetInfo() *v1.GeneratorInfo {
@@ -237,7 +517,7 @@ type ModelFile struct {
 
 func (x *ModelFile) Reset() {
 	*x = ModelFile{}
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +529,7 @@ func (x *ModelFile) String() string {
 func (*ModelFile) ProtoMessage() {}
 
 func (x *ModelFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[3]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +542,7 @@ func (x *ModelFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelFile.ProtoReflect.Descriptor instead.
 func (*ModelFile) Descriptor() ([]byte, []int) {
-	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{3}
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ModelFile) GetFormatVersion() uint32 {
@@ -287,15 +567,17 @@ type BackupRecord struct {
 	// Name of a file in the identity directory.
 	FileName string `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
 	// Key of a record of the store.
-	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Key   []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	// value is the generator of this mix. Format version 2.
+	GeneratorRecord *MixRecord `protobuf:"bytes,6,opt,name=generator_record,json=generatorRecord,proto3" json:"generator_record,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[4]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +589,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[4]
+	mi := &file_internal_studio_store_storepb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +602,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_studio_store_storepb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupRecord) GetFormatVersion() uint32 {
@@ -358,11 +640,18 @@ func (x *BackupRecord) GetValue() []byte {
 	return nil
 }
 
+func (x *BackupRecord) GetGeneratorRecord() *MixRecord {
+	if x != nil {
+		return x.GeneratorRecord
+	}
+	return nil
+}
+
 var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x12api/v1/agent.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\"\xe2\x01\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\"\xc8\x03\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -370,23 +659,50 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12%\n" +
 	"\x0erecovery_error\x18\x05 \x01(\tR\rrecoveryError\x12\x1b\n" +
-	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\"K\n" +
+	"\tis_vetoed\x18\x06 \x01(\bR\bisVetoed\x12!\n" +
+	"\frepeated_mix\x18\a \x01(\x04R\vrepeatedMix\x129\n" +
+	"\n" +
+	"own_styles\x18\b \x03(\v2\x1a.sketchmix.v1.StudioWeightR\townStyles\x12L\n" +
+	"\x0eused_revisions\x18\t \x03(\v2%.sketchmix.studio.store.StyleRevisionR\rusedRevisions\x128\n" +
+	"\n" +
+	"disclosure\x18\n" +
+	" \x01(\x0e2\x18.sketchmix.v1.DisclosureR\n" +
+	"disclosure\"Y\n" +
+	"\rStyleRevision\x12\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
+	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\x99\x01\n" +
+	"\rTrainingState\x12\x1f\n" +
+	"\vlocal_state\x18\x01 \x01(\fR\n" +
+	"localState\x12\x1a\n" +
+	"\bresidual\x18\x02 \x03(\x02R\bresidual\x12-\n" +
+	"\x12contribution_count\x18\x03 \x01(\rR\x11contributionCount\x12\x1c\n" +
+	"\trevisions\x18\x04 \x03(\x04R\trevisions\"-\n" +
+	"\n" +
+	"WarmStarts\x12\x1f\n" +
+	"\vwarm_starts\x18\x01 \x03(\fR\n" +
+	"warmStarts\"b\n" +
+	"\x0fGeneratorHeader\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x129\n" +
+	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"i\n" +
 	"\x05Delta\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"Z\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1c\n" +
+	"\trevisions\x18\x04 \x03(\x04R\trevisions\"Z\n" +
 	"\tGenerator\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.sketchmix.v1.GeneratorInfoR\x04info\x12\x1c\n" +
 	"\tgenerator\x18\x02 \x01(\fR\tgenerator\"]\n" +
 	"\tModelFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
-	"\x05model\x18\x02 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\"\x90\x01\n" +
+	"\x05model\x18\x02 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\"\xde\x01\n" +
 	"\fBackupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tfile_name\x18\x03 \x01(\tR\bfileName\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\fR\x05valueB>Z<github.com/sketchmix/sketchmix/internal/studio/store/storepbb\x06proto3"
+	"\x05value\x18\x05 \x01(\fR\x05value\x12L\n" +
+	"\x10generator_record\x18\x06 \x01(\v2!.sketchmix.studio.store.MixRecordR\x0fgeneratorRecordB>Z<github.com/sketchmix/sketchmix/internal/studio/store/storepbb\x06proto3"
 
 var (
 	file_internal_studio_store_storepb_records_proto_rawDescOnce sync.Once
@@ -400,27 +716,38 @@ func file_internal_studio_store_storepb_records_proto_rawDescGZIP() []byte {
 	return file_internal_studio_store_storepb_records_proto_rawDescData
 }
 
-var file_internal_studio_store_storepb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_studio_store_storepb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_studio_store_storepb_records_proto_goTypes = []any{
 	(*MixRecord)(nil),        // 0: sketchmix.studio.store.MixRecord
-	(*Delta)(nil),            // 1: sketchmix.studio.store.Delta
-	(*Generator)(nil),        // 2: sketchmix.studio.store.Generator
-	(*ModelFile)(nil),        // 3: sketchmix.studio.store.ModelFile
-	(*BackupRecord)(nil),     // 4: sketchmix.studio.store.BackupRecord
-	(*v1.Mix)(nil),           // 5: sketchmix.v1.Mix
-	(*v1.GeneratorInfo)(nil), // 6: sketchmix.v1.GeneratorInfo
-	(*v1.Model)(nil),         // 7: sketchmix.v1.Model
+	(*StyleRevision)(nil),    // 1: sketchmix.studio.store.StyleRevision
+	(*TrainingState)(nil),    // 2: sketchmix.studio.store.TrainingState
+	(*WarmStarts)(nil),       // 3: sketchmix.studio.store.WarmStarts
+	(*GeneratorHeader)(nil),  // 4: sketchmix.studio.store.GeneratorHeader
+	(*Delta)(nil),            // 5: sketchmix.studio.store.Delta
+	(*Generator)(nil),        // 6: sketchmix.studio.store.Generator
+	(*ModelFile)(nil),        // 7: sketchmix.studio.store.ModelFile
+	(*BackupRecord)(nil),     // 8: sketchmix.studio.store.BackupRecord
+	(*v1.Mix)(nil),           // 9: sketchmix.v1.Mix
+	(*v1.GeneratorInfo)(nil), // 10: sketchmix.v1.GeneratorInfo
+	(*v1.StudioWeight)(nil),  // 11: sketchmix.v1.StudioWeight
+	(v1.Disclosure)(0),       // 12: sketchmix.v1.Disclosure
+	(*v1.Model)(nil),         // 13: sketchmix.v1.Model
 }
 var file_internal_studio_store_storepb_records_proto_depIdxs = []int32{
-	5, // 0: sketchmix.studio.store.MixRecord.mix:type_name -> sketchmix.v1.Mix
-	6, // 1: sketchmix.studio.store.MixRecord.generator:type_name -> sketchmix.v1.GeneratorInfo
-	6, // 2: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
-	7, // 3: sketchmix.studio.store.ModelFile.model:type_name -> sketchmix.v1.Model
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9,  // 0: sketchmix.studio.store.MixRecord.mix:type_name -> sketchmix.v1.Mix
+	10, // 1: sketchmix.studio.store.MixRecord.generator:type_name -> sketchmix.v1.GeneratorInfo
+	11, // 2: sketchmix.studio.store.MixRecord.own_styles:type_name -> sketchmix.v1.StudioWeight
+	1,  // 3: sketchmix.studio.store.MixRecord.used_revisions:type_name -> sketchmix.studio.store.StyleRevision
+	12, // 4: sketchmix.studio.store.MixRecord.disclosure:type_name -> sketchmix.v1.Disclosure
+	0,  // 5: sketchmix.studio.store.GeneratorHeader.record:type_name -> sketchmix.studio.store.MixRecord
+	10, // 6: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
+	13, // 7: sketchmix.studio.store.ModelFile.model:type_name -> sketchmix.v1.Model
+	0,  // 8: sketchmix.studio.store.BackupRecord.generator_record:type_name -> sketchmix.studio.store.MixRecord
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_store_storepb_records_proto_init() }
@@ -434,7 +761,7 @@ func file_internal_studio_store_storepb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_studio_store_storepb_records_proto_rawDesc), len(file_internal_studio_store_storepb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

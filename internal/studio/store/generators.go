@@ -1,0 +1,164 @@
+package store
+
+// A generator is the file generators/<mix> beside the database, and the warm starts of its training are warm-starts/<mix>.
+// Both are blobfile values.
+//
+//	generator | size of the header: varint | storepb.GeneratorHeader | the generator in its model's encoding |
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// maxWarmStartMixCount bounds the mixes whose warm starts are kept. A studio requests a few dozen mixes at a peak.
+const maxWarmStartMixCount = 64
+
+// GetGeneratorDirectory returns the directory of the generators of the store in directory.
+func GetGeneratorDirectory(directory string) string {
+	return filepath.Join(filepath.Dir(directory), "generators")
+}
+
+func (s *Store) getWarmStartDirectory() string {
+	return filepath.Join(filepath.Dir(s.directory), "warm-starts")
+}
+
+func getMixPath(directory string, mix uint64) string {
+	return filepath.Join(directory, strconv.FormatUint(mix, 10))
+}
+
+// listMixFiles returns the mixes that have a file in directory, in descending order.
+func listMixFiles(directory string) (mixes []uint64, err error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if mix, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
+			mixes = append(mixes, mix)
+		}
+	}
+	slices.Sort(mixes)
+	slices.Reverse(mixes)
+	return mixes, err
+}
+
+// PutGenerator durably stores the generator of the mix of record.
+func (s *Store) PutGenerator(record *storepb.MixRecord, generator *storepb.Generator) error {
+	record = proto.CloneOf(record)
+	record.Generator = generator.GetInfo()
+	header, err := proto.Marshal(&storepb.GeneratorHeader{Owner: s.owner, Record: record})
+	if err != nil {
+		return err
+	}
+	path := getMixPath(GetGeneratorDirectory(s.directory), record.GetMix().GetSpec().GetNumber())
+	return blobfile.Write(path, protowire.AppendBytes(nil, header), generator.GetGenerator())
+}
+
+// GetGenerator returns the generator of a mix, without a second copy of its bytes. It returns nil for a damaged one too.
+func (s *Store) GetGenerator(mix uint64) (*storepb.Generator, error) {
+	header, generator, err := s.readGeneratorFile(mix)
+	if header == nil {
+		return nil, err
+	}
+	return &storepb.Generator{Info: header.GetRecord().GetGenerator(), Generator: generator}, nil
+}
+
+func (s *Store) readGeneratorFile(mix uint64) (*storepb.GeneratorHeader, []byte, error) {
+	contents, err := blobfile.Read(getMixPath(GetGeneratorDirectory(s.directory), mix))
+	if errors.Is(err, blobfile.ErrDamaged) {
+		s.logger.Error("a generator is damaged", "mix", mix, "error", err)
+		return nil, nil, nil
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, nil
+	}
+	encoded, sizeBytes := protowire.ConsumeBytes(contents)
+	header := &storepb.GeneratorHeader{}
+	if err = cmp.Or(err, protowire.ParseError(sizeBytes), proto.Unmarshal(encoded, header)); err != nil {
+		return nil, nil, fmt.Errorf("read the generator of mix %d: %w", mix, err)
+	}
+	return header, contents[sizeBytes:], nil
+}
+
+// VisitGenerators visits each intact generator with the record in its file, whose generator field describes it.
+func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator []byte) error) error {
+	mixes, err := listMixFiles(GetGeneratorDirectory(s.directory))
+	for _, mix := range mixes {
+		header, generator, err := s.readGeneratorFile(mix)
+		if header != nil {
+			err = visit(header.GetRecord(), generator)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// restoreRecordsFromGenerators records each mix that has a generator and no record.
+func (s *Store) restoreRecordsFromGenerators() error {
+	mixes, err := listMixFiles(GetGeneratorDirectory(s.directory))
+	for _, mix := range mixes {
+		if record, err := s.GetMix(mix); err != nil {
+			return err
+		} else if record != nil {
+			continue
+		}
+		header, _, err := s.readGeneratorFile(mix)
+		if header.GetRecord().GetMix().GetStatus() == nil {
+			s.logger.Warn("cannot restore a mix from its generator", "mix", mix, "error", err)
+			continue
+		}
+		if err := s.checkOwner(header.GetOwner()); err != nil {
+			return fmt.Errorf("%s: %w", GetGeneratorDirectory(s.directory), err)
+		}
+		if err := s.PutMix(header.GetRecord()); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// ListWarmStartMixes returns the mixes whose warm starts are stored, newest first.
+func (s *Store) ListWarmStartMixes() ([]uint64, error) {
+	return listMixFiles(s.getWarmStartDirectory())
+}
+
+// GetWarmStarts returns the warm starts of a mix in the order of its generator's styles, or nil if they are unreadable.
+func (s *Store) GetWarmStarts(mix uint64) [][]byte {
+	stored := &storepb.WarmStarts{}
+	if contents, err := blobfile.Read(getMixPath(s.getWarmStartDirectory(), mix)); err != nil || proto.Unmarshal(contents, stored) != nil {
+		return nil
+	}
+	return stored.GetWarmStarts()
+}
+
+// PutWarmStarts stores the warm starts of a mix, and removes those of the oldest mixes.
+func (s *Store) PutWarmStarts(mix uint64, warmStarts [][]byte) error {
+	encoded, err := proto.Marshal(&storepb.WarmStarts{WarmStarts: warmStarts})
+	if err := cmp.Or(err, blobfile.WriteUnsynced(getMixPath(s.getWarmStartDirectory(), mix), encoded)); err != nil {
+		return err
+	}
+	mixes, err := s.ListWarmStartMixes()
+	for _, oldMix := range mixes[min(len(mixes), maxWarmStartMixCount):] {
+		err = errors.Join(err, s.DeleteWarmStarts(oldMix))
+	}
+	return err
+}
+
+// DeleteWarmStarts removes the warm starts of a mix, if there are any.
+func (s *Store) DeleteWarmStarts(mix uint64) error {
+	return os.RemoveAll(getMixPath(s.getWarmStartDirectory(), mix))
+}

@@ -1,0 +1,126 @@
+package store
+
+// This file reads Pebble's tables and logs by their own checksums, for a database whose values have no envelopes. Damage
+// costs one block of a table, or one batch of a log.
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// readRawRecords returns the newest value of each key, by Pebble's sequence numbers. The value of a deleted key is nil. It
+// ignores range deletions, which only prune the ledger.
+func (s *Store) readRawRecords(directory string) (newest map[string]envelope, isIntact bool, err error) {
+	newest, isIntact = map[string]envelope{}, true
+	addRecord := func(sequence pebble.SeqNum, kind pebble.InternalKeyKind, key, value []byte) {
+		switch kind {
+		case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+			keepNewest(newest, envelope{sequence: uint64(sequence), key: key, value: append([]byte{}, value...)})
+		case pebble.InternalKeyKindDelete:
+			keepNewest(newest, envelope{sequence: uint64(sequence), key: key})
+		default:
+		}
+	}
+	err = errors.Join(
+		s.visitFiles(directory, isTableFile, func(contents []byte) { isIntact = visitTable(contents, addRecord) && isIntact }),
+		s.visitFiles(directory, isLogFile, func(contents []byte) { visitLog(contents, addRecord) }))
+	return newest, isIntact, err
+}
+
+type recordVisitor func(sequence pebble.SeqNum, kind pebble.InternalKeyKind, key, value []byte)
+
+// visitTable reads forward up to a damaged block, and then backward from the end.
+func visitTable(contents []byte, visit recordVisitor) (isIntact bool) {
+	options := &pebble.Options{}
+	options.EnsureDefaults()
+	reader, err := sstable.NewMemReader(contents, options.MakeReaderOptions())
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	for _, isReversed := range []bool{false, true} {
+		iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+		if err != nil {
+			return false
+		}
+		seek, advance := iterator.First, iterator.Next
+		if isReversed {
+			seek, advance = iterator.Last, iterator.Prev
+		}
+		for entry := seek(); entry != nil; entry = advance() {
+			if value, _, err := entry.Value(nil); err == nil {
+				visit(entry.SeqNum(), entry.Kind(), entry.K.UserKey, value)
+			}
+		}
+		if errors.Join(iterator.Error(), iterator.Close()) == nil {
+			return !isReversed
+		}
+	}
+	return false
+}
+
+// visitLog visits the batches whose chunks are all intact. After a damaged chunk it searches for the next one.
+func visitLog(contents []byte, visit recordVisitor) {
+	const fullChunk, firstChunk, lastChunk = 0, 1, 3
+	var batch []byte
+	for block := range slices.Chunk(contents, logBlockBytes) {
+		for len(block) > 0 {
+			position, payload, sizeBytes := decodeLogChunk(block)
+			switch block = block[max(1, sizeBytes):]; {
+			case sizeBytes == 0:
+				batch = nil
+			case position == fullChunk || position == firstChunk:
+				batch = append([]byte{}, payload...)
+			case batch != nil:
+				batch = append(batch, payload...)
+			}
+			if batch != nil && (position == fullChunk || position == lastChunk) {
+				visitBatch(batch, visit)
+				batch = nil
+			}
+		}
+	}
+}
+
+// decodeLogChunk returns a size of 0 unless data begins with an intact chunk. The chunk types 5 to 8 have a header of 11 bytes,
+// and the types 9 to 12 one of 19. Each group is full, first, middle, last.
+//
+//	| masked CRC-32C from type on: 4 bytes | payload size: 2 | type: 1 | rest of the header | payload |
+func decodeLogChunk(data []byte) (position byte, payload []byte, sizeBytes int) {
+	const typeOffset, recyclableHeaderBytes, checksumMask = 6, 11, 0xa282ead8
+	if len(data) <= typeOffset || data[typeOffset] < 5 || data[typeOffset] > 12 {
+		return 0, nil, 0
+	}
+	headerBytes := logChunkHeaderBytes
+	if data[typeOffset] <= 8 {
+		headerBytes = recyclableHeaderBytes
+	}
+	sizeBytes = headerBytes + int(binary.LittleEndian.Uint16(data[4:]))
+	if sizeBytes > len(data) ||
+		bits.RotateLeft32(crc32.Checksum(data[typeOffset:sizeBytes], castagnoli), 17)+checksumMask != binary.LittleEndian.Uint32(data) {
+		return 0, nil, 0
+	}
+	return (data[typeOffset] - 1) % 4, data[headerBytes:sizeBytes], sizeBytes
+}
+
+func visitBatch(batch []byte, visit recordVisitor) {
+	header, isValid := batchrepr.ReadHeader(batch)
+	if !isValid {
+		return
+	}
+	reader := batchrepr.Read(batch)
+	for sequence := header.SeqNum; ; sequence++ {
+		kind, key, value, hasEntry, _ := reader.Next()
+		if !hasEntry {
+			return
+		}
+		visit(sequence, kind, key, value)
+	}
+}
