@@ -139,8 +139,8 @@ func (s *Simulation) GetDrawnStudio(id string) synthetic.Studio {
 func (s *Simulation) scoreBlend(ctx context.Context, mixIndex int) (*blendscore.Score, error) {
 	var styles []synthetic.Style
 	var weights []float64
-	for _, id := range s.mixes[mixIndex].ListCohort() {
-		styles, weights = append(styles, s.GetDrawnStudio(id).Style), append(weights, s.mixes[mixIndex].Weights[id])
+	for _, share := range s.mixes[mixIndex].shares {
+		styles, weights = append(styles, s.GetDrawnStudio(share.Studio).Style), append(weights, share.Weight)
 	}
 	evaluator, err := blendscore.NewEvaluator(styles, weights, ImageSize)
 	if err != nil {

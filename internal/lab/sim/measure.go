@@ -73,12 +73,13 @@ func (t TaskReport) computeMeanCPUSeconds() float64 {
 	return t.CPUSeconds / float64(max(1, t.CompletedCount+t.AbortedCount))
 }
 
-// reportMixes takes each mix's state from the coordinator, and from its requester if the coordinator is unavailable.
+// reportMixes takes each mix's state from the coordinator, and from its requester if the coordinator is unavailable or
+// the mix has no partner.
 func (s *Simulation) reportMixes(record *coordinatorRecord) {
 	durations := make([]float64, len(s.mixes))
 	for i, tracker := range s.mixes {
 		mix := tracker.latest.Load().GetMix()
-		if record != nil {
+		if record != nil && len(tracker.cohort) > 1 {
 			mix = record.mixes[tracker.id]
 		}
 		report := tracker.describeOutcome(mix)

@@ -46,7 +46,8 @@ func FormatProgressCounts(mixes []MixProgress) string {
 // mixTracker follows one mix of the scenario.
 type mixTracker struct {
 	scenario.Mix
-	id string
+	id     string
+	shares []scenario.Share
 	// cohort begins with the requester.
 	cohort []*consortium.Studio
 	latest atomic.Pointer[apiv1.LocalMix]
@@ -57,7 +58,8 @@ type mixTracker struct {
 
 func (s *Simulation) newMixTracker(mixIndex int) *mixTracker {
 	tracker := &mixTracker{Mix: s.config.Scenario.Mixes[mixIndex], id: "mix-" + strconv.Itoa(mixIndex)}
-	for _, id := range tracker.ListCohort() {
+	tracker.shares = s.config.Scenario.ListShares(tracker.Mix)
+	for _, id := range s.config.Scenario.ListCohort(tracker.Mix) {
 		tracker.cohort = append(tracker.cohort, s.Consortium.FindStudio(id))
 	}
 	return tracker
@@ -87,7 +89,7 @@ func (s *Simulation) runMix(ctx context.Context, mix *mixTracker) {
 		}
 	}()
 	err := clock.RetryUntilSuccess(requesterCtx, consortium.RetryInterval, func() error {
-		return mix.createAndWatch(requesterCtx, s.Consortium.Manifest.GetName())
+		return mix.createAndWatch(requesterCtx, s.Consortium)
 	})
 	if err != nil {
 		s.waitForCoordinatorToEnd(ctx, mix)
@@ -95,14 +97,15 @@ func (s *Simulation) runMix(ctx context.Context, mix *mixTracker) {
 }
 
 // createAndWatch returns nil once the mix has ended or was refused. The mix ID makes it safe to repeat.
-func (m *mixTracker) createAndWatch(ctx context.Context, modelName string) error {
+func (m *mixTracker) createAndWatch(ctx context.Context, processes *consortium.Consortium) error {
 	agent, err := m.cohort[0].OpenAgent()
 	if err != nil {
 		return err
 	}
-	request := &apiv1.CreateLocalMixRequest{Id: m.id, Model: modelName}
-	for _, studio := range m.cohort {
-		request.Weights = append(request.Weights, &apiv1.StudioWeight{Studio: studio.Name, Weight: m.Weights[studio.Target]})
+	request := &apiv1.CreateLocalMixRequest{Id: m.id, Model: processes.Manifest.GetName(), Style: &m.shares[0].Style}
+	for _, share := range m.shares {
+		name := processes.FindStudio(share.Studio).Name
+		request.Weights = append(request.Weights, &apiv1.StudioWeight{Studio: name, Style: share.Style, Weight: share.Weight})
 	}
 	if _, err := agent.CreateMix(ctx, connect.NewRequest(request)); err != nil {
 		if !isPermanentError(err) {

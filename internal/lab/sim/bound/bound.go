@@ -61,7 +61,7 @@ func ComputeLowerBound(workload Workload) LowerBound {
 	for mixIndex, mix := range mixes {
 		var cohort []int
 		var members []scenario.Studio
-		for _, id := range mix.ListCohort() {
+		for _, id := range workload.Scenario.ListCohort(mix) {
 			cohort, members = append(cohort, studioIndices[id]), append(members, studios[studioIndices[id]])
 		}
 		compute.addFixedWork(mixIndex, cohort[0], workload.GeneratorCPUSeconds[mixIndex])

@@ -62,7 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	sheetPath := filepath.Join(config.OutputDirectory, SheetName)
 	introduction := "Starting 3 coordinator nodes and 3 studios, each with its own drawn sketches behind a 1 Mbps uplink.\n"
 	for i, mix := range consortium.Mixes {
-		introduction += fmt.Sprintf("  mix %d: %s\n", i, formatWeights(mix))
+		introduction += fmt.Sprintf("  mix %d: %s\n", i, formatWeights(consortium, mix))
 	}
 	if _, err := io.WriteString(config.Output, introduction); err != nil {
 		return err
@@ -95,9 +95,9 @@ func Run(ctx context.Context, config Config) error {
 	return err
 }
 
-func formatWeights(mix scenario.Mix) string {
+func formatWeights(consortium *scenario.Scenario, mix scenario.Mix) string {
 	var shares []string
-	for _, id := range mix.ListCohort() {
+	for _, id := range consortium.ListCohort(mix) {
 		shares = append(shares, fmt.Sprintf("%.0f%% %s", 100*mix.Weights[id], id))
 	}
 	return strings.Join(shares, " + ")
@@ -140,7 +140,7 @@ func writeSheet(ctx context.Context, simulation *sim.Simulation, consortium *sce
 		if err != nil {
 			return fmt.Errorf("draw with mix %d: %w", i, err)
 		}
-		rows = append(rows, dataset.NewSketchRow("mix: "+formatWeights(mix), sketches))
+		rows = append(rows, dataset.NewSketchRow("mix: "+formatWeights(consortium, mix), sketches))
 	}
 	var sheet bytes.Buffer
 	if err := dataset.WriteContactSheet(&sheet, rows, sim.ImageSize, photoCount); err != nil {

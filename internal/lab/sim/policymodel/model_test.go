@@ -108,7 +108,7 @@ func runScenario(t testing.TB, description *scenario.Scenario, plan workload) []
 	}
 	c.applyTick(start)
 	for i, mix := range description.Mixes {
-		c.scheduleEvent(start.Add(clock.ConvertSeconds(mix.AtSeconds)), func() { c.studios[mix.Requester].requestMix(i, mix.ListCohort()) })
+		c.scheduleEvent(start.Add(clock.ConvertSeconds(mix.AtSeconds)), func() { c.studios[mix.Requester].requestMix(i, description.ListCohort(mix)) })
 	}
 	for len(c.durations) < len(description.Mixes) {
 		next := heap.Pop(&c.events).(event)

@@ -27,6 +27,8 @@ type Scenario struct {
 	Studios          []Studio `json:"studios"`
 	Mixes            []Mix    `json:"mixes"`
 	Faults           []Fault  `json:"faults"`
+	// StyleCount, if above 1, gives each studio that many styles, its default one included, and spreads the mixes over them.
+	StyleCount int `json:"styles_per_studio"`
 	// IgnoredFields names the unknown fields of the file's studios, mixes and faults, such as "faults[].duration".
 	IgnoredFields []string `json:"-"`
 }
@@ -48,14 +50,8 @@ type Studio struct {
 type Mix struct {
 	AtSeconds float64 `json:"at_s"`
 	Requester string  `json:"requester"`
-	// Weights holds the cohort, including the requester.
+	// Weights holds the cohort, including the requester. A key is STUDIO or STUDIO/STYLE.
 	Weights map[string]float64 `json:"weights"`
-}
-
-// ListCohort returns the requester, followed by the other members in ascending order of ID.
-func (m Mix) ListCohort() []string {
-	partners := slices.DeleteFunc(slices.Sorted(maps.Keys(m.Weights)), func(id string) bool { return id == m.Requester })
-	return append([]string{m.Requester}, partners...)
 }
 
 // Action is what a fault does to its target.
@@ -202,6 +198,7 @@ func parseScenario(content []byte) (*Scenario, error) {
 		}
 		studio.ComputeSlowdown *= file.SlowdownFactor
 	}
+	scenario.assignStyles()
 	return scenario, scenario.Validate()
 }
 

@@ -23,7 +23,7 @@ func TestReadFileAppliesDefaultsAndIgnoresUnknownFields(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 3, scenario.CoordinatorNodes)
 	require.Equal(t, Studio{ID: "a", ComputeSlots: 1, ComputeSlowdown: 1}, scenario.Studios[1])
-	require.Equal(t, []string{"a", "Atelier B"}, scenario.Mixes[0].ListCohort())
+	require.Equal(t, []string{"a", "Atelier B"}, scenario.ListCohort(scenario.Mixes[0]))
 	require.Nil(t, scenario.Faults[0].DurationSeconds)
 }
 

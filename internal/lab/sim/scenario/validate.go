@@ -11,10 +11,16 @@ import (
 // maxSeconds is one year, far below the range of time.Duration.
 const maxSeconds = 365 * 24 * 3600
 
+// maxStyleCount keeps the numbers in the generated style names at two digits.
+const maxStyleCount = 100
+
 // Validate returns an error that names the first invalid field.
 func (s *Scenario) Validate() error {
 	if s.CoordinatorNodes != 1 && s.CoordinatorNodes != 3 && s.CoordinatorNodes != 5 {
 		return fmt.Errorf("coordinator_nodes is %d; expected 1, 3 or 5", s.CoordinatorNodes)
+	}
+	if s.StyleCount < 0 || s.StyleCount > maxStyleCount {
+		return fmt.Errorf("styles_per_studio is %d; expected 1 to %d", s.StyleCount, maxStyleCount)
 	}
 	if len(s.Mixes) == 0 {
 		return errors.New("mixes is empty; expected at least 1 mix")
@@ -30,7 +36,7 @@ func (s *Scenario) Validate() error {
 		}
 	}
 	for i, mix := range s.Mixes {
-		if err := validateMix(mix, isStudio); err != nil {
+		if err := s.validateMix(mix, isStudio); err != nil {
 			return fmt.Errorf("mixes[%d]: %w", i, err)
 		}
 	}
@@ -59,20 +65,28 @@ func validateStudio(studio Studio) error {
 	return nil
 }
 
-func validateMix(mix Mix, isStudio map[string]bool) error {
-	if len(mix.Weights) < apiv1.MinCohortSize || len(mix.Weights) > apiv1.MaxCohortSize {
-		return fmt.Errorf("weights has %d studios; expected %d to %d", len(mix.Weights), apiv1.MinCohortSize, apiv1.MaxCohortSize)
+func (s *Scenario) validateMix(mix Mix, isStudio map[string]bool) error {
+	shares := s.ListShares(mix)
+	if size := len(s.ListCohort(mix)); len(shares) < apiv1.MinCohortSize || size > apiv1.MaxCohortSize {
+		return fmt.Errorf("weights has %d studios; expected %d to %d", size, apiv1.MinCohortSize, apiv1.MaxCohortSize)
 	}
-	if _, isMember := mix.Weights[mix.Requester]; !isMember {
+	if shares[0].Studio != mix.Requester {
 		return fmt.Errorf("weights lacks the requester %q", mix.Requester)
 	}
-	for _, id := range mix.ListCohort() {
-		if !isStudio[id] {
-			return fmt.Errorf("weights names %q, which is not in studios", id)
+	isPartner := map[string]bool{}
+	for _, share := range shares {
+		switch {
+		case !isStudio[share.Studio]:
+			return fmt.Errorf("weights names %q, which is not in studios", share.Studio)
+		case share.Weight <= 0:
+			return fmt.Errorf("the weight of %q is %g; expected a positive number", share.Studio, share.Weight)
+		case isPartner[share.Studio]:
+			return fmt.Errorf("weights has several styles of the partner %q; expected one", share.Studio)
 		}
-		if mix.Weights[id] <= 0 {
-			return fmt.Errorf("the weight of %q is %g; expected a positive number", id, mix.Weights[id])
+		if err := apiv1.CheckStyleName(share.Style); err != nil && share.Style != "" {
+			return err
 		}
+		isPartner[share.Studio] = share.Studio != mix.Requester
 	}
 	return validateSeconds("at_s", mix.AtSeconds)
 }
