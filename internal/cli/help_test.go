@@ -56,7 +56,7 @@ var commandsWithoutData = []string{
 	"cluster add", "cluster backup", "cluster dashboard", "cluster init", "cluster monitor", "cluster remove", "cluster renew",
 	"cluster replace", "cluster restore", "coordinator run",
 	"dataset generate", "demo", "draw", "mix delete", "mix export", "scenario generate",
-	"studio account remove", "studio backup", "studio join", "studio model disable", "studio restore", "studio run", "studio share",
+	"studio account remove", "studio backup", "studio join", "studio model disable", "studio run", "studio share",
 	"studio worker revoke",
 }
 

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 	"filippo.io/age"
@@ -16,10 +15,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 )
-
-// minPassphraseLength is short of what an offline attack needs; it only refuses an evident mistake.
-const minPassphraseLength = 8
 
 // scryptWorkFactor is the base-2 logarithm of the passphrase's hashing cost. 18 takes about a second. Tests lower it.
 var scryptWorkFactor = 18
@@ -40,14 +37,10 @@ func newStudioBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if length := len([]rune(passphrase)); length < minPassphraseLength {
-			return fmt.Errorf("the passphrase has %d characters, expected at least %d", length, minPassphraseLength)
-		}
-		recipient, err := age.NewScryptRecipient(passphrase)
+		recipient, err := passphrase.NewRecipient(scryptWorkFactor)
 		if err != nil {
 			return err
 		}
-		recipient.SetWorkFactor(scryptWorkFactor)
 		if err := atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient) }); err != nil {
 			return err
 		}
@@ -79,11 +72,9 @@ func addPassphraseFlag(command *cobra.Command) {
 }
 
 // readPassphrase reads --passphrase-file, or asks each prompt on the terminal and requires equal answers.
-func readPassphrase(command *cobra.Command, prompts ...string) (string, error) {
+func readPassphrase(command *cobra.Command, prompts ...string) (backup.Passphrase, error) {
 	if path := command.Flag("passphrase-file").Value.String(); path != "" {
-		contents, err := os.ReadFile(path)
-		line, _, _ := strings.Cut(strings.TrimPrefix(string(contents), "\ufeff"), "\n")
-		return strings.TrimSuffix(line, "\r"), err
+		return backup.ReadPassphraseFile(path)
 	}
 	var answers []string
 	for _, prompt := range prompts {
@@ -91,12 +82,12 @@ func readPassphrase(command *cobra.Command, prompts ...string) (string, error) {
 		answer, err := term.ReadPassword(int(os.Stdin.Fd()))
 		fmt.Fprintln(command.ErrOrStderr())
 		if err != nil {
-			return "", fmt.Errorf("read the passphrase from the terminal (or pass --passphrase-file): %w", err)
+			return backup.Passphrase{}, fmt.Errorf("read the passphrase from the terminal (or pass --passphrase-file): %w", err)
 		}
 		answers = append(answers, string(answer))
 	}
 	if len(slices.Compact(answers)) > 1 {
-		return "", errors.New("the two passphrases differ; run the command again")
+		return backup.Passphrase{}, errors.New("the two passphrases differ; run the command again")
 	}
-	return answers[0], nil
+	return backup.Passphrase{Text: answers[0]}, nil
 }

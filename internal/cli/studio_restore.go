@@ -22,6 +22,7 @@ func newStudioRestoreCommand() *cobra.Command {
 		RunE:    func(command *cobra.Command, arguments []string) error { return restoreStudio(command, arguments[0]) },
 	}
 	addPassphraseFlag(command)
+	command.Flags().Bool("json", false, "print JSON")
 	return command
 }
 
@@ -35,11 +36,11 @@ func restoreStudio(command *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	identity, err := age.NewScryptIdentity(passphrase)
+	identities, err := passphrase.ListIdentities()
 	if err != nil {
 		return err
 	}
-	archive, err := age.Decrypt(file, identity)
+	archive, err := age.Decrypt(file, identities...)
 	if _, isWrongKey := errors.AsType[*age.NoIdentityMatchError](err); isWrongKey {
 		return fmt.Errorf("the passphrase does not decrypt %s", path)
 	} else if err != nil {
@@ -48,6 +49,9 @@ func restoreStudio(command *cobra.Command, path string) error {
 	isIdentityRestored, err := backup.RestoreArchive(archive, getHome(command))
 	if err != nil {
 		return err
+	}
+	if printsJSON, _ := command.Flags().GetBool("json"); printsJSON {
+		return writeJSON(command.OutOrStdout(), map[string]any{"home": getHome(command), "is_identity_restored": isIdentityRestored})
 	}
 	restored := "the mixes, generators and ledger, and kept this home's key and accounts"
 	if isIdentityRestored {
