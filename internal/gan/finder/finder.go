@@ -41,12 +41,14 @@ var tapes = sync.Pool{New: func() any { return new(nn.Tape) }}
 // Finder is immutable and safe for concurrent use.
 type Finder struct {
 	network *unet.Network
-	encoded []byte
 }
 
 func newNetwork() *unet.Network {
 	return unet.New("finder", featureCount*unet.BlockSize*unet.BlockSize, 16, 32, 32, 48, 48)
 }
+
+// New returns a finder of zeros, for a caller that fills its parameters before using it.
+func New() *Finder { return &Finder{network: newNetwork()} }
 
 // LoadPublic returns the finder that was trained on public photos alone.
 func LoadPublic() (*Finder, error) { return Decode(publicWeights) }
@@ -96,16 +98,16 @@ func (f *Finder) FindMask(photo []plane.Plane) plane.Plane {
 	return logits
 }
 
-// ListParameters returns the weights, which the caller must not change.
+// ListParameters returns views of all weights.
 func (f *Finder) ListParameters() nn.Parameters { return f.network.Parameters }
 
-// Encode returns the bytes that Decode reads. The caller must not change them.
-func (f *Finder) Encode() []byte { return slices.Clip(f.encoded) }
-
-func encodeNetwork(network *unet.Network) []byte {
+// Encode returns the bytes that Decode reads.
+func (f *Finder) Encode() []byte {
 	encoded := []byte{formatVersion}
-	for _, parameter := range network.Parameters {
+	for _, parameter := range f.network.Parameters {
 		step := max(slices.Max(parameter.Values), -slices.Min(parameter.Values), 1e-9) / math.MaxInt8
+		// With a short mantissa every multiple of step is exact, so a decoded finder encodes to the same bytes.
+		step = math.Float32frombits(math.Float32bits(step) &^ 0xff)
 		encoded = binary.LittleEndian.AppendUint32(encoded, math.Float32bits(step))
 		for _, value := range parameter.Values {
 			encoded = append(encoded, byte(int8(math.Round(float64(value/step)))))
@@ -133,5 +135,5 @@ func Decode(encoded []byte) (*Finder, error) {
 		}
 		remaining = remaining[4+len(parameter.Values):]
 	}
-	return &Finder{network: network, encoded: slices.Clone(encoded)}, nil
+	return &Finder{network: network}, nil
 }

@@ -59,5 +59,5 @@ func Train(ctx context.Context, start *Finder, stepCount int, sampleExample func
 		tape.Backpropagate()
 		optimizer.ApplyStep(unet.ComputeRateFactor(step, stepCount))
 	}
-	return Decode(encodeNetwork(network))
+	return Decode((&Finder{network: network}).Encode())
 }

@@ -46,20 +46,22 @@ type Teacher struct {
 	tile    *nn.Parameter
 }
 
-func newTeacher(size int) (*Teacher, error) {
+// New returns a teacher and a finder of zeros, for a caller that fills their parameters before using them.
+func New(size int) (*Teacher, error) {
 	if size <= 0 || size > maxSize || size%sizeStep != 0 {
 		return nil, fmt.Errorf("teacher's image size is %d; expected a multiple of %d up to %d", size, sizeStep, maxSize)
 	}
 	return &Teacher{
-		size: size, network: unet.New("teacher", finder.ChannelCount*blockArea+noiseCount+tileChannelCount, 32, 32, 48, 48),
-		tile: nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
+		Finder: finder.New(), size: size,
+		network: unet.New("teacher", finder.ChannelCount*blockArea+noiseCount+tileChannelCount, 32, 32, 48, 48),
+		tile:    nn.NewParameter("teacher.tile", nn.NewShape(1, tileSize, tileSize, tileChannelCount)),
 	}, nil
 }
 
 // GetSize returns the side of the teacher's images in pixels.
 func (t *Teacher) GetSize() int { return t.size }
 
-// ListParameters returns the weights without the finder's. The caller must not change them.
+// ListParameters returns views of all weights but those of the finder.
 func (t *Teacher) ListParameters() nn.Parameters {
 	return append(slices.Clip(t.network.Parameters), t.tile)
 }
@@ -136,7 +138,7 @@ func Decode(encoded []byte) (*Teacher, error) {
 	if len(encoded) < headerLength || encoded[0] != formatVersion {
 		return nil, fmt.Errorf("teacher of %d bytes does not start with version %d", len(encoded), formatVersion)
 	}
-	t, err := newTeacher(int(binary.LittleEndian.Uint16(encoded[1:])))
+	t, err := New(int(binary.LittleEndian.Uint16(encoded[1:])))
 	if err != nil {
 		return nil, err
 	}

@@ -114,7 +114,7 @@ func (r *run) prepareStep(ctx context.Context) error {
 
 func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	r := &run{options: options, plan: firstPlan, optimizer: nn.NewOptimizer(0.6, 0.99)}
-	start, err := newTeacher(pairs.Size)
+	start, err := New(pairs.Size)
 	if err != nil {
 		return nil, err
 	}
