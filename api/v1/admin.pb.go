@@ -135,10 +135,12 @@ func (x *GetRevisionRequest) GetStudio() string {
 }
 
 type GetRevisionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The base_membership_index for AddNode and RemoveNode.
+	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetRevisionResponse) Reset() {
@@ -174,6 +176,13 @@ func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
 func (x *GetRevisionResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *GetRevisionResponse) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
 	}
 	return 0
 }
@@ -981,7 +990,8 @@ type NodeStatus struct {
 	// The node's certificate, DER-encoded.
 	Certificate []byte `protobuf:"bytes,9,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The node's wall clock.
-	UnixMs        int64 `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs        int64          `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Replica       *ReplicaStatus `protobuf:"bytes,11,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,16 +1096,369 @@ func (x *NodeStatus) GetUnixMs() int64 {
 	return 0
 }
 
-type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+func (x *NodeStatus) GetReplica() *ReplicaStatus {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+// ReplicaStatus is what one node holds, and its view of the other nodes.
+type ReplicaStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Identifies the node's run.
+	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The end of the log. Both are 0 on a node without data.
+	LastTerm    uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex   uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The index of the entry that established members.
+	MembershipIndex uint64           `protobuf:"varint,5,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	Members         []*ReplicaMember `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	// Empty while the node has no leader.
+	Leader        string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *ReplicaStatus) Reset() {
+	*x = ReplicaStatus{}
+	mi := &file_api_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaStatus) ProtoMessage() {}
+
+func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
+func (*ReplicaStatus) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReplicaStatus) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetMembers() []*ReplicaMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ReplicaStatus) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+type ReplicaMember struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// 0 until the node has joined.
+	RaftId  uint64 `protobuf:"varint,2,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	IsVoter bool   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	// The member counts toward no quorum until it responds again.
+	IsSuspended bool `protobuf:"varint,4,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// Why the member is much slower than the others, or empty.
+	Degradation   string `protobuf:"bytes,5,opt,name=degradation,proto3" json:"degradation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaMember) Reset() {
+	*x = ReplicaMember{}
+	mi := &file_api_v1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaMember) ProtoMessage() {}
+
+func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaMember.ProtoReflect.Descriptor instead.
+func (*ReplicaMember) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReplicaMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReplicaMember) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *ReplicaMember) GetIsVoter() bool {
+	if x != nil {
+		return x.IsVoter
+	}
+	return false
+}
+
+func (x *ReplicaMember) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *ReplicaMember) GetDegradation() string {
+	if x != nil {
+		return x.Degradation
+	}
+	return ""
+}
+
+// OverrideRecoveryRequest asserts that missing_nodes are down, and that no other node's disk is an old copy.
+type OverrideRecoveryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the ReplicaStatus that the administrator saw.
+	Incarnation  uint64   `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	MissingNodes []string `protobuf:"bytes,2,rep,name=missing_nodes,json=missingNodes,proto3" json:"missing_nodes,omitempty"`
+	// The voters that leave the quorum, if the others are no majority.
+	RetiredRaftIds []uint64 `protobuf:"varint,3,rep,packed,name=retired_raft_ids,json=retiredRaftIds,proto3" json:"retired_raft_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *OverrideRecoveryRequest) Reset() {
+	*x = OverrideRecoveryRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverrideRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverrideRecoveryRequest) ProtoMessage() {}
+
+func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverrideRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*OverrideRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OverrideRecoveryRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *OverrideRecoveryRequest) GetMissingNodes() []string {
+	if x != nil {
+		return x.MissingNodes
+	}
+	return nil
+}
+
+func (x *OverrideRecoveryRequest) GetRetiredRaftIds() []uint64 {
+	if x != nil {
+		return x.RetiredRaftIds
+	}
+	return nil
+}
+
+type OverrideRecoveryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverrideRecoveryResponse) Reset() {
+	*x = OverrideRecoveryResponse{}
+	mi := &file_api_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverrideRecoveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverrideRecoveryResponse) ProtoMessage() {}
+
+func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverrideRecoveryResponse.ProtoReflect.Descriptor instead.
+func (*OverrideRecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+type AddNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ClientAddress string                 `protobuf:"bytes,2,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	PeerAddress   string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// If nonzero, the request is refused with CONFLICT on any other membership.
+	BaseMembershipIndex uint64 `protobuf:"varint,4,opt,name=base_membership_index,json=baseMembershipIndex,proto3" json:"base_membership_index,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AddNodeRequest) Reset() {
+	*x = AddNodeRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddNodeRequest) ProtoMessage() {}
+
+func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
+func (*AddNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AddNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddNodeRequest) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *AddNodeRequest) GetPeerAddress() string {
+	if x != nil {
+		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *AddNodeRequest) GetBaseMembershipIndex() uint64 {
+	if x != nil {
+		return x.BaseMembershipIndex
+	}
+	return 0
+}
+
+type RemoveNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// As in AddNodeRequest.
+	BaseMembershipIndex uint64 `protobuf:"varint,2,opt,name=base_membership_index,json=baseMembershipIndex,proto3" json:"base_membership_index,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[18]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1470,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[18]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1483,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1128,6 +1491,13 @@ func (x *RemoveNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetBaseMembershipIndex() uint64 {
+	if x != nil {
+		return x.BaseMembershipIndex
+	}
+	return 0
 }
 
 type MembershipResponse struct {
@@ -1139,7 +1509,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[19]
+	mi := &file_api_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1521,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[19]
+	mi := &file_api_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1534,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -1184,7 +1554,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1566,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1579,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -1227,7 +1597,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[21]
+	mi := &file_api_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1609,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[21]
+	mi := &file_api_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1622,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 type GetBackupRequest struct {
@@ -1263,7 +1633,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[22]
+	mi := &file_api_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1645,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[22]
+	mi := &file_api_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1658,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type GetBackupResponse struct {
@@ -1300,7 +1670,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[23]
+	mi := &file_api_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1682,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[23]
+	mi := &file_api_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1695,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -1341,9 +1711,10 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\",\n" +
 	"\x12GetRevisionRequest\x12\x16\n" +
-	"\x06studio\x18\x01 \x01(\tR\x06studio\"1\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\"\\\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"p\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12)\n" +
+	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"p\n" +
 	"\x15UpdateSettingsRequest\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12#\n" +
 	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\xa4\x01\n" +
@@ -1393,7 +1764,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
-	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\"\xb9\x02\n" +
+	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\"\xf0\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1406,9 +1777,36 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\amembers\x18\b \x03(\v2\x19.sketchmix.v1.NodeAddressR\amembers\x12 \n" +
 	"\vcertificate\x18\t \x01(\fR\vcertificate\x12\x17\n" +
 	"\aunix_ms\x18\n" +
-	" \x01(\x03R\x06unixMs\"'\n" +
+	" \x01(\x03R\x06unixMs\x125\n" +
+	"\areplica\x18\v \x01(\v2\x1b.sketchmix.v1.ReplicaStatusR\areplica\"\x8a\x02\n" +
+	"\rReplicaStatus\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12)\n" +
+	"\x10membership_index\x18\x05 \x01(\x04R\x0fmembershipIndex\x125\n" +
+	"\amembers\x18\x06 \x03(\v2\x1b.sketchmix.v1.ReplicaMemberR\amembers\x12\x16\n" +
+	"\x06leader\x18\a \x01(\tR\x06leader\"\x9c\x01\n" +
+	"\rReplicaMember\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
+	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x19\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
+	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x12 \n" +
+	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\x8a\x01\n" +
+	"\x17OverrideRecoveryRequest\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
+	"\rmissing_nodes\x18\x02 \x03(\tR\fmissingNodes\x12(\n" +
+	"\x10retired_raft_ids\x18\x03 \x03(\x04R\x0eretiredRaftIds\"\x1a\n" +
+	"\x18OverrideRecoveryResponse\"\xa2\x01\n" +
+	"\x0eAddNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
+	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x122\n" +
+	"\x15base_membership_index\x18\x04 \x01(\x04R\x13baseMembershipIndex\"[\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"I\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
+	"\x15base_membership_index\x18\x02 \x01(\x04R\x13baseMembershipIndex\"I\n" +
 	"\x12MembershipResponse\x123\n" +
 	"\amembers\x18\x01 \x03(\v2\x19.sketchmix.v1.NodeAddressR\amembers\"1\n" +
 	"\x19InstallCertificateRequest\x12\x14\n" +
@@ -1426,7 +1824,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x12AUDIT_ACTION_LEAVE\x10\x05\x12 \n" +
 	"\x1cAUDIT_ACTION_UPDATE_SETTINGS\x10\x06\x12\x1f\n" +
 	"\x1bAUDIT_ACTION_REGISTER_MODEL\x10\a\x12\x18\n" +
-	"\x14AUDIT_ACTION_RESTORE\x10\b2\xc8\t\n" +
+	"\x14AUDIT_ACTION_RESTORE\x10\b2\xae\n" +
+	"\n" +
 	"\fAdminService\x12R\n" +
 	"\vGetRevision\x12 .sketchmix.v1.GetRevisionRequest\x1a!.sketchmix.v1.GetRevisionResponse\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +
@@ -1438,10 +1837,11 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\tListMixes\x12\x1e.sketchmix.v1.ListMixesRequest\x1a\x1f.sketchmix.v1.ListMixesResponse\x12N\n" +
 	"\fListReceipts\x12\x1a.sketchmix.v1.MixReference\x1a\".sketchmix.v1.ListReceiptsResponse\x12^\n" +
 	"\x0fListAuditEvents\x12$.sketchmix.v1.ListAuditEventsRequest\x1a%.sketchmix.v1.ListAuditEventsResponse\x12M\n" +
-	"\rGetNodeStatus\x12\".sketchmix.v1.GetNodeStatusRequest\x1a\x18.sketchmix.v1.NodeStatus\x12F\n" +
-	"\aAddNode\x12\x19.sketchmix.v1.NodeAddress\x1a .sketchmix.v1.MembershipResponse\x12O\n" +
+	"\rGetNodeStatus\x12\".sketchmix.v1.GetNodeStatusRequest\x1a\x18.sketchmix.v1.NodeStatus\x12I\n" +
+	"\aAddNode\x12\x1c.sketchmix.v1.AddNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12O\n" +
 	"\n" +
-	"RemoveNode\x12\x1f.sketchmix.v1.RemoveNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12g\n" +
+	"RemoveNode\x12\x1f.sketchmix.v1.RemoveNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12a\n" +
+	"\x10OverrideRecovery\x12%.sketchmix.v1.OverrideRecoveryRequest\x1a&.sketchmix.v1.OverrideRecoveryResponse\x12g\n" +
 	"\x12InstallCertificate\x12'.sketchmix.v1.InstallCertificateRequest\x1a(.sketchmix.v1.InstallCertificateResponse\x12N\n" +
 	"\tGetBackup\x12\x1e.sketchmix.v1.GetBackupRequest\x1a\x1f.sketchmix.v1.GetBackupResponse0\x01B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
@@ -1458,7 +1858,7 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
 	(*GetRevisionRequest)(nil),         // 1: sketchmix.v1.GetRevisionRequest
@@ -1479,74 +1879,83 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),       // 16: sketchmix.v1.GetNodeStatusRequest
 	(*NodeAddress)(nil),                // 17: sketchmix.v1.NodeAddress
 	(*NodeStatus)(nil),                 // 18: sketchmix.v1.NodeStatus
-	(*RemoveNodeRequest)(nil),          // 19: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 20: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 21: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 22: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 23: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 24: sketchmix.v1.GetBackupResponse
-	nil,                                // 25: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Settings)(nil),                   // 26: sketchmix.v1.Settings
-	(*Studio)(nil),                     // 27: sketchmix.v1.Studio
-	(*Mix)(nil),                        // 28: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 29: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 30: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 31: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 32: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 33: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 34: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 35: sketchmix.v1.ListMixesResponse
+	(*ReplicaStatus)(nil),              // 19: sketchmix.v1.ReplicaStatus
+	(*ReplicaMember)(nil),              // 20: sketchmix.v1.ReplicaMember
+	(*OverrideRecoveryRequest)(nil),    // 21: sketchmix.v1.OverrideRecoveryRequest
+	(*OverrideRecoveryResponse)(nil),   // 22: sketchmix.v1.OverrideRecoveryResponse
+	(*AddNodeRequest)(nil),             // 23: sketchmix.v1.AddNodeRequest
+	(*RemoveNodeRequest)(nil),          // 24: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 25: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 26: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 27: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 28: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 29: sketchmix.v1.GetBackupResponse
+	nil,                                // 30: sketchmix.v1.Overview.EndedMixCountsEntry
+	(*Settings)(nil),                   // 31: sketchmix.v1.Settings
+	(*Studio)(nil),                     // 32: sketchmix.v1.Studio
+	(*Mix)(nil),                        // 33: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 34: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 35: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 36: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 37: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 38: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 39: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 40: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	26, // 0: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	31, // 0: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
 	0,  // 1: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	26, // 2: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	31, // 2: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
 	9,  // 3: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	27, // 4: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	28, // 5: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	25, // 6: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	26, // 7: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	29, // 8: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	32, // 4: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	33, // 5: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	30, // 6: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	31, // 7: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	34, // 8: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
 	17, // 9: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	29, // 10: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	30, // 11: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	34, // 10: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	35, // 11: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
 	17, // 12: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	17, // 13: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	1,  // 14: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	4,  // 15: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	6,  // 16: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	6,  // 17: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	3,  // 18: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	31, // 19: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	12, // 20: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	32, // 21: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	33, // 22: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	10, // 23: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	16, // 24: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	17, // 25: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.NodeAddress
-	19, // 26: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	21, // 27: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	23, // 28: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	2,  // 29: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	5,  // 30: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	7,  // 31: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	34, // 32: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	26, // 33: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	8,  // 34: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	13, // 35: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	35, // 36: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	15, // 37: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	11, // 38: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	18, // 39: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	20, // 40: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	20, // 41: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	22, // 42: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	24, // 43: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	29, // [29:44] is the sub-list for method output_type
-	14, // [14:29] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 13: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
+	20, // 14: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
+	17, // 15: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	1,  // 16: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	4,  // 17: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	6,  // 18: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	6,  // 19: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	3,  // 20: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	36, // 21: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	12, // 22: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	37, // 23: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	38, // 24: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	10, // 25: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	16, // 26: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	23, // 27: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	24, // 28: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	21, // 29: sketchmix.v1.AdminService.OverrideRecovery:input_type -> sketchmix.v1.OverrideRecoveryRequest
+	26, // 30: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	28, // 31: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	2,  // 32: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	5,  // 33: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	7,  // 34: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	39, // 35: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	31, // 36: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	8,  // 37: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	13, // 38: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	40, // 39: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	15, // 40: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	11, // 41: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	18, // 42: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	25, // 43: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	25, // 44: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	22, // 45: sketchmix.v1.AdminService.OverrideRecovery:output_type -> sketchmix.v1.OverrideRecoveryResponse
+	27, // 46: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	29, // 47: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	32, // [32:48] is the sub-list for method output_type
+	16, // [16:32] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -1564,7 +1973,7 @@ func file_api_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -64,12 +64,12 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 		}
 	}
 	if oldName != "" {
-		if err := changeMembership(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, &apiv1.RemoveNodeRequest{Name: oldName}); err != nil {
+		if err := c.removeMember(ctx, oldName); err != nil {
 			return err
 		}
 	}
-	request := &apiv1.NodeAddress{Name: node.Name, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress}
-	return changeMembership(ctx, c, apiv1connect.AdminServiceClient.AddNode, request)
+	request := &apiv1.AddNodeRequest{Name: node.Name, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress}
+	return changeMembership(ctx, c, apiv1connect.AdminServiceClient.AddNode, request, &request.BaseMembershipIndex)
 }
 
 // RemoveNode removes the named node from the cluster.
@@ -81,7 +81,12 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	if findNode(members, name) < 0 {
 		return fmt.Errorf("node %q is not a member: the members are %v", name, listNames(members))
 	}
-	return changeMembership(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, &apiv1.RemoveNodeRequest{Name: name})
+	return c.removeMember(ctx, name)
+}
+
+func (c *Client) removeMember(ctx context.Context, name string) error {
+	request := &apiv1.RemoveNodeRequest{Name: name}
+	return changeMembership(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, request, &request.BaseMembershipIndex)
 }
 
 // RenewCertificates renews the administrator's certificate and that of every node, without a restart and also after
@@ -147,12 +152,25 @@ func (c *Client) refreshMembers(ctx context.Context) ([]pki.Node, error) {
 	return decodeNodes(overview.GetMembers()), c.storeMembers(overview.GetMembers())
 }
 
-func changeMembership[Request any](ctx context.Context, c *Client, method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, apiv1.MembershipResponse], request *Request) error {
-	response, err := callAdmin(ctx, c, method, request)
-	if err != nil {
-		return err
+// changeMembership sends request with the index of the current membership in its field baseIndex, and repeats both steps
+// after a conflict.
+func changeMembership[Request any](
+	ctx context.Context, c *Client, method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, apiv1.MembershipResponse],
+	request *Request, baseIndex *uint64,
+) error {
+	for {
+		current, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRevision, &apiv1.GetRevisionRequest{})
+		if err != nil {
+			return err
+		}
+		*baseIndex = current.GetMembershipIndex()
+		response, err := callAdmin(ctx, c, method, request)
+		if err == nil {
+			return c.storeMembers(response.GetMembers())
+		} else if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+			return err
+		}
 	}
-	return c.storeMembers(response.GetMembers())
 }
 
 func (c *Client) storeMembers(members []*apiv1.NodeAddress) error {

@@ -39,7 +39,7 @@ type ClusterStatus struct {
 // NodeReport describes one node.
 type NodeReport struct {
 	pki.Node
-	// Health is "healthy", "unavailable" (the node answers but cannot serve) or "unreachable".
+	// Health is "healthy", "degraded" (much slower than its peers), "unavailable" (the node answers but cannot serve) or "unreachable".
 	Health string `json:"health"`
 	// Detail says why the node is not healthy.
 	Detail            string    `json:"detail"`
@@ -49,6 +49,9 @@ type NodeReport struct {
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
 	// ClockOffsetMs is the node's wall clock minus this machine's.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
+	// IsSuspended reports that the other nodes restart without this one, and do not count it until it has returned.
+	IsSuspended bool `json:"is_suspended"`
+	replica     *apiv1.ReplicaStatus
 }
 
 // StudioReport describes one studio.
@@ -101,6 +104,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 		reports = c.inspectNodes(ctx, members)
 	}
 	status.Nodes = reports
+	status.describeReplicas()
 	if count := len(reports); count%2 == 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf(
 			"%d nodes survive no more failures than %d: finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1))
@@ -152,7 +156,7 @@ func (c *Client) inspectNode(ctx context.Context, node pki.Node) NodeReport {
 	}
 	report := NodeReport{
 		Node: node, Health: "healthy", Role: status.GetRole(), Release: status.GetRelease(), AppliedIndex: status.GetAppliedIndex(),
-		ClockOffsetMs: status.GetUnixMs() - time.Now().UnixMilli(),
+		ClockOffsetMs: status.GetUnixMs() - time.Now().UnixMilli(), replica: status.GetReplica(),
 	}
 	if certificate, err := x509.ParseCertificate(status.GetCertificate()); err == nil {
 		report.CertificateExpiry = certificate.NotAfter

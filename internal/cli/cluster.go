@@ -11,6 +11,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterDashboardCommand(),
 		newClusterInitCommand(),
 		newClusterMonitorCommand(),
+		newClusterRecoverCommand(),
 		newClusterRemoveCommand(),
 		newClusterRenewCommand(),
 		newClusterReplaceCommand(),

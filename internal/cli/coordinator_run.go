@@ -17,9 +17,6 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		Args:    cobra.NoArgs,
 	}
 	proxyURL := command.Flags().String("proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the other nodes; HTTPS_PROXY is not used")
-	// Off by default, because it gives up promise 1 if this node's disk is older than it appears. See journal/identity.md.
-	skipRecoveryQuorum := command.Flags().Bool("skip-recovery-quorum", false,
-		"trust this node's disk instead of waiting for a peer that is lost for good; an older copy of the disk then loses acknowledged rounds")
 	command.RunE = func(*cobra.Command, []string) error {
 		dial, err := getDialer(command)
 		if err != nil {
@@ -30,7 +27,7 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		}
 		return coordinator.Run(command.Context(), coordinator.Config{
 			Home: getHome(command), Models: retired.GetModels(), Dial: dial, Logger: newLogger(command),
-			Release: getBuildVersion(), SkipRecoveryQuorum: *skipRecoveryQuorum, ShouldTuneHeap: true,
+			Release: getBuildVersion(), ShouldTuneHeap: true,
 		})
 	}
 	return command

@@ -20,6 +20,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/adminserver"
+	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
@@ -48,8 +49,6 @@ type Config struct {
 	Logger      *slog.Logger
 	// Release is the version of this build.
 	Release string
-	// SkipRecoveryQuorum is the operator's override: a restarted node trusts its own disk.
-	SkipRecoveryQuorum bool
 	// ShouldTuneHeap lets the node control the garbage collector of its process.
 	ShouldTuneHeap bool
 }
@@ -84,6 +83,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the client port of node %q; check that the node is not running already: %w", name, err)
 	}
 	defer clientListener.Close()
+	clientListener = descriptors.LimitListener(clientListener, func() int { return descriptors.GetBudget().ClientCount }, config.Logger)
 	peerListener, err := config.Listen(nodes[index].PeerAddress)
 	if err != nil {
 		return fmt.Errorf("open the peer port of node %q: %w", name, err)
@@ -116,17 +116,16 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 		seeds = append(seeds, replica.Peer(member))
 	}
 	n.replica, err = replica.Open(replica.Config{
-		Name:               n.credentials.GetIdentity().Name,
-		DataDirectory:      pki.GetStateDirectory(n.config.Home),
-		Seeds:              seeds,
-		Listener:           listener,
-		Dial:               n.config.Dial,
-		ServerTLS:          n.credentials.GetServerTLS(),
-		GetClientTLS:       n.credentials.GetNodeClientTLS,
-		GetPeerName:        pki.GetNodeName,
-		StateMachine:       n.stateMachine,
-		Logger:             n.config.Logger,
-		SkipRecoveryQuorum: n.config.SkipRecoveryQuorum,
+		Name:          n.credentials.GetIdentity().Name,
+		DataDirectory: pki.GetStateDirectory(n.config.Home),
+		Seeds:         seeds,
+		Listener:      listener,
+		Dial:          n.config.Dial,
+		ServerTLS:     n.credentials.GetServerTLS(),
+		GetClientTLS:  n.credentials.GetNodeClientTLS,
+		GetPeerName:   pki.GetNodeName,
+		StateMachine:  n.stateMachine,
+		Logger:        n.config.Logger,
 		OnStatusChange: func(replica.Status) {
 			select {
 			case n.statusChanged <- struct{}{}:

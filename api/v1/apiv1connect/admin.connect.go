@@ -68,6 +68,9 @@ const (
 	AdminServiceAddNodeProcedure = "/sketchmix.v1.AdminService/AddNode"
 	// AdminServiceRemoveNodeProcedure is the fully-qualified name of the AdminService's RemoveNode RPC.
 	AdminServiceRemoveNodeProcedure = "/sketchmix.v1.AdminService/RemoveNode"
+	// AdminServiceOverrideRecoveryProcedure is the fully-qualified name of the AdminService's
+	// OverrideRecovery RPC.
+	AdminServiceOverrideRecoveryProcedure = "/sketchmix.v1.AdminService/OverrideRecovery"
 	// AdminServiceInstallCertificateProcedure is the fully-qualified name of the AdminService's
 	// InstallCertificate RPC.
 	AdminServiceInstallCertificateProcedure = "/sketchmix.v1.AdminService/InstallCertificate"
@@ -96,8 +99,10 @@ type AdminServiceClient interface {
 	// GetNodeStatus returns the view of the node that is called, also while it has no leader.
 	GetNodeStatus(context.Context, *connect.Request[v1.GetNodeStatusRequest]) (*connect.Response[v1.NodeStatus], error)
 	// AddNode admits a node, which then joins with an empty state directory.
-	AddNode(context.Context, *connect.Request[v1.NodeAddress]) (*connect.Response[v1.MembershipResponse], error)
+	AddNode(context.Context, *connect.Request[v1.AddNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
+	// OverrideRecovery makes the node that is called proceed without missing nodes. It lapses after 30 seconds.
+	OverrideRecovery(context.Context, *connect.Request[v1.OverrideRecoveryRequest]) (*connect.Response[v1.OverrideRecoveryResponse], error)
 	// InstallCertificate replaces the certificate of the node that is called.
 	InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error)
 	// GetBackup streams a checksummed copy of the replicated state.
@@ -181,7 +186,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("GetNodeStatus")),
 			connect.WithClientOptions(opts...),
 		),
-		addNode: connect.NewClient[v1.NodeAddress, v1.MembershipResponse](
+		addNode: connect.NewClient[v1.AddNodeRequest, v1.MembershipResponse](
 			httpClient,
 			baseURL+AdminServiceAddNodeProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("AddNode")),
@@ -191,6 +196,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceRemoveNodeProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
+			connect.WithClientOptions(opts...),
+		),
+		overrideRecovery: connect.NewClient[v1.OverrideRecoveryRequest, v1.OverrideRecoveryResponse](
+			httpClient,
+			baseURL+AdminServiceOverrideRecoveryProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("OverrideRecovery")),
 			connect.WithClientOptions(opts...),
 		),
 		installCertificate: connect.NewClient[v1.InstallCertificateRequest, v1.InstallCertificateResponse](
@@ -221,8 +232,9 @@ type adminServiceClient struct {
 	listReceipts       *connect.Client[v1.MixReference, v1.ListReceiptsResponse]
 	listAuditEvents    *connect.Client[v1.ListAuditEventsRequest, v1.ListAuditEventsResponse]
 	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.NodeStatus]
-	addNode            *connect.Client[v1.NodeAddress, v1.MembershipResponse]
+	addNode            *connect.Client[v1.AddNodeRequest, v1.MembershipResponse]
 	removeNode         *connect.Client[v1.RemoveNodeRequest, v1.MembershipResponse]
+	overrideRecovery   *connect.Client[v1.OverrideRecoveryRequest, v1.OverrideRecoveryResponse]
 	installCertificate *connect.Client[v1.InstallCertificateRequest, v1.InstallCertificateResponse]
 	getBackup          *connect.Client[v1.GetBackupRequest, v1.GetBackupResponse]
 }
@@ -283,13 +295,18 @@ func (c *adminServiceClient) GetNodeStatus(ctx context.Context, req *connect.Req
 }
 
 // AddNode calls sketchmix.v1.AdminService.AddNode.
-func (c *adminServiceClient) AddNode(ctx context.Context, req *connect.Request[v1.NodeAddress]) (*connect.Response[v1.MembershipResponse], error) {
+func (c *adminServiceClient) AddNode(ctx context.Context, req *connect.Request[v1.AddNodeRequest]) (*connect.Response[v1.MembershipResponse], error) {
 	return c.addNode.CallUnary(ctx, req)
 }
 
 // RemoveNode calls sketchmix.v1.AdminService.RemoveNode.
 func (c *adminServiceClient) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.MembershipResponse], error) {
 	return c.removeNode.CallUnary(ctx, req)
+}
+
+// OverrideRecovery calls sketchmix.v1.AdminService.OverrideRecovery.
+func (c *adminServiceClient) OverrideRecovery(ctx context.Context, req *connect.Request[v1.OverrideRecoveryRequest]) (*connect.Response[v1.OverrideRecoveryResponse], error) {
+	return c.overrideRecovery.CallUnary(ctx, req)
 }
 
 // InstallCertificate calls sketchmix.v1.AdminService.InstallCertificate.
@@ -323,8 +340,10 @@ type AdminServiceHandler interface {
 	// GetNodeStatus returns the view of the node that is called, also while it has no leader.
 	GetNodeStatus(context.Context, *connect.Request[v1.GetNodeStatusRequest]) (*connect.Response[v1.NodeStatus], error)
 	// AddNode admits a node, which then joins with an empty state directory.
-	AddNode(context.Context, *connect.Request[v1.NodeAddress]) (*connect.Response[v1.MembershipResponse], error)
+	AddNode(context.Context, *connect.Request[v1.AddNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
+	// OverrideRecovery makes the node that is called proceed without missing nodes. It lapses after 30 seconds.
+	OverrideRecovery(context.Context, *connect.Request[v1.OverrideRecoveryRequest]) (*connect.Response[v1.OverrideRecoveryResponse], error)
 	// InstallCertificate replaces the certificate of the node that is called.
 	InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error)
 	// GetBackup streams a checksummed copy of the replicated state.
@@ -416,6 +435,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceOverrideRecoveryHandler := connect.NewUnaryHandler(
+		AdminServiceOverrideRecoveryProcedure,
+		svc.OverrideRecovery,
+		connect.WithSchema(adminServiceMethods.ByName("OverrideRecovery")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceInstallCertificateHandler := connect.NewUnaryHandler(
 		AdminServiceInstallCertificateProcedure,
 		svc.InstallCertificate,
@@ -456,6 +481,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceAddNodeHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveNodeProcedure:
 			adminServiceRemoveNodeHandler.ServeHTTP(w, r)
+		case AdminServiceOverrideRecoveryProcedure:
+			adminServiceOverrideRecoveryHandler.ServeHTTP(w, r)
 		case AdminServiceInstallCertificateProcedure:
 			adminServiceInstallCertificateHandler.ServeHTTP(w, r)
 		case AdminServiceGetBackupProcedure:
@@ -513,12 +540,16 @@ func (UnimplementedAdminServiceHandler) GetNodeStatus(context.Context, *connect.
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.GetNodeStatus is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) AddNode(context.Context, *connect.Request[v1.NodeAddress]) (*connect.Response[v1.MembershipResponse], error) {
+func (UnimplementedAdminServiceHandler) AddNode(context.Context, *connect.Request[v1.AddNodeRequest]) (*connect.Response[v1.MembershipResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.AddNode is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.MembershipResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.RemoveNode is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) OverrideRecovery(context.Context, *connect.Request[v1.OverrideRecoveryRequest]) (*connect.Response[v1.OverrideRecoveryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.OverrideRecovery is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error) {

@@ -20,6 +20,7 @@ func (s *Server) GetRevision(ctx context.Context, request *connect.Request[apiv1
 	response := &apiv1.GetRevisionResponse{}
 	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
 		response.Revision = machine.GetRevision(request.Msg.GetStudio())
+		response.MembershipIndex = s.config.Node.GetStatus().MembershipIndex
 		return nil
 	}))
 }

@@ -24,6 +24,7 @@ func (s *Server) GetNodeStatus(context.Context, *connect.Request[apiv1.GetNodeSt
 		Release:      s.config.Release,
 		CanServe:     s.checkServing() == nil,
 		AwaitedNodes: status.WaitingFor,
+		Replica:      encodeReplicaStatus(status),
 		Term:         status.Term,
 		AppliedIndex: status.AppliedIndex,
 		Members:      s.listMembers(),
@@ -39,9 +40,11 @@ func (s *Server) GetNodeStatus(context.Context, *connect.Request[apiv1.GetNodeSt
 }
 
 // AddNode implements AdminService.
-func (s *Server) AddNode(ctx context.Context, request *connect.Request[apiv1.NodeAddress]) (*connect.Response[apiv1.MembershipResponse], error) {
+func (s *Server) AddNode(ctx context.Context, request *connect.Request[apiv1.AddNodeRequest]) (*connect.Response[apiv1.MembershipResponse], error) {
 	peer := replica.Peer{Name: request.Msg.GetName(), PeerAddress: request.Msg.GetPeerAddress(), ClientAddress: request.Msg.GetClientAddress()}
-	return s.changeMembership(ctx, request, peer.Name, func() error { return s.config.Node.AddMember(ctx, peer) })
+	return s.changeMembership(ctx, request, peer.Name, func() error {
+		return s.config.Node.AddMember(ctx, peer, request.Msg.GetBaseMembershipIndex())
+	})
 }
 
 // RemoveNode implements AdminService.
@@ -54,7 +57,7 @@ func (s *Server) RemoveNode(ctx context.Context, request *connect.Request[apiv1.
 		if !slices.ContainsFunc(s.listMembers(), func(member *apiv1.NodeAddress) bool { return member.GetName() == name }) {
 			return nil // a repeated request
 		}
-		return s.config.Node.RemoveMember(ctx, name)
+		return s.config.Node.RemoveMember(ctx, name, request.Msg.GetBaseMembershipIndex())
 	})
 }
 
@@ -62,7 +65,10 @@ func (s *Server) changeMembership(ctx context.Context, request connect.AnyReques
 	err := s.waitLinearizable(ctx)
 	if err == nil {
 		err = change()
-		if isTransient := errors.Is(err, replica.ErrOutcomeUnknown) || errors.Is(err, replica.ErrStopped) || ctx.Err() != nil; !isTransient {
+		isTransient := errors.Is(err, replica.ErrOutcomeUnknown) || errors.Is(err, replica.ErrStopped) || ctx.Err() != nil
+		if errors.Is(err, replica.ErrMembershipChanged) {
+			err = apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%v", err)
+		} else if !isTransient {
 			err = refuseInvalid(err)
 		}
 	}

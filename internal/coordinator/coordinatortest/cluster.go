@@ -3,6 +3,7 @@ package coordinatortest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -19,6 +20,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -120,7 +122,9 @@ func (c *Cluster) StartNode(name string) {
 	defer c.mutex.Unlock()
 	c.stopFuncs[name] = func() {
 		cancel()
-		assert.NoError(c.t, <-stopped, "node %q", name)
+		if err := <-stopped; !errors.Is(err, replica.ErrRemoved) {
+			assert.NoError(c.t, err, "node %q", name)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,8 @@ type (
 	Status = protocol.Status
 	// MemberStatus describes one member as a node sees it.
 	MemberStatus = protocol.MemberStatus
+	// Override is the administrator's assertion with which a node recovers without its missing peers.
+	Override = protocol.Override
 )
 
 const (
@@ -51,6 +54,8 @@ var (
 	ErrStopped    = errors.New("the node has stopped; the outcome of the request is unknown")
 	// ErrOutcomeUnknown reports that a request did not complete within 30 seconds. A proposal may still be applied.
 	ErrOutcomeUnknown = protocol.ErrOutcomeUnknown
+	// ErrMembershipChanged reports that a member change names a membership that is no longer current.
+	ErrMembershipChanged = protocol.ErrMembershipChanged
 	// ErrRemoved ends Run on a node that an operator removed.
 	ErrRemoved = protocol.ErrRemoved
 	// ErrAlreadyInitialized reports that Bootstrap or Restore found existing data.
@@ -76,14 +81,13 @@ type Config struct {
 	Logger *slog.Logger
 	// OnStatusChange, if set, is called when the leader, CanServe, or a member's role or health changes. It must not block.
 	OnStatusChange func(Status)
-	// SkipRecoveryQuorum is the operator's override (--skip-recovery-quorum): a restarted node trusts its own disk if
-	// its peers do not report within 2 seconds. It restores service when a peer is lost for good. It is off because,
-	// if the disk is an old copy, it can lose acknowledged data. See journal/node-recovery.md.
-	SkipRecoveryQuorum bool
+	// ResolvePeer, if set, replaces the addresses of a member wherever this node dials or reports them.
+	ResolvePeer func(Peer) Peer
 
-	// fs and retention replace the defaults in tests.
-	fs        vfs.FS
-	retention protocol.Retention
+	// These replace the defaults in tests.
+	fs              vfs.FS
+	retention       protocol.Retention
+	suspensionDelay time.Duration
 }
 
 // Bootstrap creates the data directory of one initial member. Every member gets the same clusterID and peers.
@@ -94,7 +98,8 @@ func Bootstrap(dataDirectory, name, clusterID string, peers []Peer) error {
 // Restore is Bootstrap with the state of a backup. firstCommand is applied before any other command. Every member
 // gets the same backup and firstCommand; members that did not reject each other.
 func Restore(backup io.Reader, dataDirectory, name, clusterID string, peers []Peer, firstCommand []byte) error {
-	return createInitialReplica(dataDirectory, name, storage.Genesis{ClusterID: clusterID, Peers: peers, Backup: backup, FirstCommand: firstCommand})
+	genesis := storage.Genesis{ClusterID: clusterID, Peers: peers, Backup: backup, FirstCommand: firstCommand}
+	return createInitialReplica(dataDirectory, name, genesis)
 }
 
 func createInitialReplica(dataDirectory, name string, genesis storage.Genesis) error {

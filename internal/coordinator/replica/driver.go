@@ -41,7 +41,7 @@ type driver struct {
 	appendTasks chan protocol.AppendTask
 	applyTasks  chan protocol.ApplyTask
 	workers     sync.WaitGroup
-	// snapshotMutex is held while a snapshot is received, and for good once the disk is being closed.
+	// snapshotMutex is held while a snapshot is received, and permanently once the disk is being closed.
 	snapshotMutex sync.Mutex
 }
 
@@ -51,7 +51,7 @@ func newDriver(node *Node) *driver {
 		node: node,
 		core: protocol.NewCore(protocol.Config{
 			Name: config.Name, Seeds: config.Seeds, Logger: config.Logger, Retention: config.retention,
-			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SkipRecoveryQuorum: config.SkipRecoveryQuorum,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SuspensionDelay: config.suspensionDelay,
 		}),
 		inputs:      make(chan func(*protocol.Core), maxQueuedInputs),
 		failure:     make(chan error, 1),
@@ -167,7 +167,7 @@ func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
 	}()
 	ticker := time.NewTicker(protocol.TickInterval)
 	defer ticker.Stop()
-	d.node.transport.SetPeers(ctx, d.core.ListPeers())
+	d.connectToPeers(ctx)
 	var submissions []submission
 	batchTimer := time.NewTimer(0)
 	defer batchTimer.Stop()
@@ -212,8 +212,24 @@ func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
 	}
 }
 
+func (d *driver) connectToPeers(ctx context.Context) {
+	peers := d.core.ListPeers()
+	for i, peer := range peers {
+		peers[i] = d.node.config.ResolvePeer(peer)
+	}
+	d.node.transport.SetPeers(ctx, peers)
+}
+
+func (d *driver) getStatus() Status {
+	status := d.core.GetStatus()
+	for i, member := range status.Members {
+		status.Members[i].Peer = d.node.config.ResolvePeer(member.Peer)
+	}
+	return status
+}
+
 func (d *driver) performEffects(ctx, snapshotCtx context.Context, isTick bool) error {
-	effects, peers := d.core.TakeEffects(), d.node.transport
+	effects := d.core.TakeEffects()
 	if effects.Append != nil {
 		d.appendTasks <- *effects.Append
 	}
@@ -221,13 +237,13 @@ func (d *driver) performEffects(ctx, snapshotCtx context.Context, isTick bool) e
 		d.applyTasks <- *effects.Apply
 	}
 	for _, message := range effects.Messages {
-		peers.SendMessage(message)
+		d.node.transport.SendMessage(message)
 	}
 	if effects.IsStatusChanged {
-		peers.SetPeers(ctx, d.core.ListPeers())
+		d.connectToPeers(ctx)
 	}
 	if effects.IsStatusChanged || isTick {
-		d.node.publishStatus(d.core.GetStatus())
+		d.node.publishStatus(d.getStatus())
 	}
 	for _, completion := range effects.Completions {
 		d.node.completeRequest(completion)

@@ -49,6 +49,9 @@ func Open(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.fs = cmp.Or(config.fs, vfs.Default)
 	config.retention = cmp.Or(config.retention, defaultRetention)
+	if config.ResolvePeer == nil {
+		config.ResolvePeer = func(peer Peer) Peer { return peer }
+	}
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -58,7 +61,10 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	node := &Node{config: config, directoryLock: lock, inflightBytes: semaphore.NewWeighted(maxInflightBytes), submitted: make(chan struct{}, 1)}
+	node := &Node{
+		config: config, directoryLock: lock, inflightBytes: semaphore.NewWeighted(maxInflightBytes),
+		submitted: make(chan struct{}, 1),
+	}
 	node.transport = transport.NewTransport(transport.Config{
 		Name: config.Name, Listener: config.Listener, Dial: config.Dial, Logger: config.Logger,
 		ServerTLS: config.ServerTLS, GetClientTLS: config.GetClientTLS, GetPeerName: config.GetPeerName,
@@ -99,7 +105,7 @@ func (n *Node) openDriver() error {
 		return err
 	}
 	n.driver.Store(opened)
-	n.status.CompareAndSwap(nil, new(opened.core.GetStatus()))
+	n.status.CompareAndSwap(nil, new(opened.getStatus()))
 	return nil
 }
 

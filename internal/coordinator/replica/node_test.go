@@ -178,10 +178,10 @@ func TestRestartedNodeWaitsForMissingPeerUntilOverridden(t *testing.T) {
 	})
 	require.False(t, followers[1].GetStatus().CanServe)
 
-	cluster.killNode(followers[1])
-	config := cluster.buildConfig(followers[1])
-	config.SkipRecoveryQuorum = true
-	cluster.startWithConfig(followers[1], config)
+	override := Override{MissingNames: []string{followers[0].peer.Name}}
+	require.ErrorContains(t, followers[1].OverrideRecovery(cluster.ctx, override), "has restarted")
+	override.Incarnation = followers[1].GetStatus().Incarnation
+	require.NoError(t, followers[1].OverrideRecovery(cluster.ctx, override))
 	cluster.requireKeyCount(3, followers[1])
 }
 
@@ -191,13 +191,13 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	leader, followers := cluster.findRoles()
 	cluster.writeKeys(leader, 0, 3)
 	added := cluster.addNode()
-	require.NoError(t, followers[0].AddMember(cluster.ctx, added.peer))
+	require.NoError(t, followers[0].AddMember(cluster.ctx, added.peer, 0))
 	cluster.startNode(added)
 	cluster.requireKeyCount(3, added)
 
 	leader, followers = cluster.findRoles()
-	require.ErrorContains(t, added.RemoveMember(cluster.ctx, "node-9"), "not a member")
-	require.NoError(t, followers[0].RemoveMember(cluster.ctx, leader.peer.Name))
+	require.ErrorContains(t, added.RemoveMember(cluster.ctx, "node-9", 0), "not a member")
+	require.NoError(t, followers[0].RemoveMember(cluster.ctx, leader.peer.Name, 0))
 	require.ErrorIs(t, cluster.waitForExit(leader), ErrRemoved)
 
 	leader, followers = cluster.findRoles()
@@ -206,7 +206,7 @@ func TestMembersAreAddedAndRemoved(t *testing.T) {
 	require.Equal(t, followers[1].peer.Name, followers[0].GetStatus().LeaderName)
 	cluster.killNode(leader)
 	cluster.findRoles()
-	require.ErrorContains(t, followers[1].RemoveMember(cluster.ctx, followers[0].peer.Name), "no majority")
+	require.ErrorContains(t, followers[1].RemoveMember(cluster.ctx, followers[0].peer.Name, 0), "no majority")
 }
 
 func TestStalledOrFullDiskCostsOnlyThatNode(t *testing.T) {

@@ -55,13 +55,22 @@ func (n *Node) WaitLinearizable(ctx context.Context) error {
 }
 
 // AddMember admits a node, which then joins with an empty data directory. For an existing member it sets the addresses.
-func (n *Node) AddMember(ctx context.Context, peer Peer) error {
-	return n.runOperation(ctx, func(core *protocol.Core, request *protocol.Request) { core.AddMember(request, peer) })
+// It returns ErrMembershipChanged unless Status.MembershipIndex is baseIndex. A baseIndex of 0 means the present one.
+func (n *Node) AddMember(ctx context.Context, peer Peer, baseIndex uint64) error {
+	return n.runOperation(ctx, func(core *protocol.Core, request *protocol.Request) { core.AddMember(request, peer, baseIndex) })
 }
 
-// RemoveMember removes the named node, unless the remaining voters would lack a healthy majority.
-func (n *Node) RemoveMember(ctx context.Context, name string) error {
-	return n.runOperation(ctx, func(core *protocol.Core, request *protocol.Request) { core.RemoveMember(request, name) })
+// RemoveMember removes the named node, unless the remaining voters would lack a healthy majority. baseIndex is as for
+// AddMember.
+func (n *Node) RemoveMember(ctx context.Context, name string, baseIndex uint64) error {
+	return n.runOperation(ctx, func(core *protocol.Core, request *protocol.Request) {
+		core.RemoveMember(request, name, baseIndex)
+	})
+}
+
+// OverrideRecovery makes this run of the node proceed without its missing peers. It lapses after 30 seconds.
+func (n *Node) OverrideRecovery(ctx context.Context, override Override) error {
+	return n.runRequest(ctx, func(core *protocol.Core, request *protocol.Request) { core.OverrideRecovery(request, override) })
 }
 
 // TransferLeadership makes the named node the leader. On the leader, an empty name selects the most current follower.

@@ -28,7 +28,6 @@ const (
 func (s *Server) Run(ctx context.Context) error {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	var lag lagDetector
 	for step := time.Duration(0); ; step += maintenanceInterval {
 		status := s.node.GetStatus()
 		s.updateAddresses(status)
@@ -40,9 +39,7 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		lastApplied := time.Duration(s.lastApplied.Load())
 		hasApplied := lastApplied > 0 && time.Since(s.startTime)-lastApplied < stallTimeout
-		isLagging, isKeepingUp := lag.updateState(status)
-		s.isLagging.Store(isLagging)
-		s.setCanServe(!status.IsRecovering && !isLagging && (hasApplied || s.CanServe() && isKeepingUp))
+		s.setCanServe(!status.IsRecovering && !status.IsDraining && (hasApplied || s.CanServe() && status.IsKeepingUp))
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -76,10 +73,10 @@ func (s *Server) explainUnavailability() error {
 		return newUnavailableError(fmt.Sprintf("node %q is recovering and waits for %s", status.Name, strings.Join(status.WaitingFor, ", ")))
 	case status.IsRecovering:
 		return newUnavailableError(fmt.Sprintf("node %q is recovering", status.Name))
+	case status.IsDraining:
+		return newUnavailableError(fmt.Sprintf("node %q %s", status.Name, status.Degradation))
 	case !status.CanServe:
 		return newUnavailableError(fmt.Sprintf("node %q has no contact with a leader", status.Name))
-	case s.isLagging.Load():
-		return newUnavailableError(fmt.Sprintf("node %q applies its proposals seconds later than its peers apply theirs", status.Name))
 	default:
 		return newUnavailableError(fmt.Sprintf("node %q is starting, stopping or unable to commit", status.Name))
 	}

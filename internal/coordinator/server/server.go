@@ -67,8 +67,8 @@ type Server struct {
 	// lastApplied is when a proposal of this node was last applied, in nanoseconds since startTime; 0 before the first.
 	lastApplied atomic.Int64
 	// pendingTickTerm is the term of the tick in flight, or 0.
-	pendingTickTerm     atomic.Uint64
-	canServe, isLagging atomic.Bool
+	pendingTickTerm atomic.Uint64
+	canServe        atomic.Bool
 	// addresses holds the nodes' client addresses. The pointer changes only when they do.
 	addresses atomic.Pointer[[]string]
 }

@@ -286,9 +286,9 @@ func (s *simulation) startReplacement() {
 		request := &protocol.Request{OnDone: func(any, error) {}}
 		p.scheduleInput(0, func() {
 			if hasJoined {
-				p.core.RemoveMember(request, target.peer.Name)
+				p.core.RemoveMember(request, target.peer.Name, 0)
 			} else {
-				p.core.AddMember(request, spare.peer)
+				p.core.AddMember(request, spare.peer, 0)
 			}
 		})
 		return true

@@ -99,7 +99,7 @@ func (n *node) startProcess() {
 	}
 	p := &process{node: n, machine: &checkedMachine{simulation: s}, remainingLogWrites: -1}
 	p.core = protocol.NewCore(protocol.Config{
-		Name: n.peer.Name, Seeds: s.peers, Logger: s.newLogger(n.peer.Name), Retention: s.retention,
+		Name: n.peer.Name, Seeds: s.peers, Logger: s.newLogger(n.peer.Name), Retention: s.retention, SuspensionDelay: s.suspensionDelay,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	n.process, n.pausedUntil = p, 0

@@ -91,13 +91,14 @@ type simulation struct {
 	counts        map[string]int
 
 	// nodes holds the initial members, then one spare.
-	nodes     []*node
-	peers     []protocol.Peer
-	retention protocol.Retention
-	network   network
-	faults    faultState
-	history   history
-	workload  workload
+	nodes           []*node
+	peers           []protocol.Peer
+	retention       protocol.Retention
+	suspensionDelay time.Duration
+	network         network
+	faults          faultState
+	history         history
+	workload        workload
 }
 
 func runSimulation(t *testing.T, seed uint64) *simulation {
@@ -116,6 +117,8 @@ func runSimulation(t *testing.T, seed uint64) *simulation {
 		Minimum:       protocol.LogSize{Bytes: 1 << 20, Entries: entryCount / 5},
 		Maximum:       protocol.LogSize{Bytes: 1 << 20, Entries: entryCount},
 	}
+	// The default, 0, exceeds every fault of a run.
+	s.suspensionDelay = []time.Duration{0, 300 * time.Millisecond, 2 * time.Second}[seed%3]
 	s.createNodes(pickValue(s, 1, 3, 3, 3, 3, 5, 5, 5))
 	s.startWorkload()
 	s.startFaults()

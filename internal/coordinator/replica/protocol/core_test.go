@@ -54,15 +54,20 @@ func (n restartedNode) takeMessages() (messages []Message) {
 
 func getMemberID(name string) uint64 { return uint64(name[0]-'a') + 1 }
 
-func (n restartedNode) receiveReport(from string, term uint64, last Position, isVerified bool) {
+func (n restartedNode) getNonce() uint64 { return n.incarnation + n.recovery.round }
+
+// receiveReport delivers a report of an incarnation that the node knew when the round began.
+func (n restartedNode) receiveReport(from string, term uint64, last Position, suspendedIDs ...uint64) {
+	n.recovery.incarnations[from] = 0
 	n.HandleMessage(Message{From: from, ClusterID: "test", Report: &RecoveryReport{
-		Incarnation: n.incarnation, ID: getMemberID(from), Term: term, Last: last, IsVerified: isVerified,
+		Nonce: n.getNonce(), ID: getMemberID(from), Term: term, Last: last, SuspendedIDs: suspendedIDs,
 	}})
 }
 
 func (n restartedNode) receiveRaft(clusterID string, messageType raftpb.MessageType, term uint64, last Position, commit uint64) {
 	n.HandleMessage(Message{From: "b", ClusterID: clusterID, Raft: &raftpb.Message{
-		Type: &messageType, From: new(getMemberID("b")), To: new(uint64(1)), Term: &term, LogTerm: &last.Term, Index: &last.Index, Commit: &commit,
+		Type: &messageType, From: new(getMemberID("b")), To: new(uint64(1)), Term: &term,
+		LogTerm: &last.Term, Index: &last.Index, Commit: &commit,
 	}})
 }
 
@@ -85,40 +90,44 @@ func (n restartedNode) advanceClock(tickCount uint64) {
 
 func TestRestartedNodeVotesOnlyAboveReportedTermAndLog(t *testing.T) {
 	node, best := newRestartedNode(t, "abc"), Position{Term: 3, Index: 9}
-	node.receiveReport("b", 3, Position{Term: 2, Index: 2}, true)
+	node.receiveReport("b", 3, Position{Term: 2, Index: 2})
 	node.advanceClock(10 * ticksPerSecond)
 	require.False(t, node.isVoteGranted("test", 9, best), "before the last report")
 	require.Equal(t, []string{"c"}, node.GetStatus().WaitingFor)
 
-	node.receiveReport("c", 5, best, true)
+	node.receiveReport("c", 5, best)
 	require.False(t, node.isVoteGranted("test", 5, best), "in a reported term")
 	require.False(t, node.isVoteGranted("test", 6, Position{Term: 3, Index: 8}), "for a shorter log")
 	require.False(t, node.isVoteGranted("other", 6, best), "for another cluster")
 	require.True(t, node.isVoteGranted("test", 6, best))
 }
 
-func TestOneSilentPeerOfFourRequiresVerifiedAndFencedReports(t *testing.T) {
-	node, last := newRestartedNode(t, "abcde"), Position{Term: 2, Index: 2}
-	node.receiveReport("b", 4, last, true)
-	node.receiveReport("c", 4, last, true)
-	node.receiveReport("d", 4, last, false)
-	node.advanceClock(2 * fenceDelayTicks)
-	require.Zero(t, node.recovery.fenceTerm, "d may have been rolled back too")
+func TestSilentPeerIsWaivedOnlyByTheMostCurrentLog(t *testing.T) {
+	node, older, newer := newRestartedNode(t, "abcde"), Position{Term: 2, Index: 5}, Position{Term: 2, Index: 6}
+	node.receiveReport("b", 4, older, getMemberID("e"))
+	node.receiveReport("c", 4, older, getMemberID("e"))
+	node.receiveReport("d", 4, newer)
+	node.advanceClock(minuteTicks)
+	require.False(t, node.isVoteGranted("test", 5, newer), "entry 6 resumes e")
+	require.Equal(t, []string{"e"}, node.GetStatus().WaitingFor)
 
-	node.receiveReport("d", 4, last, true)
-	require.EqualValues(t, 5, node.recovery.fenceTerm)
-	node.receiveReport("b", 5, last, true)
-	node.receiveReport("c", 5, last, true)
-	require.False(t, node.isVoteGranted("test", 6, last), "d may still acknowledge entries of e in term 4")
-	node.receiveReport("d", 5, last, true)
-	require.False(t, node.isVoteGranted("test", 5, last), "e may hold a forgotten vote in term 5")
-	require.True(t, node.isVoteGranted("test", 6, last))
+	node.receiveReport("d", 4, newer, getMemberID("e"))
+	require.True(t, node.isVoteGranted("test", 5, newer))
+}
+
+func TestNewIncarnationOfAReporterRestartsTheRound(t *testing.T) {
+	node, last := newRestartedNode(t, "abc"), Position{Term: 2, Index: 2}
+	node.receiveReport("b", 2, last)
+	report := Message{From: "c", ClusterID: "test", Report: &RecoveryReport{Nonce: node.getNonce(), Incarnation: 7, ID: 3}}
+	node.HandleMessage(report)
+	node.HandleMessage(report)
+	require.Equal(t, []string{"b", "c"}, node.GetStatus().WaitingFor)
 }
 
 func TestHeartbeatDoesNotCommitEntriesOfAnotherLeader(t *testing.T) {
 	node := newRestartedNode(t, "abc")
-	node.receiveReport("b", 3, Position{Term: 3, Index: 9}, true)
-	node.receiveReport("c", 3, Position{Term: 3, Index: 9}, true)
+	node.receiveReport("b", 3, Position{Term: 3, Index: 9})
+	node.receiveReport("c", 3, Position{Term: 3, Index: 9})
 	node.receiveRaft("test", raftpb.MsgHeartbeat, 3, Position{}, 2)
 	node.takeMessages()
 	require.Equal(t, "b", node.GetStatus().LeaderName)
@@ -127,8 +136,8 @@ func TestHeartbeatDoesNotCommitEntriesOfAnotherLeader(t *testing.T) {
 
 func TestSnapshotOfAFormerLeaderIsInstalled(t *testing.T) {
 	node := newRestartedNode(t, "abc")
-	node.receiveReport("b", 4, Position{Term: 4, Index: 90}, true)
-	node.receiveReport("c", 4, Position{Term: 4, Index: 90}, true)
+	node.receiveReport("b", 4, Position{Term: 4, Index: 90})
+	node.receiveReport("c", 4, Position{Term: 4, Index: 90})
 	node.receiveRaft("test", raftpb.MsgHeartbeat, 4, Position{}, 0)
 	snapshot := Snapshot{Generation: 2, Checkpoint: Checkpoint{Applied: Position{Term: 3, Index: 50}, Membership: node.membership}}
 	offerSnapshot := func(leaderCommitIndex uint64) Effects {
@@ -145,17 +154,17 @@ func TestSnapshotOfAFormerLeaderIsInstalled(t *testing.T) {
 
 func TestFloorDropsWhenItsOnlyHolderIsWiped(t *testing.T) {
 	node, last := newRestartedNode(t, "abc"), Position{Term: 2, Index: 2}
-	node.receiveReport("b", 2, last, true)
-	node.receiveReport("c", 2, Position{Term: 2, Index: 3}, true)
+	node.receiveReport("b", 2, last)
+	node.receiveReport("c", 2, Position{Term: 2, Index: 3})
 	require.False(t, node.isVoteGranted("test", 3, last))
-	node.HandleMessage(Message{From: "c", Report: &RecoveryReport{Incarnation: node.incarnation}})
+	node.HandleMessage(Message{From: "c", Report: &RecoveryReport{Nonce: node.getNonce()}})
 	require.True(t, node.isVoteGranted("test", 3, last))
 }
 
 func TestLeaderlessNodeCommitsAnnouncedMembership(t *testing.T) {
 	node, last := newRestartedNode(t, "abc"), Position{Term: 2, Index: 2}
-	node.receiveReport("b", 2, last, true)
-	node.receiveReport("c", 2, last, true)
+	node.receiveReport("b", 2, last)
+	node.receiveReport("c", 2, last)
 	announced := Membership{Position: last, Members: node.membership.Members[:2]}
 	node.HandleMessage(Message{From: "b", ClusterID: "test", Membership: &Announcement{Membership: announced}})
 	node.advanceClock(2)
@@ -165,14 +174,14 @@ func TestLeaderlessNodeCommitsAnnouncedMembership(t *testing.T) {
 func TestNodeThatFollowsALeaderDoesNotSuggestTheOverride(t *testing.T) {
 	node, output := newRestartedNode(t, "abc"), new(strings.Builder)
 	node.config.Logger = slog.New(slog.NewTextHandler(output, nil))
-	node.receiveReport("b", 3, Position{Term: 3, Index: 9}, true)
-	node.receiveReport("c", 3, Position{Term: 3, Index: 9}, true)
+	node.receiveReport("b", 3, Position{Term: 3, Index: 9})
+	node.receiveReport("c", 3, Position{Term: 3, Index: 9})
 	for range waitingLogTicks {
 		node.receiveRaft("test", raftpb.MsgHeartbeat, 3, Position{}, 0)
 		node.advanceClock(1)
 	}
 	require.Contains(t, output.String(), "catching up")
-	require.NotContains(t, output.String(), "--skip-recovery-quorum")
+	require.NotContains(t, output.String(), "cluster recover")
 }
 
 func FuzzDecodeBatch(f *testing.F) {
@@ -207,7 +216,7 @@ func TestLogGrowsToTheSizeOfTheStoreOnlyForARunningPeer(t *testing.T) {
 func TestRemovalIsRefusedOnlyIfNewerPingsShowNoHealthyMajority(t *testing.T) {
 	for _, doPeersRecover := range []bool{false, true} {
 		node := newRestartedNode(t, "abcd")
-		node.RemoveMember(&Request{}, "b")
+		node.RemoveMember(&Request{}, "b", 0)
 		require.Empty(t, node.effects.Completions)
 		for range healthTicks {
 			for _, peer := range []string{"c", "d"} {

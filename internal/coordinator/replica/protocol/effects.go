@@ -11,8 +11,11 @@ import (
 var (
 	// ErrOutcomeUnknown reports that a request timed out. A proposal may or may not be applied.
 	ErrOutcomeUnknown = errors.New("the request did not reach a majority of nodes in time and its outcome is unknown; repeat it")
+	// ErrMembershipChanged reports that a member change was requested for a membership that is no longer current.
+	ErrMembershipChanged = errors.New("the membership has changed since the request was made; repeat it")
 	// ErrRemoved reports that an operator removed this node from the cluster.
-	ErrRemoved = errors.New("this node was removed from the cluster; to use it again, add it and start it with an empty data directory")
+	ErrRemoved = errors.New(
+		"this node was removed from the cluster; to use it again, add it and start it with an empty data directory")
 	// ErrSuperseded reports that the cluster knows this node under a newer Raft ID than the one on its disk.
 	ErrSuperseded = errors.New("the data directory belongs to a Raft ID that the cluster has replaced")
 )
@@ -22,7 +25,7 @@ type Identity struct {
 	ClusterID string
 	Name      string
 	ID        uint64
-	// JoinIndex is the version of a membership that includes ID. Older ones say nothing about this node.
+	// JoinIndex is the index of a membership that includes ID. Older ones say nothing about this node.
 	JoinIndex uint64
 }
 

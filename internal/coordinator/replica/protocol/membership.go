@@ -20,23 +20,42 @@ type Member struct {
 	IsVoter bool
 	// IsLeaving marks the first of two steps of a removal, with ID 0. The second step commits only once a majority has
 	// stored that the first did, so no node can wait for the recovery report of a node that was told to stop.
-	IsLeaving bool `json:",omitempty"`
+	IsLeaving bool  `json:",omitempty"`
+	Stage     Stage `json:",omitempty"`
+}
+
+// String describes the member for the node's log.
+func (m Member) String() string {
+	role := RoleLearner
+	switch {
+	case m.IsLeaving:
+		return m.Name + ":leaving"
+	case m.ID == 0:
+		return m.Name + ":not-joined"
+	case m.IsVoter:
+		role = "voter"
+	}
+	return m.Name + ":" + [stageCount]string{"", "suspending-", "suspended-", "resuming-"}[m.Stage%stageCount] + role
 }
 
 // Membership is a committed list of members. It is immutable.
 type Membership struct {
-	// Position is that of the entry that established this list. Its index is the version of the list.
+	// Position is that of the entry that established this list. Its index identifies the list.
 	Position Position
 	Members  []Member
+	// Version is a protocol version that every member with a Raft ID supports. It is 0 for version 1.
+	Version uint32 `json:",omitempty"`
 }
 
 // MemberChange sets or removes one member, so it adds or removes at most one voter.
 type MemberChange struct {
-	// BaseIndex is the version of the membership to change. On any other version the change has no effect,
+	// BaseIndex is the index of the membership to change. On any other membership the change has no effect,
 	// which makes duplicated and delayed requests harmless.
 	BaseIndex uint64
 	Member    Member
 	IsRemoval bool
+	// Version, if higher, replaces Membership.Version.
+	Version uint32 `json:",omitempty"`
 	// RequestedAfter is, in a request to join, a position that the log had reached before the request was made.
 	RequestedAfter Position `json:",omitzero"`
 }
@@ -69,9 +88,16 @@ func (m Membership) ApplyEntry(entry *raftpb.Entry) (Membership, error) {
 	if err != nil {
 		return m, fmt.Errorf("decode the member change at index %d: %w", entry.GetIndex(), err)
 	}
-	if change.BaseIndex != m.Position.Index {
+	next, isEffective := m.applyChange(change)
+	if !isEffective {
 		return m, nil
 	}
+	next.Position = GetPosition(entry)
+	return next, nil
+}
+
+// applyChange reports false for a change of another membership, and for one after which no quorum would be active.
+func (m Membership) applyChange(change MemberChange) (next Membership, isEffective bool) {
 	members := slices.Clone(m.Members)
 	switch i := slices.IndexFunc(members, func(member Member) bool { return member.Name == change.Member.Name }); {
 	case i >= 0 && change.IsRemoval:
@@ -81,7 +107,22 @@ func (m Membership) ApplyEntry(entry *raftpb.Entry) (Membership, error) {
 	case !change.IsRemoval:
 		members = append(members, change.Member)
 	}
-	return Membership{Position: GetPosition(entry), Members: members}, nil
+	next = Membership{Members: members, Version: max(m.Version, change.Version)}
+	isActive := func(member Member) bool { return member.Stage == StageActive }
+	return next, change.BaseIndex == m.Position.Index && next.hasMajority(isActive)
+}
+
+// hasMajority reports whether isMatch holds for more than half of the voters.
+func (m Membership) hasMajority(isMatch func(Member) bool) bool {
+	balance := 0
+	for _, member := range m.Members {
+		if member.IsVoter && isMatch(member) {
+			balance++
+		} else if member.IsVoter {
+			balance--
+		}
+	}
+	return balance > 0
 }
 
 func (m Membership) buildConfState() *raftpb.ConfState {

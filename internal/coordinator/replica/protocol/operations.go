@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,7 @@ import (
 const maxMemberCount = 7
 
 // errUndecided is returned by a plan that must be called again later.
-var errUndecided = errors.New("the operation waits for pings")
+var errUndecided = errors.New("the operation waits for other nodes")
 
 // operation is an administrative request that is repeated until its goal holds.
 type operation struct {
@@ -48,58 +49,66 @@ func (c *Core) advanceOperations(shouldSend bool) {
 }
 
 // AddMember admits peer, or changes the addresses of the member of that name. An admitted node counts toward no
-// quorum until it has joined and caught up.
-func (c *Core) AddMember(request *Request, peer Peer) {
+// quorum until it has joined and caught up. baseIndex is the index of the membership that the caller means to change, or
+// 0 for the latest one. A request that was delayed, as on a paused node, therefore cannot undo a later one.
+func (c *Core) AddMember(request *Request, peer Peer, baseIndex uint64) {
+	baseIndex = cmp.Or(baseIndex, c.latestMembership.Position.Index)
 	c.startOperation(request, func() (*Message, error) {
 		membership := c.latestMembership
 		member, isMember := membership.FindByName(peer.Name)
 		switch {
 		case peer.Name == "" || peer.PeerAddress == "":
-			return nil, fmt.Errorf("a member needs a name and a peer address, got name %q and peer address %q", peer.Name, peer.PeerAddress)
+			return nil, fmt.Errorf("a member needs a name and a peer address, got %q and %q", peer.Name, peer.PeerAddress)
 		case member.IsLeaving:
 			return nil, fmt.Errorf("%q is being removed; add it once that has finished", peer.Name)
 		case member.Peer == peer:
 			return nil, nil
+		case membership.Position.Index != baseIndex:
+			return nil, ErrMembershipChanged
 		case !isMember && len(membership.Members) >= maxMemberCount:
 			return nil, fmt.Errorf("the cluster has the maximum of %d members; remove one before adding %q", maxMemberCount, peer.Name)
 		}
 		member.Peer = peer
-		return &Message{Change: &MemberChange{BaseIndex: membership.Position.Index, Member: member}}, nil
+		return &Message{Change: &MemberChange{BaseIndex: baseIndex, Member: member}}, nil
 	})
 }
 
-// RemoveMember removes the named member, unless the remaining voters would lack a healthy majority.
-func (c *Core) RemoveMember(request *Request, name string) {
-	err, decisionTick := c.checkRemoval(name), c.tick+healthTicks
+// RemoveMember removes the named member, unless the remaining voters would lack a healthy majority. The leader repeats
+// that check. baseIndex is as for AddMember.
+func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
+	baseIndex = cmp.Or(baseIndex, c.latestMembership.Position.Index)
+	_, wasMember := c.latestMembership.FindByName(name)
+	decisionTick := c.tick + healthTicks
 	c.startOperation(request, func() (*Message, error) {
 		member, isMember := c.latestMembership.FindByName(name)
-		// A peer's last ping can date from an election that has ended, so a refusal waits for newer ones.
-		if err != nil && isMember && c.tick < decisionTick {
-			if err = c.checkRemoval(name); err != nil {
-				return nil, errUndecided
-			}
+		err := c.checkRemoval(c.latestMembership, name)
+		switch {
+		case !wasMember:
+			return nil, fmt.Errorf("%q is not a member of the cluster", name)
+		case !isMember:
+			return nil, nil
+		case member.IsLeaving:
+			return nil, errUndecided // The leader takes the second step.
+		case c.latestMembership.Position.Index != baseIndex:
+			return nil, ErrMembershipChanged
+		case err == nil:
+			// The leader may accept the request from now on, so a refusal would no longer be definite.
+			decisionTick = request.deadlineTick + requestTimeoutTicks
+			return &Message{Change: &MemberChange{BaseIndex: baseIndex, Member: Member{Peer: member.Peer, IsLeaving: true}}}, nil
+		case c.tick < decisionTick:
+			// A peer's last ping can date from an election that has ended, so a refusal waits for newer ones.
+			return nil, errUndecided
 		}
-		if err != nil || !isMember {
-			return nil, err
-		}
-		if member.IsVoter && len(c.latestMembership.buildConfState().GetVoters()) == 1 {
-			return nil, fmt.Errorf("%q has become the only voter and cannot be removed", name)
-		}
-		return &Message{Change: &MemberChange{
-			BaseIndex: c.latestMembership.Position.Index, Member: Member{Peer: member.Peer, IsLeaving: true}, IsRemoval: member.IsLeaving,
-		}}, nil
+		return nil, err
 	})
 }
 
-func (c *Core) checkRemoval(name string) error {
-	if _, isMember := c.latestMembership.FindByName(name); !isMember {
-		return fmt.Errorf("%q is not a member of the cluster", name)
-	}
+func (c *Core) checkRemoval(membership Membership, name string) error {
 	voterCount, healthyCount := 0, 0
-	for _, member := range c.latestMembership.Members {
+	for _, member := range membership.Members {
 		if member.IsVoter && member.Name != name {
 			voterCount++
-			if c.isHealthy(member.Name) {
+			if c.isHealthy(member.Name) && member.Stage == StageActive {
 				healthyCount++
 			}
 		}

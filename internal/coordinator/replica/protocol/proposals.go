@@ -38,7 +38,7 @@ func (c *Core) Propose(request *Request) {
 }
 
 func (c *Core) canSendRequests() bool {
-	return c.recovery.phase == phaseRecovered && c.leaderID != raft.None
+	return c.recovery.phase == phaseRecovered && c.leaderID != raft.None && !c.isRetiring()
 }
 
 func (c *Core) sendProposals() {

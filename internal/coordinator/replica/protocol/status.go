@@ -22,6 +22,10 @@ type MemberStatus struct {
 	Role string
 	// IsHealthy reports that the member recently announced that it can serve.
 	IsHealthy bool
+	// Stage is the committed step of the member's suspension.
+	Stage Stage
+	// Degradation is the cause in the member's recent ping, or "".
+	Degradation string
 	// MatchIndex is the member's last durable log index. Only the leader reports it.
 	MatchIndex uint64
 	// ProposalAge is how long the member's oldest proposal has waited to be applied there, as of its latest ping.
@@ -36,27 +40,30 @@ type Status struct {
 	IsLeader                                               bool
 	Term, FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
 	Members                                                []MemberStatus
-	// CanServe reports that the node has recovered, is in contact with a leader, and has working storage.
+	// CanServe reports that the node has recovered, is not suspended, is in contact with a leader, and has working storage.
 	CanServe bool
 	// IsRecovering reports that the node has not caught up and become a voter since it started.
 	IsRecovering bool
 	// WaitingFor names the peers that a recovering node waits for.
 	WaitingFor []string
+	// HasNoData reports that the data directory is empty, or that no snapshot has filled it yet.
+	HasNoData bool
+	// Incarnation identifies this run, LastTerm is the term of the entry at LastIndex, and MembershipIndex identifies Members.
+	Incarnation, LastTerm, MembershipIndex uint64
+	// Degradation is the cause for which this node is much slower than its peers, or "".
+	Degradation string
+	// IsDraining reports that the node is degraded and should send its clients to a peer that is not.
+	IsDraining bool
+	// IsKeepingUp reports that the node can serve and applies entries, and that no peer applies its own much sooner.
+	IsKeepingUp bool
 }
 
 // FingerprintSeparator separates the operator's cluster ID from the digest of the bootstrap inputs in Identity.ClusterID.
 const FingerprintSeparator = "#"
 
-func (c *Core) canServe() bool { return c.canSendRequests() && !c.isStalled() }
-
-func (c *Core) getProposalAgeTicks(name string) uint64 {
-	switch {
-	case name != c.config.Name:
-		return c.members.peerCommits[name].proposalAgeTicks
-	case len(c.proposals.sent) == 0:
-		return 0
-	}
-	return c.tick - c.proposals.sent[0].sentTick
+func (c *Core) canServe() bool {
+	self, _ := c.latestMembership.FindByID(c.identity.ID)
+	return c.canSendRequests() && !c.isStalled() && self.Stage == StageActive
 }
 
 // GetStatus returns the status as of the latest TakeEffects.
@@ -65,7 +72,9 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		Name: c.config.Name, ClusterID: clusterID, LeaderName: c.getLeaderName(), IsLeader: c.isLeader(),
 		Term: c.hardState.Term, LastIndex: c.last.Index, CommitIndex: c.hardState.Commit, AppliedIndex: c.applied.Index,
-		CanServe: c.canServe(), IsRecovering: c.recovery.phase != phaseRecovered,
+		CanServe: c.canServe(), IsRecovering: c.recovery.phase != phaseRecovered, HasNoData: c.last.Index == 0,
+		Incarnation: c.incarnation, LastTerm: c.last.Term, MembershipIndex: c.latestMembership.Position.Index,
+		Degradation: c.health.degradation, IsDraining: c.isDraining(), IsKeepingUp: c.canServe() && c.health.lag.isKeepingUp(),
 	}
 	if status.IsRecovering {
 		status.WaitingFor = c.listAwaitedPeers()
@@ -85,20 +94,15 @@ func (c *Core) GetStatus() Status {
 		} else if member.IsVoter {
 			role = RoleFollower
 		}
+		ping := c.getLastPing(member.Name)
+		if !c.isRunning(member.Name) {
+			ping.CanServe, ping.Degradation = false, ""
+		}
 		status.Members = append(status.Members, MemberStatus{
-			Peer: member.Peer, ID: member.ID, Role: role, IsHealthy: c.isHealthy(member.Name), MatchIndex: matchIndexes[member.ID],
-			ProposalAge: time.Duration(c.getProposalAgeTicks(member.Name)) * TickInterval, Metadata: c.getMetadata(member.Name),
+			Peer: member.Peer, ID: member.ID, Role: role, IsHealthy: ping.CanServe, Stage: member.Stage,
+			Degradation: ping.Degradation, MatchIndex: matchIndexes[member.ID],
+			ProposalAge: time.Duration(ping.ProposalAgeTicks) * TickInterval, Metadata: ping.Metadata,
 		})
 	}
 	return status
-}
-
-// SetMetadata sets the opaque bytes that this node's pings carry.
-func (c *Core) SetMetadata(metadata []byte) { c.metadata = metadata }
-
-func (c *Core) getMetadata(name string) []byte {
-	if name == c.config.Name {
-		return c.metadata
-	}
-	return c.members.peerCommits[name].metadata
 }

@@ -33,8 +33,9 @@ import (
 
 const (
 	// formatVersion covers identity.json, the log, the entry payloads and the store's own keys. Version 2 adds
-	// segmentHeader.FirstSequence and logValuesKey, whose absence means the same in both.
-	formatVersion = 2
+	// segmentHeader.FirstSequence and logValuesKey, whose absence means the same in both. Version 3 adds suspension and
+	// the protocol version to memberships, and admits commands that an older release would apply differently.
+	formatVersion = 3
 
 	replicaName         = "replica"
 	temporaryName       = "replica.tmp"
@@ -177,7 +178,7 @@ func CreateInitialReplica(options Options, name string, genesis Genesis) error {
 
 func buildInitialMembership(peers []protocol.Peer) (protocol.Membership, error) {
 	// The log starts after index 1, so that a node that joins with an empty log always gets a snapshot.
-	membership := protocol.Membership{Position: protocol.Position{Term: 1, Index: 1}}
+	membership := protocol.Membership{Position: protocol.Position{Term: 1, Index: 1}, Version: protocol.Version}
 	for i, peer := range slices.SortedFunc(slices.Values(peers), func(a, b protocol.Peer) int { return strings.Compare(a.Name, b.Name) }) {
 		if _, isDuplicate := membership.FindByName(peer.Name); isDuplicate || peer.Name == "" {
 			return membership, fmt.Errorf("peer name %q is empty or appears twice", peer.Name)

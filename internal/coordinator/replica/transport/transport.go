@@ -120,7 +120,7 @@ func (t *Transport) SendMessage(message protocol.Message) {
 	if target == nil {
 		return
 	}
-	if messageType := message.Raft.GetType(); messageType == raftpb.MsgApp || messageType == raftpb.MsgProp {
+	if message.IsBulk() {
 		target.bulk.pushMessage(message)
 	} else {
 		target.control.pushMessage(message)

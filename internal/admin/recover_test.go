@@ -1,0 +1,81 @@
+package admin_test
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+func TestSurvivorsServeAfterTheRecoveryCommand(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		restartedNames, wipedNames, missingNames, retiredNames []string
+	}{
+		"a majority survives": {restartedNames: []string{"node-1", "node-2"}, missingNames: []string{"node-3"}},
+		"one disk survives": {
+			restartedNames: []string{"node-1", "node-2"}, wipedNames: []string{"node-2"}, missingNames: []string{"node-3"},
+			retiredNames: []string{"node-2", "node-3"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+			_, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{OfflineTimeoutMs: 12_345})
+			require.NoError(t, err)
+			for _, node := range cluster.Nodes {
+				cluster.StopNode(node.Name)
+			}
+			for _, name := range testCase.wipedNames {
+				require.NoError(t, os.RemoveAll(pki.GetStateDirectory(cluster.GetHome(name))))
+			}
+			for _, name := range testCase.restartedNames {
+				cluster.StartNode(name)
+			}
+			var plan *admin.RecoveryPlan
+			coordinatortest.WaitUntil(t, "the survivors answer", func() bool {
+				plan, err = cluster.Admin.PlanRecovery(ctx)
+				return err == nil && len(plan.Survivors) == len(testCase.restartedNames)
+			})
+			require.Contains(t, strings.Join(cluster.Admin.GetClusterStatus(ctx).Warnings, "\n"), "sketchmix cluster recover")
+			require.Equal(t, testCase.missingNames, plan.MissingNames)
+			require.Equal(t, testCase.retiredNames, plan.RetiredNames)
+			require.Equal(t, testCase.retiredNames != nil, plan.MayLoseWrites)
+
+			require.NoError(t, cluster.Admin.RecoverCluster(ctx, plan))
+			settings, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{})
+			require.NoError(t, err)
+			require.EqualValues(t, 12_345, settings.GetOfflineTimeoutMs())
+			cluster.StartNode("node-3")
+			coordinatortest.WaitUntil(t, "every node is a voter again", func() bool {
+				return cluster.Admin.GetClusterStatus(ctx).IsHealthy()
+			})
+			_, err = cluster.Admin.PlanRecovery(ctx)
+			require.ErrorIs(t, err, admin.ErrRecoveryNotNeeded)
+		})
+	}
+}
+
+func TestConcurrentRemovalsLeaveAHealthyMajority(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 5), coordinatortest.NewContext(t)
+	cluster.StopNode("node-5")
+	errs := make([]error, 3)
+	var group sync.WaitGroup
+	for i := range errs {
+		group.Go(func() { errs[i] = cluster.Admin.RemoveNode(ctx, cluster.Nodes[i+1].Name) })
+	}
+	group.Wait()
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	require.Len(t, errs, 1)
+	require.ErrorContains(t, errs[0], "no majority")
+	_, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{OfflineTimeoutMs: 12_345})
+	require.NoError(t, err)
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/sketchmix/sketchmix/internal/admin"
+)
+
+// recoveryTimeout allows for a suspended survivor that must copy a snapshot before anything can commit.
+const recoveryTimeout = 10 * time.Minute
+
+func newClusterRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Make the surviving nodes serve without the nodes that they wait for",
+		Long: `Make the surviving nodes serve without the nodes that they wait for. Use it only if those cannot be started.
+It shows what each survivor holds and what you assert, and asks before it changes anything.`,
+		Example: "  sketchmix cluster recover --home consortium/admin",
+		Args:    cobra.NoArgs,
+	}
+	isConfirmed := command.Flags().Bool("yes", false, "make the assertion without being asked")
+	return runWithAdminClient(command, 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
+		output := command.OutOrStdout()
+		plan, err := adminClient.PlanRecovery(ctx)
+		if errors.Is(err, admin.ErrRecoveryNotNeeded) {
+			fmt.Fprintln(output, "The cluster has a leader and needs no recovery. Nothing was changed.")
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := writeRecoveryPlan(output, plan); err != nil {
+			return err
+		}
+		if !*isConfirmed && !confirmRecovery(ctx, command) {
+			return errors.New("nothing was changed: answer yes, or pass --yes")
+		}
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
+		if err := adminClient.RecoverCluster(ctx, plan); err != nil {
+			return err
+		}
+		fmt.Fprintln(output, "\nThe cluster serves. Repair each missing node, or run `sketchmix cluster replace` for it.")
+		return nil
+	})
+}
+
+func confirmRecovery(ctx context.Context, command *cobra.Command) bool {
+	fmt.Fprint(command.OutOrStdout(), "\nType yes to recover: ")
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
+		answers <- line
+	}()
+	select {
+	case line := <-answers:
+		return strings.EqualFold(strings.TrimSpace(line), "yes")
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) error {
+	var rows [][]any
+	for _, survivor := range plan.Survivors {
+		replica, state := survivor.Replica, "survivor"
+		if replica.GetLastIndex() == 0 {
+			state = "empty"
+		}
+		rows = append(rows, []any{survivor.Name, state, replica.GetLastTerm(), replica.GetLastIndex(), replica.GetCommitIndex()})
+	}
+	for _, name := range plan.MissingNames {
+		rows = append(rows, []any{name, "missing", "-", "-", "-"})
+	}
+	err := writeTable(output, "NODE\tSTATE\tLAST TERM\tLAST INDEX\tCOMMIT INDEX", rows)
+	fmt.Fprintln(output, "\nYou assert that:")
+	fmt.Fprintln(output, "- No survivor's disk is an older copy, such as a restored image. Otherwise acknowledged writes can be lost.")
+	if len(plan.MissingNames) > 0 {
+		fmt.Fprintf(output, "- The missing nodes (%s) are stopped, and not just cut off.\n", strings.Join(plan.MissingNames, ", "))
+	}
+	if len(plan.RetiredNames) > 0 {
+		fmt.Fprintf(output, "- The survivors, which are no majority, replace the data of %s. Start such a node only where it "+
+			"reaches a survivor.\n", strings.Join(plan.RetiredNames, ", "))
+	}
+	if plan.MayLoseWrites {
+		fmt.Fprintln(output, "\nWARNING: the lost nodes were a majority. Whatever they acknowledged without a survivor WILL BE LOST.")
+	} else {
+		fmt.Fprintln(output, "\nIf that is true, the survivors hold every acknowledged write.")
+	}
+	return err
+}

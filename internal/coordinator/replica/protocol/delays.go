@@ -1,0 +1,111 @@
+package protocol
+
+import "slices"
+
+const (
+	// probeTicks is the period of the probes on each connection.
+	probeTicks = heartbeatTicks
+	// smoothingTicks is the time constant of a connection's mean delay.
+	smoothingTicks = float64(ticksPerSecond)
+	// maxDelayTicks caps a sample, so that the mean forgets a long outage within seconds.
+	maxDelayTicks = ticksPerSecond / 2
+	// maxBaselineTicks is the longest round trip that is attributed to distance.
+	maxBaselineTicks = 15
+	// baselineDriftTicks is the period at which the baseline rises by one tick, so that it follows a change of route.
+	baselineDriftTicks = 10 * ticksPerSecond
+	// writeSampleCount is the number of log writes whose median is the disk's delay. Two outliers do not move it.
+	writeSampleCount = 5
+	// writeSampleTicks is how long those samples describe an idle disk.
+	writeSampleTicks = 2 * ticksPerSecond
+)
+
+// Delays measures what a node adds to the latency of a commit, in ticks.
+type Delays struct {
+	// Disk is the median duration of its recent log writes.
+	Disk float64
+	// Control and Bulk are the mean delays beyond the usual round trip with which it reaches a majority on each kind of
+	// connection. One bad peer does not raise them.
+	Control, Bulk float64
+}
+
+// delayEstimator measures one connection by the age of its oldest unanswered probe.
+type delayEstimator struct {
+	// answeredTick is when the newest answered probe was sent. It is 0 before the first answer.
+	answeredTick uint64
+	// baselineTicks is the shortest recent round trip.
+	baselineTicks uint64
+	meanTicks     float64
+}
+
+func (e *delayEstimator) recordAnswer(sentTick, tick uint64) {
+	if e.answeredTick == 0 {
+		e.baselineTicks = maxBaselineTicks
+	}
+	e.answeredTick, e.baselineTicks = max(e.answeredTick, sentTick), min(e.baselineTicks, tick-sentTick)
+}
+
+// updateMean must be called once per tick.
+func (e *delayEstimator) updateMean(tick uint64) {
+	if tick%baselineDriftTicks == 0 {
+		e.baselineTicks = min(e.baselineTicks+1, maxBaselineTicks)
+	}
+	// One tick of slack hides the quantization of the round trip.
+	dueTick := min(e.answeredTick+probeTicks+e.baselineTicks+1, tick)
+	e.meanTicks += (float64(min(tick-dueTick, maxDelayTicks)) - e.meanTicks) / smoothingTicks
+}
+
+func (p *peerState) getDelayEstimator(isBulk bool) *delayEstimator {
+	if isBulk {
+		return &p.bulkDelay
+	}
+	return &p.controlDelay
+}
+
+func (c *Core) handleProbe(from string, probe Probe) {
+	if !probe.IsAnswer {
+		probe.IsAnswer = true
+		c.sendMessage(Message{To: from, Probe: &probe})
+	} else if probe.Incarnation == c.incarnation {
+		c.getPeer(from).getDelayEstimator(probe.IsBulk).recordAnswer(probe.SentTick, c.tick)
+	}
+}
+
+// measureMajorityDelay probes the other voters on one kind of connection. It must be called once per tick and kind.
+func (c *Core) measureMajorityDelay(isBulk bool) float64 {
+	means, voterCount := make([]float64, 0, maxMemberCount), 1
+	for _, member := range c.membership.Members {
+		if !member.IsVoter || member.ID == c.identity.ID {
+			continue
+		}
+		voterCount++
+		if c.tick%probeTicks == 0 {
+			c.sendMessage(Message{To: member.Name, Probe: &Probe{Incarnation: c.incarnation, SentTick: c.tick, IsBulk: isBulk}})
+		}
+		if estimator := c.getPeer(member.Name).getDelayEstimator(isBulk); estimator.answeredTick > 0 {
+			estimator.updateMean(c.tick)
+			means = append(means, estimator.meanTicks)
+		}
+	}
+	if slices.Sort(means); voterCount == 1 || len(means) < voterCount/2 {
+		return 0
+	}
+	return means[voterCount/2-1]
+}
+
+func (c *Core) recordWriteDuration() {
+	samples := &c.health.writeTicks
+	copy(samples[:], samples[1:])
+	samples[len(samples)-1], c.health.lastWriteTick = c.tick-c.appends.running.startedTick, c.tick
+}
+
+func (c *Core) measureDiskDelay() float64 {
+	if c.appends.running == nil && c.tick-c.health.lastWriteTick > writeSampleTicks {
+		clear(c.health.writeTicks[:])
+	}
+	samples := c.health.writeTicks
+	if c.appends.running != nil {
+		samples[0] = max(samples[0], c.tick-c.appends.running.startedTick)
+	}
+	slices.Sort(samples[:])
+	return float64(samples[len(samples)/2])
+}

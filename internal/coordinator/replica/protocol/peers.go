@@ -1,0 +1,145 @@
+package protocol
+
+import "slices"
+
+// healthTicks is how long a ping is evidence of its sender's state. It covers seven pings.
+const healthTicks = 3 * ticksPerSecond / 2
+
+// peerState is what this run knows about another node.
+type peerState struct {
+	// ping is the latest one, or nil. It is current before pingExpiryTick.
+	ping           *Ping
+	pingExpiryTick uint64
+	// isDown reports that the peer's port has refused a connection since that ping.
+	isDown bool
+	// responseTick is, on a leader, the time of the peer's last Raft response or else of the election.
+	responseTick uint64
+	// controlDelay and bulkDelay measure the two connections to the peer.
+	controlDelay, bulkDelay delayEstimator
+}
+
+func (c *Core) getPeer(name string) *peerState {
+	if c.peers[name] == nil {
+		c.peers[name] = &peerState{responseTick: c.tick}
+	}
+	return c.peers[name]
+}
+
+// getLastPing returns the latest ping of the named node however old it is, or the zero Ping.
+func (c *Core) getLastPing(name string) Ping {
+	if name == c.config.Name {
+		return c.buildPing()
+	}
+	if ping := c.getPeer(name).ping; ping != nil {
+		return *ping
+	}
+	return Ping{}
+}
+
+// isRunning reports that the named node has sent a ping recently.
+func (c *Core) isRunning(name string) bool {
+	if name == c.config.Name {
+		return true
+	}
+	peer := c.getPeer(name)
+	return c.tick < peer.pingExpiryTick && !peer.isDown
+}
+
+func (c *Core) isHealthy(name string) bool { return c.isRunning(name) && c.getLastPing(name).CanServe }
+
+// ListPeers returns the other nodes with which this node communicates.
+func (c *Core) ListPeers() []Peer {
+	var peers []Peer
+	for _, member := range c.latestMembership.Members {
+		peers = append(peers, member.Peer)
+	}
+	if c.raft == nil || len(peers) == 0 {
+		for _, seed := range c.config.Seeds {
+			if _, isMember := c.latestMembership.FindByName(seed.Name); !isMember {
+				peers = append(peers, seed)
+			}
+		}
+	}
+	return slices.DeleteFunc(peers, func(peer Peer) bool { return peer.Name == c.config.Name })
+}
+
+// SetMetadata sets the opaque bytes that this node's pings carry.
+func (c *Core) SetMetadata(metadata []byte) { c.metadata = metadata }
+
+// GetPeerVersion returns the protocol version in the named node's latest ping. It is 0 for version 1.
+func (c *Core) GetPeerVersion(name string) uint32 { return c.getLastPing(name).Version }
+
+func (c *Core) buildPing() Ping {
+	ping := Ping{
+		Version: Version, CanServe: c.canServe(), IsLeader: c.isLeader(), HasNoData: c.raft == nil,
+		CommitIndex: c.hardState.Commit, Delays: c.health.delays, Degradation: c.health.degradation, Metadata: c.metadata,
+		IsStalled: c.isStalled(),
+	}
+	if len(c.proposals.sent) > 0 {
+		ping.ProposalAgeTicks = c.tick - c.proposals.sent[0].sentTick
+	}
+	if c.raft != nil {
+		ping.MembershipTerm, ping.MembershipIndex = c.latestMembership.Position.Term, c.latestMembership.Position.Index
+	}
+	return ping
+}
+
+func (c *Core) sendPings() {
+	ping := c.buildPing()
+	for _, peer := range c.ListPeers() {
+		c.sendMessage(Message{To: peer.Name, Ping: &ping})
+		// A peer with an old membership may know none of the nodes that could answer its pings.
+		if ping.MembershipIndex > 0 && !c.isHealthy(peer.Name) {
+			c.announceMembership(peer.Name, c.latestMembership)
+		}
+	}
+}
+
+func (c *Core) announceMembership(to string, membership Membership) {
+	c.sendMessage(Message{To: to, Membership: &Announcement{
+		Membership: membership, Last: c.last, HasLeader: c.leaderID != 0, HasSuspension: c.hasUncountedVoter(),
+	}})
+}
+
+func (c *Core) handlePing(from string, ping *Ping) {
+	peer := c.getPeer(from)
+	peer.ping, peer.pingExpiryTick, peer.isDown = ping, c.tick+healthTicks, false
+	own := c.latestMembership.Position
+	if ping.MembershipIndex < own.Index || ping.Version > 0 && ping.MembershipTerm < own.Term {
+		c.announceMembership(from, c.latestMembership)
+	}
+	if ping.Degradation != "" && !ping.IsLeader && from == c.getLeaderName() {
+		c.replaceLeader()
+	}
+}
+
+// findNeededIndex returns the index after which some peer may need this node's log. Followers keep that part too, so
+// that a change of leader does not turn a short lag into a snapshot.
+func (c *Core) findNeededIndex(firstIndex uint64) uint64 {
+	limit := c.config.Retention.Maximum
+	inactiveFloor := c.log.FindTruncationIndex(limit)
+	// A peer can catch up only if it receives faster than the log grows. The log then grows by less than a snapshot
+	// during one.
+	limit.Bytes = max(limit.Bytes, c.flushes.storeBytes)
+	neededIndex, activeFloor := c.applied.Index, c.log.FindTruncationIndex(limit)
+	for _, address := range c.ListPeers() {
+		peer, commitIndex := c.getPeer(address.Name), firstIndex-1
+		if peer.ping != nil {
+			commitIndex = peer.ping.CommitIndex
+		}
+		// An active peer that is behind the log is receiving a snapshot, and then needs the entries that follow it.
+		if c.tick < peer.pingExpiryTick {
+			neededIndex = min(neededIndex, max(commitIndex, activeFloor))
+		} else if commitIndex+1 >= firstIndex {
+			neededIndex = min(neededIndex, max(commitIndex, inactiveFloor))
+		}
+	}
+	return neededIndex
+}
+
+func (c *Core) logThrottledWarning(text string, attributes ...any) {
+	if c.tick >= c.warningTick {
+		c.warningTick = c.tick + waitingLogTicks
+		c.config.Logger.Warn(text, attributes...)
+	}
+}
