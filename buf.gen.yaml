@@ -22,3 +22,4 @@ plugins:
       - sketchmix.state.v1.MixRecord
       - sketchmix.state.v1.StudioRecord
       - sketchmix.state.v1.Globals
+      - sketchmix.state.v1.NodeAnnouncement

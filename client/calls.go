@@ -18,13 +18,30 @@ type unaryMethod[Request, Response any] = func(service, context.Context, *connec
 func callUnary[Request, Response any](ctx context.Context, client *Client, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	var message *Response
 	err := client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
+		if needsLevel2(request) {
+			if err := conn.checkLevel2(ctx); err != nil {
+				return err
+			}
+		}
 		response, err := method(conn.service, ctx, connect.NewRequest(request))
 		if err == nil {
 			message = response.Msg
+		} else if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return apiv1.NewLevelRefusal()
 		}
 		return err
 	})
 	return message, err
+}
+
+func needsLevel2(request any) bool {
+	switch request := request.(type) {
+	case *apiv1.CreateMixRequest:
+		return request.GetRequest().NeedsLevel2()
+	case *apiv1.SetSharingRequest:
+		return request.GetSharing().NeedsLevel2()
+	}
+	return false
 }
 
 func callForMix[Request any](ctx context.Context, client *Client, method unaryMethod[Request, apiv1.MixResponse], request *Request) (*apiv1.Mix, error) {

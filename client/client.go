@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +43,7 @@ type Client struct {
 	goroutines sync.WaitGroup
 	// token identifies this client's claims.
 	token                uint64
+	instanceHeader       []string
 	uplinkLimiter        *rate.Limiter // nil without a cap
 	byteCounts           ByteCounts
 	backlogMs            atomic.Int64 // -1 until SetBacklog
@@ -84,6 +87,13 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("the uplink cap is %d bytes per second, expected at least %d", limit, MinUplinkBytesPerSecond)
 		}
 		client.uplinkLimiter = rate.NewLimiter(rate.Limit(limit), max(uplinkBurstBytes, limit/50))
+	}
+	if len(config.Instances) > 0 {
+		var fields []string
+		for _, instance := range config.Instances[:min(len(config.Instances), apiv1.MaxInstanceCount)] {
+			fields = append(fields, strconv.FormatUint(instance, 16))
+		}
+		client.instanceHeader = []string{strings.Join(fields, ",")}
 	}
 	client.backlogMs.Store(-1)
 	client.pending.overdue = time.NewTimer(probeInterval)
@@ -183,6 +193,8 @@ func (c *Client) callWithFailover(ctx context.Context, attempt func(context.Cont
 			if err := waitForRetry(ctx, refusal); err != nil {
 				return err
 			}
+		case refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED:
+			conn.fail(refusal)
 		case refusal != nil, errors.Is(err, errKeyRejected):
 			return err
 		case ctx.Err() != nil:

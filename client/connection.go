@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/rpc"
@@ -47,6 +48,11 @@ type connection struct {
 	lastRead, lastMessage atomic.Int64
 	isHeartbeatDue        atomic.Bool
 	downloads             downloadRoute
+	// instanceHeader is nil without Config.Instances.
+	instanceHeader []string
+	// isLevelKnown is closed after the session's first response has set featureLevel, which is 0 for a protocol 1 node.
+	isLevelKnown chan struct{}
+	featureLevel uint32
 }
 
 // openConnection dials address and completes the TLS handshake. ctx bounds only the setup. A pingInterval of 0 sends no pings.
@@ -57,7 +63,7 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 	if err != nil {
 		return nil, err
 	}
-	conn := &connection{address: address, startTime: time.Now()}
+	conn := &connection{address: address, startTime: time.Now(), instanceHeader: c.instanceHeader, isLevelKnown: make(chan struct{})}
 	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
 	socket = &countedSocket{Conn: socket, counts: &c.byteCounts}
 	c.goroutines.Go(func() {
@@ -107,13 +113,39 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 }
 
 // Do implements connect.HTTPClient.
-func (c *connection) Do(request *http.Request) (*http.Response, error) {
-	request.Header["User-Agent"] = nil
+func (c *connection) Do(request *http.Request) (*http.Response, error) { return c.RoundTrip(request) }
+
+// RoundTrip implements http.RoundTripper.
+func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
+	request.Header["User-Agent"], request.Header[apiv1.InstanceHeader] = nil, c.instanceHeader
 	return c.http.RoundTrip(request)
 }
 
 func (c *connection) openStream(ctx context.Context, procedure string, getNext func(context.Context) (rpc.Message, error)) (*rpc.ClientStream, error) {
-	return rpc.OpenStream(ctx, c.http, baseURL+procedure, maxResponseBytes, getNext)
+	return rpc.OpenStream(ctx, c, baseURL+procedure, maxResponseBytes, getNext)
+}
+
+// recordLevel must be called only by the session's reader.
+func (c *connection) recordLevel(level uint32) {
+	select {
+	case <-c.isLevelKnown:
+	default:
+		c.featureLevel = level
+		close(c.isLevelKnown)
+	}
+}
+
+// checkLevel2 refuses a request for a protocol 1 node, which would ignore its new fields. A newer node decides itself.
+func (c *connection) checkLevel2(ctx context.Context) error {
+	select {
+	case <-c.isLevelKnown:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if c.featureLevel == 0 {
+		return apiv1.NewLevelRefusal()
+	}
+	return nil
 }
 
 func (c *connection) getAge() time.Duration { return time.Since(c.startTime) }

@@ -22,7 +22,8 @@ func (c *Client) runStream(conn *connection) error {
 	c.mutex.Unlock()
 
 	sender := &sessionSender{client: c, connection: conn, sentBacklogMs: -1, hello: &apiv1.Hello{
-		ProtocolVersion: apiv1.ProtocolVersion, IsSubscribed: subscription != nil, KnownMixes: subscription.listKnownMixes(),
+		ProtocolVersion: apiv1.ProtocolVersion, MaxProtocolVersion: apiv1.MaxProtocolVersion,
+		IsSubscribed: subscription != nil, KnownMixes: subscription.listKnownMixes(),
 	}}
 	c.requests.requeuePending()
 	requestTime := time.Now()
@@ -35,6 +36,7 @@ func (c *Client) runStream(conn *connection) error {
 		if err = stream.Receive(response.UnmarshalVT); err != nil {
 			break
 		}
+		conn.recordLevel(response.GetFeatureLevel())
 		for _, reply := range response.GetReplies() {
 			c.handleReply(reply)
 		}

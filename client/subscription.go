@@ -165,7 +165,7 @@ func (s *subscription) reconcileMix(result *apiv1.Mix) *apiv1.Mix {
 		switch mix := s.mixes[result.GetSpec().GetNumber()]; {
 		case mix == nil:
 		case isOlderStatus(result.GetStatus(), mix.status):
-			result = &apiv1.Mix{Spec: result.GetSpec(), Status: mergeStatus(mix.status, result.GetStatus())}
+			result = &apiv1.Mix{Spec: result.GetSpec(), Status: mergeStatus(mix.status, result.GetStatus()), Usage: result.GetUsage()}
 		case isOlderStatus(mix.status, result.GetStatus()):
 			mix.status = result.GetStatus()
 		}

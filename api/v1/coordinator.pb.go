@@ -228,6 +228,8 @@ type DeltaHeader struct {
 	Phase       uint32 `protobuf:"varint,4,opt,name=phase,proto3" json:"phase,omitempty"`
 	// If it is not 0, it becomes the member's style_revision.
 	StyleRevision uint64 `protobuf:"varint,5,opt,name=style_revision,json=styleRevision,proto3" json:"style_revision,omitempty"`
+	// The member's CPU time for this mix so far, or 0. See MixUsage.
+	ComputeMs     uint64 `protobuf:"varint,6,opt,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *DeltaHeader) GetPhase() uint32 {
 func (x *DeltaHeader) GetStyleRevision() uint64 {
 	if x != nil {
 		return x.StyleRevision
+	}
+	return 0
+}
+
+func (x *DeltaHeader) GetComputeMs() uint64 {
+	if x != nil {
+		return x.ComputeMs
 	}
 	return 0
 }
@@ -430,7 +439,8 @@ type SessionResponse struct {
 	UnknownMixes []uint64 `protobuf:"varint,4,rep,packed,name=unknown_mixes,json=unknownMixes,proto3" json:"unknown_mixes,omitempty"`
 	// Client addresses of all nodes; present when they have changed.
 	NodeAddresses []string `protobuf:"bytes,5,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
-	// The cluster's feature level; present with is_synchronized. 0 means level 1. A change of level ends the session.
+	// The cluster's feature level; present in the first message, unless the node has only protocol version 1. A change
+	// of level ends the session.
 	FeatureLevel  uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1280,7 +1290,9 @@ type CompleteMixRequest struct {
 	Mix     uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
 	Version uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Number of members whose styles the generator draws.
-	MemberCount   uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	MemberCount uint32 `protobuf:"varint,3,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// The requester's CPU time for this mix, or 0. See MixUsage.
+	ComputeMs     uint64 `protobuf:"varint,4,opt,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1344,13 @@ func (x *CompleteMixRequest) GetVersion() uint32 {
 func (x *CompleteMixRequest) GetMemberCount() uint32 {
 	if x != nil {
 		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *CompleteMixRequest) GetComputeMs() uint64 {
+	if x != nil {
+		return x.ComputeMs
 	}
 	return 0
 }
@@ -1973,13 +1992,15 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"knownMixes\">\n" +
 	"\x10VersionReference\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"\x95\x01\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\xb4\x01\n" +
 	"\vDeltaHeader\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12!\n" +
 	"\fbase_version\x18\x03 \x01(\rR\vbaseVersion\x12\x14\n" +
 	"\x05phase\x18\x04 \x01(\rR\x05phase\x12%\n" +
-	"\x0estyle_revision\x18\x05 \x01(\x04R\rstyleRevision\"t\n" +
+	"\x0estyle_revision\x18\x05 \x01(\x04R\rstyleRevision\x12\x1d\n" +
+	"\n" +
+	"compute_ms\x18\x06 \x01(\x04R\tcomputeMs\"t\n" +
 	"\x06Upload\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x121\n" +
@@ -2042,11 +2063,13 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x12DropMembersRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\astudios\x18\x02 \x03(\tR\astudios\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"c\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x82\x01\n" +
 	"\x12CompleteMixRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12!\n" +
-	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\"\x13\n" +
+	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12\x1d\n" +
+	"\n" +
+	"compute_ms\x18\x04 \x01(\x04R\tcomputeMs\"\x13\n" +
 	"\x11GetSharingRequest\"a\n" +
 	"\x12GetSharingResponse\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x1a\n" +

@@ -110,6 +110,7 @@ func (m *DeltaHeader) CloneVT() *DeltaHeader {
 	r.BaseVersion = m.BaseVersion
 	r.Phase = m.Phase
 	r.StyleRevision = m.StyleRevision
+	r.ComputeMs = m.ComputeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -379,6 +380,7 @@ func (m *CompleteMixRequest) CloneVT() *CompleteMixRequest {
 	r.Mix = m.Mix
 	r.Version = m.Version
 	r.MemberCount = m.MemberCount
+	r.ComputeMs = m.ComputeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -642,6 +644,11 @@ func (m *DeltaHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ComputeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComputeMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.StyleRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StyleRevision))
@@ -1332,6 +1339,11 @@ func (m *CompleteMixRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ComputeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComputeMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MemberCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberCount))
 		i--
@@ -1548,6 +1560,9 @@ func (m *DeltaHeader) SizeVT() (n int) {
 	}
 	if m.StyleRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StyleRevision))
+	}
+	if m.ComputeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ComputeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1805,6 +1820,9 @@ func (m *CompleteMixRequest) SizeVT() (n int) {
 	}
 	if m.MemberCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberCount))
+	}
+	if m.ComputeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ComputeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2375,6 +2393,25 @@ func (m *DeltaHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StyleRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputeMs", wireType)
+			}
+			m.ComputeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComputeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3988,6 +4025,25 @@ func (m *CompleteMixRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputeMs", wireType)
+			}
+			m.ComputeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComputeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4803,6 +4859,25 @@ func (m *DeltaHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StyleRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputeMs", wireType)
+			}
+			m.ComputeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComputeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6415,6 +6490,25 @@ func (m *CompleteMixRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemberCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputeMs", wireType)
+			}
+			m.ComputeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComputeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

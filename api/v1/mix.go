@@ -15,6 +15,10 @@ const (
 	MaxProtocolVersion = 2
 	// MaxFeatureLevel is the highest feature level whose rules this build has.
 	MaxFeatureLevel = 2
+	// InstanceHeader names the calling agent process and then its predecessors, as hexadecimal numbers with commas.
+	InstanceHeader = "Sketchmix-Instance"
+	// MaxInstanceCount is the largest number of values in an InstanceHeader.
+	MaxInstanceCount = 8
 	// MaxBudgetBytes is the largest budget of a mix. A delta must be smaller than its mix's budget.
 	MaxBudgetBytes = 400_000
 	// MaxInlineBytes is the largest payload that travels inside a session.
@@ -87,4 +91,10 @@ func (x *MemberStatus) IsOutlier() bool {
 	// An honest member's first one or two deltas can be large, while its optimizer warms up.
 	const minClippedCount = 3
 	return x.GetClippedCount() >= minClippedCount && 2*x.GetClippedCount() > x.GetContributionCount()
+}
+
+// NeedsLevel2 reports whether the request has a field that feature level 1 would ignore.
+func (x *MixRequest) NeedsLevel2() bool {
+	hasStyle := slices.ContainsFunc(x.GetCohort(), func(share *Share) bool { return share.GetStyle() != "" })
+	return len(x.GetHeadKey()) > 0 || x.GetRoundCount() > 0 || hasStyle
 }

@@ -675,9 +675,11 @@ func (x *MixStatus) GetIsDeleted() bool {
 
 // Mix is a mix as its cohort sees it.
 type Mix struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *MixSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
-	Status        *MixStatus             `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Spec   *MixSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	Status *MixStatus             `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
+	// Only GetMix and ListMixes set it, from feature level 2.
+	Usage         *MixUsage `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +728,93 @@ func (x *Mix) GetStatus() *MixStatus {
 	return nil
 }
 
+func (x *Mix) GetUsage() *MixUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// MixUsage says where a mix's time and bytes went. A time is 0 until its event.
+type MixUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartedUnixMs int64                  `protobuf:"varint,1,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// When the last averaged round committed.
+	RoundsFinishedUnixMs int64 `protobuf:"varint,2,opt,name=rounds_finished_unix_ms,json=roundsFinishedUnixMs,proto3" json:"rounds_finished_unix_ms,omitempty"`
+	HeadsFinishedUnixMs  int64 `protobuf:"varint,3,opt,name=heads_finished_unix_ms,json=headsFinishedUnixMs,proto3" json:"heads_finished_unix_ms,omitempty"`
+	// By member index: the bytes of all accepted deltas and heads.
+	AcceptedBytes []uint64 `protobuf:"varint,4,rep,packed,name=accepted_bytes,json=acceptedBytes,proto3" json:"accepted_bytes,omitempty"`
+	// By member index: the largest CPU time that the member has reported for the mix.
+	ComputeMs     []uint64 `protobuf:"varint,5,rep,packed,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MixUsage) Reset() {
+	*x = MixUsage{}
+	mi := &file_api_v1_mix_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MixUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MixUsage) ProtoMessage() {}
+
+func (x *MixUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_mix_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MixUsage.ProtoReflect.Descriptor instead.
+func (*MixUsage) Descriptor() ([]byte, []int) {
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MixUsage) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
+func (x *MixUsage) GetRoundsFinishedUnixMs() int64 {
+	if x != nil {
+		return x.RoundsFinishedUnixMs
+	}
+	return 0
+}
+
+func (x *MixUsage) GetHeadsFinishedUnixMs() int64 {
+	if x != nil {
+		return x.HeadsFinishedUnixMs
+	}
+	return 0
+}
+
+func (x *MixUsage) GetAcceptedBytes() []uint64 {
+	if x != nil {
+		return x.AcceptedBytes
+	}
+	return nil
+}
+
+func (x *MixUsage) GetComputeMs() []uint64 {
+	if x != nil {
+		return x.ComputeMs
+	}
+	return nil
+}
+
 // Contribution identifies one accepted delta.
 type Contribution struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -738,7 +827,7 @@ type Contribution struct {
 
 func (x *Contribution) Reset() {
 	*x = Contribution{}
-	mi := &file_api_v1_mix_proto_msgTypes[6]
+	mi := &file_api_v1_mix_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +839,7 @@ func (x *Contribution) String() string {
 func (*Contribution) ProtoMessage() {}
 
 func (x *Contribution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[6]
+	mi := &file_api_v1_mix_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +852,7 @@ func (x *Contribution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contribution.ProtoReflect.Descriptor instead.
 func (*Contribution) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Contribution) GetMemberIndex() uint32 {
@@ -805,7 +894,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_api_v1_mix_proto_msgTypes[7]
+	mi := &file_api_v1_mix_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +906,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[7]
+	mi := &file_api_v1_mix_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +919,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Receipt) GetRound() uint32 {
@@ -914,7 +1003,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_v1_mix_proto_msgTypes[8]
+	mi := &file_api_v1_mix_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1015,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[8]
+	mi := &file_api_v1_mix_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1028,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Row) GetMemberIndex() uint32 {
@@ -971,7 +1060,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_api_v1_mix_proto_msgTypes[9]
+	mi := &file_api_v1_mix_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1072,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[9]
+	mi := &file_api_v1_mix_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1085,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Version) GetReceipt() *Receipt {
@@ -1035,7 +1124,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_api_v1_mix_proto_msgTypes[10]
+	mi := &file_api_v1_mix_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1136,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_mix_proto_msgTypes[10]
+	mi := &file_api_v1_mix_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1149,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_api_v1_mix_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_mix_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetReceipt() *Receipt {
@@ -1148,10 +1237,18 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	" \x03(\v2\x1a.sketchmix.v1.MemberStatusR\amembers\x12\"\n" +
 	"\rended_unix_ms\x18\v \x01(\x03R\vendedUnixMs\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\f \x01(\bR\tisDeleted\"a\n" +
+	"is_deleted\x18\f \x01(\bR\tisDeleted\"\x8f\x01\n" +
 	"\x03Mix\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
-	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\"I\n" +
+	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12,\n" +
+	"\x05usage\x18\x03 \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\"\xe4\x01\n" +
+	"\bMixUsage\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x125\n" +
+	"\x17rounds_finished_unix_ms\x18\x02 \x01(\x03R\x14roundsFinishedUnixMs\x123\n" +
+	"\x16heads_finished_unix_ms\x18\x03 \x01(\x03R\x13headsFinishedUnixMs\x12%\n" +
+	"\x0eaccepted_bytes\x18\x04 \x03(\x04R\racceptedBytes\x12\x1d\n" +
+	"\n" +
+	"compute_ms\x18\x05 \x03(\x04R\tcomputeMs\"I\n" +
 	"\fContribution\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd9\x02\n" +
@@ -1212,7 +1309,7 @@ func file_api_v1_mix_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_mix_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_v1_mix_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_v1_mix_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_v1_mix_proto_goTypes = []any{
 	(MixState)(0),        // 0: sketchmix.v1.MixState
 	(MemberRole)(0),      // 1: sketchmix.v1.MemberRole
@@ -1222,11 +1319,12 @@ var file_api_v1_mix_proto_goTypes = []any{
 	(*MemberStatus)(nil), // 5: sketchmix.v1.MemberStatus
 	(*MixStatus)(nil),    // 6: sketchmix.v1.MixStatus
 	(*Mix)(nil),          // 7: sketchmix.v1.Mix
-	(*Contribution)(nil), // 8: sketchmix.v1.Contribution
-	(*Receipt)(nil),      // 9: sketchmix.v1.Receipt
-	(*Row)(nil),          // 10: sketchmix.v1.Row
-	(*Version)(nil),      // 11: sketchmix.v1.Version
-	(*Checkpoint)(nil),   // 12: sketchmix.v1.Checkpoint
+	(*MixUsage)(nil),     // 8: sketchmix.v1.MixUsage
+	(*Contribution)(nil), // 9: sketchmix.v1.Contribution
+	(*Receipt)(nil),      // 10: sketchmix.v1.Receipt
+	(*Row)(nil),          // 11: sketchmix.v1.Row
+	(*Version)(nil),      // 12: sketchmix.v1.Version
+	(*Checkpoint)(nil),   // 13: sketchmix.v1.Checkpoint
 }
 var file_api_v1_mix_proto_depIdxs = []int32{
 	3,  // 0: sketchmix.v1.MixRequest.cohort:type_name -> sketchmix.v1.Share
@@ -1236,17 +1334,18 @@ var file_api_v1_mix_proto_depIdxs = []int32{
 	5,  // 4: sketchmix.v1.MixStatus.members:type_name -> sketchmix.v1.MemberStatus
 	4,  // 5: sketchmix.v1.Mix.spec:type_name -> sketchmix.v1.MixSpec
 	6,  // 6: sketchmix.v1.Mix.status:type_name -> sketchmix.v1.MixStatus
-	8,  // 7: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
-	8,  // 8: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
-	9,  // 9: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
-	10, // 10: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
-	9,  // 11: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
-	10, // 12: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 7: sketchmix.v1.Mix.usage:type_name -> sketchmix.v1.MixUsage
+	9,  // 8: sketchmix.v1.Receipt.contributions:type_name -> sketchmix.v1.Contribution
+	9,  // 9: sketchmix.v1.Receipt.previews:type_name -> sketchmix.v1.Contribution
+	10, // 10: sketchmix.v1.Version.receipt:type_name -> sketchmix.v1.Receipt
+	11, // 11: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
+	10, // 12: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
+	11, // 13: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_mix_proto_init() }
@@ -1260,7 +1359,7 @@ func file_api_v1_mix_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_mix_proto_rawDesc), len(file_api_v1_mix_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,3 +18,15 @@ func FindRefusal(err error) *Refusal {
 	refusal, _ := errors.AsType[*Refusal](err)
 	return refusal
 }
+
+// NewLevelRefusal refuses a request that needs feature level 2 in a cluster that has not reached it.
+func NewLevelRefusal() *Refusal {
+	return NewRefusal(RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, "the request needs feature level 2, which starts once every "+
+		"coordinator node runs this release; ask the administrator to finish the upgrade")
+}
+
+// NewFencedRefusal refuses an agent while another one acts as its studio.
+func NewFencedRefusal(studio string) *Refusal {
+	return NewRefusal(RefusalCode_REFUSAL_CODE_INSTANCE_FENCED,
+		"another agent is acting as studio %q, from a copy or a backup of its home; stop one of the two", studio)
+}

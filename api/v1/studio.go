@@ -2,11 +2,15 @@ package apiv1
 
 import "regexp"
 
-const maxNameBytes = 63
+const (
+	maxNameBytes = 63
+	styleLetters = `a-zA-Z0-9\x{c0}-\x{61b}\x{61d}-\x{1fff}\x{3041}-\x{d7a3}`
+)
 
 var (
-	studioIDPattern  = regexp.MustCompile(`^[a-z0-9][a-z0-9-]*$`)
-	styleNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]*$`)
+	studioIDPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]*$`)
+	// The ranges beyond ASCII are explicit, because Unicode's classes change between Go releases and replicas must agree.
+	styleNamePattern = regexp.MustCompile(`^[` + styleLetters + `][` + styleLetters + `._-]*$`)
 )
 
 // CheckStudioID returns a refusal unless id is a valid studio ID.
@@ -40,3 +44,6 @@ func (x *Sharing) FindStyle(style string) *Sharing {
 	}
 	return nil
 }
+
+// NeedsLevel2 reports whether the consent has a field that feature level 1 would ignore.
+func (x *Sharing) NeedsLevel2() bool { return len(x.GetStyles()) > 0 || x.GetForbidsPrivateRequests() }

@@ -11,25 +11,19 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/adminserver"
 	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
-	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
-	"github.com/sketchmix/sketchmix/internal/coordinator/state"
-	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
-
-const registrationRetryInterval = 20 * time.Millisecond
 
 // Config configures a node.
 type Config struct {
@@ -171,11 +165,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 		return nil
 	})
 	startTask("register the built-in models", func(ctx context.Context) error {
-		err := n.registerModels(ctx)
-		if err == nil {
-			close(initialized)
-		}
-		return err
+		return n.updateModels(ctx, sync.OnceFunc(func() { close(initialized) }))
 	})
 	return group.Wait()
 }
@@ -202,29 +192,4 @@ func (n *node) storeMembers(ctx context.Context) {
 			n.config.Logger.Warn("cannot store the members in the profile", "error", err)
 		}
 	}
-}
-
-// registerModels returns once the cluster has a model of each configured name.
-func (n *node) registerModels(ctx context.Context) error {
-	for _, model := range n.config.Models {
-		for !n.hasModel(model.GetManifest().GetName()) {
-			if n.replica.GetStatus().CanServe {
-				result, err := n.server.Propose(ctx, &statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: model}})
-				if err == nil && result.Refusal != nil && !n.hasModel(model.GetManifest().GetName()) {
-					return result.Refusal
-				}
-			}
-			if err := clock.Sleep(ctx, registrationRetryInterval); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (n *node) hasModel(name string) bool {
-	return n.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
-		_, err := machine.GetLayout(name)
-		return err
-	}) == nil
 }

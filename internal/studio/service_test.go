@@ -40,7 +40,7 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	require.Empty(t, deltas)
 	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.consent.GetState().IsPending })
 	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(newCreateRequest("refused", "b", "c")))
-	require.ErrorContains(t, err, `does not share its style with studio "b"`)
+	require.ErrorContains(t, err, "does not share its style with this whole cohort")
 	member.createMix("own", "b")
 	member.requireFinalState("own", stateComplete)
 }

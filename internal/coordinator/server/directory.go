@@ -22,7 +22,10 @@ type mixDefinition struct {
 
 func newMixDefinition(machine *state.Machine, spec *apiv1.MixSpec) (*mixDefinition, error) {
 	layout, err := machine.GetLayout(spec.GetRequest().GetModel())
-	return &mixDefinition{spec: spec, layout: layout}, err
+	if err != nil {
+		return nil, err
+	}
+	return &mixDefinition{spec: spec, layout: layout.ResolvePlan(spec)}, nil
 }
 
 type liveMix struct {
@@ -34,7 +37,8 @@ type liveMix struct {
 
 // directory mirrors the studios and the live mixes, so that uploads, heartbeats and events never wait for Apply.
 type directory struct {
-	loadCount atomic.Uint64
+	loadCount    atomic.Uint64
+	featureLevel atomic.Uint32
 
 	mutex   sync.RWMutex // guards the maps
 	studios map[string]*studio
@@ -72,12 +76,14 @@ func (d *directory) findLiveMix(studioID string, number uint64) *mixDefinition {
 // empty if the node has discarded a corrupt disk, so a missing key does not mean a revocation.
 func (d *directory) loadState(machine *state.Machine) error {
 	d.loadCount.Add(1)
+	d.featureLevel.Store(machine.GetFeatureLevel())
 	for _, studio := range d.listStudios() {
 		studio.setKey(machine.GetStudio(studio.id).GetKeyFingerprint(), newReloadError())
 		studio.cancelCalls(newReloadError())
 	}
 	for _, studio := range machine.ListStudios() {
 		d.addStudio(studio.GetId()).setKey(studio.GetKeyFingerprint(), newReloadError())
+		d.getStudio(studio.GetId()).setInstance(machine.GetInstance(studio.GetId()))
 	}
 	mixes := map[uint64]*liveMix{}
 	for _, mix := range machine.ListLiveMixes("") {
@@ -106,6 +112,12 @@ func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, chan
 	for _, id := range changes.RekeyedStudios {
 		studio := d.addStudio(id)
 		studio.setKey(machine.GetStudio(id).GetKeyFingerprint(), newKeyError(machine, id, studio.getKey()))
+		studio.setInstance(machine.GetInstance(id))
+	}
+	if level := machine.GetFeatureLevel(); d.featureLevel.Swap(level) != level {
+		for _, studio := range d.listStudios() {
+			studio.cancelCalls(newUnavailableError("the cluster has raised its feature level"))
+		}
 	}
 	for _, mix := range changes.Mixes {
 		live, err := d.updateMix(machine, mix)
@@ -184,7 +196,7 @@ func (r *versionReader) readVersions(mix *apiv1.Mix, afterVersion uint32) []*api
 		}
 		sizeBytes := version.SizeVT()
 		r.remainingBytes -= sizeBytes
-		r.hasSeenRows = r.hasSeenRows || len(version.GetReceipt().GetUpdateDigest()) == 0
+		r.hasSeenRows = r.hasSeenRows || len(version.GetUpdate()) == 0 || len(version.GetReceipt().GetPreviews()) > 0
 		if sizeBytes > 2*apiv1.MaxInlineBytes {
 			break
 		}

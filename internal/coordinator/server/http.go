@@ -94,7 +94,11 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err != nil {
 		return nil, err
 	}
-	admitted := &call{studio: studio, connection: secured.connection, cancel: cancel}
+	instance, err := s.claimInstance(ctx, studio, request.Header.Get(apiv1.InstanceHeader))
+	if err != nil {
+		return nil, err
+	}
+	admitted := &call{studio: studio, instance: instance, connection: secured.connection, cancel: cancel}
 	if err := studio.addCall(admitted, identity.KeyFingerprint); err != nil {
 		return nil, err
 	}

@@ -88,19 +88,20 @@ func (r *inlineRequest) validateAndPropose(definition *mixDefinition) {
 	if refusal == nil && len(payload) > apiv1.MaxInlineBytes {
 		refusal = newInvalidRefusal("an upload in a session has %d bytes, expected at most %d; use UploadDelta", len(payload), apiv1.MaxInlineBytes)
 	}
+	var norm uint64
 	if refusal == nil {
-		refusal = definition.validateDelta(r.session.studio, header, payload)
+		norm, refusal = definition.validateDelta(r.session.studio, header, payload)
 	}
 	if refusal != nil {
 		r.sendReply(refusal)
 		return
 	}
 	r.upload = nil
-	r.encodeAndPropose(newUploadCommand(copyHeader(header), model.Digest(payload), payload))
+	r.encodeAndPropose(newUploadCommand(copyHeader(header), model.Digest(payload), payload, norm))
 }
 
 func (r *inlineRequest) encodeAndPropose(command *statepb.Command) {
-	command.Studio = r.session.studio.id
+	command.Studio, command.Instance = r.session.studio.id, r.session.instance
 	var err error
 	if r.command, err = command.MarshalVT(); err != nil {
 		r.handleResult(nil, err)

@@ -28,9 +28,15 @@ const (
 func (s *Server) Run(ctx context.Context) error {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
+	divergences := divergenceDetector{}
 	for step := time.Duration(0); ; step += maintenanceInterval {
 		status := s.node.GetStatus()
 		s.updateAddresses(status)
+		s.compareStates(status, divergences)
+		if status.IsLeader && status.CanServe && s.shouldRaiseLevel(status) {
+			raise := &statepb.Command_RaiseLevel{RaiseLevel: &statepb.RaiseLevel{Level: apiv1.MaxFeatureLevel}}
+			s.proposeInBackground(&statepb.Command{Operation: raise})
+		}
 		if status.IsLeader && (step%state.TickInterval == 0 || !s.CanServe()) { // The first tick dates the first records.
 			s.proposeTick(status.Term)
 		}
@@ -39,7 +45,7 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		lastApplied := time.Duration(s.lastApplied.Load())
 		hasApplied := lastApplied > 0 && time.Since(s.startTime)-lastApplied < stallTimeout
-		s.setCanServe(!status.IsRecovering && !status.IsDraining && (hasApplied || s.CanServe() && status.IsKeepingUp))
+		s.setCanServe(!status.IsRecovering && !status.IsDraining && s.GetDivergence() == "" && (hasApplied || s.CanServe() && status.IsKeepingUp))
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -69,6 +75,8 @@ func (s *Server) setCanServe(canServe bool) {
 
 func (s *Server) explainUnavailability() error {
 	switch status := s.node.GetStatus(); {
+	case s.GetDivergence() != "":
+		return newUnavailableError(s.GetDivergence())
 	case len(status.WaitingFor) > 0:
 		return newUnavailableError(fmt.Sprintf("node %q is recovering and waits for %s", status.Name, strings.Join(status.WaitingFor, ", ")))
 	case status.IsRecovering:
@@ -127,7 +135,7 @@ func (s *Server) collectHeartbeats() []*statepb.Heartbeat {
 }
 
 func (s *studio) takeHeartbeat() *statepb.Heartbeat {
-	return &statepb.Heartbeat{Studio: s.id, BacklogMs: s.backlogMs.Swap(nil)}
+	return &statepb.Heartbeat{Studio: s.id, BacklogMs: s.backlogMs.Swap(nil), ProtocolVersion: s.protocolVersion.Swap(0)}
 }
 
 func newPresenceCommand(node string, heartbeats []*statepb.Heartbeat) *statepb.Command {

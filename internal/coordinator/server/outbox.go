@@ -30,6 +30,8 @@ type outbox struct {
 	// hasContent wakes the writer, and hasCapacity the reader.
 	hasContent, hasCapacity chan struct{}
 	onOverflow              func()
+	// omitsSealedMixes is set before the first event, for a client that would upload its head unsealed.
+	omitsSealedMixes bool
 
 	mutex        sync.Mutex // guards the fields below
 	replies      []*apiv1.Reply
@@ -41,9 +43,9 @@ type outbox struct {
 	// announcedMixes are the live mixes whose spec the client has.
 	announcedMixes map[uint64]bool
 	// initialMixes are those whose first event must precede is_synchronized.
-	initialMixes   map[uint64]bool
-	isSnapshotDone bool
-	unknownMixes   []uint64
+	initialMixes                   map[uint64]bool
+	isSnapshotDone, isSynchronized bool
+	unknownMixes                   []uint64
 }
 
 func newOutbox(onOverflow func()) *outbox {
@@ -55,6 +57,9 @@ func newOutbox(onOverflow func()) *outbox {
 
 // addEvent queues the latest state of a mix with its new versions.
 func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
+	if o.omitsSealedMixes && mix.GetSpec().IsSealed() {
+		return
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	number := mix.GetSpec().GetNumber()
@@ -118,6 +123,13 @@ func (o *outbox) isFull() bool {
 	return len(o.replies) >= maxQueuedReplyCount
 }
 
+// isDrained reports whether the snapshot and the replies to all requests so far have been taken.
+func (o *outbox) isDrained() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.isSynchronized && len(o.replies) == 0 && len(o.unansweredCounts) == 0
+}
+
 // takeResponse empties the outbox into one message, and reports whether that has any content.
 func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 	o.mutex.Lock()
@@ -133,7 +145,7 @@ func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 	slices.SortFunc(response.Events, func(first, second *apiv1.MixEvent) int { return cmp.Compare(first.GetMix(), second.GetMix()) })
 	if o.isSnapshotDone && len(o.initialMixes) == 0 {
 		response.IsSynchronized, response.UnknownMixes = true, o.unknownMixes
-		o.isSnapshotDone, o.unknownMixes = false, nil
+		o.isSnapshotDone, o.isSynchronized, o.unknownMixes = false, true, nil
 	}
 	return response, len(response.Replies) > 0 || len(response.Events) > 0 || response.IsSynchronized
 }

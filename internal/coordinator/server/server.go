@@ -35,6 +35,7 @@ type Node interface {
 	ProposeAsync(command []byte, onDone func(result any, err error)) error
 	WaitLinearizable(ctx context.Context) error
 	GetStatus() replica.Status
+	SetMetadata(metadata []byte)
 }
 
 // Config configures a Server.
@@ -69,6 +70,8 @@ type Server struct {
 	// pendingTickTerm is the term of the tick in flight, or 0.
 	pendingTickTerm atomic.Uint64
 	canServe        atomic.Bool
+	// divergence holds the string of GetDivergence.
+	divergence atomic.Value
 	// addresses holds the nodes' client addresses. The pointer changes only when they do.
 	addresses atomic.Pointer[[]string]
 }
@@ -93,6 +96,14 @@ func New(config Config) *Server {
 // Propose replicates command and returns its result, which may hold a refusal. It repeats the command while the
 // outcome is unknown.
 func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.Result, error) {
+	if s.directory.featureLevel.Load() < 2 && state.NeedsLevel2(command) {
+		if err := s.node.WaitLinearizable(ctx); err != nil {
+			return state.Result{}, err
+		}
+		if s.directory.featureLevel.Load() < 2 {
+			return state.Result{Refusal: apiv1.NewLevelRefusal()}, nil
+		}
+	}
 	encoded, err := state.EncodeCommand(command)
 	if err != nil {
 		return state.Result{}, err
@@ -119,7 +130,7 @@ func newLogOverloadRefusal() *apiv1.Refusal {
 
 // proposeForCaller proposes command as the calling studio, and returns a refusal as the error.
 func (s *Server) proposeForCaller(ctx context.Context, command *statepb.Command) (state.Result, error) {
-	command.Studio = getCall(ctx).studio.id
+	command.Studio, command.Instance = getCall(ctx).studio.id, getCall(ctx).instance
 	result, err := s.Propose(ctx, command)
 	if result.Refusal != nil {
 		return result, result.Refusal

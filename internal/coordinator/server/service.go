@@ -96,18 +96,10 @@ func (s *service) ListMixes(ctx context.Context, request *connect.Request[apiv1.
 }
 
 func (s *service) ListPartners(ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest]) (*connect.Response[apiv1.ListPartnersResponse], error) {
-	return serveRead(ctx, s, func(machine *state.Machine, _ kv.Reader, caller string, response *apiv1.ListPartnersResponse) error {
-		for _, studio := range machine.ListStudios() {
-			if studio.GetId() == caller {
-				response.Sharing = studio.GetSharing()
-			} else if len(studio.GetKeyFingerprint()) > 0 {
-				response.Partners = append(response.Partners, &apiv1.Partner{
-					Studio: studio.GetId(), IsOnline: studio.GetIsOnline(),
-					IsSharedWithCaller: studio.GetSharing().IsSharedWith(caller), RequiresApproval: studio.GetSharing().GetRequiresApproval(),
-				})
-			}
-		}
-		return nil
+	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListPartnersResponse) error {
+		partners, err := machine.ListPartners(store, caller)
+		proto.Merge(response, partners)
+		return err
 	})
 }
 

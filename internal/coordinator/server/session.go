@@ -34,6 +34,10 @@ type session struct {
 	isUnsubscribed atomic.Bool
 	// backlogMs is the client's last report, or nil. Only the reader uses it.
 	backlogMs *uint32
+	// protocolVersion is the newest that both ends support. Only the reader uses it.
+	protocolVersion uint32
+	// isHalfClosed is set when the client has sent its last message.
+	isHalfClosed atomic.Bool
 }
 
 // runSession writes the session's responses, and returns the cause of its end.
@@ -45,12 +49,19 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 	})
 	s.metrics.sessionCount.Inc()
 	defer s.metrics.sessionCount.Dec()
-	go func() { current.cancel(current.readRequests(stream)) }()
+	go func() {
+		if err := current.readRequests(stream); errors.Is(err, io.EOF) && current.protocolVersion > 0 {
+			current.isHalfClosed.Store(true)
+			sendSignal(current.outbox.hasContent)
+		} else {
+			current.cancel(err)
+		}
+	}()
 
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
 	var sentAddresses *[]string
-	for {
+	for !current.isHalfClosed.Load() || !current.outbox.isDrained() {
 		isDue := false
 		select {
 		case <-current.outbox.hasContent:
@@ -70,6 +81,7 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		}
 		if addresses := s.addresses.Load(); addresses != sentAddresses {
 			response.NodeAddresses, sentAddresses = *addresses, addresses
+			response.FeatureLevel = s.directory.featureLevel.Load()
 		}
 		// Heartbeats during another call, such as a waiting offer, spare the client's uplink its probes.
 		if current.isUnsubscribed.Load() && current.connection.callCount.Load() == 1 {
@@ -81,6 +93,7 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 			return err
 		}
 	}
+	return nil
 }
 
 func (s *session) readRequests(stream *sessionStream) error {
@@ -101,6 +114,8 @@ func (s *session) handleFirstMessage(message *apiv1.SessionRequest) error {
 	if refusal := validateHello(hello); refusal != nil {
 		return refusal
 	}
+	s.protocolVersion = min(max(hello.GetProtocolVersion(), hello.GetMaxProtocolVersion()), apiv1.MaxProtocolVersion)
+	s.outbox.omitsSealedMixes = s.protocolVersion < 2
 	s.isUnsubscribed.Store(!hello.GetIsSubscribed())
 	s.recordHeartbeat(message)
 	go func() {
@@ -127,10 +142,11 @@ func validateHello(hello *apiv1.Hello) *apiv1.Refusal {
 	switch {
 	case hello == nil:
 		return newInvalidRefusal("the first message of a session has no Hello")
-	case hello.GetProtocolVersion() != apiv1.ProtocolVersion:
+	case hello.GetProtocolVersion() > apiv1.MaxProtocolVersion, hello.GetProtocolVersion() < apiv1.ProtocolVersion:
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
-			"the agent uses protocol version %d and the coordinator uses version %d; install a sketchmix release with protocol version %[2]d on this machine",
-			hello.GetProtocolVersion(), apiv1.ProtocolVersion)
+			"the agent needs protocol version %d and the coordinator has versions %d to %d; "+
+				"install a sketchmix release with one of those on this machine",
+			hello.GetProtocolVersion(), apiv1.ProtocolVersion, apiv1.MaxProtocolVersion)
 	case len(hello.GetKnownMixes()) > apiv1.MaxKnownMixCount:
 		return newInvalidRefusal("known_mixes has %d entries, expected at most %d", len(hello.GetKnownMixes()), apiv1.MaxKnownMixCount)
 	}
@@ -143,6 +159,9 @@ func (s *session) recordHeartbeat(message *apiv1.SessionRequest) {
 	}
 	if s.backlogMs != nil {
 		s.studio.backlogMs.Store(s.backlogMs)
+	}
+	if !s.isUnsubscribed.Load() {
+		s.studio.protocolVersion.Store(s.protocolVersion)
 	}
 	s.studio.wasHeard.Store(true)
 }

@@ -16,6 +16,7 @@ var errNotLoaded = errors.New("the node has not loaded its state")
 // StateMachine adapts state.Machine to replica.StateMachine, and publishes its changes to the connected studios.
 type StateMachine struct {
 	directory *directory
+	hashes    hashHistory
 
 	mutex   sync.RWMutex // guards the fields below; changes are published under it, so they are in log order
 	machine *state.Machine
@@ -34,6 +35,7 @@ func (m *StateMachine) Load(store kv.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.machine, m.store = machine, store
+	m.hashes.clearHashes()
 	return m.directory.loadState(machine)
 }
 
@@ -58,6 +60,7 @@ func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() err
 	if err := errors.Join(m.directory.publishChanges(m.machine, batch, changes), <-committed); err != nil {
 		return nil, err
 	}
+	m.hashes.addHashes(changes.StateHashes)
 	boxed := make([]any, len(results))
 	for i, result := range results {
 		boxed[i] = result

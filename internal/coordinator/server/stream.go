@@ -61,5 +61,8 @@ func copyHeader(header *apiv1.DeltaHeader) *apiv1.DeltaHeader {
 	if header == nil {
 		return nil
 	}
-	return &apiv1.DeltaHeader{Mix: header.GetMix(), Round: header.GetRound(), BaseVersion: header.GetBaseVersion(), Phase: header.GetPhase()}
+	return &apiv1.DeltaHeader{
+		Mix: header.GetMix(), Round: header.GetRound(), BaseVersion: header.GetBaseVersion(), Phase: header.GetPhase(),
+		StyleRevision: header.GetStyleRevision(), ComputeMs: header.GetComputeMs(),
+	}
 }

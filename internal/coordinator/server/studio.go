@@ -31,6 +31,8 @@ type call struct {
 	studio     *studio
 	connection *connection
 	writer     http.ResponseWriter
+	// instance is the calling agent process, or 0.
+	instance uint64
 	// reader is set for a bidirectional call with rpc.StreamContentType.
 	reader *rpc.MessageReader
 	// cancel ends the call with the given Connect error.
@@ -55,11 +57,14 @@ type studio struct {
 	// wasHeard is set by any message and cleared by each presence report.
 	wasHeard atomic.Bool
 	// backlogMs is nil unless a session that reports a backlog was heard since the last presence report.
-	backlogMs       atomic.Pointer[uint32]
+	backlogMs atomic.Pointer[uint32]
+	// protocolVersion is that of a subscribed session that was heard since the last presence report, or 0.
+	protocolVersion atomic.Uint32
 	validationSlots chan struct{}
 
 	mutex          sync.Mutex // guards the fields below
 	keyFingerprint []byte     // empty once revoked
+	instance       uint64
 	connections    map[*connection]struct{}
 	calls          map[*call]struct{}
 	subscribers    []*outbox // copied on write
@@ -113,6 +118,9 @@ func (s *studio) addCall(added *call, fingerprint []byte) error {
 	defer s.mutex.Unlock()
 	if !bytes.Equal(s.keyFingerprint, fingerprint) {
 		return newUnavailableError("the key of the studio has just changed on this node")
+	}
+	if s.isFenced(added) {
+		return apiv1.NewFencedRefusal(s.id)
 	}
 	if _, isCounted := s.connections[added.connection]; !isCounted {
 		if len(s.connections) >= maxConnectionCount {

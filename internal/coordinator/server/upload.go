@@ -294,7 +294,7 @@ func (u *largeUpload) proposeDelta(ctx context.Context, payload []byte) error {
 	if err := u.server.validationSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	refusal := u.definition.validateDelta(u.studio, u.offer.GetHeader(), payload)
+	norm, refusal := u.definition.validateDelta(u.studio, u.offer.GetHeader(), payload)
 	u.server.validationSlots.Release(1)
 	if refusal != nil {
 		return refusal
@@ -303,7 +303,7 @@ func (u *largeUpload) proposeDelta(ctx context.Context, payload []byte) error {
 		return err
 	}
 	defer u.server.proposedBodyBytes.Release(int64(len(payload)))
-	_, err := u.server.proposeForCaller(ctx, newUploadCommand(u.offer.GetHeader(), u.offer.GetDigest(), payload))
+	_, err := u.server.proposeForCaller(ctx, newUploadCommand(u.offer.GetHeader(), u.offer.GetDigest(), payload, norm))
 	if err == nil {
 		u.server.metrics.countAcknowledgement(len(payload), startTime)
 	}

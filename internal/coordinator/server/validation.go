@@ -28,13 +28,14 @@ func (d *mixDefinition) checkBudget(sizeBytes uint64) *apiv1.Refusal {
 	return nil
 }
 
-// validateDelta limits the cores that one studio's payloads occupy.
-func (d *mixDefinition) validateDelta(sender *studio, header *apiv1.DeltaHeader, payload []byte) *apiv1.Refusal {
+// validateDelta returns the delta's norm. It limits the cores that one studio's payloads occupy.
+func (d *mixDefinition) validateDelta(sender *studio, header *apiv1.DeltaHeader, payload []byte) (uint64, *apiv1.Refusal) {
 	sender.validationSlots <- struct{}{}
 	defer func() { <-sender.validationSlots }()
-	return d.layout.ValidateDelta(header.GetPhase(), payload)
+	return d.layout.MeasureUpload(header, payload)
 }
 
-func newUploadCommand(header *apiv1.DeltaHeader, digest, payload []byte) *statepb.Command {
-	return &statepb.Command{Operation: &statepb.Command_Upload{Upload: &statepb.Upload{Header: header, Digest: digest, Payload: payload}}}
+func newUploadCommand(header *apiv1.DeltaHeader, digest, payload []byte, norm uint64) *statepb.Command {
+	upload := &statepb.Upload{Header: header, Digest: digest, Payload: payload}
+	return &statepb.Command{DeltaNorm: norm, Operation: &statepb.Command_Upload{Upload: upload}}
 }

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -9,6 +11,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
+
+var errUnknownCommand = errors.New("the log holds a command that this build does not know: " +
+	"install the release that the other nodes run")
 
 // Result is the outcome of one command.
 type Result struct {
@@ -20,14 +25,18 @@ type Result struct {
 	IsDelivered bool
 	// StyleHolders are the requesters that have received a row of a removed studio.
 	StyleHolders []string
+	// IsFenced answers a ClaimInstance that lost against another agent.
+	IsFenced bool
 }
 
 // Changes is what a batch changed that connected studios must learn of.
 type Changes struct {
 	// Mixes are snapshots of the mixes whose status changed in more than a member's delivery.
 	Mixes []*apiv1.Mix
-	// RekeyedStudios have been enrolled, revoked or removed.
+	// RekeyedStudios have been enrolled, revoked or removed, or have a new instance.
 	RekeyedStudios []string
+	// StateHashes has one entry per tick.
+	StateHashes []*statepb.StateHash
 }
 
 // transaction applies one batch.
@@ -36,9 +45,10 @@ type transaction struct {
 	batch        kv.Batch
 	commandIndex int
 	// dirtyMixes are the live mixes that must be written.
-	dirtyMixes      []*mix
+	dirtyMixes      []*mixEntry
 	dirtyStudios    map[*studio]struct{}
 	rekeyedStudios  []string
+	stateHashes     []*statepb.StateHash
 	pendingVersions []*pendingVersion
 	// err is the first storage or encoding error.
 	err error
@@ -84,7 +94,16 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 
 // applyCommand returns a refusal or a fatal error.
 func (t *transaction) applyCommand(command *statepb.Command, result *Result) error {
+	if isLevel2Operation(command) && !t.hasLevel2() {
+		return apiv1.NewLevelRefusal()
+	}
 	switch operation := command.Operation.(type) {
+	case *statepb.Command_RaiseLevel:
+		return t.raiseLevel(operation.RaiseLevel.Level)
+	case *statepb.Command_RetireModel:
+		return t.retireModel(operation.RetireModel.Name)
+	case *statepb.Command_ClaimInstance:
+		return t.claimInstance(command, result)
 	case *statepb.Command_Tick:
 		t.applyTick(operation.Tick)
 	case *statepb.Command_Presence:
@@ -102,10 +121,13 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 	case *statepb.Command_RevokeStudio:
 		return t.revokeStudio(command.Studio)
 	case *statepb.Command_RemoveStudio:
+		if err := t.checkInstance(command); err != nil {
+			return err
+		}
 		return t.removeStudio(command.Studio, operation.RemoveStudio, result)
 	case nil:
 		// Skipping a command that a newer node understands would fork the state.
-		return errors.New("the log holds a command that this build does not know: install the release that the other nodes run")
+		return errUnknownCommand
 	default:
 		return t.applyStudioCommand(command, result)
 	}
@@ -114,12 +136,18 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 
 func (t *transaction) applyStudioCommand(command *statepb.Command, result *Result) error {
 	caller, err := t.findEnrolledStudio(command.Studio)
-	if err != nil {
+	if err = cmp.Or(err, t.checkInstance(command)); err != nil {
 		return err
 	}
 	switch operation := command.Operation.(type) {
 	case *statepb.Command_Upload:
-		return t.acceptDelta(caller, operation.Upload)
+		return t.acceptDelta(caller, operation.Upload, command.DeltaNorm)
+	case *statepb.Command_SetProfile:
+		return t.setProfile(caller, operation.SetProfile)
+	case *statepb.Command_PauseMixes:
+		return t.pauseMixes(caller, operation.PauseMixes)
+	case *statepb.Command_DeleteMix:
+		return t.controlMix(caller, operation.DeleteMix.Mix, result, t.deleteMix)
 	case *statepb.Command_Claim:
 		return t.claimSlot(caller, operation.Claim, result)
 	case *statepb.Command_ReleaseClaim:
@@ -135,27 +163,27 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 	case *statepb.Command_ApproveMix:
 		return t.controlMix(caller, operation.ApproveMix.Mix, result, t.approveMix)
 	case *statepb.Command_DropMembers:
-		return t.controlMix(caller, operation.DropMembers.Mix, result, func(target *mix, callerIndex int) error {
+		return t.controlMix(caller, operation.DropMembers.Mix, result, func(target *mixEntry, callerIndex int) error {
 			return t.dropNamedMembers(target, callerIndex, operation.DropMembers)
 		})
 	case *statepb.Command_CompleteMix:
-		return t.controlMix(caller, operation.CompleteMix.Mix, result, func(target *mix, callerIndex int) error {
+		return t.controlMix(caller, operation.CompleteMix.Mix, result, func(target *mixEntry, callerIndex int) error {
 			return t.completeMix(target, callerIndex, operation.CompleteMix)
 		})
 	default:
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, "command %T needs feature level 2", operation)
+		return fmt.Errorf("command %T has no handler", operation)
 	}
 }
 
 // markDirty schedules a live mix to be written at the end of the batch.
-func (t *transaction) markDirty(changed *mix) {
+func (t *transaction) markDirty(changed *mixEntry) {
 	if !changed.isDirty {
 		changed.isDirty, t.dirtyMixes = true, append(t.dirtyMixes, changed)
 	}
 }
 
 // markChanged is markDirty with a notification of the members.
-func (t *transaction) markChanged(changed *mix) {
+func (t *transaction) markChanged(changed *mixEntry) {
 	t.markDirty(changed)
 	changed.isChanged = true
 }
@@ -163,7 +191,7 @@ func (t *transaction) markChanged(changed *mix) {
 func (t *transaction) markStudioDirty(changed *studio) { t.dirtyStudios[changed] = struct{}{} }
 
 func (t *transaction) writeChanges() Changes {
-	changes := Changes{RekeyedStudios: t.rekeyedStudios}
+	changes := Changes{RekeyedStudios: t.rekeyedStudios, StateHashes: t.stateHashes}
 	mixRecords := make([][]byte, len(t.dirtyMixes))
 	t.finishVersionsDuring(func() {
 		for index, dirty := range t.dirtyMixes {
@@ -171,7 +199,7 @@ func (t *transaction) writeChanges() Changes {
 				changes.Mixes = append(changes.Mixes, dirty.takeSnapshot())
 			}
 			if !dirty.hasPendingVersion {
-				mixRecords[index] = t.encodeMix(dirty)
+				mixRecords[index] = t.encodeRecord(dirty)
 			}
 			dirty.isDirty, dirty.isChanged = false, false
 		}
@@ -183,35 +211,28 @@ func (t *transaction) writeChanges() Changes {
 		case mixRecords[index] != nil:
 			t.batch.Set(liveKey, mixRecords[index])
 		default:
-			t.batch.Set(liveKey, t.encodeMix(dirty))
+			t.batch.Set(liveKey, t.encodeRecord(dirty))
 		}
 	}
 	for dirty := range t.dirtyStudios {
-		t.writeRecord(dirty.recordKey, dirty.StudioRecord)
+		t.batch.Set(dirty.recordKey, t.encodeRecord(dirty))
 	}
-	t.writeRecord(newKey(globalsPrefix), t.globals)
+	t.batch.Set(newKey(globalsPrefix), t.encodeRecord(t.globals))
 	return changes
 }
 
-// encodeMix reuses the encoded Spec, whose objects are rarely in the processor's cache.
-func (t *transaction) encodeMix(x *mix) []byte {
-	spec := x.Spec
-	var err error
-	if x.encodedSpec == nil {
-		x.encodedSpec, err = (&statepb.MixRecord{Spec: spec}).MarshalVT()
-		t.recordError(err)
-	}
-	x.Spec = nil
-	encoded := make([]byte, len(x.encodedSpec)+x.SizeVT())
-	_, err = x.MarshalToSizedBufferVT(encoded[copy(encoded, x.encodedSpec):])
-	x.Spec = spec
+type record interface{ MarshalVT() ([]byte, error) }
+
+func (t *transaction) encodeRecord(encoded record) []byte {
+	value, err := encoded.MarshalVT()
 	t.recordError(err)
-	return encoded
+	return value
 }
 
-func (t *transaction) writeRecord(recordKey key, record interface{ MarshalVT() ([]byte, error) }) {
-	value, err := record.MarshalVT()
-	t.recordError(err)
+// writeRecord writes a record that is not held in memory, and adds it to the state hash.
+func (t *transaction) writeRecord(recordKey key, written record) {
+	value := t.encodeRecord(written)
+	t.addToStateHash(value)
 	t.batch.Set(recordKey, value)
 }
 

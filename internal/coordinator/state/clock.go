@@ -39,11 +39,16 @@ func (t *transaction) applyTick(tick *statepb.Tick) {
 	}
 	t.advanceDueMixes()
 	t.sweepExpiredMixes()
+	if t.hasLevel2() {
+		t.startAllQueuedMixes()
+		t.recordError(t.continueErasure())
+		t.advanceStateHash()
+	}
 }
 
 // advanceDueMixes has the effect of advancing every live mix in order. One mix can make a later one due.
 func (t *transaction) advanceDueMixes() {
-	isDue := func(x *mix) bool { return x.idleUntilMs <= t.globals.NowMs }
+	isDue := func(mix *mixEntry) bool { return mix.idleUntilMs <= t.globals.NowMs }
 	for _, candidate := range t.liveMixes {
 		if !isDue(candidate) {
 			continue
@@ -66,9 +71,9 @@ func (t *transaction) setPresenceFlag(changed *studio, flag *bool, value bool) {
 	}
 }
 
-func resetTimers(mixes map[uint64]*mix) {
-	for _, x := range mixes {
-		x.idleUntilMs = 0
+func resetTimers(mixes map[uint64]*mixEntry) {
+	for _, mix := range mixes {
+		mix.idleUntilMs = 0
 	}
 }
 
@@ -113,6 +118,9 @@ func (t *transaction) applyPresence(presence *statepb.Presence) {
 		if sender := t.studios[heartbeat.Studio]; sender.isEnrolled() {
 			if heartbeat.BacklogMs != nil {
 				sender.Studio.BacklogMs = *heartbeat.BacklogMs
+			}
+			if t.hasLevel2() && heartbeat.ProtocolVersion > 0 {
+				sender.Studio.ProtocolVersion = heartbeat.ProtocolVersion
 			}
 			t.recordContact(sender)
 		}

@@ -2,6 +2,8 @@ package state
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -71,18 +73,52 @@ func checkSetting(settings protoreflect.Message, field protoreflect.FieldDescrip
 }
 
 func (t *transaction) registerModel(registered *apiv1.Model) error {
-	layout, err := model.NewLayout(registered)
+	prefix := byte(modelPrefix)
+	if t.hasLevel2() {
+		prefix = level2ModelPrefix
+	}
+	layout, err := model.NewLayout(interpretModel(registered, prefix))
+	if err == nil && t.hasLevel2() && t.layouts[registered.Manifest.Name] == nil {
+		err = model.CheckTensorNames(registered.Manifest)
+	}
 	if err != nil {
 		return newInvalidRequest("%v", err)
 	}
 	name := registered.Manifest.Name
 	if existing := t.layouts[name]; existing == nil {
 		t.layouts[name] = layout
-		t.writeRecord(newKey(modelPrefix).addName(name), registered)
+		t.writeRecord(newKey(prefix).addName(name), registered)
 		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REGISTER_MODEL, Subject: name})
 	} else if !bytes.Equal(existing.GetDigest(), layout.GetDigest()) {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS,
 			"model %q is registered with another manifest or other weights; give the changed model a new name", name)
+	}
+	return nil
+}
+
+// interpretModel returns a model that is stored under prefix without the fields that its feature level did not know.
+func interpretModel(stored *apiv1.Model, prefix byte) *apiv1.Model {
+	if prefix == modelPrefix && stored.GetManifest().GetMomentumPermille() != 0 {
+		stored = stored.CloneVT()
+		stored.Manifest.MomentumPermille = 0
+	}
+	return stored
+}
+
+// IsRetired reports whether new mixes of the model are refused.
+func (m *Machine) IsRetired(modelName string) bool {
+	return slices.Contains(m.globals.RetiredModels, modelName)
+}
+
+func (t *transaction) retireModel(name string) error {
+	if _, err := t.GetLayout(name); err != nil || t.IsRetired(name) {
+		return err
+	}
+	t.globals.RetiredModels = append(t.globals.RetiredModels, name)
+	for _, live := range sortMixes(t.liveMixes) {
+		if live.Spec.Request.Model == name && !live.Status.State.IsFinal() {
+			t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, fmt.Sprintf("model %s was retired; request the mix again", name))
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"regexp"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,7 +14,9 @@ import (
 
 const (
 	maxDesignerBytes = 128
-	maxWeightPpm     = 1_000_000
+	// maxHeadKeyBytes admits the post-quantum keys of HPKE.
+	maxHeadKeyBytes = 2048
+	maxWeightPpm    = 1_000_000
 	// queueRetryMs is the retry hint for a requester whose queue is full.
 	queueRetryMs = 60_000
 )
@@ -25,7 +28,7 @@ func newInvalidRequest(format string, arguments ...any) error {
 }
 
 func (t *transaction) createMix(caller *studio, received *apiv1.MixRequest, result *Result) error {
-	request, err := normalizeRequest(caller.Studio.Id, received)
+	request, err := t.normalizeRequest(caller.Studio.Id, received)
 	if err != nil {
 		return err
 	}
@@ -45,19 +48,21 @@ func (t *transaction) createMix(caller *studio, received *apiv1.MixRequest, resu
 	if err := t.checkAdmission(caller, request, layout); err != nil {
 		return err
 	}
-	x := t.addMix(request, layout)
-	t.batch.Set(idKey, key{}.addNumber(x.Spec.Number))
+	mix := t.addMix(request, layout)
+	t.batch.Set(idKey, key{}.addNumber(mix.Spec.Number))
 	// Earlier queued mixes start first, on a tick.
-	if caller.queuedCount == 1 {
-		t.advanceMix(x)
+	if caller.queuedCount == 1 && t.hasLevel2() {
+		t.startQueuedMixes(caller, []*mixEntry{mix})
+	} else if caller.queuedCount == 1 {
+		t.advanceMix(mix)
 	}
-	result.Mix = x.takeSnapshot()
+	result.Mix = mix.takeSnapshot()
 	return nil
 }
 
 // normalizeRequest validates the parts of a request that do not depend on the state. It returns a copy with the effective
 // budget and without unknown fields, which a client could otherwise use to store arbitrary data.
-func normalizeRequest(callerID string, received *apiv1.MixRequest) (*apiv1.MixRequest, error) {
+func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) (*apiv1.MixRequest, error) {
 	switch cohortSize := len(received.Cohort); {
 	case !mixIDPattern.MatchString(received.Id):
 		return nil, newInvalidRequest("mix ID %.80q must have 1 to 64 letters, digits, '.', '_' or '-', and begin with a letter or digit", received.Id)
@@ -85,7 +90,27 @@ func normalizeRequest(callerID string, received *apiv1.MixRequest) (*apiv1.MixRe
 		isListed[share.Studio] = true
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: share.Studio, WeightPpm: share.WeightPpm})
 	}
+	if m.hasLevel2() {
+		return request, copyLevel2Fields(request, received)
+	}
 	return request, nil
+}
+
+func copyLevel2Fields(request, received *apiv1.MixRequest) error {
+	request.HeadKey, request.RoundCount, request.Designer = received.HeadKey, received.RoundCount, sanitizeText(received.Designer)
+	needsHeadKey := request.RoundCount > 0
+	for index, share := range received.Cohort {
+		if share.Style != "" {
+			if err := apiv1.CheckStyleName(share.Style); err != nil {
+				return err
+			}
+			request.Cohort[index].Style, needsHeadKey = share.Style, true
+		}
+	}
+	if needsHeadKey && len(request.HeadKey) == 0 {
+		return newInvalidRequest("a request with a named style or a round_count needs a head_key")
+	}
+	return checkLength("head_key", len(request.HeadKey), maxHeadKeyBytes)
 }
 
 func (t *transaction) findRepeatedMix(request *apiv1.MixRequest, number uint64) (*apiv1.Mix, error) {
@@ -103,17 +128,17 @@ func (t *transaction) checkAdmission(caller *studio, request *apiv1.MixRequest, 
 	if err := layout.CheckBudget(int(request.BudgetBytes)); err != nil {
 		return newInvalidRequest("%v", err)
 	}
-	for _, share := range request.Cohort[1:] {
-		member, err := t.findEnrolledStudio(share.Studio)
-		if err != nil {
+	excessCount := uint64(0)
+	if t.hasLevel2() {
+		if err := cmp.Or(t.checkPlan(request, layout), t.checkPartners(request)); err != nil {
 			return err
 		}
-		if forbidden := member.Studio.Sharing.FindForbiddenStudio(share.Studio, request.Cohort); forbidden != "" {
-			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
-				"studio %q does not share its style with studio %.80q; ask its owner, or change the cohort", share.Studio, forbidden)
-		}
+		// Waiting mixes may exceed the limit of concurrent ones, and then count against the queue.
+		excessCount = caller.startedCount - min(caller.startedCount, t.globals.Settings.MaxConcurrentMixCount)
+	} else if err := t.checkPartners(request); err != nil {
+		return err
 	}
-	if limit := t.globals.Settings.MaxQueuedMixCount; caller.queuedCount >= limit {
+	if limit := t.globals.Settings.MaxQueuedMixCount; caller.queuedCount+excessCount >= limit {
 		refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED,
 			"studio %q has %d queued mixes, which is the limit; wait for some to finish, or cancel some", caller.Studio.Id, limit)
 		refusal.RetryAfterMs = queueRetryMs
@@ -122,8 +147,51 @@ func (t *transaction) checkAdmission(caller *studio, request *apiv1.MixRequest, 
 	return nil
 }
 
+func (m *Machine) checkPlan(request *apiv1.MixRequest, layout *model.Layout) error {
+	phaseCount, roundCount := layout.CountAveragedRounds()
+	switch {
+	case m.IsRetired(request.Model):
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_RETIRED,
+			"model %q is retired; upgrade this studio's agent, and request the mix with a current model", request.Model)
+	case layout.GetManifest().MomentumPermille > 0 && len(request.HeadKey) == 0:
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
+			"model %q has momentum, so a request needs a head_key; upgrade this studio's agent", request.Model)
+	case request.RoundCount > roundCount || request.RoundCount > 0 && request.RoundCount < phaseCount:
+		return newInvalidRequest("round_count is %d, and model %q allows %d to %d", request.RoundCount, request.Model, phaseCount, roundCount)
+	}
+	return nil
+}
+
+// checkPartners names a partner only for what the requester can see in the catalogue. Whom else a studio shares with is
+// confidential, so that refusal names neither studio.
+func (m *Machine) checkPartners(request *apiv1.MixRequest) error {
+	requester, isSharedWithCohort := request.Cohort[0].Studio, true
+	for _, share := range request.Cohort[1:] {
+		partner, err := m.findEnrolledStudio(share.Studio)
+		if err != nil {
+			return err
+		}
+		sharing := partner.Studio.Sharing.FindStyle(share.Style)
+		if !sharing.IsSharedWith(requester) {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
+				"studio %q does not share %s with studio %q; ask its owner, or change the cohort",
+				share.Studio, strings.TrimSpace("its style "+share.Style), requester)
+		}
+		if len(request.HeadKey) > 0 && partner.Studio.ProtocolVersion == 1 {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
+				"the agent of studio %q uses protocol version 1 and cannot seal its head; ask its owner to upgrade it", share.Studio)
+		}
+		isSharedWithCohort = isSharedWithCohort && sharing.FindForbiddenStudio(share.Studio, request.Cohort) == ""
+	}
+	if !isSharedWithCohort {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
+			"a partner does not share its style with this whole cohort; ask the owners, or change the cohort")
+	}
+	return nil
+}
+
 // addMix adds a queued mix.
-func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *mix {
+func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *mixEntry {
 	t.globals.LastMixNumber++
 	number := t.globals.LastMixNumber
 	hash := model.HashGenesis(number, request, layout.GetDigest())
@@ -133,28 +201,19 @@ func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *m
 		Hash:   hash,
 	}
 	for index, share := range request.Cohort {
-		needsApproval := index > 0 && t.studios[share.Studio].Studio.Sharing.GetRequiresApproval()
+		needsApproval := index > 0 && t.studios[share.Studio].Studio.Sharing.FindStyle(share.Style).GetRequiresApproval()
 		record.Status.Members = append(record.Status.Members, &apiv1.MemberStatus{NeedsApproval: needsApproval})
 		record.Slots = append(record.Slots, &statepb.Slot{})
 		t.batch.Set(getMembershipPrefix(share.Studio).addNumber(number), marker)
 	}
-	x := t.resolveMix(record)
-	t.addLiveMix(x)
-	t.markChanged(x)
-	return x
+	if t.hasLevel2() {
+		record.Spec.FeatureLevel = t.globals.FeatureLevel
+		addLevel2Fields(record)
+	}
+	mix := t.resolveMix(record)
+	t.addLiveMix(mix)
+	t.markChanged(mix)
+	return mix
 }
 
 func getMembershipPrefix(studioID string) key { return newKey(membershipPrefix).addName(studioID) }
-
-// startMix reports whether the requester's limit allowed a queued mix to start.
-func (t *transaction) startMix(x *mix) bool {
-	requester := x.studios[0]
-	if requester.startedCount >= t.globals.Settings.MaxConcurrentMixCount {
-		return false
-	}
-	requester.queuedCount--
-	requester.startedCount++
-	x.Status.State, x.LastCommitMs = apiv1.MixState_MIX_STATE_RUNNING, t.globals.NowMs
-	t.openNextRound(x)
-	return true
-}

@@ -6,17 +6,21 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 )
 
-// formatVersion identifies the key layout below and the records of statepb.
-const formatVersion = 1
+// Globals.format_version identifies the key layout below and the records of statepb. It equals the feature level.
+const (
+	minFormatVersion = 1
+	maxFormatVersion = apiv1.MaxFeatureLevel
+)
 
 // Key prefixes. Numbers are 8 bytes, big-endian, and names end with a zero byte.
 const (
 	globalsPrefix       = 'g' // → Globals
 	auditEventPrefix    = 'a' // number → AuditEvent; kept forever
-	modelPrefix         = 'o' // name → Model
+	modelPrefix         = 'o' // name → Model that was registered at feature level 1
 	studioPrefix        = 's' // studio → StudioRecord
 	livePrefix          = 'l' // mix → MixRecord of a mix that has not ended
 	endedPrefix         = 'm' // mix → MixRecord of an ended mix
@@ -28,6 +32,13 @@ const (
 	checkpointPrefix    = 'c' // mix → Checkpoint
 	weightExpiryPrefix  = 'w' // logical end time, mix → marker
 	receiptExpiryPrefix = 'x' // logical end time, mix → marker
+
+	// Feature level 2.
+	level2ModelPrefix = 'O' // name → Model
+	headPrefix        = 'h' // mix, member index → payload of the sealed head
+	residualPrefix    = 'e' // mix → the part of the means that no update has carried yet
+	profilePrefix     = 'p' // studio → StudioProfile
+	styleHolderPrefix = 'y' // studio, requester that has received one of its heads → marker
 )
 
 // marker is the value of an index key.

@@ -14,147 +14,168 @@ import (
 const maxReasonBytes = 256
 
 // controlMix applies operation to a mix of the caller, and returns the resulting mix in result.
-func (t *transaction) controlMix(caller *studio, number uint64, result *Result, operation func(x *mix, callerIndex int) error) error {
-	x, callerIndex, err := t.findMix(t.batch, caller.Studio.Id, number)
+func (t *transaction) controlMix(caller *studio, number uint64, result *Result, operation func(mix *mixEntry, callerIndex int) error) error {
+	mix, callerIndex, err := t.findMix(t.batch, caller.Studio.Id, number)
 	if err != nil {
 		return err
 	}
-	if err := operation(x, callerIndex); err != nil {
+	if err := operation(mix, callerIndex); err != nil {
 		return err
 	}
-	t.advanceMix(x)
-	result.Mix = x.takeSnapshot()
+	t.advanceMix(mix)
+	result.Mix = mix.takeSnapshot()
 	return nil
 }
 
-func (x *mix) newEndedRefusal() error {
-	state := x.Status.State.GetName()
-	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, "mix %d has ended as %s", x.Spec.Number, state)
+func (mix *mixEntry) newEndedRefusal() error {
+	state := mix.Status.State.GetName()
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, "mix %d has ended as %s", mix.Spec.Number, state)
 }
 
-func (x *mix) checkRequester(callerIndex int, action string) error {
+func (mix *mixEntry) checkRequester(callerIndex int, action string) error {
 	if callerIndex != 0 {
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "only the requester %q may %s mix %d", x.Spec.GetRequester(), action, x.Spec.Number)
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "only the requester %q may %s mix %d", mix.Spec.GetRequester(), action, mix.Spec.Number)
 	}
 	return nil
 }
 
-func (t *transaction) cancelMix(x *mix, callerIndex int) error {
-	if err := x.checkRequester(callerIndex, "cancel"); err != nil || x.Status.State == apiv1.MixState_MIX_STATE_CANCELLED {
+func (t *transaction) cancelMix(mix *mixEntry, callerIndex int) error {
+	if err := mix.checkRequester(callerIndex, "cancel"); err != nil || mix.Status.State == apiv1.MixState_MIX_STATE_CANCELLED {
 		return err
 	}
-	if x.Status.State.IsFinal() {
-		return x.newEndedRefusal()
+	if mix.Status.State.IsFinal() {
+		return mix.newEndedRefusal()
 	}
-	t.endMix(x, apiv1.MixState_MIX_STATE_CANCELLED, "cancelled by the requester")
+	t.endMix(mix, apiv1.MixState_MIX_STATE_CANCELLED, "cancelled by the requester")
 	return nil
 }
 
-func (t *transaction) approveMix(x *mix, callerIndex int) error {
-	member := x.Status.Members[callerIndex]
+func (t *transaction) deleteMix(mix *mixEntry, callerIndex int) error {
+	if err := mix.checkRequester(callerIndex, "delete"); err != nil || mix.Status.IsDeleted {
+		return err
+	}
+	if mix.Status.IsDeleted = true; !mix.Status.State.IsFinal() {
+		return t.cancelMix(mix, callerIndex)
+	}
+	t.writeRecord(newKey(endedPrefix, mix.Spec.Number), mix.MixRecord)
+	return nil
+}
+
+func (t *transaction) approveMix(mix *mixEntry, callerIndex int) error {
+	member := mix.Status.Members[callerIndex]
 	switch {
 	case !member.IsActive():
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
-			"studio %q was dropped from mix %d: %s", x.studios[callerIndex].Studio.Id, x.Spec.Number, member.DropReason)
-	case member.NeedsApproval && x.Status.State.IsFinal():
-		return x.newEndedRefusal()
+			"studio %q was dropped from mix %d: %s", mix.studios[callerIndex].Studio.Id, mix.Spec.Number, member.DropReason)
+	case member.NeedsApproval && mix.Status.State.IsFinal():
+		return mix.newEndedRefusal()
 	}
-	setField(t, x, &member.NeedsApproval, false)
+	setField(t, mix, &member.NeedsApproval, false)
 	return nil
 }
 
-func (t *transaction) dropNamedMembers(x *mix, callerIndex int, request *apiv1.DropMembersRequest) error {
-	if len(request.Reason) > maxReasonBytes {
-		return newInvalidRequest("reason has %d bytes and must have at most %d", len(request.Reason), maxReasonBytes)
+func (t *transaction) dropNamedMembers(mix *mixEntry, callerIndex int, request *apiv1.DropMembersRequest) error {
+	if err := checkLength("reason", len(request.Reason), maxReasonBytes); err != nil {
+		return err
 	}
 	indices := map[int]bool{}
 	for _, studioID := range request.Studios {
-		index := x.Spec.FindMember(studioID)
+		index := mix.Spec.FindMember(studioID)
 		if index < 0 {
-			return newInvalidRequest("studio %.80q is not in the cohort of mix %d", studioID, x.Spec.Number)
+			return newInvalidRequest("studio %.80q is not in the cohort of mix %d", studioID, mix.Spec.Number)
 		}
-		if err := x.checkRequester(callerIndex, "drop another member from"); err != nil && index != callerIndex {
+		if err := mix.checkRequester(callerIndex, "drop another member from"); err != nil && index != callerIndex {
 			return err
 		}
-		if x.Status.Members[index].IsActive() {
+		if mix.Status.Members[index].IsActive() {
 			indices[index] = true
 		}
 	}
-	if len(indices) > 0 && x.Status.State.IsFinal() {
-		return x.newEndedRefusal()
+	if len(indices) > 0 && mix.Status.State.IsFinal() {
+		return mix.newEndedRefusal()
 	}
-	if !indices[callerIndex] && x.countActiveMembers()-uint32(len(indices)) < apiv1.MinCohortSize && len(indices) > 0 {
-		return newInvalidRequest("mix %d would have no partner left; cancel it instead", x.Spec.Number)
+	if !indices[callerIndex] && mix.countActiveMembers()-uint32(len(indices)) < apiv1.MinCohortSize && len(indices) > 0 {
+		return newInvalidRequest("mix %d would have no partner left; cancel it instead", mix.Spec.Number)
 	}
-	for index := range x.studios {
+	for index := range mix.studios {
 		if indices[index] {
-			t.dropMember(x, index, cmp.Or(request.Reason, "dropped by "+x.studios[callerIndex].Studio.Id))
+			t.dropMember(mix, index, cmp.Or(request.Reason, "dropped by "+mix.studios[callerIndex].Studio.Id))
 		}
 	}
 	return nil
 }
 
 // dropMember continues a live mix without the member, or fails it if that is impossible. The caller advances the mix.
-func (t *transaction) dropMember(x *mix, index int, reason string) {
-	member := x.Status.Members[index]
-	if !member.IsActive() || x.Status.State.IsFinal() {
+func (t *transaction) dropMember(mix *mixEntry, index int, reason string) {
+	member := mix.Status.Members[index]
+	if !member.IsActive() || mix.Status.State.IsFinal() {
 		return
 	}
+	if t.hasLevel2() {
+		reason = sanitizeText(reason)
+	}
 	member.DropReason, member.Role, member.IsAwaited = reason, roleNone, false
-	t.markChanged(x)
-	if index == 0 || x.countActiveMembers() < apiv1.MinCohortSize {
+	t.markChanged(mix)
+	if index == 0 || mix.countActiveMembers() < apiv1.MinCohortSize {
 		var causes []string
-		for other, status := range x.Status.Members {
+		for other, status := range mix.Status.Members {
 			if !status.IsActive() {
-				causes = append(causes, fmt.Sprintf("%s: %s", x.studios[other].Studio.Id, status.DropReason))
+				causes = append(causes, fmt.Sprintf("%s: %s", mix.studios[other].Studio.Id, status.DropReason))
 			}
 		}
-		t.endMix(x, apiv1.MixState_MIX_STATE_FAILED, strings.Join(causes, "; "))
+		t.endMix(mix, apiv1.MixState_MIX_STATE_FAILED, strings.Join(causes, "; "))
 	}
 }
 
-func (t *transaction) completeMix(x *mix, callerIndex int, request *apiv1.CompleteMixRequest) error {
-	if err := x.checkRequester(callerIndex, "complete"); err != nil {
+func (t *transaction) completeMix(mix *mixEntry, callerIndex int, request *apiv1.CompleteMixRequest) error {
+	if err := mix.checkRequester(callerIndex, "complete"); err != nil {
 		return err
 	}
-	status, activeCount := x.Status, x.countActiveMembers()
+	status, activeCount := mix.Status, mix.countActiveMembers()
 	if status.State == apiv1.MixState_MIX_STATE_FAILED || status.State == apiv1.MixState_MIX_STATE_CANCELLED {
-		return x.newEndedRefusal()
+		return mix.newEndedRefusal()
 	}
 	if !status.HasFinishedRounds || request.Version != status.Version || request.MemberCount != activeCount {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_GENERATOR_OUTDATED,
 			"the generator is for version %d and %d members, and mix %d has version %d (final: %t) and %d members",
-			request.Version, request.MemberCount, x.Spec.Number, status.Version, status.HasFinishedRounds, activeCount)
+			request.Version, request.MemberCount, mix.Spec.Number, status.Version, status.HasFinishedRounds, activeCount)
 	}
 	if status.State.IsFinal() {
 		return nil
 	}
-	t.recordProgress(x.studios[0])
-	if int(activeCount) == len(x.studios) {
-		t.endMix(x, apiv1.MixState_MIX_STATE_COMPLETE, "")
+	t.recordProgress(mix.studios[0])
+	if mix.Usage != nil {
+		mix.Usage.ComputeMs[0] = max(mix.Usage.ComputeMs[0], request.ComputeMs)
+	}
+	if int(activeCount) == len(mix.studios) {
+		t.endMix(mix, apiv1.MixState_MIX_STATE_COMPLETE, "")
 	} else {
-		t.endMix(x, apiv1.MixState_MIX_STATE_PARTIAL, "")
+		t.endMix(mix, apiv1.MixState_MIX_STATE_PARTIAL, "")
 	}
 	return nil
 }
 
 // endMix moves a live mix to a final state and starts its retention periods.
-func (t *transaction) endMix(x *mix, state apiv1.MixState, reason string) {
-	if x.hasPendingVersion {
+func (t *transaction) endMix(mix *mixEntry, state apiv1.MixState, reason string) {
+	if mix.hasPendingVersion {
 		t.finishVersions()
 	}
-	if x.hasOpenRound() {
-		t.discardRound(x)
+	if mix.hasOpenRound() {
+		t.discardRound(mix)
 	}
-	*x.getRequesterCounter()--
-	x.Status.State, x.Status.Reason, x.Status.EndedUnixMs = state, reason, t.globals.LastTick.GetUnixMs()
-	for _, member := range x.Status.Members {
+	if _, roundCount := mix.layout.CountAveragedRounds(); mix.Spec.FeatureLevel >= 2 && mix.Status.Version < roundCount {
+		t.batch.Delete(mix.getResidualKey())
+	}
+	*mix.getRequesterCounter()--
+	mix.Status.State, mix.Status.Reason, mix.Status.EndedUnixMs = state, reason, t.globals.LastTick.GetUnixMs()
+	for _, member := range mix.Status.Members {
 		member.Role, member.IsAwaited, member.IsOffline, member.IsStalled = roleNone, false, false, false
+		member.PauseReason = ""
 	}
-	t.batch.Delete(newKey(livePrefix, x.Spec.Number))
-	t.writeRecord(newKey(endedPrefix, x.Spec.Number), x.MixRecord)
-	t.batch.Set(newKey(weightExpiryPrefix, t.globals.NowMs, x.Spec.Number), marker)
-	t.markChanged(x)
+	t.batch.Delete(newKey(livePrefix, mix.Spec.Number))
+	t.writeRecord(newKey(endedPrefix, mix.Spec.Number), mix.MixRecord)
+	t.batch.Set(newKey(weightExpiryPrefix, t.globals.NowMs, mix.Spec.Number), marker)
+	t.markChanged(mix)
 }
 
 func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {

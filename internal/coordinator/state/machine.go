@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -18,24 +16,22 @@ type Machine struct {
 	layouts map[string]*model.Layout
 	studios map[string]*studio
 	// liveMixes holds the mixes that have not ended. During Apply it also holds those that ended in the current batch.
-	liveMixes map[uint64]*mix
+	liveMixes map[uint64]*mixEntry
 }
 
 // studio is a StudioRecord with the indexes derived from the live mixes.
 type studio struct {
 	*statepb.StudioRecord
 	recordKey key
-	liveMixes map[uint64]*mix
+	liveMixes map[uint64]*mixEntry
 	// startedCount and queuedCount partition the unfinished mixes that the studio requested.
 	startedCount, queuedCount uint64
 }
 
-// mix is a MixRecord with its references resolved.
-type mix struct {
+// mixEntry is a MixRecord with its references resolved.
+type mixEntry struct {
 	*statepb.MixRecord
 	layout *model.Layout
-	// encodedSpec is a MixRecord with only the Spec, which never changes. It is nil until encodeMix.
-	encodedSpec []byte
 	// studios is by member index.
 	studios []*studio
 	// hasPendingVersion is true while Hash lags Status.Version, until finishVersions runs. It is false between batches.
@@ -53,17 +49,17 @@ func Load(store kv.Reader) (*Machine, error) {
 		return nil, err
 	}
 	if globals == nil {
-		globals = &statepb.Globals{FormatVersion: formatVersion, Settings: newDefaultSettings()}
+		globals = &statepb.Globals{FormatVersion: minFormatVersion, Settings: newDefaultSettings()}
 	}
-	if globals.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("the coordinator state has format version %d and this build reads version %d: install a newer release",
-			globals.FormatVersion, formatVersion)
+	if globals.FormatVersion < minFormatVersion || globals.FormatVersion > maxFormatVersion {
+		return nil, fmt.Errorf("the coordinator state has format version %d and this build reads up to %d: install a newer release",
+			globals.FormatVersion, maxFormatVersion)
 	}
 	machine := &Machine{
 		globals:   globals,
 		layouts:   map[string]*model.Layout{},
 		studios:   map[string]*studio{},
-		liveMixes: map[uint64]*mix{},
+		liveMixes: map[uint64]*mixEntry{},
 	}
 	for _, load := range []func(kv.Reader) error{machine.loadModels, machine.loadStudios, machine.loadLiveMixes} {
 		if err := load(store); err != nil {
@@ -74,13 +70,15 @@ func Load(store kv.Reader) (*Machine, error) {
 }
 
 func (m *Machine) loadModels(store kv.Reader) error {
-	models, err := readRecords[apiv1.Model](store, newKey(modelPrefix))
-	if err != nil {
-		return err
-	}
-	for _, stored := range models {
-		if m.layouts[stored.Manifest.Name], err = model.NewLayout(stored); err != nil {
-			return fmt.Errorf("load model %q: %w", stored.Manifest.Name, err)
+	for _, prefix := range []byte{modelPrefix, level2ModelPrefix} {
+		models, err := readRecords[apiv1.Model](store, newKey(prefix))
+		if err != nil {
+			return err
+		}
+		for _, stored := range models {
+			if m.layouts[stored.Manifest.Name], err = model.NewLayout(interpretModel(stored, prefix)); err != nil {
+				return fmt.Errorf("load model %q: %w", stored.Manifest.Name, err)
+			}
 		}
 	}
 	return nil
@@ -102,51 +100,21 @@ func (m *Machine) loadLiveMixes(store kv.Reader) error {
 	return err
 }
 
-// Apply is bound by cache misses, so addStudio and resolveMix copy a record's parts into one allocation.
-
 func (m *Machine) addStudio(record *statepb.StudioRecord) *studio {
-	packed := new(struct {
-		studio
-		record  statepb.StudioRecord
-		profile apiv1.Studio
-	})
-	packed.record.Studio = &packed.profile
-	proto.Merge(&packed.record, record)
-	packed.studio = studio{StudioRecord: &packed.record, recordKey: newKey(studioPrefix).addName(record.Studio.Id), liveMixes: map[uint64]*mix{}}
-	m.studios[record.Studio.Id] = &packed.studio
-	return &packed.studio
+	added := &studio{StudioRecord: record, recordKey: newKey(studioPrefix).addName(record.Studio.Id), liveMixes: map[uint64]*mixEntry{}}
+	m.studios[record.Studio.Id] = added
+	return added
 }
 
-func (m *Machine) resolveMix(record *statepb.MixRecord) *mix {
-	packed := new(struct {
-		mix
-		record         statepb.MixRecord
-		spec           apiv1.MixSpec
-		request        apiv1.MixRequest
-		status         apiv1.MixStatus
-		studios        [apiv1.MaxCohortSize]*studio
-		memberPointers [apiv1.MaxCohortSize]*apiv1.MemberStatus
-		slotPointers   [apiv1.MaxCohortSize]*statepb.Slot
-		members        [apiv1.MaxCohortSize]struct {
-			status apiv1.MemberStatus
-			slot   statepb.Slot
-		}
-	})
-	packed.record.Spec, packed.spec.Request, packed.record.Status = &packed.spec, &packed.request, &packed.status
-	proto.Merge(&packed.record, record)
-	cohort := record.Spec.Request.Cohort
-	for index, share := range cohort {
-		member := &packed.members[index]
-		proto.Merge(&member.status, record.Status.Members[index])
-		proto.Merge(&member.slot, record.Slots[index])
-		packed.studios[index], packed.memberPointers[index], packed.slotPointers[index] = m.studios[share.Studio], &member.status, &member.slot
+func (m *Machine) resolveMix(record *statepb.MixRecord) *mixEntry {
+	resolved := &mixEntry{MixRecord: record, layout: m.layouts[record.Spec.Request.Model].ResolvePlan(record.Spec)}
+	for _, share := range record.Spec.Request.Cohort {
+		resolved.studios = append(resolved.studios, m.studios[share.Studio])
 	}
-	packed.status.Members, packed.record.Slots = packed.memberPointers[:len(cohort)], packed.slotPointers[:len(cohort)]
-	packed.mix = mix{MixRecord: &packed.record, layout: m.layouts[record.Spec.Request.Model], studios: packed.studios[:len(cohort)]}
-	return &packed.mix
+	return resolved
 }
 
-func (m *Machine) addLiveMix(added *mix) {
+func (m *Machine) addLiveMix(added *mixEntry) {
 	m.liveMixes[added.Spec.Number] = added
 	for _, member := range added.studios {
 		member.liveMixes[added.Spec.Number] = added
@@ -154,7 +122,7 @@ func (m *Machine) addLiveMix(added *mix) {
 	*added.getRequesterCounter()++
 }
 
-func (m *Machine) removeLiveMix(removed *mix) {
+func (m *Machine) removeLiveMix(removed *mixEntry) {
 	delete(m.liveMixes, removed.Spec.Number)
 	for _, member := range removed.studios {
 		delete(member.liveMixes, removed.Spec.Number)
@@ -162,16 +130,16 @@ func (m *Machine) removeLiveMix(removed *mix) {
 }
 
 // getRequesterCounter returns the counter of the requester that includes this unfinished mix.
-func (x *mix) getRequesterCounter() *uint64 {
-	if x.Status.State == apiv1.MixState_MIX_STATE_QUEUED {
-		return &x.studios[0].queuedCount
+func (mix *mixEntry) getRequesterCounter() *uint64 {
+	if mix.Status.State == apiv1.MixState_MIX_STATE_QUEUED {
+		return &mix.studios[0].queuedCount
 	}
-	return &x.studios[0].startedCount
+	return &mix.studios[0].startedCount
 }
 
 // findMix returns a live or ended mix and the member index of studioID. An empty studioID is the administrator, whose
 // index is -1. The error is a refusal if the mix does not exist or the studio is outside its cohort.
-func (m *Machine) findMix(store kv.Reader, studioID string, number uint64) (*mix, int, error) {
+func (m *Machine) findMix(store kv.Reader, studioID string, number uint64) (*mixEntry, int, error) {
 	found := m.liveMixes[number]
 	if found == nil {
 		record, err := readRecord[statepb.MixRecord](store, newKey(endedPrefix, number))

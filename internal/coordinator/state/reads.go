@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -15,36 +14,38 @@ import (
 // The reads return values that later commands do not change and that callers must not change. A viewer is a studio ID, or
 // "" for the administrator. An expected error is an *apiv1.Refusal.
 
-func compareMixes(left, right *mix) int { return cmp.Compare(left.Spec.Number, right.Spec.Number) }
+func compareMixes(left, right *mixEntry) int { return cmp.Compare(left.Spec.Number, right.Spec.Number) }
 
-func sortMixes(mixes map[uint64]*mix) []*mix {
+func sortMixes(mixes map[uint64]*mixEntry) []*mixEntry {
 	return slices.SortedFunc(maps.Values(mixes), compareMixes)
 }
 
-func (x *mix) takeSnapshot() *apiv1.Mix {
-	return &apiv1.Mix{Spec: x.Spec, Status: x.Status.CloneVT()}
+func (mix *mixEntry) takeSnapshot() *apiv1.Mix {
+	return &apiv1.Mix{Spec: mix.Spec, Status: mix.Status.CloneVT()}
 }
 
 // GetMix returns a live or ended mix that viewer may see.
 func (m *Machine) GetMix(store kv.Reader, viewer string, number uint64) (*apiv1.Mix, error) {
-	x, _, err := m.findMix(store, viewer, number)
+	mix, _, err := m.findMix(store, viewer, number)
 	if err != nil {
 		return nil, err
 	}
-	return x.takeSnapshot(), nil
+	snapshot := mix.takeSnapshot()
+	snapshot.Usage = mix.Usage.CloneVT()
+	return snapshot, nil
 }
 
 // ListLiveMixes returns the unfinished mixes that viewer may see, oldest first.
 func (m *Machine) ListLiveMixes(viewer string) []*apiv1.Mix {
-	var visible map[uint64]*mix
+	var visible map[uint64]*mixEntry
 	if viewer == "" {
 		visible = m.liveMixes
 	} else if member := m.studios[viewer]; member != nil {
 		visible = member.liveMixes
 	}
 	snapshots := make([]*apiv1.Mix, 0, len(visible))
-	for _, x := range sortMixes(visible) {
-		snapshots = append(snapshots, x.takeSnapshot())
+	for _, mix := range sortMixes(visible) {
+		snapshots = append(snapshots, mix.takeSnapshot())
 	}
 	return snapshots
 }
@@ -78,48 +79,50 @@ func (m *Machine) ListMixes(store kv.Reader, viewer string, afterMix uint64, lim
 }
 
 // findWeights is findMix for a reader of versions, which a dropped member or one that has not approved the mix still is.
-func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*mix, int, error) {
-	x, viewerIndex, err := m.findMix(store, viewer, number)
-	if err == nil && x.AreWeightsExpired {
+func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*mixEntry, int, error) {
+	mix, viewerIndex, err := m.findMix(store, viewer, number)
+	if err == nil && mix.AreWeightsExpired {
 		return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED, "the weights of mix %d were deleted after their retention period", number)
 	}
-	return x, viewerIndex, err
+	return mix, viewerIndex, err
 }
 
-// filterRows keeps the viewer's own row and, for the requester, those of the active members.
-func (x *mix) filterRows(rows []*apiv1.Row, viewerIndex int) []*apiv1.Row {
+// selectRows returns the rows of the versions firstVersion to lastVersion that the viewer may see: its own row and, for
+// the requester, those of the active members. In a sealed mix they are the stored heads, and otherwise a part of rows.
+func (m *Machine) selectRows(
+	store kv.Reader, mix *mixEntry, viewerIndex int, rows []*apiv1.Row, firstVersion, lastVersion uint32,
+) (_ []*apiv1.Row, err error) {
+	if mix.Spec.IsSealed() && viewerIndex == 0 {
+		rows, err = mix.readHeads(store, firstVersion, lastVersion)
+	}
 	return slices.DeleteFunc(rows, func(row *apiv1.Row) bool {
-		return int(row.MemberIndex) != viewerIndex && (viewerIndex != 0 || !x.Status.Members[row.MemberIndex].IsActive())
-	})
+		index := int(row.MemberIndex)
+		return index != viewerIndex && (viewerIndex != 0 || !mix.Status.Members[index].IsActive()) || m.isBeingErased(mix, index)
+	}), err
 }
 
 // GetVersion returns one version, or nil if it is not committed yet or is folded into the checkpoint.
 func (m *Machine) GetVersion(store kv.Reader, viewer string, number uint64, version uint32) (*apiv1.Version, error) {
-	x, viewerIndex, err := m.findWeights(store, viewer, number)
-	if err != nil || version <= x.CheckpointVersion || version > x.Status.Version {
+	mix, viewerIndex, err := m.findWeights(store, viewer, number)
+	if err != nil || version <= mix.CheckpointVersion || version > mix.Status.Version {
 		return nil, err
 	}
-	value, err := store.Get(x.getVersionKey(version))
-	if value == nil || err != nil {
-		return nil, err
+	stored, err := mix.readVersion(store, version)
+	if stored != nil {
+		stored.Rows, err = m.selectRows(store, mix, viewerIndex, stored.Rows, version, version)
 	}
-	stored := new(apiv1.Version)
-	if err := stored.UnmarshalVTUnsafe(value); err != nil {
-		return nil, fmt.Errorf("decode version %d of mix %d: %w", version, number, err)
-	}
-	stored.Rows = x.filterRows(stored.Rows, viewerIndex)
-	return stored, nil
+	return stored, err
 }
 
 // GetCheckpoint returns the mix's checkpoint, or nil if it has none.
 func (m *Machine) GetCheckpoint(store kv.Reader, viewer string, number uint64) (*apiv1.Checkpoint, error) {
-	x, viewerIndex, err := m.findWeights(store, viewer, number)
+	mix, viewerIndex, err := m.findWeights(store, viewer, number)
 	if err != nil {
 		return nil, err
 	}
 	stored, err := readRecord[apiv1.Checkpoint](store, newKey(checkpointPrefix, number))
 	if stored != nil {
-		stored.Rows = x.filterRows(stored.Rows, viewerIndex)
+		stored.Rows, err = m.selectRows(store, mix, viewerIndex, stored.Rows, 1, mix.CheckpointVersion)
 	}
 	return stored, err
 }
@@ -151,7 +154,10 @@ func (m *Machine) GetModel(store kv.Reader, name string) (*apiv1.Model, error) {
 	if _, err := m.GetLayout(name); err != nil {
 		return nil, err
 	}
-	return readRecord[apiv1.Model](store, newKey(modelPrefix).addName(name))
+	if stored, err := readRecord[apiv1.Model](store, newKey(modelPrefix).addName(name)); stored != nil || err != nil {
+		return interpretModel(stored, modelPrefix), err
+	}
+	return readRecord[apiv1.Model](store, newKey(level2ModelPrefix).addName(name))
 }
 
 // ListManifests returns the manifests of the registered models, by name.

@@ -15,31 +15,36 @@ const (
 
 func (s *studio) isResponsive() bool { return s.Studio.IsOnline && !s.Studio.IsStalled }
 
-func (x *mix) hasOpenRound() bool {
-	return x.Status.Round > 0 && !x.Status.HasFinishedRounds && !x.Status.State.IsFinal()
+// isAvailable reports whether the member is responsive and able to work on this mix.
+func (mix *mixEntry) isAvailable(index int) bool {
+	return mix.studios[index].isResponsive() && mix.Status.Members[index].PauseReason == "" && !mix.getMemberRecord(index).GetIsOverdue()
+}
+
+func (mix *mixEntry) hasOpenRound() bool {
+	return mix.Status.Round > 0 && !mix.Status.HasFinishedRounds && !mix.Status.State.IsFinal()
 }
 
 // isParticipant reports whether the open round is addressed to the member.
-func (x *mix) isParticipant(index int) bool {
-	member := x.Status.Members[index]
-	return member.IsActive() && (!x.Status.IsCatchUp || member.RowCount == 0)
+func (mix *mixEntry) isParticipant(index int) bool {
+	member := mix.Status.Members[index]
+	return member.IsActive() && (!mix.Status.IsCatchUp || member.RowCount == 0)
 }
 
 // isEligible reports whether the open round accepts a delta from the member.
-func (x *mix) isEligible(index int) bool {
-	return x.isParticipant(index) && !x.Status.Members[index].NeedsApproval
+func (mix *mixEntry) isEligible(index int) bool {
+	return mix.isParticipant(index) && !mix.Status.Members[index].NeedsApproval
 }
 
-func (x *mix) hasDelivered(index int) bool { return len(x.Slots[index].Digest) > 0 }
+func (mix *mixEntry) hasDelivered(index int) bool { return len(mix.Slots[index].Digest) > 0 }
 
 // canContribute reports whether the round can count on the member for its quorum.
-func (x *mix) canContribute(index int) bool {
-	return x.isEligible(index) && (x.hasDelivered(index) || x.studios[index].isResponsive())
+func (mix *mixEntry) canContribute(index int) bool {
+	return mix.isEligible(index) && (mix.hasDelivered(index) || mix.isAvailable(index))
 }
 
-func (x *mix) countMembers(matches func(index int) bool) uint32 {
+func (mix *mixEntry) countMembers(matches func(index int) bool) uint32 {
 	var count uint32
-	for index := range x.studios {
+	for index := range mix.studios {
 		if matches(index) {
 			count++
 		}
@@ -47,98 +52,101 @@ func (x *mix) countMembers(matches func(index int) bool) uint32 {
 	return count
 }
 
-func (x *mix) countRole(role apiv1.MemberRole) uint32 {
-	return x.countMembers(func(index int) bool { return x.Status.Members[index].Role == role })
+func (mix *mixEntry) countRole(role apiv1.MemberRole) uint32 {
+	return mix.countMembers(func(index int) bool { return mix.Status.Members[index].Role == role })
 }
 
-func (x *mix) countActiveMembers() uint32 {
-	return x.countMembers(func(index int) bool { return x.Status.Members[index].IsActive() })
+func (mix *mixEntry) countActiveMembers() uint32 {
+	return mix.countMembers(func(index int) bool { return mix.Status.Members[index].IsActive() })
 }
 
-func (x *mix) computeQuorum() uint32 {
-	if x.Status.IsCatchUp {
+func (mix *mixEntry) computeQuorum() uint32 {
+	if mix.Status.IsCatchUp {
 		return 1
 	}
-	return max(x.countActiveMembers()/2+1, apiv1.MinCohortSize)
+	return max(mix.countActiveMembers()/2+1, apiv1.MinCohortSize)
 }
 
 // assignRoles derives the quorum, each member's role and the mix's state from the slots and the studios' presence.
-func (t *transaction) assignRoles(x *mix) {
-	setField(t, x, &x.Status.Quorum, x.computeQuorum())
-	isQuorumReachable := x.countMembers(x.canContribute) >= x.Status.Quorum
-	t.revokeSkips(x)
-	for index := range x.studios {
-		role := t.chooseRole(x, index, isQuorumReachable)
-		member := x.Status.Members[index]
-		hasReturned := member.IsOffline && x.studios[index].Studio.IsOnline
+func (t *transaction) assignRoles(mix *mixEntry) {
+	setField(t, mix, &mix.Status.Quorum, mix.computeQuorum())
+	isQuorumReachable := mix.countMembers(mix.canContribute) >= mix.Status.Quorum
+	t.revokeSkips(mix)
+	for index := range mix.studios {
+		role := t.chooseRole(mix, index, isQuorumReachable)
+		member := mix.Status.Members[index]
+		hasReturned := member.IsOffline && mix.studios[index].Studio.IsOnline
 		if role == roleExpected && (member.Role != roleExpected || hasReturned) {
-			x.Slots[index].ExpectedSinceMs = t.globals.NowMs
+			mix.Slots[index].ExpectedSinceMs = t.globals.NowMs
 		}
-		t.setMemberStatus(x, index, role, !isQuorumReachable && x.isParticipant(index) && !x.canContribute(index))
+		t.setMemberStatus(mix, index, role, !isQuorumReachable && mix.isParticipant(index) && !mix.canContribute(index))
 	}
-	t.setWaiting(x, !isQuorumReachable)
+	t.setWaiting(mix, !isQuorumReachable)
 }
 
-func (t *transaction) chooseRole(x *mix, index int, isQuorumReachable bool) apiv1.MemberRole {
-	slot, isResponsive := x.Slots[index], x.studios[index].isResponsive()
+func (t *transaction) chooseRole(mix *mixEntry, index int, isQuorumReachable bool) apiv1.MemberRole {
+	slot, isAvailable := mix.Slots[index], mix.isAvailable(index)
 	switch {
-	case !x.isEligible(index):
+	case !mix.isEligible(index):
 		return roleNone
-	case x.hasDelivered(index):
+	case mix.hasDelivered(index):
 		return roleDelivered
 	case slot.ClaimExpiryMs > t.globals.NowMs:
 		return roleExpected
-	case !isQuorumReachable && isResponsive:
+	case !isQuorumReachable && isAvailable:
 		return roleStandby
 	case !isQuorumReachable:
 		return roleExpected
-	case !isResponsive:
+	case !isAvailable:
 		return roleOptional
 	case slot.HasAskedToSkip:
 		return roleSkipped
+	case mix.isLate(index) && mix.hasQuorumWithoutLateMembers():
+		return roleOptional
 	default:
 		return roleExpected
 	}
 }
 
 // revokeSkips recalls skipped members, the least loaded first, until the others form a quorum.
-func (t *transaction) revokeSkips(x *mix) {
-	isSkipping := func(index int) bool { return x.Slots[index].HasAskedToSkip && !x.hasDelivered(index) }
-	for x.countMembers(func(index int) bool { return x.canContribute(index) && !isSkipping(index) }) < x.Status.Quorum {
+func (t *transaction) revokeSkips(mix *mixEntry) {
+	isSkipping := func(index int) bool { return mix.Slots[index].HasAskedToSkip && !mix.hasDelivered(index) }
+	for mix.countMembers(func(index int) bool { return mix.canContribute(index) && !isSkipping(index) }) < mix.Status.Quorum {
 		recalled := -1
-		for index, member := range x.studios {
-			if x.canContribute(index) && isSkipping(index) && (recalled < 0 || member.Studio.BacklogMs < x.studios[recalled].Studio.BacklogMs) {
+		for index, member := range mix.studios {
+			if mix.canContribute(index) && isSkipping(index) && (recalled < 0 || member.Studio.BacklogMs < mix.studios[recalled].Studio.BacklogMs) {
 				recalled = index
 			}
 		}
 		if recalled < 0 {
 			return
 		}
-		x.Slots[recalled].HasAskedToSkip = false
-		t.markDirty(x)
+		mix.Slots[recalled].HasAskedToSkip = false
+		t.markDirty(mix)
 	}
 }
 
-func (t *transaction) setMemberStatus(x *mix, index int, role apiv1.MemberRole, isAwaited bool) {
-	member, presence := x.Status.Members[index], x.studios[index].Studio
-	setField(t, x, &member.Role, role)
-	setField(t, x, &member.IsAwaited, isAwaited)
-	setField(t, x, &member.IsOffline, !presence.IsOnline)
-	setField(t, x, &member.IsStalled, presence.IsStalled)
+func (t *transaction) setMemberStatus(mix *mixEntry, index int, role apiv1.MemberRole, isAwaited bool) {
+	member, presence := mix.Status.Members[index], mix.studios[index].Studio
+	setField(t, mix, &member.Role, role)
+	setField(t, mix, &member.IsAwaited, isAwaited)
+	setField(t, mix, &member.IsOffline, !presence.IsOnline)
+	setField(t, mix, &member.IsStalled, presence.IsStalled || mix.getMemberRecord(index).GetIsOverdue())
+	t.updateAbsence(mix, index)
 }
 
-func (t *transaction) setWaiting(x *mix, isWaiting bool) {
+func (t *transaction) setWaiting(mix *mixEntry, isWaiting bool) {
 	state := apiv1.MixState_MIX_STATE_RUNNING
 	if isWaiting {
 		state = apiv1.MixState_MIX_STATE_WAITING
 	}
-	setField(t, x, &x.Status.State, state)
+	setField(t, mix, &mix.Status.State, state)
 }
 
-// setField assigns a field of x's status, and notifies the members if that changes it.
-func setField[Value comparable](t *transaction, x *mix, field *Value, value Value) {
+// setField assigns a field of mix's status, and notifies the members if that changes it.
+func setField[Value comparable](t *transaction, mix *mixEntry, field *Value, value Value) {
 	if *field != value {
 		*field = value
-		t.markChanged(x)
+		t.markChanged(mix)
 	}
 }

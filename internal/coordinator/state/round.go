@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -9,25 +10,31 @@ import (
 
 // advanceMix makes every transition that the mix's current state allows. It runs after each command that touches the mix,
 // and on a tick unless the mix is idle.
-func (t *transaction) advanceMix(x *mix) {
-	for !x.Status.State.IsFinal() && t.makeTransition(x) {
+func (t *transaction) advanceMix(mix *mixEntry) {
+	for !mix.Status.State.IsFinal() && t.makeTransition(mix) {
 	}
-	x.idleUntilMs = t.findNextTimer(x)
+	mix.idleUntilMs = t.findNextTimer(mix)
 }
 
 // findNextTimer returns when the first timer of an advanced mix can expire. Progress only postpones a timer. Any other
 // input of makeTransition that changes without a call of advanceMix must reset idleUntilMs.
-func (t *transaction) findNextTimer(x *mix) uint64 {
-	if x.Status.State == apiv1.MixState_MIX_STATE_QUEUED {
+func (t *transaction) findNextTimer(mix *mixEntry) uint64 {
+	if mix.Status.State == apiv1.MixState_MIX_STATE_QUEUED {
+		if t.hasLevel2() {
+			return math.MaxUint64
+		}
 		return 0
 	}
-	nextMs := x.LastCommitMs + t.globals.Settings.AbsenceTimeoutMs
-	if x.HasDeadline {
-		nextMs = min(nextMs, t.computeDeadline(x))
+	nextMs := mix.LastCommitMs + t.globals.Settings.AbsenceTimeoutMs
+	if mix.HasDeadline {
+		nextMs = min(nextMs, t.computeDeadline(mix))
 	}
-	for index, slot := range x.Slots {
-		if x.isDeliveryDue(index) {
-			nextMs = min(nextMs, x.computeDueTime(index))
+	for index, slot := range mix.Slots {
+		if mix.isDeliveryDue(index) {
+			nextMs = min(nextMs, mix.computeDueTime(index))
+		}
+		if mix.Status.Members[index].IsAwaited && t.hasLevel2() {
+			nextMs = min(nextMs, t.computeAbsenceExpiry(mix, index))
 		}
 		if slot.ClaimExpiryMs > t.globals.NowMs {
 			nextMs = min(nextMs, slot.ClaimExpiryMs)
@@ -38,67 +45,70 @@ func (t *transaction) findNextTimer(x *mix) uint64 {
 
 // makeTransition reports whether it made one. The repetition is bounded: a new round has no deltas and a fresh deadline,
 // and a member is marked stalled or dropped only once.
-func (t *transaction) makeTransition(x *mix) bool {
+func (t *transaction) makeTransition(mix *mixEntry) bool {
 	switch {
-	case x.Status.State == apiv1.MixState_MIX_STATE_QUEUED:
-		return t.startMix(x)
-	case x.Status.HasFinishedRounds:
-		return t.awaitGenerator(x)
-	case x.countMembers(x.isParticipant) == 0:
+	case mix.Status.State == apiv1.MixState_MIX_STATE_QUEUED:
+		return !t.hasLevel2() && t.startMixAtLevel1(mix)
+	case mix.Status.HasFinishedRounds:
+		return t.awaitGenerator(mix)
+	case mix.countMembers(mix.isParticipant) == 0:
 		// The last members that a catch-up round was addressed to have been dropped.
-		t.discardRound(x)
-		t.finishRounds(x)
+		t.discardRound(mix)
+		t.finishRounds(mix)
 		return true
 	}
-	t.assignRoles(x)
-	if t.markStalledMembers(x) || t.dropAbsentMembers(x) {
+	t.assignRoles(mix)
+	if t.markStalledMembers(mix) || t.dropAbsentMembers(mix) {
 		return true
 	}
-	deliveredCount := x.countRole(roleDelivered)
-	if !x.HasDeadline && (deliveredCount > 0 || x.Status.State == apiv1.MixState_MIX_STATE_RUNNING) {
-		x.HasDeadline, x.RoundStartMs = true, t.globals.NowMs
-		t.markDirty(x)
+	deliveredCount := mix.countRole(roleDelivered)
+	if !mix.HasDeadline && (deliveredCount > 0 || mix.Status.State == apiv1.MixState_MIX_STATE_RUNNING) {
+		mix.HasDeadline, mix.RoundStartMs = true, t.globals.NowMs
+		t.markDirty(mix)
 	}
-	isOverdue := x.HasDeadline && t.globals.NowMs >= t.computeDeadline(x)
+	t.updateQuorumTime(mix, deliveredCount >= mix.Status.Quorum)
+	isOverdue := mix.HasDeadline && t.globals.NowMs >= t.computeDeadline(mix)
 	switch {
-	case deliveredCount >= x.Status.Quorum && (isOverdue || x.countRole(roleExpected) == 0):
-		t.commitRound(x)
+	case deliveredCount >= mix.Status.Quorum && (isOverdue || mix.countRole(roleExpected) == 0):
+		mix.markLateMembers()
+		t.commitRound(mix)
 	case isOverdue:
-		x.Status.RefusedRoundCount++
-		t.discardRound(x)
+		mix.Status.RefusedRoundCount++
+		mix.markOverdueMembers()
+		t.discardRound(mix)
 	default:
 		return false
 	}
-	t.openNextRound(x)
+	t.openNextRound(mix)
 	return true
 }
 
 // computeDueTime returns when an expected member stalls. Progress on any mix postpones it, which allows for a queue.
-func (x *mix) computeDueTime(index int) uint64 {
-	return max(x.Slots[index].ExpectedSinceMs, x.studios[index].LastProgressMs) + x.layout.GetManifest().RoundTimeoutMs
+func (mix *mixEntry) computeDueTime(index int) uint64 {
+	return max(mix.Slots[index].ExpectedSinceMs, mix.studios[index].LastProgressMs) + mix.layout.GetManifest().RoundTimeoutMs
 }
 
-func (x *mix) isDeliveryDue(index int) bool {
-	return x.Status.Members[index].Role == roleExpected && x.studios[index].isResponsive()
+func (mix *mixEntry) isDeliveryDue(index int) bool {
+	return mix.Status.Members[index].Role == roleExpected && mix.isAvailable(index)
 }
 
-func (t *transaction) computeDeadline(x *mix) uint64 {
-	timeoutMs := x.layout.GetManifest().RoundTimeoutMs
-	deadlineMs := x.RoundStartMs + timeoutMs
-	for index := range x.studios {
-		if x.isDeliveryDue(index) {
-			deadlineMs = max(deadlineMs, x.computeDueTime(index))
+func (t *transaction) computeDeadline(mix *mixEntry) uint64 {
+	timeoutMs := mix.layout.GetManifest().RoundTimeoutMs
+	deadlineMs := mix.RoundStartMs + timeoutMs
+	for index := range mix.studios {
+		if mix.isDeliveryDue(index) {
+			deadlineMs = max(deadlineMs, mix.computeDueTime(index))
 		}
 	}
-	return min(deadlineMs, x.RoundStartMs+max(timeoutMs, t.globals.Settings.MaxRoundDurationMs))
+	return min(deadlineMs, t.computeQuorumDeadline(mix), mix.RoundStartMs+max(timeoutMs, t.globals.Settings.MaxRoundDurationMs))
 }
 
 // markStalledMembers reports whether a member has newly stalled. No round of any mix then waits for that studio unless
 // its quorum needs it, so a stall costs each mix at most one deadline.
-func (t *transaction) markStalledMembers(x *mix) bool {
+func (t *transaction) markStalledMembers(mix *mixEntry) bool {
 	hasMarked := false
-	for index, member := range x.studios {
-		if x.isDeliveryDue(index) && t.globals.NowMs >= x.computeDueTime(index) {
+	for index, member := range mix.studios {
+		if mix.isDeliveryDue(index) && t.globals.NowMs >= mix.computeDueTime(index) {
 			t.setPresenceFlag(member, &member.Studio.IsStalled, true)
 			hasMarked = true
 		}
@@ -107,116 +117,133 @@ func (t *transaction) markStalledMembers(x *mix) bool {
 }
 
 // dropAbsentMembers reports whether it dropped an awaited member whose absence timer has expired.
-func (t *transaction) dropAbsentMembers(x *mix) bool {
+func (t *transaction) dropAbsentMembers(mix *mixEntry) bool {
 	hasDropped := false
-	for index, member := range x.Status.Members {
-		if member.IsAwaited && t.dropIfAbsent(x, index) {
+	for index, member := range mix.Status.Members {
+		if member.IsAwaited && t.dropIfAbsent(mix, index) {
 			hasDropped = true
 		}
 	}
 	return hasDropped
 }
 
-func (t *transaction) dropIfAbsent(x *mix, index int) bool {
+func (t *transaction) dropIfAbsent(mix *mixEntry, index int) bool {
 	timeoutMs := t.globals.Settings.AbsenceTimeoutMs
-	startMs, reason := max(x.LastCommitMs, x.studios[index].LastProgressMs), "delivered nothing for"
-	if x.Status.Members[index].NeedsApproval {
+	startMs, reason := max(mix.LastCommitMs, mix.studios[index].LastProgressMs), "delivered nothing for"
+	if mix.Status.Members[index].NeedsApproval {
 		// Progress on other mixes allows for a queue, which an unapproved mix is not in.
-		startMs, reason = x.LastCommitMs, "did not approve the mix within"
+		startMs, reason = mix.LastCommitMs, "did not approve the mix within"
 	}
-	if t.globals.NowMs-startMs < timeoutMs {
+	hasExpired := t.globals.NowMs-startMs >= timeoutMs
+	if t.hasLevel2() && mix.Status.Members[index].IsAwaited {
+		hasExpired = t.globals.NowMs >= t.computeAbsenceExpiry(mix, index)
+	}
+	if !hasExpired {
 		return false
 	}
-	t.dropMember(x, index, fmt.Sprint(reason, " ", time.Duration(timeoutMs)*time.Millisecond))
+	t.dropMember(mix, index, fmt.Sprint(reason, " ", time.Duration(timeoutMs)*time.Millisecond))
 	return true
 }
 
 // awaitGenerator reports whether the requester's absence has failed the mix.
-func (t *transaction) awaitGenerator(x *mix) bool {
-	isWaiting := !x.studios[0].isResponsive()
-	for index := range x.studios {
-		t.setMemberStatus(x, index, roleNone, isWaiting && index == 0)
+func (t *transaction) awaitGenerator(mix *mixEntry) bool {
+	isWaiting := !mix.isAvailable(0)
+	for index := range mix.studios {
+		t.setMemberStatus(mix, index, roleNone, isWaiting && index == 0)
 	}
-	t.setWaiting(x, isWaiting)
-	return t.dropIfAbsent(x, 0)
+	t.setWaiting(mix, isWaiting)
+	return t.dropIfAbsent(mix, 0)
 }
 
 // openNextRound opens a round on the latest version, or finishes the rounds if the plan needs no more.
-func (t *transaction) openNextRound(x *mix) {
-	status := x.Status
-	isPlanComplete := status.Version >= x.layout.GetRoundCount()
-	missingRowCount := x.countMembers(func(index int) bool { return status.Members[index].IsActive() && status.Members[index].RowCount == 0 })
-	if isPlanComplete && (!x.layout.HasRows() || missingRowCount == 0) {
-		t.finishRounds(x)
+func (t *transaction) openNextRound(mix *mixEntry) {
+	status := mix.Status
+	isPlanComplete := status.Version >= mix.layout.GetRoundCount()
+	missingRowCount := mix.countMembers(func(index int) bool { return status.Members[index].IsActive() && status.Members[index].RowCount == 0 })
+	if isPlanComplete && (!mix.layout.HasRows() || missingRowCount == 0) {
+		t.finishRounds(mix)
 		return
 	}
 	status.Round++
-	status.Phase, status.IsCatchUp = x.layout.FindPhase(status.Version), isPlanComplete
-	t.markChanged(x)
+	status.Phase = mix.layout.FindPhase(status.Version)
+	status.IsCatchUp = isPlanComplete || mix.Spec.IsSealed() && mix.layout.IsPerMember(status.Phase)
+	t.markChanged(mix)
 }
 
-func (t *transaction) finishRounds(x *mix) {
-	x.Status.HasFinishedRounds, x.LastCommitMs = true, t.globals.NowMs
-	t.markChanged(x)
+func (t *transaction) finishRounds(mix *mixEntry) {
+	mix.Status.HasFinishedRounds, mix.LastCommitMs = true, t.globals.NowMs
+	if mix.Usage != nil {
+		mix.Usage.HeadsFinishedUnixMs = t.globals.LastTick.GetUnixMs()
+	}
+	t.markChanged(mix)
 	// Only a plan without a per-member phase, which has no catch-up round, can end without a member.
-	for index, member := range x.Status.Members {
+	for index, member := range mix.Status.Members {
 		if index > 0 && member.ContributionCount == 0 {
-			t.dropMember(x, index, "contributed to no round")
+			t.dropMember(mix, index, "contributed to no round")
 		}
 	}
 }
 
 // commitRound creates the next version from the open round's deltas.
-func (t *transaction) commitRound(x *mix) {
-	receipt := x.buildReceipt()
-	x.Status.Version++
-	receipt.Version, x.LastCommitMs = x.Status.Version, t.globals.NowMs
+func (t *transaction) commitRound(mix *mixEntry) {
+	receipt := mix.buildReceipt()
+	mix.Status.Version++
+	receipt.Version, mix.LastCommitMs = mix.Status.Version, t.globals.NowMs
 	for _, contribution := range receipt.Contributions {
-		member := x.Status.Members[contribution.MemberIndex]
+		member := mix.Status.Members[contribution.MemberIndex]
 		member.ContributionCount++
-		if x.layout.IsPerMember(receipt.Phase) && member.IsActive() {
+		if mix.layout.IsPerMember(receipt.Phase) && member.IsActive() {
 			member.RowCount++
+			t.recordStyleHolder(mix.Spec, int(contribution.MemberIndex))
 		}
 	}
-	t.scheduleVersion(x, receipt)
-	t.clearRound(x)
+	if mix.Spec.IsSealed() {
+		t.chainHeads(mix, receipt)
+	}
+	if _, roundCount := mix.layout.CountAveragedRounds(); receipt.Version == roundCount && mix.Usage != nil {
+		mix.Usage.RoundsFinishedUnixMs = t.globals.LastTick.GetUnixMs()
+	}
+	t.scheduleVersion(mix, receipt)
+	t.clearRound(mix)
 }
 
 // discardRound closes the open round without a version. Its receipt keeps the answer to a replayed upload the same.
-func (t *transaction) discardRound(x *mix) {
-	receipt := x.buildReceipt()
-	t.writeRecord(x.getReceiptKey(receipt.Round), receipt)
-	t.deleteDeltas(x, receipt)
-	t.clearRound(x)
+func (t *transaction) discardRound(mix *mixEntry) {
+	receipt := mix.buildReceipt()
+	t.writeRecord(mix.getReceiptKey(receipt.Round), receipt)
+	t.deleteDeltas(mix, receipt)
+	t.clearRound(mix)
 }
 
-func (t *transaction) clearRound(x *mix) {
-	for index := range x.Slots {
-		x.Slots[index].Reset()
-		x.Status.Members[index].Role, x.Status.Members[index].IsAwaited = roleNone, false
+func (t *transaction) clearRound(mix *mixEntry) {
+	for index := range mix.Slots {
+		mix.Slots[index].Reset()
+		mix.Status.Members[index].Role, mix.Status.Members[index].IsAwaited = roleNone, false
 	}
-	x.HasDeadline, x.RoundStartMs = false, 0
-	t.markChanged(x)
+	mix.HasDeadline, mix.RoundStartMs, mix.QuorumMs = false, 0, nil
+	t.markChanged(mix)
 }
 
-func (x *mix) buildReceipt() *apiv1.Receipt {
-	receipt := &apiv1.Receipt{Round: x.Status.Round, Phase: x.Status.Phase, Quorum: x.Status.Quorum, IsCatchUp: x.Status.IsCatchUp}
-	for index, slot := range x.Slots {
-		if x.hasDelivered(index) {
+func (mix *mixEntry) buildReceipt() *apiv1.Receipt {
+	receipt := &apiv1.Receipt{Round: mix.Status.Round, Phase: mix.Status.Phase, Quorum: mix.Status.Quorum, IsCatchUp: mix.Status.IsCatchUp}
+	for index, slot := range mix.Slots {
+		if mix.hasDelivered(index) {
 			receipt.Contributions = append(receipt.Contributions, &apiv1.Contribution{MemberIndex: uint32(index), Digest: slot.Digest})
 		}
 	}
 	return receipt
 }
 
-func (t *transaction) deleteDeltas(x *mix, receipt *apiv1.Receipt) {
+func (t *transaction) deleteDeltas(mix *mixEntry, receipt *apiv1.Receipt) {
 	for _, contribution := range receipt.Contributions {
-		t.batch.Delete(x.getDeltaKey(int(contribution.MemberIndex)))
+		t.batch.Delete(mix.getDeltaKey(int(contribution.MemberIndex)))
 	}
 }
 
-func (x *mix) getReceiptKey(round uint32) key {
-	return newKey(receiptPrefix, x.Spec.Number, uint64(round))
+func (mix *mixEntry) getReceiptKey(round uint32) key {
+	return newKey(receiptPrefix, mix.Spec.Number, uint64(round))
 }
 
-func (x *mix) getDeltaKey(index int) key { return newKey(deltaPrefix, x.Spec.Number, uint64(index)) }
+func (mix *mixEntry) getDeltaKey(index int) key {
+	return newKey(deltaPrefix, mix.Spec.Number, uint64(index))
+}

@@ -10,7 +10,7 @@ import (
 
 // slotReference is a member's slot in the round that a delta is addressed to.
 type slotReference struct {
-	mix   *mix
+	mix   *mixEntry
 	index int
 	// isDelivered is true if the slot already holds the same bytes. The round may then be closed.
 	isDelivered bool
@@ -18,21 +18,25 @@ type slotReference struct {
 
 // findSlot applies every rule for a delta except those on its contents, which the proposing node has checked.
 func (t *transaction) findSlot(caller *studio, header *apiv1.DeltaHeader, sizeBytes uint64, digest []byte) (slotReference, error) {
-	x, index, err := t.findMix(t.batch, caller.Studio.Id, header.GetMix())
+	mix, index, err := t.findMix(t.batch, caller.Studio.Id, header.GetMix())
 	if err != nil {
 		return slotReference{}, err
 	}
-	slot := slotReference{mix: x, index: index}
-	if budgetBytes := x.Spec.Request.BudgetBytes; sizeBytes >= uint64(budgetBytes) {
+	slot := slotReference{mix: mix, index: index}
+	if budgetBytes := mix.Spec.Request.BudgetBytes; sizeBytes >= uint64(budgetBytes) {
 		return slot, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET,
 			"the delta has %d bytes, and mix %d accepts fewer than %d", sizeBytes, header.Mix, budgetBytes)
 	}
-	acceptedDigest, err := t.findAcceptedDigest(x, header.Round, index)
+	if mix.isPreview(header) {
+		slot.isDelivered, err = mix.checkPreview(header, index)
+		return slot, err
+	}
+	acceptedDigest, err := t.findAcceptedDigest(mix, header.Round, index)
 	switch {
 	case err != nil:
 		return slot, err
 	case len(acceptedDigest) == 0:
-		return slot, x.checkHeader(header, index)
+		return slot, mix.checkHeader(header, index)
 	case !bytes.Equal(acceptedDigest, digest):
 		return slot, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"studio %q has delivered delta %x for round %d of mix %d, which is not delta %x", caller.Studio.Id, acceptedDigest, header.Round, header.Mix, digest)
@@ -42,14 +46,14 @@ func (t *transaction) findSlot(caller *studio, header *apiv1.DeltaHeader, sizeBy
 }
 
 // findAcceptedDigest returns the digest of the member's delta in an open or closed round, or nil.
-func (t *transaction) findAcceptedDigest(x *mix, round uint32, index int) ([]byte, error) {
-	if x.hasOpenRound() && round == x.Status.Round {
-		return x.Slots[index].Digest, nil
+func (t *transaction) findAcceptedDigest(mix *mixEntry, round uint32, index int) ([]byte, error) {
+	if mix.hasOpenRound() && round == mix.Status.Round {
+		return mix.Slots[index].Digest, nil
 	}
-	if x.hasPendingVersion {
+	if mix.hasPendingVersion {
 		t.finishVersions()
 	}
-	receipt, err := readRecord[apiv1.Receipt](t.batch, x.getReceiptKey(round))
+	receipt, err := readRecord[apiv1.Receipt](t.batch, mix.getReceiptKey(round))
 	for _, contribution := range receipt.GetContributions() {
 		if int(contribution.MemberIndex) == index {
 			return contribution.Digest, nil
@@ -58,34 +62,34 @@ func (t *transaction) findAcceptedDigest(x *mix, round uint32, index int) ([]byt
 	return nil, err
 }
 
-func (x *mix) checkHeader(header *apiv1.DeltaHeader, index int) error {
-	if err := x.checkOpenRound(header.Round, index); err != nil {
+func (mix *mixEntry) checkHeader(header *apiv1.DeltaHeader, index int) error {
+	if err := mix.checkOpenRound(header.Round, index); err != nil {
 		return err
 	}
-	if header.BaseVersion != x.Status.Version || header.Phase != x.Status.Phase {
+	if header.BaseVersion != mix.Status.Version || header.Phase != mix.Status.Phase {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WRONG_BASE_VERSION,
 			"round %d of mix %d has base version %d and phase %d, and the delta has base version %d and phase %d",
-			header.Round, header.Mix, x.Status.Version, x.Status.Phase, header.BaseVersion, header.Phase)
+			header.Round, header.Mix, mix.Status.Version, mix.Status.Phase, header.BaseVersion, header.Phase)
 	}
 	return nil
 }
 
-func (x *mix) checkOpenRound(round uint32, index int) error {
+func (mix *mixEntry) checkOpenRound(round uint32, index int) error {
 	switch {
-	case x.Status.State.IsFinal():
-		return x.newEndedRefusal()
-	case !x.hasOpenRound() || round != x.Status.Round:
+	case mix.Status.State.IsFinal():
+		return mix.newEndedRefusal()
+	case !mix.hasOpenRound() || round != mix.Status.Round:
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_ROUND_CLOSED,
-			"round %d of mix %d is not open; the latest round is %d", round, x.Spec.Number, x.Status.Round)
-	case !x.isEligible(index):
+			"round %d of mix %d is not open; the latest round is %d", round, mix.Spec.Number, mix.Status.Round)
+	case !mix.isEligible(index):
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"round %d of mix %d accepts nothing from studio %q: it was dropped, has not approved the mix, or already has its row",
-			round, x.Spec.Number, x.studios[index].Studio.Id)
+			round, mix.Spec.Number, mix.studios[index].Studio.Id)
 	}
 	return nil
 }
 
-func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload) error {
+func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload, norm uint64) error {
 	if len(upload.Digest) == 0 || len(upload.Payload) == 0 {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, "the delta's payload or digest is empty")
 	}
@@ -93,24 +97,45 @@ func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload) error 
 	if err != nil || slot.isDelivered {
 		return err
 	}
-	x := slot.mix
-	if x.hasPendingVersion {
+	mix := slot.mix
+	if mix.hasPendingVersion {
 		t.finishVersions()
 	}
-	x.Slots[slot.index].Digest = bytes.Clone(upload.Digest)
-	x.Status.Members[slot.index].Role = roleDelivered
-	t.batch.InsertFromCommand(x.getDeltaKey(slot.index), upload.Payload, t.commandIndex)
-	t.markDirty(x)
 	caller.Studio.AcceptedDeltaBytes += uint64(len(upload.Payload))
+	t.markDirty(mix)
+	if t.hasLevel2() {
+		t.recordUpload(mix, slot.index, upload)
+	}
+	if mix.isPreview(upload.Header) {
+		t.storePreview(mix, slot.index, upload)
+		t.recordContact(caller)
+		return nil
+	}
+	if mix.Spec.FeatureLevel >= 2 {
+		mix.Slots[slot.index].Norm = norm
+	}
+	t.resetAbsence(mix, slot.index)
+	mix.Slots[slot.index].Digest = bytes.Clone(upload.Digest)
+	mix.Status.Members[slot.index].Role = roleDelivered
+	t.batch.InsertFromCommand(mix.getDeltaKey(slot.index), upload.Payload, t.commandIndex)
 	t.recordProgress(caller)
-	t.advanceMix(x)
+	t.advanceMix(mix)
 	return nil
+}
+
+// recordUpload records the usage and the style revision that an accepted upload reports.
+func (t *transaction) recordUpload(mix *mixEntry, index int, upload *statepb.Upload) {
+	mix.Usage.AcceptedBytes[index] += uint64(len(upload.Payload))
+	mix.Usage.ComputeMs[index] = max(mix.Usage.ComputeMs[index], upload.Header.ComputeMs)
+	if revision := upload.Header.StyleRevision; revision != 0 {
+		mix.Status.Members[index].StyleRevision = revision
+	}
 }
 
 // claimSlot lets one of a studio's connections send a large delta, so that no other spends the uplink on that round.
 func (t *transaction) claimSlot(caller *studio, offer *apiv1.Offer, result *Result) error {
 	reference, err := t.findSlot(caller, offer.Header, offer.SizeBytes, offer.Digest)
-	if result.IsDelivered = reference.isDelivered; err != nil || reference.isDelivered {
+	if result.IsDelivered = reference.isDelivered; err != nil || reference.isDelivered || reference.mix.isPreview(offer.Header) {
 		return err
 	}
 	slot := reference.mix.Slots[reference.index]
@@ -128,54 +153,55 @@ func (t *transaction) claimSlot(caller *studio, offer *apiv1.Offer, result *Resu
 }
 
 func (t *transaction) releaseClaim(caller *studio, offer *apiv1.Offer) error {
-	x, index, err := t.findMix(t.batch, caller.Studio.Id, offer.Header.GetMix())
+	mix, index, err := t.findMix(t.batch, caller.Studio.Id, offer.Header.GetMix())
 	if err != nil {
 		return err
 	}
-	if slot := x.Slots[index]; x.hasOpenRound() && x.Status.Round == offer.Header.Round && slot.ClaimToken == offer.ClientToken {
+	if slot := mix.Slots[index]; mix.hasOpenRound() && mix.Status.Round == offer.Header.Round && slot.ClaimToken == offer.ClientToken {
 		slot.ClaimToken, slot.ClaimExpiryMs = 0, 0
-		t.markDirty(x)
-		t.advanceMix(x)
+		t.markDirty(mix)
+		t.advanceMix(mix)
 	}
 	return nil
 }
 
 func (t *transaction) grantSkip(caller *studio, skip *apiv1.Skip) error {
-	x, index, err := t.findMix(t.batch, caller.Studio.Id, skip.Mix)
+	mix, index, err := t.findMix(t.batch, caller.Studio.Id, skip.Mix)
 	if err != nil {
 		return err
 	}
-	if err := x.checkOpenRound(skip.Round, index); err != nil {
+	if err := mix.checkOpenRound(skip.Round, index); err != nil {
 		return err
 	}
-	if x.Slots[index].HasAskedToSkip || x.hasDelivered(index) {
+	if mix.Slots[index].HasAskedToSkip || mix.hasDelivered(index) {
 		return nil
 	}
-	if reason := t.findSkipObstacle(x, index); reason != "" {
+	if reason := t.findSkipDenialReason(mix, index); reason != "" {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_SKIP_DENIED, "studio %q cannot skip round %d of mix %d: %s", caller.Studio.Id, skip.Round, skip.Mix, reason)
 	}
-	x.Slots[index].HasAskedToSkip = true
-	t.markDirty(x)
-	t.advanceMix(x)
+	mix.Slots[index].HasAskedToSkip = true
+	t.markDirty(mix)
+	t.advanceMix(mix)
 	return nil
 }
 
-// findSkipObstacle returns why the member may not skip the open round, or "".
-func (t *transaction) findSkipObstacle(x *mix, index int) string {
-	status := x.Status
-	if x.layout.IsPerMember(status.Phase) && status.Members[index].RowCount == 0 {
+// findSkipDenialReason returns why the member may not skip the open round, or "".
+func (t *transaction) findSkipDenialReason(mix *mixEntry, index int) string {
+	status := mix.Status
+	if mix.layout.IsPerMember(status.Phase) && status.Members[index].RowCount == 0 {
 		return "its row is missing"
 	}
-	if status.Version+1 >= x.layout.GetRoundCount() && status.Members[index].ContributionCount == 0 {
+	if status.Version+1 >= mix.layout.GetRoundCount() && status.Members[index].ContributionCount == 0 {
 		return "it has contributed to no round, and this is the last"
 	}
 	// A member with a longer backlog keeps its own chance to skip, whichever of the two asks first.
-	remainingCount := x.countMembers(func(other int) bool {
-		if other == index || !x.canContribute(other) {
+	remainingCount := mix.countMembers(func(other int) bool {
+		if other == index || !mix.canContribute(other) {
 			return false
 		}
-		isCommitted := x.hasDelivered(other) || x.Slots[other].ClaimExpiryMs > t.globals.NowMs
-		return isCommitted || !x.Slots[other].HasAskedToSkip && x.studios[other].Studio.BacklogMs <= x.studios[index].Studio.BacklogMs
+		isCommitted := mix.hasDelivered(other) || mix.Slots[other].ClaimExpiryMs > t.globals.NowMs
+		isLessLoaded := mix.studios[other].Studio.BacklogMs <= mix.studios[index].Studio.BacklogMs || mix.isLate(index)
+		return isCommitted || !mix.Slots[other].HasAskedToSkip && !mix.isLate(other) && isLessLoaded
 	})
 	if remainingCount < status.Quorum {
 		return "the members with a backlog no longer than its own do not form a quorum"

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"runtime"
@@ -21,44 +22,43 @@ const (
 
 // pendingVersion is a committed round whose arithmetic is deferred, so that the mixes of a batch compute in parallel.
 type pendingVersion struct {
-	mix     *mix
+	mix     *mixEntry
 	version *apiv1.Version
 	// memberIndices name the deltas that the version includes. They stay in the store until storeVersion.
 	memberIndices                  []int
 	encodedReceipt, encodedVersion []byte
-	// If foldedVersions is not empty, compute applies them to checkpoint, which is nil for the initial weights.
-	checkpoint     *apiv1.Checkpoint
-	foldedVersions []*apiv1.Version
+	// norms are those of the deltas of an averaged round at feature level 2, and residual is what its update leaves.
+	norms    []uint64
+	residual []byte
+	// heads are the final heads of a sealed mix, which are stored outside the version.
+	heads []*apiv1.Row
+	// checkpoint is the new checkpoint, or nil if the version folds nothing.
+	checkpoint *apiv1.Checkpoint
 }
 
 // scheduleVersion queues the version that receipt describes for finishVersions.
-func (t *transaction) scheduleVersion(x *mix, receipt *apiv1.Receipt) {
-	if x.hasPendingVersion {
+func (t *transaction) scheduleVersion(mix *mixEntry, receipt *apiv1.Receipt) {
+	if mix.hasPendingVersion {
 		t.finishVersions()
 	}
-	pending := &pendingVersion{mix: x, version: &apiv1.Version{Receipt: receipt}}
-	isPerMember := x.layout.IsPerMember(receipt.Phase)
+	pending := &pendingVersion{mix: mix, version: &apiv1.Version{Receipt: receipt}}
+	isPerMember := mix.layout.IsPerMember(receipt.Phase)
 	for _, contribution := range receipt.Contributions {
-		if !isPerMember || x.Status.Members[contribution.MemberIndex].IsActive() {
+		if !isPerMember || mix.Status.Members[contribution.MemberIndex].IsActive() {
 			pending.memberIndices = append(pending.memberIndices, int(contribution.MemberIndex))
 		}
 	}
-	if receipt.Version-x.CheckpointVersion > maxTailLength {
-		t.recordError(t.readFoldedVersions(pending))
+	if mix.Spec.FeatureLevel >= 2 && !isPerMember {
+		for _, index := range pending.memberIndices {
+			pending.norms = append(pending.norms, mix.Slots[index].Norm)
+		}
+		receipt.NormLimit, mix.RecentNorms = model.ComputeNormLimit(mix.RecentNorms, pending.norms)
+		if mix.layout.IsLastOfPhase(receipt.Version - 1) {
+			mix.RecentNorms = nil
+		}
 	}
-	x.hasPendingVersion = true
+	mix.hasPendingVersion = true
 	t.pendingVersions = append(t.pendingVersions, pending)
-}
-
-func (t *transaction) readFoldedVersions(pending *pendingVersion) error {
-	number := pending.mix.Spec.Number
-	tail, err := readRecords[apiv1.Version](t.batch, newKey(versionPrefix, number))
-	if err != nil {
-		return err
-	}
-	pending.foldedVersions = tail[:len(tail)-minTailLength]
-	pending.checkpoint, err = readRecord[apiv1.Checkpoint](t.batch, newKey(checkpointPrefix, number))
-	return err
 }
 
 // finishVersions computes and stores every pending version. It must run before anything reads a mix's hash, receipts or
@@ -96,67 +96,126 @@ func (t *transaction) finishVersionsDuring(work func()) {
 
 // computeVersion writes only to p.
 func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
-	x, receipt := p.mix, p.version.Receipt
+	mix, receipt := p.mix, p.version.Receipt
 	var deltas [][]byte
 	for _, index := range p.memberIndices {
-		payload, err := store.Get(x.getDeltaKey(index))
+		payload, err := store.Get(mix.getDeltaKey(index))
 		if err != nil {
 			return err
 		}
-		if x.layout.IsPerMember(receipt.Phase) {
+		if mix.layout.IsPerMember(receipt.Phase) {
 			p.version.Rows = append(p.version.Rows, &apiv1.Row{MemberIndex: uint32(index), Payload: payload})
 		} else {
 			deltas = append(deltas, payload)
 		}
 	}
 	if len(deltas) > 0 {
-		update, err := x.layout.AverageDeltas(receipt.Phase, deltas, int(x.Spec.Request.BudgetBytes))
-		if err != nil {
-			return fmt.Errorf("average round %d of mix %d: %w", receipt.Round, x.Spec.Number, err)
+		if err := p.computeUpdate(store, deltas); err != nil {
+			return fmt.Errorf("average round %d of mix %d: %w", receipt.Round, mix.Spec.Number, err)
 		}
-		p.version.Update, receipt.UpdateDigest = update, model.Digest(update)
+		receipt.UpdateDigest = model.Digest(p.version.Update)
 	}
-	receipt.Hash = model.HashReceipt(x.Hash, receipt)
+	if mix.Spec.IsSealed() {
+		p.heads, p.version.Rows = p.version.Rows, nil
+	}
+	receipt.Hash = model.HashReceipt(mix.Hash, receipt)
 	if p.encodedReceipt, err = receipt.MarshalVT(); err != nil {
 		return err
 	}
-	if p.encodedVersion, err = p.version.MarshalVT(); err != nil || len(p.foldedVersions) == 0 {
+	if p.encodedVersion, err = p.version.MarshalVT(); err != nil || receipt.Version-mix.CheckpointVersion <= maxTailLength {
 		return err
 	}
-	return p.foldVersions()
+	return p.foldVersions(store)
 }
 
-func (p *pendingVersion) foldVersions() error {
-	weights := p.mix.layout.NewWeights(p.mix.Spec)
-	if p.checkpoint != nil {
-		if err := weights.LoadCheckpoint(p.checkpoint); err != nil {
-			return fmt.Errorf("load the checkpoint of mix %d: %w", p.mix.Spec.Number, err)
+func (p *pendingVersion) computeUpdate(store kv.Reader, deltas [][]byte) (err error) {
+	receipt, budgetBytes := p.version.Receipt, int(p.mix.Spec.Request.BudgetBytes)
+	if p.mix.Spec.FeatureLevel < 2 {
+		p.version.Update, err = p.mix.layout.AverageDeltas(receipt.Phase, deltas, budgetBytes)
+		return err
+	}
+	round := model.Round{
+		BaseVersion: receipt.Version - 1, BudgetBytes: budgetBytes, Payloads: deltas, Norms: p.norms, NormLimit: receipt.NormLimit,
+	}
+	if round.BaseVersion > 0 {
+		if round.Residual, err = store.Get(p.mix.getResidualKey()); err != nil {
+			return err
 		}
 	}
-	for _, version := range p.foldedVersions {
-		if err := weights.ApplyVersion(version); err != nil {
-			return fmt.Errorf("fold version %d of mix %d into its checkpoint: %w", version.Receipt.Version, p.mix.Spec.Number, err)
+	p.version.Update, p.residual, err = p.mix.layout.ComputeUpdate(round)
+	return err
+}
+
+// foldVersions reads each version by its key. A scan would visit every version in the store's write buffer.
+func (p *pendingVersion) foldVersions(store kv.Reader) error {
+	weights, number := p.mix.layout.NewWeights(p.mix.Spec), p.mix.Spec.Number
+	checkpoint, err := readRecord[apiv1.Checkpoint](store, newKey(checkpointPrefix, number))
+	if checkpoint != nil {
+		err = weights.LoadCheckpoint(checkpoint)
+	}
+	if err != nil {
+		return fmt.Errorf("load the checkpoint of mix %d: %w", number, err)
+	}
+	for folded := p.mix.CheckpointVersion + 1; folded < p.version.Receipt.Version-minTailLength; folded++ {
+		version, err := p.mix.readVersion(store, folded)
+		if err == nil {
+			err = weights.ApplyVersion(version)
+		}
+		if err != nil {
+			return fmt.Errorf("fold version %d of mix %d into its checkpoint: %w", folded, number, err)
 		}
 	}
 	p.checkpoint = weights.EncodeCheckpoint()
 	return nil
 }
 
-func (t *transaction) storeVersion(pending *pendingVersion) {
-	x, receipt := pending.mix, pending.version.Receipt
-	x.Hash, x.hasPendingVersion = receipt.Hash, false
-	t.deleteDeltas(x, receipt)
-	t.batch.Set(x.getReceiptKey(receipt.Round), pending.encodedReceipt)
-	t.batch.Set(x.getVersionKey(receipt.Version), pending.encodedVersion)
-	for _, folded := range pending.foldedVersions {
-		t.batch.Delete(x.getVersionKey(folded.Receipt.Version))
+// readVersion returns a stored version, which aliases the store's memory, or nil.
+func (mix *mixEntry) readVersion(store kv.Reader, version uint32) (*apiv1.Version, error) {
+	value, err := store.Get(mix.getVersionKey(version))
+	if value == nil || err != nil {
+		return nil, err
 	}
-	if len(pending.foldedVersions) > 0 {
-		x.CheckpointVersion = pending.checkpoint.Receipt.Version
-		t.writeRecord(newKey(checkpointPrefix, x.Spec.Number), pending.checkpoint)
+	stored := new(apiv1.Version)
+	if err := stored.UnmarshalVTUnsafe(value); err != nil {
+		return nil, fmt.Errorf("decode version %d of mix %d: %w", version, mix.Spec.Number, err)
+	}
+	return stored, nil
+}
+
+func (t *transaction) storeVersion(pending *pendingVersion) {
+	mix, receipt := pending.mix, pending.version.Receipt
+	mix.Hash, mix.hasPendingVersion = receipt.Hash, false
+	t.deleteDeltas(mix, receipt)
+	t.batch.Set(mix.getReceiptKey(receipt.Round), pending.encodedReceipt)
+	t.batch.Set(mix.getVersionKey(receipt.Version), pending.encodedVersion)
+	t.addToStateHash(pending.encodedReceipt)
+	if t.hasLevel2() {
+		mix.VersionSizeBytes = max(mix.VersionSizeBytes, uint32(len(pending.encodedVersion)))
+	}
+	if pending.residual != nil {
+		t.batch.Set(mix.getResidualKey(), pending.residual)
+	} else if pending.norms != nil {
+		t.batch.Delete(mix.getResidualKey())
+	}
+	for _, head := range pending.heads {
+		t.batch.Set(mix.getHeadKey(int(head.MemberIndex)), bytes.Clone(head.Payload))
+	}
+	if pending.checkpoint != nil {
+		t.deleteVersions(mix, pending.checkpoint.Receipt.Version)
+		mix.CheckpointVersion = pending.checkpoint.Receipt.Version
+		t.writeRecord(newKey(checkpointPrefix, mix.Spec.Number), pending.checkpoint)
 	}
 }
 
-func (x *mix) getVersionKey(version uint32) key {
-	return newKey(versionPrefix, x.Spec.Number, uint64(version))
+// deleteVersions deletes the stored versions up to lastVersion.
+func (t *transaction) deleteVersions(mix *mixEntry, lastVersion uint32) {
+	for version := mix.CheckpointVersion + 1; version <= lastVersion; version++ {
+		t.batch.Delete(mix.getVersionKey(version))
+	}
+}
+
+func (mix *mixEntry) getResidualKey() key { return newKey(residualPrefix, mix.Spec.Number) }
+
+func (mix *mixEntry) getVersionKey(version uint32) key {
+	return newKey(versionPrefix, mix.Spec.Number, uint64(version))
 }

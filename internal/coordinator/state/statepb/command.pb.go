@@ -33,6 +33,8 @@ type Command struct {
 	Instance uint64 `protobuf:"fixed64,23,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The norm of an upload's delta, as the proposing node has measured it.
 	DeltaNorm uint64 `protobuf:"varint,29,opt,name=delta_norm,json=deltaNorm,proto3" json:"delta_norm,omitempty"`
+	// The administrator who sent the command, for the audit trail.
+	Administrator string `protobuf:"bytes,40,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Upload
@@ -60,6 +62,7 @@ type Command struct {
 	//	*Command_SetProfile
 	//	*Command_PauseMixes
 	//	*Command_DeleteMix
+	//	*Command_SetRevocationList
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -121,6 +124,13 @@ func (x *Command) GetDeltaNorm() uint64 {
 		return x.DeltaNorm
 	}
 	return 0
+}
+
+func (x *Command) GetAdministrator() string {
+	if x != nil {
+		return x.Administrator
+	}
+	return ""
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -355,6 +365,15 @@ func (x *Command) GetDeleteMix() *v1.MixReference {
 	return nil
 }
 
+func (x *Command) GetSetRevocationList() *RevocationList {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetRevocationList); ok {
+			return x.SetRevocationList
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -461,6 +480,10 @@ type Command_DeleteMix struct {
 	DeleteMix *v1.MixReference `protobuf:"bytes,30,opt,name=delete_mix,json=deleteMix,proto3,oneof"`
 }
 
+type Command_SetRevocationList struct {
+	SetRevocationList *RevocationList `protobuf:"bytes,41,opt,name=set_revocation_list,json=setRevocationList,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -510,6 +533,8 @@ func (*Command_SetProfile) isCommand_Operation() {}
 func (*Command_PauseMixes) isCommand_Operation() {}
 
 func (*Command_DeleteMix) isCommand_Operation() {}
+
+func (*Command_SetRevocationList) isCommand_Operation() {}
 
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
@@ -640,14 +665,9 @@ func (x *Tick) GetUnixMs() int64 {
 // Presence lists the studios that a node has heard from since its last report. Every node that serves clients proposes
 // one every state.PresenceInterval, also an empty one, and at once when a studio that is offline connects.
 type Presence struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Node       string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Heartbeats []*Heartbeat           `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	// The state machine ignores the fields below. The nodes read them from the log.
-	// The highest feature level of the node's build. 0 means level 1.
-	SupportedLevel uint32 `protobuf:"varint,3,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
-	// The node's latest state hash.
-	StateHash     *StateHash `protobuf:"bytes,4,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Heartbeats    []*Heartbeat           `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -696,74 +716,6 @@ func (x *Presence) GetHeartbeats() []*Heartbeat {
 	return nil
 }
 
-func (x *Presence) GetSupportedLevel() uint32 {
-	if x != nil {
-		return x.SupportedLevel
-	}
-	return 0
-}
-
-func (x *Presence) GetStateHash() *StateHash {
-	if x != nil {
-		return x.StateHash
-	}
-	return nil
-}
-
-// StateHash summarizes the state after a tick, and all states before it.
-type StateHash struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the ticks since feature level 2.
-	TickCount     uint64 `protobuf:"varint,1,opt,name=tick_count,json=tickCount,proto3" json:"tick_count,omitempty"`
-	Hash          []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StateHash) Reset() {
-	*x = StateHash{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StateHash) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StateHash) ProtoMessage() {}
-
-func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
-func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *StateHash) GetTickCount() uint64 {
-	if x != nil {
-		return x.TickCount
-	}
-	return 0
-}
-
-func (x *StateHash) GetHash() []byte {
-	if x != nil {
-		return x.Hash
-	}
-	return nil
-}
-
 type Heartbeat struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
@@ -777,7 +729,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +741,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +754,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heartbeat) GetStudio() string {
@@ -831,13 +783,15 @@ type Invite struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	InvitationFingerprint []byte                 `protobuf:"bytes,1,opt,name=invitation_fingerprint,json=invitationFingerprint,proto3" json:"invitation_fingerprint,omitempty"`
 	ExpiresUnixMs         int64                  `protobuf:"varint,2,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If present and false, the invitation is refused for a studio that has ever joined. Feature level 2.
+	ReplacesKey   *bool `protobuf:"varint,3,opt,name=replaces_key,json=replacesKey,proto3,oneof" json:"replaces_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +803,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +816,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Invite) GetInvitationFingerprint() []byte {
@@ -879,6 +833,13 @@ func (x *Invite) GetExpiresUnixMs() int64 {
 	return 0
 }
 
+func (x *Invite) GetReplacesKey() bool {
+	if x != nil && x.ReplacesKey != nil {
+		return *x.ReplacesKey
+	}
+	return false
+}
+
 // Enroll redeems an invitation, and replaces the key of a studio that is already enrolled.
 type Enroll struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -893,7 +854,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +866,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +879,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Enroll) GetInvitationFingerprint() []byte {
@@ -958,7 +919,7 @@ type RevokeStudio struct {
 
 func (x *RevokeStudio) Reset() {
 	*x = RevokeStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +931,7 @@ func (x *RevokeStudio) String() string {
 func (*RevokeStudio) ProtoMessage() {}
 
 func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +944,7 @@ func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudio.ProtoReflect.Descriptor instead.
 func (*RevokeStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
 }
 
 // RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
@@ -996,7 +957,7 @@ type RemoveStudio struct {
 
 func (x *RemoveStudio) Reset() {
 	*x = RemoveStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +969,7 @@ func (x *RemoveStudio) String() string {
 func (*RemoveStudio) ProtoMessage() {}
 
 func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +982,7 @@ func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStudio.ProtoReflect.Descriptor instead.
 func (*RemoveStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveStudio) GetIsRequestedByStudio() bool {
@@ -1038,13 +999,16 @@ type StartEpoch struct {
 	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Invalidates every studio's key and invitation, which the holder of a stolen key may have replaced.
 	RevokesStudios bool `protobuf:"varint,2,opt,name=revokes_studios,json=revokesStudios,proto3" json:"revokes_studios,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An encoded sketchmix.v1.Roster: the newest known removals and consents, which are applied again.
+	Roster               []byte `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	KeepsMixNumbersShort bool   `protobuf:"varint,4,opt,name=keeps_mix_numbers_short,json=keepsMixNumbersShort,proto3" json:"keeps_mix_numbers_short,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StartEpoch) Reset() {
 	*x = StartEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1020,7 @@ func (x *StartEpoch) String() string {
 func (*StartEpoch) ProtoMessage() {}
 
 func (x *StartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1033,7 @@ func (x *StartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEpoch.ProtoReflect.Descriptor instead.
 func (*StartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StartEpoch) GetUnixMs() int64 {
@@ -1086,6 +1050,20 @@ func (x *StartEpoch) GetRevokesStudios() bool {
 	return false
 }
 
+func (x *StartEpoch) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *StartEpoch) GetKeepsMixNumbersShort() bool {
+	if x != nil {
+		return x.KeepsMixNumbersShort
+	}
+	return false
+}
+
 // RaiseLevel starts the rules of a feature level. The leader proposes it once every member supports that level.
 type RaiseLevel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1096,7 +1074,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1086,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1099,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -1141,7 +1119,7 @@ type RetireModel struct {
 
 func (x *RetireModel) Reset() {
 	*x = RetireModel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1131,7 @@ func (x *RetireModel) String() string {
 func (*RetireModel) ProtoMessage() {}
 
 func (x *RetireModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1144,7 @@ func (x *RetireModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireModel.ProtoReflect.Descriptor instead.
 func (*RetireModel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetireModel) GetName() string {
@@ -1186,7 +1164,7 @@ type ClaimInstance struct {
 
 func (x *ClaimInstance) Reset() {
 	*x = ClaimInstance{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1176,7 @@ func (x *ClaimInstance) String() string {
 func (*ClaimInstance) ProtoMessage() {}
 
 func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1189,7 @@ func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimInstance.ProtoReflect.Descriptor instead.
 func (*ClaimInstance) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClaimInstance) GetPredecessors() []uint64 {
@@ -1221,17 +1199,80 @@ func (x *ClaimInstance) GetPredecessors() []uint64 {
 	return nil
 }
 
+// RevocationList replaces the signed list of revoked certificates, if its sequence is higher.
+type RevocationList struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Sequence   uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	SignedList []byte                 `protobuf:"bytes,2,opt,name=signed_list,json=signedList,proto3" json:"signed_list,omitempty"`
+	// The certificate that this list adds, for the audit trail.
+	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationList) Reset() {
+	*x = RevocationList{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationList) ProtoMessage() {}
+
+func (x *RevocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
+func (*RevocationList) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RevocationList) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RevocationList) GetSignedList() []byte {
+	if x != nil {
+		return x.SignedList
+	}
+	return nil
+}
+
+func (x *RevocationList) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xc1\r\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xbd\x0e\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
 	"\binstance\x18\x17 \x01(\x06R\binstance\x12\x1d\n" +
 	"\n" +
-	"delta_norm\x18\x1d \x01(\x04R\tdeltaNorm\x124\n" +
+	"delta_norm\x18\x1d \x01(\x04R\tdeltaNorm\x12$\n" +
+	"\radministrator\x18( \x01(\tR\radministrator\x124\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1a.sketchmix.state.v1.UploadH\x00R\x06upload\x12+\n" +
 	"\x05claim\x18\x03 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\x05claim\x12:\n" +
 	"\rrelease_claim\x18\x04 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\freleaseClaim\x12(\n" +
@@ -1266,7 +1307,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\vpause_mixes\x18\x1c \x01(\v2\x1f.sketchmix.v1.PauseMixesRequestH\x00R\n" +
 	"pauseMixes\x12;\n" +
 	"\n" +
-	"delete_mix\x18\x1e \x01(\v2\x1a.sketchmix.v1.MixReferenceH\x00R\tdeleteMixB\v\n" +
+	"delete_mix\x18\x1e \x01(\v2\x1a.sketchmix.v1.MixReferenceH\x00R\tdeleteMix\x12T\n" +
+	"\x13set_revocation_list\x18) \x01(\v2\".sketchmix.state.v1.RevocationListH\x00R\x11setRevocationListB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionJ\x04\b\r\x10\x0e\"m\n" +
 	"\x06Upload\x121\n" +
@@ -1276,28 +1318,23 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xc4\x01\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"]\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12=\n" +
 	"\n" +
 	"heartbeats\x18\x02 \x03(\v2\x1d.sketchmix.state.v1.HeartbeatR\n" +
-	"heartbeats\x12'\n" +
-	"\x0fsupported_level\x18\x03 \x01(\rR\x0esupportedLevel\x12<\n" +
-	"\n" +
-	"state_hash\x18\x04 \x01(\v2\x1d.sketchmix.state.v1.StateHashR\tstateHash\">\n" +
-	"\tStateHash\x12\x1d\n" +
-	"\n" +
-	"tick_count\x18\x01 \x01(\x04R\ttickCount\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x81\x01\n" +
+	"heartbeats\"\x81\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\"\n" +
 	"\n" +
 	"backlog_ms\x18\x02 \x01(\rH\x00R\tbacklogMs\x88\x01\x01\x12)\n" +
 	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersionB\r\n" +
-	"\v_backlog_ms\"g\n" +
+	"\v_backlog_ms\"\xa0\x01\n" +
 	"\x06Invite\x125\n" +
 	"\x16invitation_fingerprint\x18\x01 \x01(\fR\x15invitationFingerprint\x12&\n" +
-	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"\xb2\x01\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\x12&\n" +
+	"\freplaces_key\x18\x03 \x01(\bH\x00R\vreplacesKey\x88\x01\x01B\x0f\n" +
+	"\r_replaces_key\"\xb2\x01\n" +
 	"\x06Enroll\x125\n" +
 	"\x16invitation_fingerprint\x18\x01 \x01(\fR\x15invitationFingerprint\x12'\n" +
 	"\x0fkey_fingerprint\x18\x02 \x01(\fR\x0ekeyFingerprint\x12/\n" +
@@ -1305,18 +1342,25 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x0e\n" +
 	"\fRevokeStudio\"C\n" +
 	"\fRemoveStudio\x123\n" +
-	"\x16is_requested_by_studio\x18\x01 \x01(\bR\x13isRequestedByStudio\"N\n" +
+	"\x16is_requested_by_studio\x18\x01 \x01(\bR\x13isRequestedByStudio\"\x9d\x01\n" +
 	"\n" +
 	"StartEpoch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12'\n" +
-	"\x0frevokes_studios\x18\x02 \x01(\bR\x0erevokesStudios\"\"\n" +
+	"\x0frevokes_studios\x18\x02 \x01(\bR\x0erevokesStudios\x12\x16\n" +
+	"\x06roster\x18\x03 \x01(\fR\x06roster\x125\n" +
+	"\x17keeps_mix_numbers_short\x18\x04 \x01(\bR\x14keepsMixNumbersShort\"\"\n" +
 	"\n" +
 	"RaiseLevel\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"!\n" +
 	"\vRetireModel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"3\n" +
 	"\rClaimInstance\x12\"\n" +
-	"\fpredecessors\x18\x01 \x03(\x06R\fpredecessorsBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\fpredecessors\x18\x01 \x03(\x06R\fpredecessors\"g\n" +
+	"\x0eRevocationList\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vsigned_list\x18\x02 \x01(\fR\n" +
+	"signedList\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubjectBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_command_proto_rawDescOnce sync.Once
@@ -1336,16 +1380,16 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*Upload)(nil),                // 1: sketchmix.state.v1.Upload
 	(*Tick)(nil),                  // 2: sketchmix.state.v1.Tick
 	(*Presence)(nil),              // 3: sketchmix.state.v1.Presence
-	(*StateHash)(nil),             // 4: sketchmix.state.v1.StateHash
-	(*Heartbeat)(nil),             // 5: sketchmix.state.v1.Heartbeat
-	(*Invite)(nil),                // 6: sketchmix.state.v1.Invite
-	(*Enroll)(nil),                // 7: sketchmix.state.v1.Enroll
-	(*RevokeStudio)(nil),          // 8: sketchmix.state.v1.RevokeStudio
-	(*RemoveStudio)(nil),          // 9: sketchmix.state.v1.RemoveStudio
-	(*StartEpoch)(nil),            // 10: sketchmix.state.v1.StartEpoch
-	(*RaiseLevel)(nil),            // 11: sketchmix.state.v1.RaiseLevel
-	(*RetireModel)(nil),           // 12: sketchmix.state.v1.RetireModel
-	(*ClaimInstance)(nil),         // 13: sketchmix.state.v1.ClaimInstance
+	(*Heartbeat)(nil),             // 4: sketchmix.state.v1.Heartbeat
+	(*Invite)(nil),                // 5: sketchmix.state.v1.Invite
+	(*Enroll)(nil),                // 6: sketchmix.state.v1.Enroll
+	(*RevokeStudio)(nil),          // 7: sketchmix.state.v1.RevokeStudio
+	(*RemoveStudio)(nil),          // 8: sketchmix.state.v1.RemoveStudio
+	(*StartEpoch)(nil),            // 9: sketchmix.state.v1.StartEpoch
+	(*RaiseLevel)(nil),            // 10: sketchmix.state.v1.RaiseLevel
+	(*RetireModel)(nil),           // 11: sketchmix.state.v1.RetireModel
+	(*ClaimInstance)(nil),         // 12: sketchmix.state.v1.ClaimInstance
+	(*RevocationList)(nil),        // 13: sketchmix.state.v1.RevocationList
 	(*v1.Offer)(nil),              // 14: sketchmix.v1.Offer
 	(*v1.Skip)(nil),               // 15: sketchmix.v1.Skip
 	(*v1.MixRequest)(nil),         // 16: sketchmix.v1.MixRequest
@@ -1373,22 +1417,22 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	17, // 9: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
 	19, // 10: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
 	20, // 11: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
-	6,  // 12: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
-	7,  // 13: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
-	8,  // 14: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
-	9,  // 15: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
+	5,  // 12: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
+	6,  // 13: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
+	7,  // 14: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
+	8,  // 15: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
 	21, // 16: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
 	22, // 17: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
-	10, // 18: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
-	11, // 19: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
-	12, // 20: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
-	13, // 21: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
+	9,  // 18: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	10, // 19: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
+	11, // 20: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
+	12, // 21: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
 	23, // 22: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
 	24, // 23: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
 	17, // 24: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
-	25, // 25: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	5,  // 26: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	4,  // 27: sketchmix.state.v1.Presence.state_hash:type_name -> sketchmix.state.v1.StateHash
+	13, // 25: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
+	25, // 26: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	4,  // 27: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
 	26, // 28: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
@@ -1428,7 +1472,9 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_SetProfile)(nil),
 		(*Command_PauseMixes)(nil),
 		(*Command_DeleteMix)(nil),
+		(*Command_SetRevocationList)(nil),
 	}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

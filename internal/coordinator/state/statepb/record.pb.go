@@ -438,8 +438,10 @@ type MixRecord struct {
 	RecentNorms []uint64 `protobuf:"varint,12,rep,packed,name=recent_norms,json=recentNorms,proto3" json:"recent_norms,omitempty"`
 	// The size of the latest stored version, as an estimate for the deletion of any.
 	VersionSizeBytes uint32 `protobuf:"varint,13,opt,name=version_size_bytes,json=versionSizeBytes,proto3" json:"version_size_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Nil below feature level 2.
+	Usage         *v1.MixUsage `protobuf:"bytes,14,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
@@ -561,6 +563,13 @@ func (x *MixRecord) GetVersionSizeBytes() uint32 {
 		return x.VersionSizeBytes
 	}
 	return 0
+}
+
+func (x *MixRecord) GetUsage() *v1.MixUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
 }
 
 // MemberRecord is a member's state that outlasts a round.
@@ -806,6 +815,114 @@ func (x *Slot) GetNorm() uint64 {
 	return 0
 }
 
+// StateHash summarizes the state after a tick, and all states before it.
+type StateHash struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the ticks since feature level 2.
+	TickCount     uint64 `protobuf:"varint,1,opt,name=tick_count,json=tickCount,proto3" json:"tick_count,omitempty"`
+	Hash          []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateHash) Reset() {
+	*x = StateHash{}
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateHash) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateHash) ProtoMessage() {}
+
+func (x *StateHash) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
+func (*StateHash) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StateHash) GetTickCount() uint64 {
+	if x != nil {
+		return x.TickCount
+	}
+	return 0
+}
+
+func (x *StateHash) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+// NodeAnnouncement is what a node tells its peers outside the log. It is not stored.
+type NodeAnnouncement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest feature level of the node's build.
+	SupportedLevel uint32     `protobuf:"varint,1,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
+	StateHash      *StateHash `protobuf:"bytes,2,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *NodeAnnouncement) Reset() {
+	*x = NodeAnnouncement{}
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAnnouncement) ProtoMessage() {}
+
+func (x *NodeAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAnnouncement.ProtoReflect.Descriptor instead.
+func (*NodeAnnouncement) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NodeAnnouncement) GetSupportedLevel() uint32 {
+	if x != nil {
+		return x.SupportedLevel
+	}
+	return 0
+}
+
+func (x *NodeAnnouncement) GetStateHash() *StateHash {
+	if x != nil {
+		return x.StateHash
+	}
+	return nil
+}
+
 var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
@@ -849,7 +966,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x17removed_key_fingerprint\x18\x06 \x01(\fR\x15removedKeyFingerprint\x12#\n" +
 	"\rstyle_holders\x18\a \x03(\tR\fstyleHolders\x127\n" +
 	"\x17administration_revision\x18\b \x01(\x04R\x16administrationRevision\x12\x1a\n" +
-	"\binstance\x18\t \x01(\x06R\binstance\"\xc3\x04\n" +
+	"\binstance\x18\t \x01(\x06R\binstance\"\xf1\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -864,7 +981,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	" \x03(\v2 .sketchmix.state.v1.MemberRecordR\rmemberRecords\x12 \n" +
 	"\tquorum_ms\x18\v \x01(\x04H\x00R\bquorumMs\x88\x01\x01\x12!\n" +
 	"\frecent_norms\x18\f \x03(\x04R\vrecentNorms\x12,\n" +
-	"\x12version_size_bytes\x18\r \x01(\rR\x10versionSizeBytesB\f\n" +
+	"\x12version_size_bytes\x18\r \x01(\rR\x10versionSizeBytes\x12,\n" +
+	"\x05usage\x18\x0e \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usageB\f\n" +
 	"\n" +
 	"_quorum_ms\"\x93\x02\n" +
 	"\fMemberRecord\x12\x1b\n" +
@@ -889,7 +1007,15 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\vclaim_token\x18\x04 \x01(\x06R\n" +
 	"claimToken\x12&\n" +
 	"\x0fclaim_expiry_ms\x18\x05 \x01(\x04R\rclaimExpiryMs\x12\x12\n" +
-	"\x04norm\x18\x06 \x01(\x04R\x04normBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\x04norm\x18\x06 \x01(\x04R\x04norm\">\n" +
+	"\tStateHash\x12\x1d\n" +
+	"\n" +
+	"tick_count\x18\x01 \x01(\x04R\ttickCount\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"y\n" +
+	"\x10NodeAnnouncement\x12'\n" +
+	"\x0fsupported_level\x18\x01 \x01(\rR\x0esupportedLevel\x12<\n" +
+	"\n" +
+	"state_hash\x18\x02 \x01(\v2\x1d.sketchmix.state.v1.StateHashR\tstateHashBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_record_proto_rawDescOnce sync.Once
@@ -903,42 +1029,46 @@ func file_internal_coordinator_state_statepb_record_proto_rawDescGZIP() []byte {
 	return file_internal_coordinator_state_statepb_record_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_coordinator_state_statepb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_coordinator_state_statepb_record_proto_goTypes = []any{
-	(*Globals)(nil),      // 0: sketchmix.state.v1.Globals
-	(*Erasure)(nil),      // 1: sketchmix.state.v1.Erasure
-	(*NodeRecord)(nil),   // 2: sketchmix.state.v1.NodeRecord
-	(*StudioRecord)(nil), // 3: sketchmix.state.v1.StudioRecord
-	(*MixRecord)(nil),    // 4: sketchmix.state.v1.MixRecord
-	(*MemberRecord)(nil), // 5: sketchmix.state.v1.MemberRecord
-	(*HeadRecord)(nil),   // 6: sketchmix.state.v1.HeadRecord
-	(*Slot)(nil),         // 7: sketchmix.state.v1.Slot
-	(*v1.Settings)(nil),  // 8: sketchmix.v1.Settings
-	(*Tick)(nil),         // 9: sketchmix.state.v1.Tick
-	(*StateHash)(nil),    // 10: sketchmix.state.v1.StateHash
-	(*v1.Studio)(nil),    // 11: sketchmix.v1.Studio
-	(*Invite)(nil),       // 12: sketchmix.state.v1.Invite
-	(*v1.MixSpec)(nil),   // 13: sketchmix.v1.MixSpec
-	(*v1.MixStatus)(nil), // 14: sketchmix.v1.MixStatus
+	(*Globals)(nil),          // 0: sketchmix.state.v1.Globals
+	(*Erasure)(nil),          // 1: sketchmix.state.v1.Erasure
+	(*NodeRecord)(nil),       // 2: sketchmix.state.v1.NodeRecord
+	(*StudioRecord)(nil),     // 3: sketchmix.state.v1.StudioRecord
+	(*MixRecord)(nil),        // 4: sketchmix.state.v1.MixRecord
+	(*MemberRecord)(nil),     // 5: sketchmix.state.v1.MemberRecord
+	(*HeadRecord)(nil),       // 6: sketchmix.state.v1.HeadRecord
+	(*Slot)(nil),             // 7: sketchmix.state.v1.Slot
+	(*StateHash)(nil),        // 8: sketchmix.state.v1.StateHash
+	(*NodeAnnouncement)(nil), // 9: sketchmix.state.v1.NodeAnnouncement
+	(*v1.Settings)(nil),      // 10: sketchmix.v1.Settings
+	(*Tick)(nil),             // 11: sketchmix.state.v1.Tick
+	(*v1.Studio)(nil),        // 12: sketchmix.v1.Studio
+	(*Invite)(nil),           // 13: sketchmix.state.v1.Invite
+	(*v1.MixSpec)(nil),       // 14: sketchmix.v1.MixSpec
+	(*v1.MixStatus)(nil),     // 15: sketchmix.v1.MixStatus
+	(*v1.MixUsage)(nil),      // 16: sketchmix.v1.MixUsage
 }
 var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
-	8,  // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
-	9,  // 1: sketchmix.state.v1.Globals.last_tick:type_name -> sketchmix.state.v1.Tick
+	10, // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
+	11, // 1: sketchmix.state.v1.Globals.last_tick:type_name -> sketchmix.state.v1.Tick
 	2,  // 2: sketchmix.state.v1.Globals.nodes:type_name -> sketchmix.state.v1.NodeRecord
-	10, // 3: sketchmix.state.v1.Globals.state_hash:type_name -> sketchmix.state.v1.StateHash
+	8,  // 3: sketchmix.state.v1.Globals.state_hash:type_name -> sketchmix.state.v1.StateHash
 	1,  // 4: sketchmix.state.v1.Globals.erasures:type_name -> sketchmix.state.v1.Erasure
-	11, // 5: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
-	12, // 6: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
-	13, // 7: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
-	14, // 8: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
+	12, // 5: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
+	13, // 6: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
+	14, // 7: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
+	15, // 8: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
 	7,  // 9: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
 	5,  // 10: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
-	6,  // 11: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 11: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
+	6,  // 12: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
+	8,  // 13: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_record_proto_init() }
@@ -955,7 +1085,7 @@ func file_internal_coordinator_state_statepb_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_record_proto_rawDesc), len(file_internal_coordinator_state_statepb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,150 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+const (
+	// hashHistoryLength is a minute of ticks. A peer that is further behind is compared once it has caught up.
+	hashHistoryLength = 256
+	// agreementTicks is how long, 5 s, a peer's equal hash counts without a newer one.
+	agreementTicks = 20
+)
+
+// hashHistory holds this node's latest state hashes.
+type hashHistory struct {
+	mutex  sync.Mutex // guards the fields below
+	hashes [hashHistoryLength]*statepb.StateHash
+	latest *statepb.StateHash
+}
+
+func (h *hashHistory) addHashes(hashes []*statepb.StateHash) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, h.latest = range hashes {
+		h.hashes[h.latest.GetTickCount()%hashHistoryLength] = h.latest
+	}
+}
+
+func (h *hashHistory) clearHashes() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	clear(h.hashes[:])
+	h.latest = nil
+}
+
+func (h *hashHistory) getLatest() *statepb.StateHash {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.latest
+}
+
+// compareHash reports whether this node has a hash for the tick of other, and whether the two are equal.
+func (h *hashHistory) compareHash(other *statepb.StateHash) (isKnown, isEqual bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	own := h.hashes[other.GetTickCount()%hashHistoryLength]
+	return own != nil && own.GetTickCount() == other.GetTickCount(), bytes.Equal(own.GetHash(), other.GetHash())
+}
+
+// peerComparison is the comparison of this node's state with that of one peer.
+type peerComparison struct {
+	// pending is a hash of the peer whose tick this node has not applied yet.
+	pending *statepb.StateHash
+	// isEqual is the result at tickCount, which is 0 before the first.
+	tickCount uint64
+	isEqual   bool
+}
+
+// divergenceDetector holds the comparisons by peer name.
+type divergenceDetector map[string]peerComparison
+
+// findDifferingPeers returns the peers whose state differs, unless this node and those that agree with it outnumber them.
+func (d divergenceDetector) findDifferingPeers(status replica.Status, history *hashHistory) (differing []string) {
+	agreeingCount, ownTickCount := 1, history.getLatest().GetTickCount()
+	for _, member := range status.Members {
+		if member.Name == status.Name {
+			continue
+		}
+		comparison, announced := d[member.Name], decodeAnnouncement(member.Metadata).GetStateHash()
+		for _, hash := range []*statepb.StateHash{comparison.pending, announced} {
+			if isKnown, isEqual := history.compareHash(hash); isKnown {
+				comparison.tickCount, comparison.isEqual = hash.GetTickCount(), isEqual
+			}
+		}
+		if comparison.pending.GetTickCount() <= ownTickCount {
+			comparison.pending = announced
+		}
+		if d[member.Name] = comparison; comparison.tickCount > 0 && !comparison.isEqual {
+			differing = append(differing, member.Name)
+		} else if comparison.isEqual && comparison.tickCount+agreementTicks > ownTickCount {
+			agreeingCount++
+		}
+	}
+	if agreeingCount > len(differing) {
+		return nil
+	}
+	return differing
+}
+
+// decodeAnnouncement returns an empty announcement for a node that has sent none.
+func decodeAnnouncement(metadata []byte) *statepb.NodeAnnouncement {
+	announcement := new(statepb.NodeAnnouncement)
+	if announcement.UnmarshalVT(metadata) != nil {
+		announcement.Reset()
+	}
+	return announcement
+}
+
+// compareStates announces this node's state hash, and compares it with those that the peers have announced.
+func (s *Server) compareStates(status replica.Status, detector divergenceDetector) {
+	announcement := &statepb.NodeAnnouncement{SupportedLevel: apiv1.MaxFeatureLevel, StateHash: s.stateMachine.hashes.getLatest()}
+	if encoded, err := announcement.MarshalVT(); err == nil {
+		s.node.SetMetadata(encoded)
+	}
+	divergence := ""
+	if differing := detector.findDifferingPeers(status, &s.stateMachine.hashes); len(differing) > 0 {
+		divergence = fmt.Sprintf("the state of node %q differs from that of %s; install the release that they run, and give the node "+
+			"a new home with `sketchmix cluster replace`", status.Name, strings.Join(differing, ", "))
+	}
+	if divergence != s.GetDivergence() {
+		s.divergence.Store(divergence)
+		if divergence != "" {
+			s.logger.Error(divergence)
+		}
+	}
+}
+
+// GetDivergence says how this node's state differs from that of its peers, or returns "". Such a node does not serve.
+func (s *Server) GetDivergence() string {
+	divergence, _ := s.divergence.Load().(string)
+	return divergence
+}
+
+// shouldRaiseLevel reports whether every member supports a higher level than the cluster's. A cluster without a model has
+// never had an older node, which registers its models at once, so it does not wait for a member that has not started.
+func (s *Server) shouldRaiseLevel(status replica.Status) bool {
+	if s.directory.featureLevel.Load() >= apiv1.MaxFeatureLevel {
+		return false
+	}
+	isNew := false
+	_ = s.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
+		isNew = s.lastApplied.Load() > 0 && len(machine.ListManifests()) == 0
+		return nil
+	})
+	for _, member := range status.Members {
+		if decodeAnnouncement(member.Metadata).GetSupportedLevel() < apiv1.MaxFeatureLevel && (member.IsHealthy || !isNew) {
+			return false
+		}
+	}
+	return len(status.Members) > 0
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// claimInstance returns the agent process that an apiv1.InstanceHeader names, once that process acts as the studio. A
+// caller without the header, such as a command while the agent is stopped, has instance 0 and is never fenced.
+func (s *Server) claimInstance(ctx context.Context, caller *studio, header string) (uint64, error) {
+	if header == "" {
+		return 0, nil
+	}
+	var instances []uint64
+	for _, field := range strings.SplitN(header, ",", apiv1.MaxInstanceCount) {
+		instance, err := strconv.ParseUint(field, 16, 64)
+		if err != nil || instance == 0 {
+			return 0, newInvalidRefusal("%s is %.80q, expected 1 to %d positive hexadecimal numbers",
+				apiv1.InstanceHeader, header, apiv1.MaxInstanceCount)
+		}
+		instances = append(instances, instance)
+	}
+	if caller.getInstance() == instances[0] || s.directory.featureLevel.Load() < 2 {
+		return instances[0], nil
+	}
+	if !s.CanServe() {
+		return 0, s.explainUnavailability()
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
+	defer cancel()
+	claim := &statepb.Command_ClaimInstance{ClaimInstance: &statepb.ClaimInstance{Predecessors: instances[1:]}}
+	result, err := s.Propose(ctx, &statepb.Command{Studio: caller.id, Instance: instances[0], Operation: claim})
+	switch {
+	case result.Refusal != nil:
+		return 0, result.Refusal
+	case result.IsFenced:
+		return 0, apiv1.NewFencedRefusal(caller.id)
+	}
+	return instances[0], err
+}
+
+func (s *studio) getInstance() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.instance
+}
+
+// setInstance ends the calls of every other agent process.
+func (s *studio) setInstance(instance uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.instance = instance
+	for call := range s.calls {
+		if s.isFenced(call) {
+			call.cancel(apiv1.NewFencedRefusal(s.id))
+		}
+	}
+}
+
+// isFenced requires the mutex.
+func (s *studio) isFenced(checked *call) bool {
+	return s.instance != 0 && checked.instance != 0 && checked.instance != s.instance
+}

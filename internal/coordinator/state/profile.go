@@ -1,0 +1,98 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+)
+
+const (
+	maxDescriptionBytes = 1024
+	// maxProfileBytes bounds what one studio adds to every other studio's catalogue.
+	maxProfileBytes = 64 << 10
+)
+
+func checkLength(name string, lengthBytes, maxBytes int) error {
+	if lengthBytes > maxBytes {
+		return newInvalidRequest("%s has %d bytes and must have at most %d", name, lengthBytes, maxBytes)
+	}
+	return nil
+}
+
+// sanitizeText replaces the control characters of a text that other studios will display.
+func sanitizeText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsControl(character) {
+			return ' '
+		}
+		return character
+	}, text)
+}
+
+func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) error {
+	profile := &apiv1.StudioProfile{Description: sanitizeText(received.GetDescription()), HeadKey: received.GetHeadKey()}
+	err := cmp.Or(checkLength("the profile", received.SizeVT(), maxProfileBytes),
+		checkLength("description", len(profile.Description), maxDescriptionBytes),
+		checkLength("head_key", len(profile.HeadKey), maxHeadKeyBytes))
+	for _, name := range received.GetModels() {
+		profile.Models = append(profile.Models, sanitizeText(name))
+	}
+	for _, style := range received.GetStyles() {
+		if err = cmp.Or(err, checkLength("a style's description", len(style.Description), maxDescriptionBytes)); style.Style != "" {
+			err = cmp.Or(err, apiv1.CheckStyleName(style.Style))
+		}
+		profile.Styles = append(profile.Styles,
+			&apiv1.StyleProfile{Style: style.Style, Description: sanitizeText(style.Description), Revision: style.Revision})
+	}
+	if err != nil {
+		return err
+	}
+	if profileKey := newKey(profilePrefix).addName(owner.Studio.Id); profile.SizeVT() == 0 {
+		t.batch.Delete(profileKey)
+	} else {
+		t.writeRecord(profileKey, profile)
+	}
+	return nil
+}
+
+// ListPartners returns the catalogue as the viewer may see it.
+func (m *Machine) ListPartners(store kv.Reader, viewer string) (*apiv1.ListPartnersResponse, error) {
+	response := new(apiv1.ListPartnersResponse)
+	for _, listed := range m.ListStudios() {
+		profile, err := readRecord[apiv1.StudioProfile](store, newKey(profilePrefix).addName(listed.Id))
+		switch {
+		case err != nil:
+			return nil, err
+		case listed.Id == viewer:
+			response.Sharing, response.Profile, response.InstanceConflictUnixMs = listed.Sharing, profile, listed.InstanceConflictUnixMs
+		case len(listed.KeyFingerprint) > 0:
+			profile = cmp.Or(profile, new(apiv1.StudioProfile))
+			profile.Styles = listSharedStyles(profile, listed.Sharing, viewer)
+			response.Partners = append(response.Partners, &apiv1.Partner{
+				Studio: listed.Id, IsOnline: listed.IsOnline, Profile: profile,
+				IsSharedWithCaller: listed.Sharing.IsSharedWith(viewer), RequiresApproval: listed.Sharing.GetRequiresApproval(),
+			})
+		}
+	}
+	return response, nil
+}
+
+func listSharedStyles(profile *apiv1.StudioProfile, sharing *apiv1.Sharing, viewer string) (shared []*apiv1.StyleProfile) {
+	for _, named := range append([]*apiv1.StyleSharing{{Sharing: sharing}}, sharing.GetStyles()...) {
+		if !named.Sharing.IsSharedWith(viewer) {
+			continue
+		}
+		style := &apiv1.StyleProfile{Style: named.Style}
+		hasName := func(other *apiv1.StyleProfile) bool { return other.Style == named.Style }
+		if index := slices.IndexFunc(profile.Styles, hasName); index >= 0 {
+			style = profile.Styles[index]
+		}
+		style.RequiresApproval = named.Sharing.RequiresApproval
+		shared = append(shared, style)
+	}
+	return shared
+}

@@ -1,0 +1,86 @@
+package state
+
+import (
+	"cmp"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+const (
+	// maxSharingLength bounds the list of one style, and maxSharingBytes the whole consent, which is held in memory.
+	maxSharingLength = 1000
+	maxSharingBytes  = 128 << 10
+)
+
+func (t *transaction) replaceSharing(owner *studio, request *apiv1.SetSharingRequest) error {
+	if revision := owner.Studio.SharingRevision; request.BaseRevision != nil && *request.BaseRevision != revision {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+			"base_revision is %d, and the consent of studio %q has revision %d; read it again", *request.BaseRevision, owner.Studio.Id, revision)
+	}
+	return t.setSharing(owner, request.Sharing)
+}
+
+// mergeEnrolledSharing keeps the safeguards of a studio that enrolls again, as after the loss of its home.
+func (m *Machine) mergeEnrolledSharing(owner *studio, received *apiv1.Sharing) *apiv1.Sharing {
+	if !m.hasLevel2() || owner.Studio.Sharing == nil {
+		return received
+	}
+	merged := owner.Studio.Sharing.CloneVT()
+	merged.IsSharedWithAll, merged.Studios = received.GetIsSharedWithAll(), received.GetStudios()
+	merged.RequiresApproval = merged.RequiresApproval || received.GetRequiresApproval()
+	return merged
+}
+
+// setSharing also drops the studio from the live mixes that the new consent forbids. Its own mixes are exempt.
+func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
+	sharing, err := copyStyleSharing(received)
+	if err == nil && t.hasLevel2() {
+		err = copyNamedStyles(sharing, received)
+	}
+	if err != nil {
+		return err
+	}
+	owner.Studio.Sharing = sharing
+	owner.Studio.SharingRevision++
+	t.markStudioDirty(owner)
+	for _, mix := range sortMixes(owner.liveMixes) {
+		index, cohort := mix.Spec.FindMember(owner.Studio.Id), mix.Spec.Request.Cohort
+		if index > 0 && sharing.FindStyle(cohort[index].Style).FindForbiddenStudio(owner.Studio.Id, cohort) != "" {
+			t.dropMember(mix, index, "stopped sharing its style with this cohort")
+			t.advanceMix(mix)
+		}
+	}
+	return nil
+}
+
+// copyStyleSharing validates the consent for one style, and returns it without any other field.
+func copyStyleSharing(received *apiv1.Sharing) (*apiv1.Sharing, error) {
+	if length := len(received.GetStudios()); length > maxSharingLength {
+		return nil, newInvalidRequest("the sharing list has %d studios and must have at most %d", length, maxSharingLength)
+	}
+	for _, studioID := range received.GetStudios() {
+		if err := apiv1.CheckStudioID(studioID); err != nil {
+			return nil, err
+		}
+	}
+	return &apiv1.Sharing{
+		IsSharedWithAll: received.GetIsSharedWithAll(), Studios: received.GetStudios(), RequiresApproval: received.GetRequiresApproval(),
+	}, nil
+}
+
+func copyNamedStyles(sharing, received *apiv1.Sharing) error {
+	sharing.ForbidsPrivateRequests = received.GetForbidsPrivateRequests()
+	isListed := map[string]bool{}
+	for _, named := range received.GetStyles() {
+		copied, err := copyStyleSharing(named.Sharing)
+		if err = cmp.Or(apiv1.CheckStyleName(named.Style), err); err != nil {
+			return err
+		}
+		if isListed[named.Style] {
+			return newInvalidRequest("style %q is listed twice", named.Style)
+		}
+		isListed[named.Style] = true
+		sharing.Styles = append(sharing.Styles, &apiv1.StyleSharing{Style: named.Style, Sharing: copied})
+	}
+	return checkLength("the consent of all styles", sharing.SizeVT(), maxSharingBytes)
+}
