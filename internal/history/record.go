@@ -1,5 +1,5 @@
-// Package history records what a studio's client sends and receives, as JSON lines, for the checker in the
-// subpackage. docs/formats.md specifies the format.
+// Package history records what a studio's client sends and receives, as JSON lines, for the checker in
+// internal/lab/checker. docs/formats.md specifies the format.
 package history
 
 import (
@@ -7,7 +7,7 @@ import (
 )
 
 // FormatVersion is the version of the record format. Each KindOpen record carries it.
-const FormatVersion = 1
+const FormatVersion = 2
 
 // Kind says which fields of a Record are set.
 type Kind string
@@ -21,7 +21,7 @@ const (
 	KindUploadResult Kind = "upload_result" // Header, Digest, and Refusal unless acknowledged
 	KindStatus       Kind = "status"        // Status, RequestTimeNs, and Spec unless the source has recorded it
 	KindVersion      Kind = "version"       // Receipt, Payload (the update), Rows
-	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows
+	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows, Velocity
 	KindDelivery     Kind = "delivery"      // Version, Digest (the version's hash)
 	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
 )
@@ -56,6 +56,7 @@ type Record struct {
 	Receipt       *apiv1.Receipt     `json:"receipt,omitempty"`
 	Payload       *Payload           `json:"payload,omitempty"`
 	Rows          []Row              `json:"rows,omitempty"`
+	Velocity      *Payload           `json:"velocity,omitempty"`
 }
 
 // Row is the payload of one member's per-member tensors.

@@ -186,7 +186,13 @@ func (r *Recorder) ObserveVersion(mix uint64, version *apiv1.Version) {
 
 // ObserveCheckpoint records a checkpoint as received.
 func (r *Recorder) ObserveCheckpoint(mix uint64, checkpoint *apiv1.Checkpoint) {
-	r.writeRecord(KindCheckpoint, mix, &Record{Receipt: checkpoint.GetReceipt(), Payload: r.storePayload(checkpoint.GetShared()), Rows: r.storeRows(checkpoint.GetRows())})
+	record := &Record{
+		Receipt: checkpoint.GetReceipt(), Payload: r.storePayload(checkpoint.GetShared()), Rows: r.storeRows(checkpoint.GetRows()),
+	}
+	if len(checkpoint.GetVelocity()) > 0 {
+		record.Velocity = r.storePayload(checkpoint.GetVelocity())
+	}
+	r.writeRecord(KindCheckpoint, mix, record)
 }
 
 // ObserveDelivery records that the version with this receipt became available for training.

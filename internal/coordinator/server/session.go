@@ -8,6 +8,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -53,6 +54,9 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 		if err := current.readRequests(stream); errors.Is(err, io.EOF) && current.protocolVersion > 0 {
 			current.isHalfClosed.Store(true)
 			sendSignal(current.outbox.hasContent)
+			if clock.Sleep(ctx, s.bodyTimeout) == nil {
+				current.cancel(newUnavailableError("some requests of the half-closed session have no answer"))
+			}
 		} else {
 			current.cancel(err)
 		}
@@ -145,7 +149,7 @@ func validateHello(hello *apiv1.Hello) *apiv1.Refusal {
 	case hello.GetProtocolVersion() > apiv1.MaxProtocolVersion, hello.GetProtocolVersion() < apiv1.ProtocolVersion:
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
 			"the agent needs protocol version %d and the coordinator has versions %d to %d; "+
-				"install a sketchmix release with one of those on this machine",
+				"install a sketchmix release with protocol version %[2]d to %[3]d on this machine",
 			hello.GetProtocolVersion(), apiv1.ProtocolVersion, apiv1.MaxProtocolVersion)
 	case len(hello.GetKnownMixes()) > apiv1.MaxKnownMixCount:
 		return newInvalidRefusal("known_mixes has %d entries, expected at most %d", len(hello.GetKnownMixes()), apiv1.MaxKnownMixCount)

@@ -205,10 +205,10 @@ func TestRestoreFailsLiveMixesAndReusesNoNumber(t *testing.T) {
 }
 
 func TestNewerFormatAndUnknownCommandAreFatal(t *testing.T) {
-	globals, err := proto.Marshal(&statepb.Globals{FormatVersion: 2})
+	globals, err := proto.Marshal(&statepb.Globals{FormatVersion: 3})
 	require.NoError(t, err)
 	_, err = state.Load(kv.Memory{"g": globals})
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 
 	f := newFixture(t, 1, 1)
 	_, _, err = f.machine.Apply(f.store, []*statepb.Command{{}})

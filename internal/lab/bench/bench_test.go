@@ -61,7 +61,7 @@ func TestEachCheckDetectsItsFault(t *testing.T) {
 			ended.recordAcknowledgement(slotKey{1, index}, model.Digest(deltas[index]))
 			receipt.Contributions = append(receipt.Contributions, &apiv1.Contribution{MemberIndex: index, Digest: model.Digest(deltas[index])})
 		}
-		update, err := layout.AverageDeltas(0, deltas, apiv1.MaxBudgetBytes)
+		update, _, err := layout.NewAverager(apiv1.MaxBudgetBytes).AverageRound(deltas)
 		require.NoError(t, err)
 		receipt.UpdateDigest = model.Digest(update)
 		addFault(ended, receipt)

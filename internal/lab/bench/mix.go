@@ -196,6 +196,7 @@ func (r *run) checkMix(ctx context.Context, ended *mix, number uint64, status *a
 
 // checkReceipts compares the receipts of all rounds with those that the members received, and with the acknowledgements.
 func (r *run) checkReceipts(ended *mix, received, receipts []*apiv1.Receipt) error {
+	averager := r.layout.NewAverager(apiv1.MaxBudgetBytes)
 	for _, receipt := range receipts {
 		for _, contribution := range receipt.GetContributions() {
 			slot := slotKey{receipt.GetRound(), contribution.GetMemberIndex()}
@@ -206,7 +207,7 @@ func (r *run) checkReceipts(ended *mix, received, receipts []*apiv1.Receipt) err
 			r.checks.acknowledged.Add(1)
 		}
 		if version := int(receipt.GetVersion()); version > 0 && version <= len(received) {
-			if err := r.checkVersion(ended, received[version-1], receipt); err != nil {
+			if err := r.checkVersion(ended, averager, received[version-1], receipt); err != nil {
 				return err
 			}
 		}
@@ -217,7 +218,7 @@ func (r *run) checkReceipts(ended *mix, received, receipts []*apiv1.Receipt) err
 	return nil
 }
 
-func (r *run) checkVersion(ended *mix, received, receipt *apiv1.Receipt) error {
+func (r *run) checkVersion(ended *mix, averager *model.Averager, received, receipt *apiv1.Receipt) error {
 	r.checks.versions.Add(1)
 	if err := compareHashes(received, receipt); err != nil || !ended.isRecomputed || r.layout.IsPerMember(receipt.GetPhase()) {
 		return err
@@ -226,7 +227,7 @@ func (r *run) checkVersion(ended *mix, received, receipt *apiv1.Receipt) error {
 	for _, contribution := range receipt.GetContributions() {
 		deltas = append(deltas, ended.generateDelta(nil, r.layout, receipt.GetPhase(), slotKey{receipt.GetRound(), contribution.GetMemberIndex()}))
 	}
-	update, err := r.layout.AverageDeltas(receipt.GetPhase(), deltas, apiv1.MaxBudgetBytes)
+	update, _, err := averager.AverageRound(deltas)
 	if err != nil {
 		return err
 	}

@@ -312,7 +312,7 @@ func TestDamagedHistoryIsAnError(t *testing.T) {
 		"a line is missing":        bytes.Join(slices.Concat(lines[:5], lines[6:]), nil),
 		"missing or repeated":      bytes.Join(slices.Concat(lines[:6], lines[5:]), nil),
 		"before its end record":    bytes.Join(lines[firstEnd+1:], nil),
-		"this build reads version": bytes.Replace(data, []byte(`"format_version":1`), []byte(`"format_version":2`), 1),
+		"this build reads version": bytes.Replace(data, []byte(`"format_version":2`), []byte(`"format_version":3`), 1),
 		"lacks a required field":   bytes.Replace(data, []byte(`"receipt"`), []byte(`"other"`), 1),
 		"is not its end record":    bytes.Join(lines[:firstEnd+1], nil),
 	} {
@@ -330,7 +330,7 @@ func TestMissingPayloadFileIsReported(t *testing.T) {
 }
 
 func TestCheckerDoesNotImportTheModelPackage(t *testing.T) {
-	for _, directory := range []string{".", ".."} {
+	for _, directory := range []string{".", "../../history"} {
 		imported, err := build.ImportDir(directory, 0)
 		require.NoError(t, err)
 		require.NotContains(t, imported.Imports, "github.com/sketchmix/sketchmix/internal/model")

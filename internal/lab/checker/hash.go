@@ -46,7 +46,11 @@ func hashModel(model *event) string {
 			fields = append(fields, name)
 		}
 	}
-	return hashFields(append(fields, string(model.Payload.Digest), string(model.Rows[0].Payload.Digest))...)
+	fields = append(fields, string(model.Payload.Digest), string(model.Rows[0].Payload.Digest))
+	if manifest.GetMomentumPermille() > 0 {
+		fields = append(fields, manifest.GetMomentumPermille())
+	}
+	return hashFields(fields...)
 }
 
 func hashGenesis(spec *apiv1.MixSpec, modelDigest string) string {
@@ -55,7 +59,13 @@ func hashGenesis(spec *apiv1.MixSpec, modelDigest string) string {
 	for _, share := range request.GetCohort() {
 		fields = append(fields, share.GetStudio(), share.GetWeightPpm())
 	}
-	return hashFields(append(fields, modelDigest)...)
+	if fields = append(fields, modelDigest); spec.IsSealed() {
+		fields = append(fields, string(request.GetHeadKey()), request.GetRoundCount())
+		for _, share := range request.GetCohort() {
+			fields = append(fields, share.GetStyle())
+		}
+	}
+	return hashFields(fields...)
 }
 
 func hashReceipt(previousHash []byte, receipt *apiv1.Receipt) string {
@@ -67,5 +77,9 @@ func hashReceipt(previousHash []byte, receipt *apiv1.Receipt) string {
 	for _, contribution := range receipt.GetContributions() {
 		fields = append(fields, contribution.GetMemberIndex(), string(contribution.GetDigest()))
 	}
-	return hashFields(append(fields, string(receipt.GetUpdateDigest()))...)
+	fields = append(fields, string(receipt.GetUpdateDigest()))
+	for _, preview := range receipt.GetPreviews() {
+		fields = append(fields, preview.GetMemberIndex(), string(preview.GetDigest()))
+	}
+	return hashFields(fields...)
 }

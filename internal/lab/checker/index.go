@@ -59,8 +59,8 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 }
 
 func (x *historyIndex) addLine(envelope history.Envelope, location history.Location) error {
-	if envelope.Kind == history.KindOpen && envelope.FormatVersion != history.FormatVersion {
-		return fmt.Errorf("it has format version %d, and this build reads version %d", envelope.FormatVersion, history.FormatVersion)
+	if envelope.Kind == history.KindOpen && (envelope.FormatVersion < 1 || envelope.FormatVersion > history.FormatVersion) {
+		return fmt.Errorf("it has format version %d, and this build reads versions 1 to %d", envelope.FormatVersion, history.FormatVersion)
 	}
 	if envelope.Source == "" && (envelope.Kind == history.KindOpen || envelope.Kind == history.KindEnd) {
 		x.isMerged = true

@@ -17,6 +17,7 @@ type deltaSum struct {
 	maxStepCodes map[string]int
 	count        int64
 	firstDither  uint32
+	decoded      [][]decodedTensor
 }
 
 func newDeltaSum() *deltaSum {
@@ -30,6 +31,7 @@ func (s *deltaSum) addDelta(payload []byte, tensors []*apiv1.Tensor, decoded []d
 		s.maxStepCodes[tensor.GetName()] = max(s.maxStepCodes[tensor.GetName()], decoded[i].stepCode)
 	}
 	s.count++
+	s.decoded = append(s.decoded, decoded)
 	s.firstDither += crc32.ChecksumIEEE(payload)
 }
 
@@ -80,10 +82,13 @@ func (m *mixChecker) sumDeltas(deltas []*upload, tensors []*apiv1.Tensor) *delta
 	return sum
 }
 
-// checkUpdate returns the update of version, or nil if it is wrong or no studio received it.
-func (m *mixChecker) checkUpdate(version uint32, deltas []*upload, tensors []*apiv1.Tensor, sum *deltaSum) []decodedTensor {
+// checkUpdate returns the update of a version, or nil if it is wrong or no studio received it or the updates that it depends on.
+func (m *mixChecker) checkUpdate(
+	receipt *apiv1.Receipt, deltas []*upload, tensors []*apiv1.Tensor, sum *deltaSum, weights *mixWeights,
+) []decodedTensor {
+	version, hasFeedback := receipt.GetVersion(), m.spec.GetFeatureLevel() >= 2
 	i := slices.IndexFunc(m.observations[version], func(observed *event) bool { return observed.Kind == history.KindVersion && observed.Payload != nil })
-	if i < 0 {
+	if i < 0 || hasFeedback && (weights.feedback == nil || weights.feedback.version != version-1) {
 		m.result.UnobservedVersionCount++
 		return nil
 	}
@@ -97,15 +102,23 @@ func (m *mixChecker) checkUpdate(version uint32, deltas []*upload, tensors []*ap
 	}
 	// An update may have coarser steps than the preferred ones only in order to fit, so it must then use its budget.
 	mayBeCoarser := holder.Payload.SizeBytes >= m.getBudgetBytes()/16
-	for i, tensor := range tensors {
-		if err := sum.compareWithMean(tensor.GetName(), update[i], mayBeCoarser); err != nil {
-			events := []*event{holder}
-			for _, delta := range deltas {
-				events = append(events, delta.start)
-			}
-			m.reportViolation(RuleWrongWeights, events, "the update of version %d is not the mean of its %d deltas: tensor %q %v", version, len(deltas), tensor.GetName(), err)
-			return nil
+	var err error
+	if hasFeedback {
+		err = weights.feedback.compareUpdate(m.model.Manifest, receipt, sum.decoded, update, mayBeCoarser)
+	}
+	for i := 0; i < len(tensors) && !hasFeedback && err == nil; i++ {
+		if err = sum.compareWithMean(tensors[i].GetName(), update[i], mayBeCoarser); err != nil {
+			err = fmt.Errorf("tensor %q %w", tensors[i].GetName(), err)
 		}
 	}
-	return update
+	if err == nil {
+		return update
+	}
+	weights.feedback = nil
+	events := []*event{holder}
+	for _, delta := range deltas {
+		events = append(events, delta.start)
+	}
+	m.reportViolation(RuleWrongWeights, events, "the update of version %d is not the mean of its %d deltas: %v", version, len(deltas), err)
+	return nil
 }

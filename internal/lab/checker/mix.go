@@ -136,6 +136,11 @@ func (m *mixChecker) checkSpec() bool {
 		if expected := hashGenesis(m.spec, hashModel(m.model)); string(m.spec.GetGenesisHash()) != expected {
 			m.reportViolation(RuleBrokenChain, []*event{first, m.model}, "the genesis hash is %x, expected %x", m.spec.GetGenesisHash(), expected)
 		}
+		if m.spec.IsSealed() {
+			resolved := *m.model
+			resolved.Manifest = resolveSealedPlan(resolved.Manifest, m.spec.GetRequest().GetRoundCount())
+			m.model = &resolved
+		}
 		return true
 	}
 	return false
@@ -184,10 +189,15 @@ func (m *mixChecker) findMinQuorum(version uint32) int {
 }
 
 func (m *mixChecker) computeQuorum(version uint32, activeCount int) int {
-	if m.model != nil && version > countPlannedRounds(m.model.Manifest) {
-		return 1 // a catch-up round
+	if m.model != nil && m.isCatchUp(version) {
+		return 1
 	}
 	return max(apiv1.MinCohortSize, activeCount/2+1)
+}
+
+// isCatchUp reports whether a catch-up round creates version.
+func (m *mixChecker) isCatchUp(version uint32) bool {
+	return version > countPlannedRounds(m.model.Manifest) || m.spec.IsSealed() && isPerMemberVersion(m.model.Manifest, version)
 }
 
 // findReceipt returns the first event with the receipt of version, or nil.

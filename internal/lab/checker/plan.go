@@ -53,3 +53,27 @@ func listKindTensors(manifest *apiv1.Manifest, kind apiv1.TensorKind) []*apiv1.T
 func isPerMemberVersion(manifest *apiv1.Manifest, version uint32) bool {
 	return listPhaseTensors(manifest, findPhase(manifest, version))[0].GetKind() == apiv1.TensorKind_TENSOR_KIND_PER_MEMBER
 }
+
+func isFirstOfPhase(manifest *apiv1.Manifest, version uint32) bool {
+	return version == 1 || findPhase(manifest, version-1) != findPhase(manifest, version)
+}
+
+// resolveSealedPlan returns the manifest with the round counts of a sealed mix that asked for requestedCount rounds.
+func resolveSealedPlan(manifest *apiv1.Manifest, requestedCount uint32) *apiv1.Manifest {
+	resolved := manifest.CloneVT()
+	averaged := resolved.GetPhases()
+	if last := len(averaged) - 1; isPerMemberVersion(manifest, countPlannedRounds(manifest)) {
+		averaged[last].RoundCount, averaged = 1, averaged[:last]
+	}
+	spareCount := int64(countPlannedRounds(&apiv1.Manifest{Phases: averaged})) - int64(len(averaged))
+	requestedSpareCount := int64(requestedCount) - int64(len(averaged))
+	if requestedSpareCount < 0 || requestedSpareCount >= spareCount {
+		return resolved
+	}
+	var start int64
+	for _, phase := range averaged {
+		end := start + int64(phase.GetRoundCount()) - 1
+		phase.RoundCount, start = uint32(1+end*requestedSpareCount/spareCount-start*requestedSpareCount/spareCount), end
+	}
+	return resolved
+}

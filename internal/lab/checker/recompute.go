@@ -25,15 +25,30 @@ func (v tensorValues) addTensors(tensors []*apiv1.Tensor, decoded []decodedTenso
 
 // mixWeights is the recomputed weights of a mix. It is behind the version being checked after a gap in the chain.
 type mixWeights struct {
-	version uint32
-	shared  tensorValues
+	version  uint32
+	shared   tensorValues
+	velocity tensorValues
+	// feedback is nil unless every version of the present phase was recomputed at feature level 2.
+	feedback *feedbackState
 	// rows holds the deltas of each member, which are added up only for a checkpoint.
 	rows map[int][]*upload
 }
 
+func (w *mixWeights) addUpdate(tensors []*apiv1.Tensor, update []decodedTensor, momentumPermille int64) {
+	for _, values := range w.velocity {
+		for i, value := range values {
+			values[i] = int32(int64(value) * momentumPermille / 1000)
+		}
+	}
+	w.velocity.addTensors(tensors, update)
+	for i, tensor := range tensors {
+		w.shared.addTensors(tensors[i:i+1], []decodedTensor{{stepCode: 1, levels: w.velocity[tensor.GetName()]}})
+	}
+}
+
 // newWeights returns version 0. shared stays nil if the mix has no checkpoint to compare it with.
 func (m *mixChecker) newWeights() *mixWeights {
-	weights := &mixWeights{rows: map[int][]*upload{}}
+	weights := &mixWeights{velocity: tensorValues{}, rows: map[int][]*upload{}}
 	if slices.ContainsFunc(m.events, func(current *event) bool { return current.Kind == history.KindCheckpoint }) {
 		weights.shared = m.decodeValues(m.model, m.model.Payload, apiv1.TensorKind_TENSOR_KIND_AVERAGED)
 	}
@@ -71,22 +86,30 @@ func (m *mixChecker) decodeValues(holder *event, payload *history.Payload, kind 
 func (m *mixChecker) recomputeVersion(first *event, deltas []*upload, weights *mixWeights) {
 	version := first.Receipt.GetVersion()
 	tensors := listPhaseTensors(m.model.Manifest, findPhase(m.model.Manifest, version))
-	sum := m.sumDeltas(deltas, tensors)
-	if sum == nil {
+	isPerMember := isPerMemberVersion(m.model.Manifest, version)
+	var sum *deltaSum
+	if isPerMember && m.spec.IsSealed() {
+		if len(deltas) == 0 || slices.ContainsFunc(deltas, func(head *upload) bool { return !m.checkHeadTag(head, finalHeadTag) }) {
+			return
+		}
+	} else if sum = m.sumDeltas(deltas, tensors); sum == nil {
 		return
 	}
-	if isPerMemberVersion(m.model.Manifest, version) {
+	if isFirstOfPhase(m.model.Manifest, version) {
+		weights.velocity, weights.feedback = tensorValues{}, &feedbackState{version: version - 1, residuals: map[string][]int64{}}
+	}
+	if isPerMember {
 		for _, delta := range deltas {
 			memberIndex := m.spec.FindMember(delta.studio)
 			weights.rows[memberIndex] = append(weights.rows[memberIndex], delta)
 		}
 	} else {
-		update := m.checkUpdate(version, deltas, tensors, sum)
+		update := m.checkUpdate(first.Receipt, deltas, tensors, sum, weights)
 		if update == nil {
 			return
 		}
 		if weights.shared != nil {
-			weights.shared.addTensors(tensors, update)
+			weights.addUpdate(tensors, update, int64(m.model.Manifest.GetMomentumPermille()))
 		}
 	}
 	m.result.RecomputedVersionCount++
@@ -112,8 +135,19 @@ func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVis
 		}
 	}
 	comparePayload(observed.Payload, apiv1.TensorKind_TENSOR_KIND_AVERAGED, weights.shared)
+	if observed.Velocity != nil {
+		for name, values := range m.decodeValues(observed, observed.Velocity, apiv1.TensorKind_TENSOR_KIND_AVERAGED) {
+			if expected := weights.velocity[name]; expected != nil && !slices.Equal(values, expected) {
+				m.reportViolation(RuleWrongWeights, []*event{observed}, "the checkpoint of version %d has a wrong velocity of %q", version, name)
+			}
+		}
+	}
 	for _, row := range observed.Rows {
-		comparePayload(row.Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, m.recomputeRow(weights.rows[int(row.MemberIndex)]))
+		if m.spec.IsSealed() {
+			m.checkCheckpointHead(observed, row)
+		} else {
+			comparePayload(row.Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, m.recomputeRow(weights.rows[int(row.MemberIndex)]))
+		}
 	}
 	for i := range m.getCohort() {
 		isPresent := slices.ContainsFunc(observed.Rows, func(row history.Row) bool { return int(row.MemberIndex) == i })

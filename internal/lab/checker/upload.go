@@ -55,7 +55,9 @@ func (m *mixChecker) checkUploads() {
 			continue
 		}
 		m.countAcceptedUpload(delta)
-		m.checkRefusals(delta)
+		if delta.round > 0 {
+			m.checkRefusals(delta)
+		}
 		if sizeBytes := delta.start.Payload.SizeBytes; sizeBytes >= m.getBudgetBytes() {
 			m.reportViolation(RuleOverBudget, delta.events, "a delta of %d bytes of studio %s was accepted, and the budget is %d", sizeBytes, delta.studio, m.getBudgetBytes())
 		}
@@ -65,6 +67,9 @@ func (m *mixChecker) checkUploads() {
 		if m.spec.FindMember(delta.studio) < 0 {
 			m.reportViolation(RuleForeignDelta, []*event{delta.ack}, "a delta of studio %s, which is outside the cohort, was acknowledged", delta.studio)
 			continue
+		}
+		if delta.round == 0 && m.spec.IsSealed() {
+			continue // A later head may replace a preview before any receipt names it.
 		}
 		acks := acksByRound[delta.round]
 		if i := slices.IndexFunc(acks, func(other *event) bool { return other.Studio == delta.studio }); i >= 0 {

@@ -33,6 +33,7 @@ func (m *mixChecker) checkVersions(ctx context.Context) error {
 			m.result.UnobservedVersionCount--
 			m.checkChain(previous, first)
 			m.checkQuorum(first)
+			m.checkPreviews(first)
 			m.recomputeVersion(first, m.checkContributions(first), weights)
 		}
 		for _, observed := range m.observations[version] {
@@ -62,7 +63,7 @@ func (m *mixChecker) checkChain(previous, current *event) {
 		m.reportViolation(RuleBrokenChain, events, "version %d is from round %d, and version %d from round %d: a round number was reused",
 			version, receipt.GetRound(), before.GetVersion(), before.GetRound())
 	}
-	if phase := findPhase(manifest, version); receipt.GetPhase() != phase || receipt.GetIsCatchUp() != (version > roundCount) ||
+	if phase := findPhase(manifest, version); receipt.GetPhase() != phase || receipt.GetIsCatchUp() != m.isCatchUp(version) ||
 		version > roundCount && !isPerMemberVersion(manifest, version) {
 		m.reportViolation(RuleBrokenChain, events[:1], "version %d has phase %d and is_catch_up %t, but the plan of %d rounds gives phase %d",
 			version, receipt.GetPhase(), receipt.GetIsCatchUp(), roundCount, phase)
@@ -108,7 +109,9 @@ func (m *mixChecker) checkContributions(current *event) (deltas []*upload) {
 // checkObservation checks the payloads that one studio received with a version or a checkpoint.
 func (m *mixChecker) checkObservation(observed *event, weights *mixWeights) {
 	receipt, viewerIndex := observed.Receipt, m.spec.FindMember(observed.Studio)
-	isVisible := func(memberIndex int) bool { return viewerIndex == 0 || viewerIndex == memberIndex }
+	isVisible := func(memberIndex int) bool {
+		return viewerIndex == 0 || viewerIndex == memberIndex && !m.spec.IsSealed()
+	}
 	for _, row := range observed.Rows {
 		if !isVisible(int(row.MemberIndex)) {
 			m.reportViolation(RuleDisclosure, []*event{observed}, "studio %s is not the requester and received the row of member %d", observed.Studio, row.MemberIndex)
@@ -130,7 +133,7 @@ func (m *mixChecker) checkObservation(observed *event, weights *mixWeights) {
 	rowCounts := map[int]int{}
 	for _, row := range observed.Rows {
 		rowCounts[int(row.MemberIndex)]++
-		if !isPerMember || rowCounts[int(row.MemberIndex)] > 1 || !bytes.Equal(row.Payload.Digest, findContribution(receipt, int(row.MemberIndex)).GetDigest()) {
+		if rowCounts[int(row.MemberIndex)] > 1 || !m.isRowInReceipt(row, receipt) {
 			m.reportViolation(RuleWrongWeights, []*event{observed}, "studio %s received a row of member %d that is not that member's contribution to version %d",
 				observed.Studio, row.MemberIndex, receipt.GetVersion())
 		}
