@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/ablation"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
 var photoVariations = map[string]synthetic.PhotoVariation{
@@ -27,12 +27,12 @@ func newAblateCommand() *cobra.Command {
 		Long: "Runs the same mixes under each variant, in this process and through the real delta codec, and scores the sketches.\n" +
 			"Errors are medians: 0 on the requested blend and 1 at the requester's own style. Differences are paired with the\n" +
 			"default variant, with one standard error. A mix takes about 15 CPU-seconds for all variants at 16x16 pixels.",
-		Example: "  sketchmix ablate --held-out --mixes 105 --sheet sheet.png\n  sketchmix ablate --variants frozen-random-trunk --json",
+		Example: "  sketchmix ablate --held-out --mixes 105 --sheet sheet.png\n  sketchmix ablate --variants zeroed-deltas --json",
 		Args:    cobra.NoArgs,
 	}
 	var options ablation.Options
 	flags := command.Flags()
-	flags.StringVar(&options.ModelName, "model", retired.DefaultModelName, "`name` of a built-in model")
+	flags.StringVar(&options.ModelName, "model", gan.DefaultModelName, "`name` of a built-in model")
 	flags.IntVar(&options.MixCount, "mixes", 28, "`number` of mixes")
 	flags.Uint64Var(&options.FirstSeed, "first-seed", 0, "`seed` of the first mix")
 	flags.IntVar(&options.WorkerCount, "workers", runtime.GOMAXPROCS(0), "`number` of mixes that run at once")
@@ -77,27 +77,26 @@ func newAblateCommand() *cobra.Command {
 }
 
 func printAblationRows(output io.Writer, rows []ablation.Row) error {
-	formatError := func(summary *ablation.ErrorSummary) string {
-		if summary == nil {
-			return "-"
-		}
+	formatError := func(summary ablation.ErrorSummary) string {
 		return fmt.Sprintf("%.3f (%+.3f ± %.3f)", summary.Median, summary.Difference, summary.StandardError)
 	}
 	formatPercent := func(fraction float64) string { return fmt.Sprintf("%.0f%%", 100*fraction) }
 	var cells [][]any
 	for _, row := range rows {
 		converged := formatPercent(row.ConvergedFraction)
-		if row.UploadBytesPerMember == 0 { // The renderer trains nothing.
+		if row.UploadBytesPerMember == 0 { // The variant has no rounds.
 			converged = "-"
 		}
 		cells = append(cells, []any{
-			row.Variant, formatError(&row.Regional), formatPercent(row.Regional.PassingFraction),
-			formatError(&row.Spectral), formatPercent(row.Spectral.PassingFraction), formatError(row.Style),
+			row.Variant, formatError(row.Regional), formatPercent(row.Regional.PassingFraction),
+			formatError(row.Spectral), formatError(row.Style), formatError(row.Detail), formatError(row.Patch),
 			formatPercent(row.Retrieval), fmt.Sprintf("%.3f", row.ShareError), formatPercent(row.BlendedFraction), converged,
 			fmt.Sprintf("%.2f", row.CPUSeconds), fmt.Sprintf("%.0f", row.UploadBytesPerMember),
 		})
 	}
-	return writeTable(output, "VARIANT\tREGIONAL\t<0.5\tSPECTRAL\t<0.5\tSTYLE\tRETRIEVAL\tSHARE ERROR\tBLENDED\tCONVERGED\tCPU S\tBYTES", cells)
+	const header = "VARIANT\tREGIONAL\t<0.5\tSPECTRAL\tSTYLE\tDETAIL\tPATCH" +
+		"\tRETRIEVAL\tSHARE ERROR\tBLENDED\tCONVERGED\tCPU S\tBYTES"
+	return writeTable(output, header, cells)
 }
 
 func writeAblationSheet(path string, report *ablation.Report) error {

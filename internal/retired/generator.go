@@ -2,15 +2,11 @@ package retired
 
 import (
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/retired/nn"
-	"github.com/sketchmix/sketchmix/internal/retired/outline"
 )
 
 // maxMemberCount bounds the memory that a generator's header can ask for.
@@ -103,31 +99,11 @@ func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64
 	if err != nil {
 		return nil, err
 	}
-	detector := detectorPool.Get().(*outline.Detector)
-	defer detectorPool.Put(detector)
-	r, analysis, blend, sketches := newRenderer(size), newGeometry(size), nn.NewPlane(size), make([]uint8, len(photos))
-	styles := make([]*style, len(g.styles))
-	for i, s := range g.styles {
-		styles[i] = s.createCopy(size)
+	var resolved []float32
+	for _, member := range members {
+		resolved = append(resolved, float32(member.Weight))
 	}
-	for first, count := 0, len(photos)/pixelCount; first < count; first += nn.BatchSize {
-		var images [nn.BatchSize][]uint8
-		var seeds [nn.BatchSize]uint64
-		for image := range images { // The last photo pads the last batch.
-			images[image] = photos[min(first+image, count-1)*pixelCount:][:pixelCount]
-			seeds[image] = rand.NewPCG(seed, uint64(crc32.ChecksumIEEE(images[image]))).Uint64()
-		}
-		analysis.setPhotos(&images, detector)
-		r.setBatch(analysis, &seeds)
-		blend.Clear()
-		for i, s := range styles {
-			r.runForward(s)
-			blend.SetWeightedSum(blend, 1, r.output, float32(members[i].Weight))
-		}
-		for image := range min(nn.BatchSize, count-first) {
-			blend.ReadImage(sketches[(first+image)*pixelCount:], image)
-		}
-	}
+	sketches := (&Styles{imageSize: size, styles: g.styles}).Draw(photos, resolved, seed)
 	return sketches, nil
 }
 

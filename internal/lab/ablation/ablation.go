@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
 const (
@@ -47,12 +47,13 @@ type Report struct {
 
 // Run trains and scores every selected variant on every mix.
 func Run(ctx context.Context, options Options) (*Report, error) {
-	config, isFound := retired.GetConfig(options.ModelName)
-	if !isFound {
-		return nil, fmt.Errorf("model %q is not built in; use a model such as %q", options.ModelName, retired.DefaultModelName)
+	config, isFound := gan.GetConfig(options.ModelName)
+	if !isFound || dataset.GetModelChannelCount(config.ImageSize) > 1 {
+		return nil, fmt.Errorf("model %q is not a built-in model of gray photos, such as %q", options.ModelName, gan.DefaultModelName)
 	}
 	if options.MixCount < 1 || options.MixCount > MaxMixCount || options.WorkerCount < 1 {
-		return nil, fmt.Errorf("got %d mixes and %d workers, expected 1 to %d mixes and at least 1 worker", options.MixCount, options.WorkerCount, MaxMixCount)
+		return nil, fmt.Errorf("got %d mixes and %d workers, expected 1 to %d mixes and at least 1 worker",
+			options.MixCount, options.WorkerCount, MaxMixCount)
 	}
 	selected, err := selectVariants(options.VariantNames)
 	if err != nil {

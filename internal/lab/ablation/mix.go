@@ -7,126 +7,201 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-const budgetBytes = 400_000
-
 // Studio is a member of an in-process mix.
 type Studio struct {
-	pairs    *dataset.Pairs
-	executor *executor.Local
-	base     []byte
+	// Base is the result of the one-time training.
+	Base    []byte
+	trainer training.StyleTrainer
 }
 
-// NewStudio returns a studio that has loaded its pairs and pretrained its own style.
-func NewStudio(ctx context.Context, config *retired.Config, pairs *dataset.Pairs, seed uint64) (*Studio, error) {
-	trainer, err := config.NewTrainer(pairs)
+// NewStudio runs the one-time training on pairs.
+func NewStudio(ctx context.Context, config *gan.Config, pairs *dataset.Pairs, task *apiv1.PretrainTask) (*Studio, error) {
+	result, err := config.Pretrain(ctx, pairs, task, func(*apiv1.PretrainProgress) {})
 	if err != nil {
 		return nil, err
 	}
-	base, err := trainer.Pretrain(ctx, seed)
-	return &Studio{pairs: pairs, base: base, executor: &executor.Local{FindTrainer: func(string) (training.Trainer, error) { return trainer, nil }}}, err
+	return LoadStudio(config, result.GetBase())
+}
+
+// LoadStudio returns the studio whose Base is base.
+func LoadStudio(config *gan.Config, base []byte) (*Studio, error) {
+	trainer, err := config.NewTrainer(nil, base)
+	return &Studio{Base: base, trainer: trainer}, err
 }
 
 // Mix runs the plan of a model in one process, through the real codec and averaging.
 type Mix struct {
-	Config *retired.Config
+	Config *gan.Config
 	Seed   uint64
 	// Studios and Weights are by member. The first is the requester.
 	Studios []*Studio
 	Weights []float64
+	Conditions
+
+	// The CPU times and UploadBytes are the sums over all members so far.
+	MemberTime, RequesterTime time.Duration
+	UploadBytes               int
+}
+
+// Conditions are the ways in which a Mix can differ from a real one.
+type Conditions struct {
 	// IsAbsent, if not nil, tells whether a member misses an averaged round.
 	IsAbsent func(member int, round uint32) bool
-
-	// CPUTime and UploadBytes are the sums over all members so far.
-	CPUTime     time.Duration
-	UploadBytes int
+	// ZeroesDeltas replaces every trunk delta with zeros.
+	ZeroesDeltas bool
+	// IsUnaveraged gives each partner a trunk of its own.
+	IsUnaveraged bool
+	// IsSupervised gives the requester the partners' teachers, which were trained directly on their pairs.
+	IsSupervised bool
 }
 
 // GetStudioName returns the name of the member with the given index.
 func GetStudioName(member int) string { return fmt.Sprintf("studio-%d", member) }
 
-func (m *Mix) runTask(ctx context.Context, studio *Studio, task *apiv1.TrainingTask) (*apiv1.TrainingResult, error) {
-	task.Model = m.Config.Name
-	result, cpuTime, err := studio.executor.Execute(ctx, task, nil)
-	m.CPUTime += cpuTime
-	return result, err
-}
-
-func (m *Mix) createRoundTask(member int, phase uint32, weights *model.Weights) *apiv1.RoundTask {
-	return &apiv1.RoundTask{
-		Model: m.Config.Name, MixSeed: m.Seed, Seed: m.Seed<<16 + uint64(weights.GetVersion())<<8 + uint64(member), Phase: phase,
-		Version: weights.GetVersion(), Shared: weights.GetShared(), Row: weights.GetRow(member), Base: m.Studios[member].base,
+// Run trains the mix and returns its generator, with the result of each style.
+func (m *Mix) Run(ctx context.Context) (*gan.Generator, []*apiv1.StyleResult, error) {
+	members := make([]int, len(m.Studios))
+	for member := range members {
+		members[member] = member
 	}
-}
-
-// RunRounds commits every round of the plan and returns the requester's task.
-func (m *Mix) RunRounds(ctx context.Context) (*apiv1.GeneratorTask, error) {
-	definition, err := m.Config.CreateModel()
-	if err != nil {
-		return nil, err
-	}
-	layout, err := model.NewLayout(definition)
-	if err != nil {
-		return nil, err
-	}
-	weights := layout.NewWeights(&apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: make([]*apiv1.Share, len(m.Studios))}})
-	for range layout.GetRoundCount() {
-		if err := m.runRound(ctx, layout, weights); err != nil {
-			return nil, fmt.Errorf("round %d: %w", weights.GetVersion()+1, err)
+	task := m.createGeneratorTask()
+	if !m.IsSupervised && !m.IsUnaveraged {
+		if err := m.runRounds(ctx, members, task); err != nil {
+			return nil, nil, err
 		}
 	}
-	task := &apiv1.GeneratorTask{Model: m.Config.Name, MixSeed: m.Seed, Seed: m.Seed, Shared: weights.GetShared(), Base: m.Studios[0].base}
-	for member, weight := range m.Weights {
-		task.Members = append(task.Members, &apiv1.MemberStyle{Studio: GetStudioName(member), Weight: weight, Row: weights.GetRow(member)})
+	generator, styles, err := m.trainGenerator(ctx, task)
+	if err != nil || !m.IsUnaveraged {
+		return generator, styles, err
 	}
-	return task, nil
+	for _, partner := range members[1:] {
+		task := m.createGeneratorTask()
+		if err := m.runRounds(ctx, []int{partner}, task); err != nil {
+			return nil, nil, err
+		}
+		trained, results, err := m.trainGenerator(ctx, task)
+		if err != nil {
+			return nil, nil, err
+		}
+		generator, styles[partner] = generator.ReplaceStyle(partner, trained), results[partner]
+	}
+	return generator, styles, nil
 }
 
-func (m *Mix) runRound(ctx context.Context, layout *model.Layout, weights *model.Weights) (err error) {
-	phase := layout.FindPhase(weights.GetVersion())
-	version := &apiv1.Version{Receipt: &apiv1.Receipt{Version: weights.GetVersion() + 1, Phase: phase}}
-	var deltas [][]byte
+// createGeneratorTask returns a task in which every member is a style of the requester.
+func (m *Mix) createGeneratorTask() *apiv1.GeneratorTask {
+	task := &apiv1.GeneratorTask{Model: m.Config.Name, MixSeed: m.Seed, Seed: m.Seed}
 	for member, studio := range m.Studios {
-		task := m.createRoundTask(member, phase, weights)
-		base := task.GetRow()
-		if !layout.IsPerMember(phase) {
-			if base = task.GetShared(); m.IsAbsent != nil && m.IsAbsent(member, weights.GetVersion()) {
-				continue
-			}
-		}
-		result, err := m.runTask(ctx, studio, &apiv1.TrainingTask{Round: task})
-		if err != nil {
-			return err
-		}
-		delta, err := layout.EncodeDelta(phase, base, result.GetRound().GetWeights(), budgetBytes)
-		if err != nil {
-			return err
-		}
-		deltas, m.UploadBytes = append(deltas, delta), m.UploadBytes+len(delta)
-		version.Receipt.Contributions = append(version.Receipt.Contributions, &apiv1.Contribution{MemberIndex: uint32(member), Digest: model.Digest(delta)})
-		version.Rows = append(version.Rows, &apiv1.Row{MemberIndex: uint32(member), Payload: delta})
+		style := &apiv1.MemberStyle{Studio: GetStudioName(member), Weight: m.Weights[member], Base: studio.Base}
+		task.Members = append(task.Members, style)
 	}
-	if !layout.IsPerMember(phase) {
-		if version.Update, err = layout.AverageDeltas(phase, deltas, budgetBytes); err != nil {
-			return err
-		}
-		version.Rows, version.Receipt.UpdateDigest = nil, model.Digest(version.Update)
-	}
-	version.Receipt.Hash = model.HashReceipt(weights.GetHash(), version.Receipt)
-	return weights.ApplyVersion(version)
+	return task
 }
 
-// TrainGenerator runs the requester's task.
-func (m *Mix) TrainGenerator(ctx context.Context, task *apiv1.GeneratorTask) (*retired.Generator, *apiv1.GeneratorResult, error) {
-	result, err := m.runTask(ctx, m.Studios[0], &apiv1.TrainingTask{Generator: task})
+func (m *Mix) trainGenerator(ctx context.Context, task *apiv1.GeneratorTask) (*gan.Generator, []*apiv1.StyleResult, error) {
+	defer executor.StartCPUTimer(&m.RequesterTime)()
+	result, err := m.Studios[0].trainer.TrainGenerator(ctx, task, nil)
 	if err != nil {
 		return nil, nil, err
 	}
-	generator, err := retired.LoadGenerator(result.GetGenerator().GetGenerator())
-	return generator, result.GetGenerator(), err
+	generator, err := gan.LoadGenerator(result.GetGenerator())
+	return generator, result.GetStyles(), err
+}
+
+// rounds is the state of the coordinator and of the members that share one trunk.
+type rounds struct {
+	*Mix
+	members  []int
+	layout   *model.Layout
+	weights  *model.Weights
+	averager *model.Averager
+	// localStates and residuals are by member.
+	localStates map[int][]byte
+	residuals   map[int][]float32
+}
+
+// runRounds trains one trunk with members, and puts it and the partners' heads into task.
+func (m *Mix) runRounds(ctx context.Context, members []int, task *apiv1.GeneratorTask) error {
+	definition, err := m.Config.CreateDefinition()
+	if err != nil {
+		return err
+	}
+	r := &rounds{Mix: m, members: members, localStates: map[int][]byte{}, residuals: map[int][]float32{}}
+	if r.layout, err = model.NewLayout(definition); err != nil {
+		return err
+	}
+	r.weights = r.layout.NewWeights(&apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: make([]*apiv1.Share, len(m.Studios))}})
+	r.averager = r.layout.NewAverager(apiv1.MaxBudgetBytes)
+	defer executor.StartCPUTimer(&m.MemberTime)()
+	for range m.Config.RoundCount {
+		if err := r.runRound(ctx); err != nil {
+			return fmt.Errorf("round %d: %w", r.weights.GetVersion()+1, err)
+		}
+	}
+	task.Shared = r.weights.GetShared()
+	for _, member := range members {
+		style := task.GetMembers()[member]
+		if style.Row, err = r.trainHead(ctx, member); err != nil {
+			return err
+		}
+		style.Base = nil
+	}
+	return nil
+}
+
+func (r *rounds) getHeadSeed(member int) uint64 { return r.Seed<<8 + uint64(member) }
+
+func (r *rounds) runRound(ctx context.Context) (err error) {
+	round, trunk := r.weights.GetVersion(), r.weights.GetShared()
+	version := &apiv1.Version{Receipt: &apiv1.Receipt{Version: round + 1}}
+	var payloads [][]byte
+	for _, member := range r.members {
+		if r.IsAbsent != nil && r.IsAbsent(member, round) {
+			continue
+		}
+		result, err := r.Studios[member].trainer.TrainRound(ctx, &apiv1.RoundTask{
+			Model: r.Config.Name, MixSeed: r.Seed, Seed: uint64(round), HeadSeed: r.getHeadSeed(member), Version: round,
+			Shared: trunk, LocalState: r.localStates[member], IsRequester: member == 0,
+		})
+		if err != nil {
+			return err
+		}
+		if r.ZeroesDeltas {
+			result.Weights = trunk
+		}
+		delta, err := r.layout.EncodeDeltaWithFeedback(0, trunk, result.GetWeights(), r.residuals[member], apiv1.MaxBudgetBytes)
+		if err != nil {
+			return err
+		}
+		r.localStates[member], r.residuals[member] = result.GetLocalState(), delta.Residual
+		payloads, r.UploadBytes = append(payloads, delta.Payload), r.UploadBytes+len(delta.Payload)
+	}
+	if version.Update, version.Receipt.NormLimit, err = r.averager.AverageRound(payloads); err != nil {
+		return err
+	}
+	version.Receipt.UpdateDigest = model.Digest(version.GetUpdate())
+	version.Receipt.Hash = model.HashReceipt(r.weights.GetHash(), version.GetReceipt())
+	return r.weights.ApplyVersion(version)
+}
+
+func (r *rounds) trainHead(ctx context.Context, member int) ([]float32, error) {
+	result, err := r.Studios[member].trainer.TrainHead(ctx, &apiv1.HeadTask{
+		Model: r.Config.Name, MixSeed: r.Seed, HeadSeed: r.getHeadSeed(member), Version: r.weights.GetVersion(),
+		Shared: r.weights.GetShared(), LocalState: r.localStates[member], IsRequester: member == 0,
+	})
+	if err != nil || len(result.GetWeights()) == 0 {
+		return nil, err
+	}
+	encoded, err := r.layout.EncodeHead(result.GetWeights(), apiv1.MaxBudgetBytes)
+	if err != nil {
+		return nil, err
+	}
+	r.UploadBytes += len(encoded)
+	return r.layout.DecodeHead(encoded)
 }

@@ -23,8 +23,10 @@ type Row struct {
 	Variant  string       `json:"variant"`
 	Regional ErrorSummary `json:"regional_error"`
 	Spectral ErrorSummary `json:"spectral_error"`
-	// Style is the spectral error of the other members' pure styles. It is nil in a variant that learns none.
-	Style *ErrorSummary `json:"style_error"`
+	// These are the spectral error, the detail error and the patch distance of the partners' pure styles.
+	Style  ErrorSummary `json:"style_error"`
+	Detail ErrorSummary `json:"detail_error"`
+	Patch  ErrorSummary `json:"patch_distance"`
 	// Retrieval, ShareError and BlendedFraction are those of the regional metric.
 	Retrieval         float64 `json:"retrieval"`
 	ShareError        float64 `json:"share_error"`
@@ -70,10 +72,13 @@ func summarizeVariant(name string, results [][]result, variantIndex int) Row {
 	getSummary := func(getValue func(result) float64) ErrorSummary {
 		return summarizeErrors(listValues(variantIndex, getValue), listValues(0, getValue))
 	}
-	row := Row{
+	return Row{
 		Variant:              name,
 		Regional:             getSummary(func(r result) float64 { return r.score.Regional.BlendError }),
 		Spectral:             getSummary(func(r result) float64 { return r.score.Spectral.BlendError }),
+		Style:                getSummary(func(r result) float64 { return r.styleError }),
+		Detail:               getSummary(func(r result) float64 { return r.detailError }),
+		Patch:                getSummary(func(r result) float64 { return r.patchDistance }),
 		Retrieval:            getMean(func(r result) float64 { return r.score.Regional.Retrieval }),
 		ShareError:           getMean(func(r result) float64 { return r.score.Regional.ShareError }),
 		BlendedFraction:      getMean(func(r result) float64 { return r.score.Regional.BlendedFraction }),
@@ -81,8 +86,4 @@ func summarizeVariant(name string, results [][]result, variantIndex int) Row {
 		CPUSeconds:           getMean(func(r result) float64 { return r.cpuSeconds }),
 		UploadBytesPerMember: getMean(func(r result) float64 { return r.uploadBytesPerMember }),
 	}
-	if results[0][variantIndex].hasStyles {
-		row.Style = new(getSummary(func(r result) float64 { return r.styleError }))
-	}
-	return row
 }

@@ -6,23 +6,23 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/blendscore"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
 // result is one variant's outcome on one mix.
 type result struct {
 	score blendscore.TestBedScore
-	// styleError is the mean spectral error of the other members' pure styles, if hasStyles is set.
-	styleError                       float64
-	hasStyles, isConverged           bool
-	cpuSeconds, uploadBytesPerMember float64
+	// These errors are means over the partners' pure styles.
+	styleError, detailError, patchDistance float64
+	isConverged                            bool
+	cpuSeconds, uploadBytesPerMember       float64
 }
 
 // trial runs the variants on one mix.
 type trial struct {
-	config    *retired.Config
+	config    *gan.Config
 	cohort    synthetic.Mix
 	seed      uint64
 	evaluator *blendscore.TestBedEvaluator
@@ -31,7 +31,15 @@ type trial struct {
 	sheet        []dataset.SheetRow
 }
 
-func runTrial(ctx context.Context, config *retired.Config, cohort synthetic.Mix, seed uint64, selected []variant) (results []result, sheet []dataset.SheetRow, err error) {
+// drawing holds a variant's sketches of the evaluation photos: the requested blend, and each member's pure style.
+type drawing struct {
+	blend  []uint8
+	styles [][]uint8
+}
+
+func runTrial(
+	ctx context.Context, config *gan.Config, cohort synthetic.Mix, seed uint64, selected []variant,
+) (results []result, sheet []dataset.SheetRow, err error) {
 	t := &trial{config: config, cohort: cohort, seed: seed}
 	if t.evaluator, err = blendscore.NewTestBedEvaluator(cohort, config.ImageSize); err != nil {
 		return nil, nil, err
@@ -39,7 +47,6 @@ func runTrial(ctx context.Context, config *retired.Config, cohort synthetic.Mix,
 	if t.usualStudios, err = t.createStudios(ctx, config, variant{}); err != nil {
 		return nil, nil, err
 	}
-	t.sheet = append(t.sheet, dataset.NewPhotoRow(fmt.Sprintf("mix %d", seed), t.evaluator.GetPhotos()))
 	for _, variant := range selected {
 		outcome, err := t.runVariant(ctx, variant)
 		if err != nil {
@@ -50,18 +57,15 @@ func runTrial(ctx context.Context, config *retired.Config, cohort synthetic.Mix,
 	return results, t.sheet, nil
 }
 
-func (t *trial) createStudios(ctx context.Context, config *retired.Config, v variant) (studios []*Studio, err error) {
+func (t *trial) createStudios(ctx context.Context, config *gan.Config, v variant) (studios []*Studio, err error) {
 	for member, source := range t.cohort.Studios {
 		var pairs *dataset.Pairs
-		switch {
-		case v.renderPairs != nil:
+		if v.renderPairs != nil {
 			pairs = v.renderPairs(source, member, t.seed, config.ImageSize)
-		case t.usualStudios != nil:
-			pairs = t.usualStudios[member].pairs
-		default:
+		} else {
 			pairs = source.RenderPairs(usualPairCount, config.ImageSize)
 		}
-		studio, err := NewStudio(ctx, config, pairs, t.seed)
+		studio, err := NewStudio(ctx, config, pairs, &apiv1.PretrainTask{Seed: source.Seed})
 		if err != nil {
 			return nil, err
 		}
@@ -71,69 +75,66 @@ func (t *trial) createStudios(ctx context.Context, config *retired.Config, v var
 }
 
 func (t *trial) runVariant(ctx context.Context, v variant) (outcome result, err error) {
+	var drawn drawing
 	if v.isRenderer {
-		sketches := t.evaluator.RenderInterpolated()
-		t.sheet = append(t.sheet, dataset.NewSketchRow("blend: renderer", sketches))
-		outcome.score, err = t.evaluator.ScoreSketches(sketches)
+		drawn.blend = t.evaluator.RenderInterpolated()
+		for _, style := range t.cohort.ListStyles() {
+			drawn.styles = append(drawn.styles, t.evaluator.RenderStyle(style))
+		}
+	} else if drawn, err = t.trainVariant(ctx, v, &outcome); err != nil {
 		return outcome, err
 	}
-	mix := &Mix{Config: new(*t.config), Seed: t.seed, Studios: t.usualStudios, Weights: t.cohort.Weights, IsAbsent: v.isAbsent}
-	if v.hasFrozenTrunk {
-		mix.Config.TrunkStepCount, mix.Config.HasRandomTrunk = 0, v.hasRandomTrunk
-	}
-	if v.hasFrozenTrunk || v.renderPairs != nil {
-		if mix.Studios, err = t.createStudios(ctx, mix.Config, v); err != nil {
-			return outcome, err
+	if len(t.sheet) == 0 {
+		t.sheet = append(t.sheet, dataset.NewPhotoRow(fmt.Sprintf("mix %d", t.seed), t.evaluator.GetPhotos()))
+		for member, sketches := range drawn.styles {
+			label := fmt.Sprintf("%.2f %s", t.cohort.Weights[member], t.cohort.FamilyNames[member])
+			expected := dataset.NewSketchRow(label, t.evaluator.RenderMemberReference(member))
+			t.sheet = append(t.sheet, expected, dataset.NewSketchRow("learned", sketches))
 		}
 	}
-	task, err := mix.RunRounds(ctx)
-	if err != nil {
-		return outcome, err
-	}
-	if v.combineHeads != nil {
-		head, err := v.combineHeads(ctx, mix, task)
-		if err != nil {
-			return outcome, err
-		}
-		task.Members[0].Weight = 0
-		task.Members = append(task.Members[:1], &apiv1.MemberStyle{Studio: "combined", Weight: 1, Row: head})
-	}
-	generator, trained, err := mix.TrainGenerator(ctx, task)
-	if err != nil {
-		return outcome, err
-	}
-	outcome = result{
-		hasStyles: v.combineHeads == nil, isConverged: trained.GetIsConverged(),
-		cpuSeconds: mix.CPUTime.Seconds(), uploadBytesPerMember: float64(mix.UploadBytes) / float64(len(mix.Studios)),
-	}
-	return outcome, t.scoreGenerator(&outcome, generator, v.name == variants[0].name)
+	t.sheet = append(t.sheet, dataset.NewSketchRow(v.name, drawn.blend))
+	err = t.scoreDrawing(&outcome, drawn)
+	return outcome, err
 }
 
-func (t *trial) scoreGenerator(outcome *result, generator *retired.Generator, isOnSheet bool) error {
-	for member := 0; outcome.hasStyles && member < len(t.cohort.Studios); member++ {
+func (t *trial) trainVariant(ctx context.Context, v variant, outcome *result) (drawn drawing, err error) {
+	mix := &Mix{Config: new(*t.config), Seed: t.seed, Studios: t.usualStudios, Weights: t.cohort.Weights, Conditions: v.conditions}
+	mix.Config.HasNoFakes = v.hasNoFakes
+	if v.hasNoFakes || v.renderPairs != nil {
+		if mix.Studios, err = t.createStudios(ctx, mix.Config, v); err != nil {
+			return drawn, err
+		}
+	}
+	generator, styles, err := mix.Run(ctx)
+	if err != nil {
+		return drawn, err
+	}
+	outcome.isConverged, outcome.cpuSeconds = true, (mix.MemberTime + mix.RequesterTime).Seconds()
+	outcome.uploadBytesPerMember = float64(mix.UploadBytes) / float64(len(mix.Studios))
+	for member, style := range styles {
+		outcome.isConverged = outcome.isConverged && style.GetQualityProblem() == ""
 		sketches, err := generator.Draw(t.evaluator.GetPhotos(), map[string]float64{GetStudioName(member): 1}, t.seed)
+		if err != nil {
+			return drawn, err
+		}
+		drawn.styles = append(drawn.styles, sketches)
+	}
+	drawn.blend, err = generator.Draw(t.evaluator.GetPhotos(), nil, t.seed)
+	return drawn, err
+}
+
+func (t *trial) scoreDrawing(outcome *result, drawn drawing) (err error) {
+	partnerCount, size := float64(len(drawn.styles)-1), t.config.ImageSize
+	for member := 1; member < len(drawn.styles); member++ {
+		sketches, expected := drawn.styles[member], t.evaluator.RenderMemberReference(member)
+		_, spectralError, err := t.evaluator.MeasureStyleError(sketches, member)
 		if err != nil {
 			return err
 		}
-		if isOnSheet {
-			label := fmt.Sprintf("%.2f %s", t.cohort.Weights[member], t.cohort.FamilyNames[member])
-			t.sheet = append(t.sheet, dataset.NewSketchRow(label, t.evaluator.RenderStyle(t.cohort.Studios[member].Style)), dataset.NewSketchRow("learned", sketches))
-		}
-		if member > 0 {
-			_, spectralError, err := t.evaluator.MeasureStyleError(sketches, member)
-			if err != nil {
-				return err
-			}
-			outcome.styleError += spectralError / float64(len(t.cohort.Studios)-1)
-		}
+		outcome.styleError += spectralError / partnerCount
+		outcome.detailError += blendscore.MeasureDetailError(sketches, expected, size) / partnerCount
+		outcome.patchDistance += blendscore.MeasurePatchDistance(sketches, expected, size) / partnerCount
 	}
-	sketches, err := generator.Draw(t.evaluator.GetPhotos(), nil, t.seed)
-	if err != nil {
-		return err
-	}
-	if isOnSheet {
-		t.sheet = append(t.sheet, dataset.NewSketchRow("blend: learned", sketches))
-	}
-	outcome.score, err = t.evaluator.ScoreSketches(sketches)
+	outcome.score, err = t.evaluator.ScoreSketches(drawn.blend)
 	return err
 }

@@ -70,3 +70,8 @@ func (e *TestBedEvaluator) MeasureStyleError(sketches []uint8, memberIndex int) 
 	weights[memberIndex] = 1
 	return e.regional.scorePlanes(planes, weights).BlendError, e.spectral.scorePlanes(planes, weights).BlendError, nil
 }
+
+// RenderMemberReference returns the true sketches of member memberIndex, with other random marks than RenderStyle's.
+func (e *TestBedEvaluator) RenderMemberReference(memberIndex int) []uint8 {
+	return e.renderSketches(e.styles[memberIndex], 1)
+}

@@ -1,0 +1,114 @@
+package gan
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/outline"
+	"github.com/sketchmix/sketchmix/internal/gan/record"
+	"github.com/sketchmix/sketchmix/internal/gan/teacher"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// preparer turns a photo into the input of the networks.
+type preparer interface {
+	Prepare(photo []uint8) []uint8
+	ListParameters() nn.Parameters
+}
+
+// drawer draws prepared photos in one style.
+type drawer interface {
+	Draw(prepared []uint8, seed uint64) []uint8
+	ListParameters() nn.Parameters
+}
+
+// grayPreparer is the preparer of the gray models, whose weights are public.
+type grayPreparer struct{}
+
+func (grayPreparer) Prepare(photo []uint8) []uint8 { return outline.Prepare(photo) }
+func (grayPreparer) ListParameters() nn.Parameters { return nil }
+
+// newTeacher returns a preparer and a teacher with zero weights.
+func (c *Config) newTeacher() (preparer, drawer) {
+	if c.isColor() {
+		colorTeacher, err := teacher.New(c.ImageSize)
+		if err != nil {
+			panic(fmt.Sprintf("gan: model %s is invalid: %v", c.Name, err))
+		}
+		return colorTeacher.Finder, colorTeacher
+	}
+	return grayPreparer{}, network.NewGenerator(c.Teacher, c.PlaneSize)
+}
+
+func (c *Config) newGenerator() *network.Generator {
+	return network.NewGenerator(c.Generator, c.PlaneSize)
+}
+
+// base is the result of a style's one-time training. Its encoding is:
+//
+//	record length  uint32, little-endian
+//	record         baseHeader and the weights; see package record
+//	photos         the samples' prepared photos
+//	sketches       the teacher's sketches of them
+type base struct {
+	baseHeader
+	preparer preparer
+	teacher  drawer
+	// generator is the start of the live generators and of the partners' generators, and critic that of the style's heads.
+	// Both were trained on samples alone.
+	generator *network.Generator
+	critic    *network.Critic
+	samples   *sampleSet
+}
+
+type baseHeader struct {
+	Model string `json:"model"`
+	// Fit compares the teacher with the pairs that it did not train on.
+	Fit            fit    `json:"fit"`
+	SampleChecksum uint32 `json:"sample_checksum"`
+}
+
+func (b *base) listTensors() []model.NamedTensor {
+	return network.ListTensors(slices.Concat(
+		b.preparer.ListParameters(), b.teacher.ListParameters(), b.generator.ListParameters(), b.critic.ListParameters()))
+}
+
+func (b *base) encodeBase() ([]byte, error) {
+	b.SampleChecksum = crc32.Update(crc32.ChecksumIEEE(b.samples.photos), crc32.IEEETable, b.samples.sketches)
+	weights, err := record.Encode(b.baseHeader, record.GatherValues(b.listTensors()))
+	if err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.AppendUint32(nil, uint32(len(weights)))
+	return slices.Concat(length, weights, b.samples.photos, b.samples.sketches), nil
+}
+
+// decodeBase returns a base whose samples alias encoded.
+func (c *Config) decodeBase(encoded []byte) (*base, error) {
+	if len(encoded) < 4 || int64(binary.LittleEndian.Uint32(encoded)) > int64(len(encoded)-4) {
+		return nil, fmt.Errorf("the base of %d bytes is truncated", len(encoded))
+	}
+	end := 4 + int(binary.LittleEndian.Uint32(encoded))
+	b, pixels := &base{generator: c.newGenerator(), critic: network.NewCritic()}, encoded[end:]
+	values, err := record.Decode(encoded[4:end], &b.baseHeader)
+	if err != nil {
+		return nil, fmt.Errorf("base: %w", err)
+	}
+	if b.Model != c.Name {
+		return nil, fmt.Errorf("the base is of model %q, expected %q", b.Model, c.Name)
+	}
+	b.preparer, b.teacher = c.newTeacher()
+	if err := record.ScatterValues(b.listTensors(), values); err != nil {
+		return nil, fmt.Errorf("base: %w", err)
+	}
+	photoBytes := len(pixels) / (network.PhotoChannelCount + 1) * network.PhotoChannelCount
+	b.samples = &sampleSet{size: c.ImageSize, photos: pixels[:photoBytes], sketches: pixels[photoBytes:]}
+	if crc32.ChecksumIEEE(pixels) != b.SampleChecksum || b.samples.getCount() < minPairCount {
+		return nil, fmt.Errorf("the %d bytes of the base's samples are corrupt", len(pixels))
+	}
+	return b, nil
+}

@@ -1,0 +1,73 @@
+package blend
+
+import (
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// binCount overlapping ranges of the guide separate the backdrop, both sides of the outline and the interior.
+const binCount = 6
+
+// MatchFeatures changes the cross-fade by gradient descent until its filter responses are the weighted mean of the layers'.
+// That restores the textures that a cross-fade weakens. It is for images whose strokes are too narrow for TransportInk.
+// Responses are compared after averaging over a neighborhood, and over the pixels with similar values of guide, from 0 to 1.
+func MatchFeatures(layers []Layer, guide plane.Plane, filters *network.SketchFilters) plane.Plane {
+	const stepCount, momentum = 16, 0.7
+	rate, localWeight, anchorWeight := network.X("bRate", 0.15), network.X("bLocal", 0.15), network.X("bAnchor", 0.2)
+	tape := network.AcquireTape()
+	defer network.ReleaseTape(tape)
+	mean, taps := CrossFade(layers), nn.NewGaussianTaps(1.5)
+	target := make([]float32, len(mean.Values)*network.EmbeddingSize)
+	for _, layer := range layers {
+		nn.AddScaledValues(target, filters.ComputeResponses(tape, wrapPlane(tape, layer.Ink)).Values, layer.Weight)
+	}
+	ink, velocity := slices.Clone(mean.Values), make([]float32, len(mean.Values))
+	for step := range stepCount {
+		tape.Reset()
+		sketch := tape.NewVariable(nn.NewShape(1, mean.Height, mean.Width, 1))
+		copy(sketch.Values, ink)
+		responses := filters.ComputeResponses(tape, sketch)
+		residuals := tape.NewInput(responses.Shape)
+		nn.CombineValues(residuals.Values, responses.Values, 1, target, -1)
+		addBinMeans(tape.GetGradients(responses), residuals.Values, guide)
+		nn.AddScaledValues(tape.GetGradients(responses), tape.Blur(residuals, taps).Values, localWeight)
+		tape.Backpropagate()
+		stepSize := rate * min(1, 2-2*float32(step)/stepCount)
+		for i, gradient := range tape.GetGradients(sketch) {
+			velocity[i] = momentum*velocity[i] + gradient + anchorWeight*(ink[i]-mean.Values[i])
+			ink[i] = plane.Clamp(ink[i]-stepSize*velocity[i], 0, 1)
+		}
+	}
+	return plane.Plane{Width: mean.Width, Height: mean.Height, Values: ink}
+}
+
+// addBinMeans adds to each pixel of sums the mean of residuals over the pixels with a similar value of guide.
+func addBinMeans(sums, residuals []float32, guide plane.Plane) {
+	type vector = [network.EmbeddingSize]float32
+	var totals [binCount + 1]vector
+	var areas [binCount + 1]float32
+	findBin := func(value float32) (bin int, upperShare float32) {
+		position := value * (binCount - 1)
+		return int(position), position - float32(int(position))
+	}
+	for index, value := range guide.Values {
+		bin, share := findBin(value)
+		areas[bin], areas[bin+1] = areas[bin]+1-share, areas[bin+1]+share
+		lower, upper := &totals[bin], &totals[bin+1]
+		for channel, residual := range (*vector)(residuals[index*network.EmbeddingSize:]) {
+			lower[channel] += (1 - share) * residual
+			upper[channel] += share * residual
+		}
+	}
+	for index, value := range guide.Values {
+		bin, share := findBin(value)
+		lower, upper, lowerScale, upperScale := &totals[bin], &totals[bin+1], (1-share)/(areas[bin]+1), share/(areas[bin+1]+1)
+		pixel := (*vector)(sums[index*network.EmbeddingSize:])
+		for channel := range pixel {
+			pixel[channel] += lowerScale*lower[channel] + upperScale*upper[channel]
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package gan
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/record"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// memberState is a studio's training in one mix. Between tasks it is a local state, which the agent writes to disk in
+// every round. Its integers are little-endian:
+//
+//	format version  uint32
+//	step count      uint32
+//	values          bfloat16s, in the order of listState
+//
+// Muon's momentum spans 5 steps and refers to a trunk that the round replaces, so each task starts it from zero.
+type memberState struct {
+	*workspace
+	samples       *sampleSet
+	discriminator *network.Discriminator
+	optimizer     optimizer
+	critic        *criticTrainer
+	live          *generatorTrainer
+	stepCount     int
+}
+
+const localStateVersion, localStateHeaderBytes = 1, 8
+
+func copyParameters(destination, source nn.Parameters) {
+	for index, parameter := range destination {
+		copy(parameter.Values, source[index].Values)
+	}
+}
+
+func loadParameters(parameters nn.Parameters, values []float32) error {
+	if err := record.CheckValues(values, parameters.CountValues()); err != nil {
+		return err
+	}
+	return parameters.SetValues(values)
+}
+
+// loadMemberState returns the state of localState on trunk. An empty localState gives a new head from headSeed.
+func (w *workspace) loadMemberState(own *base, trunk []float32, localState []byte, headSeed uint64) (*memberState, error) {
+	d := network.NewDiscriminator(w.Discriminator)
+	if err := loadParameters(d.ListTrunk(), trunk); err != nil {
+		return nil, fmt.Errorf("trunk: %w", err)
+	}
+	m := &memberState{
+		workspace: w, samples: own.samples, discriminator: d, optimizer: newOptimizer(x("dMom", 0.8)),
+		critic: newCriticTrainer(d.Critic, d.Critic.ListParameters(), x("lcRate", 0.005)),
+		live:   newGeneratorTrainer(w.newGenerator(), x("lgRate", 0.02), x("cWeight", 0.1)),
+	}
+	m.optimizer.addParameters(d.ListPhotoTrunk(), x("dRate", 0.03), 0)
+	m.optimizer.addParameters(d.ListPhotoHead(), x("pRate", 0.04), x("hRate", 0.06))
+	d.InitializePhotoHead(rand.New(rand.NewPCG(headSeed, 0)))
+	copyParameters(d.Critic.ListHead(), own.critic.ListHead())
+	copyParameters(m.live.generator.ListParameters(), own.generator.ListParameters())
+	if len(localState) == 0 {
+		return m, nil
+	}
+	return m, m.decodeState(localState)
+}
+
+// countLiveSteps returns how many of the first stepCount steps have a live generator.
+func (c *Config) countLiveSteps(stepCount int) int {
+	if c.HasNoFakes {
+		return 0
+	}
+	return max(0, stepCount-(c.HeadStepCount-c.LiveStepCount))
+}
+
+// listState returns the values that training has changed so far, apart from the trunk.
+func (m *memberState) listState() nn.Parameters {
+	state := slices.Concat(m.discriminator.ListPhotoHead(), m.optimizer.adam.Moments)
+	if m.countLiveSteps(m.stepCount) == 0 {
+		return state
+	}
+	return slices.Concat(state, m.discriminator.Critic.ListHead(), m.critic.optimizer.adam.Moments,
+		m.live.generator.ListParameters(), m.live.optimizer.adam.Moments, nn.Parameters{m.live.meanResidual})
+}
+
+func (m *memberState) encodeState() []byte {
+	state := m.listState()
+	encoded := binary.LittleEndian.AppendUint32(make([]byte, 0, localStateHeaderBytes+2*state.CountValues()), localStateVersion)
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(m.stepCount))
+	for _, parameter := range state {
+		for _, value := range parameter.Values {
+			encoded = binary.LittleEndian.AppendUint16(encoded, uint16((math.Float32bits(value)+1<<15)>>16))
+		}
+	}
+	return encoded
+}
+
+func (m *memberState) decodeState(encoded []byte) error {
+	if len(encoded) < localStateHeaderBytes || binary.LittleEndian.Uint32(encoded) != localStateVersion {
+		return fmt.Errorf("the local state of %d bytes does not have format version %d", len(encoded), localStateVersion)
+	}
+	m.stepCount = int(binary.LittleEndian.Uint32(encoded[4:]))
+	state, values := m.listState(), encoded[localStateHeaderBytes:]
+	if len(values) != 2*state.CountValues() {
+		return fmt.Errorf("the local state of step %d has %d values, expected %d", m.stepCount, len(values)/2, state.CountValues())
+	}
+	for _, parameter := range state {
+		for i := range parameter.Values {
+			parameter.Values[i] = math.Float32frombits(uint32(binary.LittleEndian.Uint16(values[2*i:])) << 16)
+		}
+		values = values[2*len(parameter.Values):]
+	}
+	liveStepCount := m.countLiveSteps(m.stepCount)
+	m.optimizer.adam.StepCount = m.stepCount
+	m.critic.optimizer.adam.StepCount, m.live.optimizer.adam.StepCount = liveStepCount, liveStepCount
+	return nil
+}

@@ -1,0 +1,110 @@
+package network
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// Discriminator judges a sketch of a photo in two ways. The logit of its distance branch is minus the squared distance
+// between the embeddings of the two images. Its critic judges the strokes of each patch.
+type Discriminator struct {
+	body       unet
+	projection nn.Layer
+	Critic     *Critic
+}
+
+// NewDiscriminator returns a discriminator of zeros whose photo side has the given architecture.
+func NewDiscriminator(architecture Architecture) *Discriminator {
+	body := newUNet("photo", architecture)
+	for index, layer := range body.layers {
+		body.layers[index] = layer.WithModulation(layer.Kernel.Name[:len(layer.Kernel.Name)-len(".weight")])
+	}
+	return &Discriminator{
+		body: body, projection: nn.NewLayer("photo.projection", int(X("projK", 1)), body.getFeatureCount(), EmbeddingSize), Critic: NewCritic(),
+	}
+}
+
+// ListPhotoTrunk returns the averaged weights of the distance branch.
+func (d *Discriminator) ListPhotoTrunk() (parameters nn.Parameters) {
+	for _, layer := range d.body.layers[:len(d.body.layers)-int(X("headLayers", 0))] {
+		parameters = append(parameters, layer.Kernel)
+	}
+	return parameters
+}
+
+// ListPhotoHead returns a member's own weights of the distance branch: a gain and a shift for each channel, and the projection.
+func (d *Discriminator) ListPhotoHead() (parameters nn.Parameters) {
+	for _, layer := range d.body.layers {
+		parameters = append(parameters, layer.Gain, layer.Shift)
+	}
+	for _, layer := range d.body.layers[len(d.body.layers)-int(X("headLayers", 0)):] {
+		parameters = append(parameters, layer.Kernel)
+	}
+	return append(parameters, d.projection.Kernel, d.projection.Bias)
+}
+
+// ListTrunk returns the weights that the coordinator averages, in manifest order.
+func (d *Discriminator) ListTrunk() nn.Parameters {
+	return slices.Concat(d.ListPhotoTrunk(), d.Critic.ListTrunk())
+}
+
+// ListHead returns a member's own weights, in manifest order.
+func (d *Discriminator) ListHead() nn.Parameters {
+	return slices.Concat(d.ListPhotoHead(), d.Critic.ListHead())
+}
+
+// InitializeTrunk sets the public initial trunk.
+func (d *Discriminator) InitializeTrunk() {
+	InitializeKernels(d.ListTrunk(), rand.New(rand.NewPCG(1, 2)))
+}
+
+// InitializePhotoHead sets small random weights.
+func (d *Discriminator) InitializePhotoHead(random *rand.Rand) {
+	for _, parameter := range d.ListPhotoHead() {
+		fillUniform(parameter.Values, 0.1, random)
+		if IsKernel(parameter) && parameter != d.projection.Kernel {
+			fillUniform(parameter.Values, 1, random)
+		}
+	}
+}
+
+// EmbedPhotos returns one embedding per 2×2 pixels of prepared photos.
+func (d *Discriminator) EmbedPhotos(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
+	return tape.ApplyAffine(tape.ApplyLayer(d.body.computeFeatures(tape, photos), d.projection, 1), X("projScale", 0.2), 0)
+}
+
+// Critic is a patch discriminator with a receptive field of 25×25 pixels.
+type Critic struct {
+	sketch, condition, down, block, logit nn.Layer
+}
+
+// NewCritic returns a critic of zeros.
+func NewCritic() *Critic {
+	const width = 16
+	return &Critic{
+		sketch: nn.NewLayer("critic.sketch", 4, 1, width), condition: nn.NewLayer("critic.condition", 2, PhotoChannelCount, width),
+		down: nn.NewLayer("critic.down", 3, width, width), block: nn.NewLayer("critic.block", int(X("criticK", 3)), width, width),
+		logit: nn.NewLayer("critic.logit", 1, width, 1),
+	}
+}
+
+// ListTrunk returns the critic's averaged weights.
+func (c *Critic) ListTrunk() nn.Parameters { return nn.Parameters{c.sketch.Kernel} }
+
+// ListHead returns a member's own weights of the critic.
+func (c *Critic) ListHead() nn.Parameters {
+	return append(listWeights(c.condition, c.down, c.block, c.logit), c.sketch.Bias)
+}
+
+// ListParameters returns all weights.
+func (c *Critic) ListParameters() nn.Parameters { return slices.Concat(c.ListTrunk(), c.ListHead()) }
+
+// ComputeLogits returns one logit per 4×4 pixels of sketches, which is positive where they look real for photos.
+func (c *Critic) ComputeLogits(tape *nn.Tape, sketches, photos *nn.Tensor) *nn.Tensor {
+	strokes := tape.ApplyLayer(sketches, c.sketch, 2)
+	features := tape.ApplyLeakyReLU(tape.Combine(strokes, 2, tape.ApplyLayer(photos, c.condition, 2), X("cond", 0.3)), leakySlope)
+	features = applyActivated(tape, features, c.down, 2)
+	return tape.ApplyLayer(tape.Combine(features, 0.7, applyActivated(tape, features, c.block, 1), 0.7), c.logit, 1)
+}

@@ -1,0 +1,86 @@
+package network
+
+import (
+	"math"
+
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+const (
+	// EmbeddingSize is the number of channels in which the discriminator compares a sketch with a photo.
+	EmbeddingSize = 16
+	// toneChannelCount channels measure ink above a threshold. The others measure the contrast of strokes.
+	toneChannelCount = 3
+	filterSize       = 5
+)
+
+// SketchFilters is the sketch side of the discriminator's distance branch. Its weights are fixed and public.
+type SketchFilters struct {
+	kernel, biases *nn.Tensor
+	// isTone is 1 for the tone channels and 0 for the others.
+	isTone   *nn.Tensor
+	toneTaps []float32
+}
+
+// gaborWaves are the frequencies in cycles per pixel, and the phases, of the contrast filters: three rings of four
+// directions, and the checkerboard.
+var gaborWaves = [EmbeddingSize - toneChannelCount]struct{ x, y, phase float64 }{
+	{0.15, 0.06, 1.2}, {-0.06, 0.15, 1.2}, {-0.15, 0.06, 1.2}, {-0.06, -0.15, 1.2},
+	{0.3, 0, 0}, {0, 0.3, 0}, {0.21, 0.21, 0}, {-0.21, 0.21, 0},
+	{0.5, 0, math.Pi}, {0, 0.5, math.Pi}, {0.34, 0.34, 2}, {-0.34, 0.34, -2},
+	{0.5, 0.5, 0},
+}
+
+// NewSketchFilters returns filters whose tone channels are averaged over toneWindow×toneWindow positions, an odd number.
+func NewSketchFilters(toneWindow int) *SketchFilters {
+	newConstant := func(shape nn.Shape) *nn.Tensor { return nn.NewConstant(shape, nn.NewFloats(shape.CountValues())) }
+	vectorShape := nn.NewShape(1, 1, 1, EmbeddingSize)
+	f := &SketchFilters{
+		kernel: newConstant(nn.NewShape(filterSize, filterSize, 1, EmbeddingSize)),
+		biases: newConstant(vectorShape), isTone: newConstant(vectorShape),
+	}
+	for range toneWindow {
+		f.toneTaps = append(f.toneTaps, 1/float32(toneWindow))
+	}
+	setFilter := func(channel int, taps []float32, scale float32) {
+		for i, tap := range taps {
+			f.kernel.Values[i*EmbeddingSize+channel] = scale * tap
+		}
+	}
+	toneGain := X("tone", 2)
+	point, pointSum := sampleFilter(func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / 0.4) })
+	for channel := range toneChannelCount {
+		setFilter(channel, point, toneGain/pointSum)
+		f.biases.Values[channel], f.isTone.Values[channel] = -0.3*toneGain*float32(channel), 1
+	}
+	computeWindow := func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / float64(X("window", 8))) }
+	window, windowSum := sampleFilter(computeWindow)
+	for index, wave := range gaborWaves {
+		taps, sum := sampleFilter(func(x, y float64) float64 {
+			return computeWindow(x, y) * math.Cos(2*math.Pi*(wave.x*x+wave.y*y)+wave.phase)
+		})
+		nn.AddScaledValues(taps, window, -sum/windowSum)
+		setFilter(toneChannelCount+index, taps, float32(1/math.Sqrt(float64(nn.ComputeDotProduct(taps, taps))))*X("gabor", 1.25))
+	}
+	return f
+}
+
+func sampleFilter(computeTap func(x, y float64) float64) (taps []float32, sum float32) {
+	for i := range filterSize * filterSize {
+		tap := float32(computeTap(float64(i%filterSize-filterSize/2), float64(i/filterSize-filterSize/2)))
+		taps, sum = append(taps, tap), sum+tap
+	}
+	return taps, sum
+}
+
+// ComputeResponses returns the rectified response of each filter at each pixel of sketches.
+func (f *SketchFilters) ComputeResponses(tape *nn.Tape, sketches *nn.Tensor) *nn.Tensor {
+	return tape.ApplyLeakyReLU(tape.Convolve(sketches, f.kernel, f.biases, 1), 0)
+}
+
+// EmbedSketches returns one embedding per 2×2 pixels. The tone channels are blurred, so that none is a small copy of the sketch.
+func (f *SketchFilters) EmbedSketches(tape *nn.Tape, sketches *nn.Tensor) *nn.Tensor {
+	pooled := tape.AveragePool(f.ComputeResponses(tape, sketches), 2)
+	change := tape.Combine(tape.Blur(pooled, f.toneTaps), 1, pooled, -1)
+	return tape.Combine(pooled, 1, tape.ScaleChannels(change, f.isTone), 1)
+}

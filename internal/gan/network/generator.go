@@ -1,0 +1,147 @@
+package network
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// planeCount makes the output layer 16 channels wide: 2×2 pixels, each with its ink and one gain per plane.
+const planeCount = 3
+
+// Generator draws a sketch of a prepared photo. A U-Net gives each pixel's ink, and the gains with which three trained
+// noise planes are added to it. Each image takes its own random crop of each plane, which is the source of random strokes.
+type Generator struct {
+	body   unet
+	output nn.Layer
+	// Planes are periodic in both directions.
+	Planes *nn.Parameter
+}
+
+// NewGenerator returns a generator of zeros, whose noise planes repeat every planeSize pixels.
+func NewGenerator(architecture Architecture, planeSize int) *Generator {
+	body := newUNet("body", architecture)
+	return &Generator{
+		body: body, output: nn.NewLayer("output", 1, body.getFeatureCount(), 4*(1+planeCount)),
+		Planes: nn.NewParameter("planes", nn.NewShape(planeCount, planeSize, planeSize, 1)),
+	}
+}
+
+// ListParameters returns all weights.
+func (g *Generator) ListParameters() nn.Parameters {
+	return append(listWeights(g.body.layers...), g.output.Kernel, g.output.Bias, g.Planes)
+}
+
+// Initialize sets random weights.
+func (g *Generator) Initialize(random *rand.Rand) {
+	InitializeKernels(listWeights(g.body.layers...), random)
+	g.ResetStyle(random)
+}
+
+// ResetStyle keeps the features of the photo, and makes the generator draw faint noise.
+func (g *Generator) ResetStyle(random *rand.Rand) {
+	fillUniform(g.output.Kernel.Values, 0.1, random)
+	for i := range g.output.Bias.Values {
+		g.output.Bias.Values[i] = X("gain0", 2)
+		if i%4 == 0 {
+			g.output.Bias.Values[i] = 2
+		}
+	}
+	tape := AcquireTape()
+	defer ReleaseTape(tape)
+	size := g.Planes.Width
+	// Smooth planes let long dashes and wobble form, which gradient descent does not reach from white noise.
+	for index, sigma := range [planeCount]float32{0.3, X("sigma1", 0.8), X("sigma2", 1.8)} {
+		noise := tape.NewInput(nn.NewShape(1, size, size, 1))
+		nn.FillNormal(noise.Values, 1, random)
+		values := tape.Blur(noise, nn.NewGaussianTaps(float64(sigma))).Values
+		scale := X("plane0", 0.5) * float32(size) / float32(math.Sqrt(float64(nn.ComputeDotProduct(values, values))))
+		nn.CombineValues(g.Planes.Values[index*size*size:][:size*size], values, scale, values, 0)
+	}
+}
+
+// Generate returns ink from 0 to 1 for a batch of prepared photos.
+func (g *Generator) Generate(tape *nn.Tape, photos *nn.Tensor, random *rand.Rand) *nn.Tensor {
+	output := tape.ApplyLayer(g.body.computeFeatures(tape, photos), g.output, 1)
+	return tape.Clamp(g.injectNoise(tape, output, random), 0, 1)
+}
+
+// injectNoise returns the full-size ink for the output layer's result.
+func (g *Generator) injectNoise(tape *nn.Tape, output *nn.Tensor, random *rand.Rand) *nn.Tensor {
+	outputScale := X("outScale", 0.3)
+	ink := tape.NewInput(nn.NewShape(output.BatchSize, 2*output.Height, 2*output.Width, 1))
+	noise := g.cropPlanes(tape, ink.Shape, random)
+	pixelCount, width := len(ink.Values), ink.Width
+	// getGains returns the ink and the gains of the pixel in the given row of the batch.
+	getGains := func(values []float32, row, x int) *[1 + planeCount]float32 {
+		return (*[1 + planeCount]float32)(values[(row>>1)*width*8+(row&1)*8+(x>>1)*16+(x&1)*4:])
+	}
+	getRows := func(values []float32, row int) (first, second, third []float32) {
+		values = values[row*width:]
+		return values[:width], values[pixelCount:][:width], values[2*pixelCount:][:width]
+	}
+	for row := range pixelCount / width {
+		first, second, third := getRows(noise.Values, row)
+		values := ink.Values[row*width:][:width]
+		for x := range values {
+			gains := getGains(output.Values, row, x)
+			values[x] = outputScale * (gains[0] + gains[1]*first[x] + gains[2]*second[x] + gains[3]*third[x])
+		}
+	}
+	return tape.RecordCustom(ink, func() {
+		inkGradients, outputGradients, noiseGradients := tape.GetGradients(ink), tape.GetGradients(output), tape.GetGradients(noise)
+		for row := range pixelCount / width {
+			first, second, third := getRows(noise.Values, row)
+			firstGradients, secondGradients, thirdGradients := getRows(noiseGradients, row)
+			for x, gradient := range inkGradients[row*width:][:width] {
+				gradient *= outputScale
+				gains, sums := getGains(output.Values, row, x), getGains(outputGradients, row, x)
+				sums[0], sums[1], sums[2], sums[3] = gradient, gradient*first[x], gradient*second[x], gradient*third[x]
+				firstGradients[x], secondGradients[x], thirdGradients[x] = gradient*gains[1], gradient*gains[2], gradient*gains[3]
+			}
+		}
+	}, output, noise)
+}
+
+// cropPlanes returns a random crop of each plane for each image of shape, ordered by plane and then by image.
+func (g *Generator) cropPlanes(tape *nn.Tape, shape nn.Shape, random *rand.Rand) *nn.Tensor {
+	size, crops := g.Planes.Width, tape.NewInput(nn.NewShape(planeCount*shape.BatchSize, shape.Height, shape.Width, 1))
+	seed := random.Uint64()
+	visitRuns := func(cropValues, planeValues []float32, visit func(crop, plane []float32)) {
+		var offsets rand.PCG
+		offsets.Seed(seed, seed)
+		for index := range crops.BatchSize {
+			top, left := int(offsets.Uint64()%uint64(size)), int(offsets.Uint64()%uint64(size))
+			for y := range shape.Height {
+				crop := cropValues[crops.GetOffset(index, y, 0):][:shape.Width]
+				row := planeValues[g.Planes.GetOffset(index/shape.BatchSize, (top+y)%size, 0):][:size]
+				for start := left; len(crop) > 0; start = 0 {
+					length := min(len(crop), size-start)
+					visit(crop[:length], row[start:][:length])
+					crop = crop[length:]
+				}
+			}
+		}
+	}
+	visitRuns(crops.Values, g.Planes.Values, func(crop, plane []float32) { copy(crop, plane) })
+	return tape.RecordCustom(crops, func() {
+		visitRuns(tape.GetGradients(crops), tape.GetGradients(&g.Planes.Tensor), func(crop, plane []float32) {
+			for i, gradient := range crop {
+				plane[i] += gradient
+			}
+		})
+	}, &g.Planes.Tensor)
+}
+
+// Draw returns the sketch of one square prepared photo. It is safe for concurrent use.
+func (g *Generator) Draw(prepared []uint8, seed uint64) []uint8 {
+	tape := AcquireTape()
+	defer ReleaseTape(tape)
+	size := int(math.Sqrt(float64(len(prepared) / PhotoChannelCount)))
+	photo := tape.NewInput(nn.NewShape(1, size, size, PhotoChannelCount))
+	ConvertPhoto(photo.Values, prepared)
+	ink := g.Generate(tape, photo, rand.New(rand.NewPCG(seed, seed)))
+	return plane.EncodeBytes(plane.Plane{Width: size, Height: size, Values: ink.Values})
+}

@@ -1,0 +1,84 @@
+package network
+
+import (
+	"fmt"
+
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// Architecture is the shape of a U-Net.
+type Architecture struct {
+	// InputKernelSize is that of the first convolution, whose stride is 2.
+	InputKernelSize int
+	// Levels starts at half of the image's size. Each further level halves it.
+	Levels []Level
+	// GateWidth, unless it is 0, adds a last pointwise layer with that many gated channels.
+	GateWidth int
+}
+
+// Level is one resolution of a U-Net.
+type Level struct {
+	// BlockCount residual 3×3 convolutions of Width channels follow the merge with the coarser level.
+	Width, BlockCount int
+}
+
+// unet maps a prepared photo to one feature vector per 2×2 pixels.
+type unet struct {
+	architecture Architecture
+	layers       []nn.Layer // In the order of their use.
+}
+
+func newUNet(name string, architecture Architecture) unet {
+	u, levels := unet{architecture: architecture}, architecture.Levels
+	addLayer := func(role string, size, inputCount, outputCount int) {
+		u.layers = append(u.layers, nn.NewLayer(fmt.Sprintf("%s.%d_%s", name, len(u.layers), role), size, inputCount, outputCount))
+	}
+	addLayer("input", architecture.InputKernelSize, PhotoChannelCount, levels[0].Width)
+	for index, level := range levels[1:] {
+		addLayer("down", 3, levels[index].Width, level.Width)
+	}
+	for index := len(levels) - 1; index >= 0; index-- {
+		if index < len(levels)-1 {
+			addLayer("up", 1, levels[index+1].Width, levels[index].Width)
+		}
+		for range levels[index].BlockCount {
+			addLayer("block", 3, levels[index].Width, levels[index].Width)
+		}
+	}
+	if architecture.GateWidth > 0 {
+		addLayer("gate", 1, levels[0].Width, 2*architecture.GateWidth)
+	}
+	return u
+}
+
+func (u *unet) getFeatureCount() int {
+	if u.architecture.GateWidth > 0 {
+		return u.architecture.GateWidth
+	}
+	return u.architecture.Levels[0].Width
+}
+
+func (u *unet) computeFeatures(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
+	// residualScale keeps the variance of a sum of two activations near that of one.
+	const residualScale = 0.7
+	levels, skips := u.architecture.Levels, make([]*nn.Tensor, 0, 4)
+	features, remaining := photos, u.layers[len(levels):]
+	for index := range levels {
+		features = applyActivated(tape, features, u.layers[index], 2)
+		skips = append(skips, features)
+	}
+	for index := len(levels) - 1; index >= 0; index-- {
+		if index < len(levels)-1 {
+			features = tape.AddUpsampled(skips[index], tape.ApplyLayer(features, remaining[0], 1), X("up", 0.5))
+			remaining = remaining[1:]
+		}
+		for range levels[index].BlockCount {
+			features = tape.Combine(features, residualScale, applyActivated(tape, features, remaining[0], 1), residualScale)
+			remaining = remaining[1:]
+		}
+	}
+	if u.architecture.GateWidth > 0 {
+		return tape.ApplyGate(tape.ApplyLayer(features, remaining[0], 1))
+	}
+	return features
+}

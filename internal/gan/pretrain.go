@@ -1,0 +1,154 @@
+package gan
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/teacher"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// minPairCount is the smallest data set that can be split into training and held-out pairs.
+const minPairCount = 8
+
+// pretraining is the state of one call of Pretrain.
+type pretraining struct {
+	*workspace
+	base
+	pairs          *dataset.Pairs
+	task           *apiv1.PretrainTask
+	reportProgress func(*apiv1.PretrainProgress)
+	// previous and parent are the teachers of the task's bases, or nil.
+	previous, parent drawer
+}
+
+// Pretrain runs the one-time training of one style. training.Model documents the arguments.
+func (c *Config) Pretrain(
+	ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask, reportProgress func(*apiv1.PretrainProgress),
+) (*apiv1.PretrainResult, error) {
+	if pairs.GetCount() < minPairCount {
+		return nil, fmt.Errorf("the data set has %d pairs, and training needs at least %d", pairs.GetCount(), minPairCount)
+	}
+	if pairs.Size != c.ImageSize || pairs.IsColor != c.isColor() {
+		return nil, fmt.Errorf("the photos have size %d and %d channels, and model %s needs size %d and %d channels",
+			pairs.Size, pairs.GetChannelCount(), c.Name, c.ImageSize, dataset.GetModelChannelCount(c.ImageSize))
+	}
+	p := &pretraining{
+		workspace: c.acquireWorkspace(task.GetSeed(), 0), pairs: pairs, task: task, reportProgress: reportProgress,
+		previous: c.findTeacher(task.GetPreviousBase()), parent: c.findTeacher(task.GetParentBase()),
+	}
+	defer p.releaseTape()
+	p.Model = c.Name
+	trainTeacher := p.trainGrayTeacher
+	if c.isColor() {
+		trainTeacher = p.trainColorTeacher
+	}
+	if x("keepTeacher", 0) > 0 {
+		trainTeacher = func(context.Context) error {
+			return p.loadTeacherOnly()
+		}
+	}
+	for _, runStage := range []func(context.Context) error{trainTeacher, p.drawSamples, p.pretrainCritic} {
+		if err := runStage(ctx); err != nil {
+			return nil, err
+		}
+	}
+	encoded, err := p.encodeBase()
+	if err != nil {
+		return nil, err
+	}
+	result := &apiv1.PretrainResult{Base: encoded}
+	if problem := p.Fit.describeTeacherProblem(); problem != "" {
+		result.Warnings = append(result.Warnings, "The style was learned poorly: "+problem+".")
+	}
+	return result, nil
+}
+
+// findTeacher returns the teacher of an encoded base, or nil if it is absent or unreadable. It only saves time.
+func (c *Config) findTeacher(encoded []byte) drawer {
+	decoded, err := c.decodeBase(encoded)
+	if err != nil {
+		return nil
+	}
+	return decoded.teacher
+}
+
+// teacherShare is the teacher's share of the one-time training's CPU time.
+const teacherShare = 0.8
+
+func (p *pretraining) trainColorTeacher(ctx context.Context) error {
+	options := teacher.Options{Seed: p.task.GetSeed(), Checkpoint: p.task.GetCheckpoint(), StepCount: p.TeacherStepCount}
+	options.Previous, _ = p.previous.(*teacher.Teacher)
+	options.Parent, _ = p.parent.(*teacher.Teacher)
+	const checkpointInterval = 0.1
+	var checkpointFraction float64
+	options.Report = func(fraction float64, encodeCheckpoint func() []byte) error {
+		progress := &apiv1.PretrainProgress{CompletedFraction: teacherShare * fraction}
+		if encodeCheckpoint != nil && fraction >= checkpointFraction+checkpointInterval {
+			checkpointFraction, progress.Checkpoint = fraction, encodeCheckpoint()
+		}
+		p.reportProgress(progress)
+		return training.Yield(ctx)
+	}
+	trained, err := teacher.Train(ctx, p.pairs, options)
+	if err != nil {
+		return err
+	}
+	p.preparer, p.teacher = trained.Finder, trained
+	reals := newSampleSet(min(p.pairs.GetCount(), p.SampleCount/8), p.ImageSize)
+	for index := range reals.getCount() {
+		pairIndex := index * p.pairs.GetCount() / reals.getCount()
+		copy(reals.getPhoto(index), p.preparer.Prepare(p.pairs.GetPhoto(pairIndex)))
+		copy(reals.getSketch(index), p.pairs.GetSketch(pairIndex))
+	}
+	p.Fit = p.measureTeacherFit(p.teacher, reals, reals.getCount())
+	return nil
+}
+
+// drawSamples has the teacher draw the photos of the rounds. No later stage reads a real sketch.
+func (p *pretraining) drawSamples(ctx context.Context) error {
+	p.samples = newSampleSet(p.SampleCount, p.ImageSize)
+	source, seed := newPhotoSource(p.pairs, p.preparer), p.random.Uint64()
+	return training.RunParallel(ctx, p.SampleCount, func(ctx context.Context, index int) error {
+		random := rand.New(rand.NewPCG(seed, uint64(index)))
+		prepared := source.createSamplePhoto(random)
+		copy(p.samples.getPhoto(index), prepared)
+		copy(p.samples.getSketch(index), p.teacher.Draw(prepared, random.Uint64()))
+		return training.Yield(ctx)
+	})
+}
+
+// pretrainCritic trains the critic's head on the initial trunk, against several generators that are each trained as a
+// requester's will be. A frozen critic guides only a generator whose faults it has seen, and that work is the same in every mix.
+func (p *pretraining) pretrainCritic(ctx context.Context) error {
+	p.critic, p.generator = p.newInitialDiscriminator().Critic, p.newGenerator()
+	network.InitializeKernels(p.critic.ListHead(), p.random)
+	p.generator.Initialize(p.random)
+	critic := newCriticTrainer(p.critic, p.critic.ListHead(), x("cRate", 0.03))
+	for run := range p.CriticRunCount {
+		p.reportProgress(&apiv1.PretrainProgress{
+			CompletedFraction: teacherShare + (1-teacherShare)*float64(run+1)/float64(p.CriticRunCount+1),
+		})
+		p.generator.ResetStyle(p.random)
+		generator := newGeneratorTrainer(p.generator, x("gRate", 0.025), x("cWeight", 0.1))
+		err := p.runSteps(ctx, 0, p.GeneratorStepCount, func(step int) {
+			reals := p.samples.sampleBatch(p.tape, p.BatchSize, p.CropSize, 1, p.random)
+			targets, rateFactor := p.filters.EmbedSketches(p.tape, reals.sketches), computeRateFactor(step, p.GeneratorStepCount)
+			if p.HasNoFakes {
+				p.runGeneratorStep(generator, reals.photos, targets, nil, rateFactor)
+				return
+			}
+			fakes, _ := p.runGeneratorStep(generator, reals.photos, targets, p.critic, rateFactor)
+			selected := critic.exchangeWithHistory(comparison{reals.photos, reals.sketches, fakes}, p.random)
+			p.runCriticStep(critic, selected, computeRateFactor(run*p.GeneratorStepCount+step, p.CriticRunCount*p.GeneratorStepCount))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

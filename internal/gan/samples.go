@@ -1,0 +1,91 @@
+package gan
+
+import (
+	"math/rand/v2"
+
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// heldOutDivisor reserves one in that many samples for the quality verdict.
+const heldOutDivisor = 32
+
+// sampleSet holds prepared photos with their sketches. The first samples are held out from training.
+type sampleSet struct {
+	size             int
+	photos, sketches []uint8
+}
+
+// batch holds crops of samples. Its tensors belong to a tape.
+type batch struct{ photos, sketches *nn.Tensor }
+
+func newSampleSet(count, size int) *sampleSet {
+	pixelCount := count * size * size
+	return &sampleSet{size: size, photos: make([]uint8, pixelCount*network.PhotoChannelCount), sketches: make([]uint8, pixelCount)}
+}
+
+func (s *sampleSet) getCount() int { return len(s.sketches) / (s.size * s.size) }
+
+func (s *sampleSet) countHeldOut() int { return min(max(s.getCount()/heldOutDivisor, 2), 32) }
+
+func (s *sampleSet) getPhoto(index int) []uint8 {
+	length := s.size * s.size * network.PhotoChannelCount
+	return s.photos[index*length:][:length]
+}
+
+func (s *sampleSet) getSketch(index int) []uint8 {
+	return s.sketches[index*s.size*s.size:][:s.size*s.size]
+}
+
+func newBatch(tape *nn.Tape, count, size int) batch {
+	shape := nn.NewShape(count, size, size, 1)
+	return batch{photos: tape.NewInput(shape.WithChannels(network.PhotoChannelCount)), sketches: tape.NewInput(shape)}
+}
+
+// loadSample returns one whole sample.
+func (s *sampleSet) loadSample(tape *nn.Tape, index int) batch {
+	result := newBatch(tape, 1, s.size)
+	network.ConvertPhoto(result.photos.Values, s.getPhoto(index))
+	network.ConvertInk(result.sketches.Values, s.getSketch(index))
+	return result
+}
+
+// sampleBatch returns count random crops, which reach up to maxShift pixels beyond the image and there repeat its border.
+func (s *sampleSet) sampleBatch(tape *nn.Tape, count, cropSize, maxShift int, random *rand.Rand) batch {
+	result := newBatch(tape, count, cropSize)
+	for image := range count {
+		index := s.countHeldOut() + random.IntN(s.getCount()-s.countHeldOut())
+		top, left := s.selectCrop(index, cropSize, random)
+		top, left = top+random.IntN(2*maxShift+1)-maxShift, left+random.IntN(2*maxShift+1)-maxShift
+		s.copyCrop(result.photos, image, s.getPhoto(index), top, left, network.ConvertPhoto)
+		s.copyCrop(result.sketches, image, s.getSketch(index), top, left, network.ConvertInk)
+	}
+	return result
+}
+
+// selectCrop prefers crops whose center is on the garment, since a crop of the backdrop teaches little.
+func (s *sampleSet) selectCrop(index, cropSize int, random *rand.Rand) (top, left int) {
+	const attemptCount, minGarmentValue = 2, 128
+	for range attemptCount {
+		top, left = random.IntN(s.size-cropSize+1), random.IntN(s.size-cropSize+1)
+		if s.getPhoto(index)[((top+cropSize/2)*s.size+left+cropSize/2)*network.PhotoChannelCount] >= minGarmentValue {
+			break
+		}
+	}
+	return top, left
+}
+
+func (s *sampleSet) copyCrop(crops *nn.Tensor, image int, pixels []uint8, top, left int, convert func([]float32, []uint8)) {
+	channelCount, first, end := crops.ChannelCount, max(-left, 0), min(crops.Width, s.size-left)
+	for y := range crops.Height {
+		row := pixels[min(max(top+y, 0), s.size-1)*s.size*channelCount:][:s.size*channelCount]
+		values := crops.Values[crops.GetOffset(image, y, 0):]
+		convert(values[first*channelCount:], row[(left+first)*channelCount:(left+end)*channelCount])
+		for x := range first {
+			convert(values[x*channelCount:], row[:channelCount])
+		}
+		for x := end; x < crops.Width; x++ {
+			convert(values[x*channelCount:], row[len(row)-channelCount:])
+		}
+	}
+}

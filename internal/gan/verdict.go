@@ -1,0 +1,82 @@
+package gan
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// fit compares the embeddings of a style's sketches with their targets, after blurring both.
+type fit struct {
+	// Error is the RMS of the difference relative to that of the targets: 0 is a perfect match, and blank paper scores 1.
+	Error float64 `json:"error"`
+	// TargetRMS is near 0 for the targets of blank paper.
+	TargetRMS float64 `json:"target_rms"`
+}
+
+const (
+	minTargetRMS    = 0.004
+	maxPartnerError = 0.5
+	maxTeacherError = 0.7
+)
+
+// measureFit draws the first count photos of samples. sigma is the blur's deviation in embedding positions.
+func (w *workspace) measureFit(style drawer, samples *sampleSet, count int, sigma float64, embed func(batch) *nn.Tensor) fit {
+	var errorSum, targetSum, valueCount float64
+	taps := nn.NewGaussianTaps(sigma)
+	for index := range count {
+		w.tape.ResetForInference()
+		sample := samples.loadSample(w.tape, index)
+		targets := w.tape.Blur(embed(sample), taps)
+		network.ConvertInk(sample.sketches.Values, style.Draw(samples.getPhoto(index), uint64(index)))
+		residuals := w.tape.Combine(w.tape.Blur(w.filters.EmbedSketches(w.tape, sample.sketches), taps), 1, targets, -1)
+		errorSum += float64(nn.ComputeDotProduct(residuals.Values, residuals.Values))
+		targetSum += float64(nn.ComputeDotProduct(targets.Values, targets.Values))
+		valueCount += float64(len(targets.Values))
+	}
+	result := fit{Error: math.Sqrt(errorSum / targetSum), TargetRMS: math.Sqrt(targetSum / valueCount)}
+	if math.IsNaN(targetSum) || math.IsInf(targetSum, 0) {
+		return fit{Error: 1, TargetRMS: 1}
+	}
+	if result.TargetRMS < minTargetRMS || !(result.Error < 1) {
+		result.Error = 1
+	}
+	return result
+}
+
+// measureTeacherFit compares a teacher with real sketches, at a scale at which a freehand line counts as in the right position.
+func (w *workspace) measureTeacherFit(style drawer, reals *sampleSet, count int) fit {
+	sigma := max(1, float64(w.ImageSize)/32)
+	return w.measureFit(style, reals, count, sigma, func(b batch) *nn.Tensor { return w.filters.EmbedSketches(w.tape, b.sketches) })
+}
+
+// measurePartnerFit compares a generator with a partner's discriminator, on photos that the generator did not train on.
+func (w *workspace) measurePartnerFit(style drawer, samples *sampleSet, discriminator *network.Discriminator) fit {
+	embed := func(b batch) *nn.Tensor { return discriminator.EmbedPhotos(w.tape, b.photos) }
+	return w.measureFit(style, samples, min(samples.countHeldOut(), 16), 1, embed)
+}
+
+// describeTeacherProblem returns the quality verdict of an own style, which is empty for a good one.
+func (f fit) describeTeacherProblem() string {
+	switch {
+	case f.TargetRMS < minTargetRMS:
+		return "the style's sketches are blank at the model's image size"
+	case f.Error > maxTeacherError:
+		return fmt.Sprintf("its sketches differ from the style's drawings (error %.2f, limit %.2f); "+
+			"check that each drawing shows the garment of its photo", f.Error, maxTeacherError)
+	}
+	return ""
+}
+
+// describePartnerProblem returns the quality verdict of a partner's style, which is empty for a good one.
+func (f fit) describePartnerProblem() string {
+	switch {
+	case f.TargetRMS < minTargetRMS:
+		return "the partner's training result describes blank paper"
+	case f.Error > maxPartnerError:
+		return fmt.Sprintf("its sketches do not match the partner's training result (error %.2f, limit %.2f)", f.Error, maxPartnerError)
+	}
+	return ""
+}
