@@ -59,15 +59,6 @@ func (c *Client) acceptMix(mix *apiv1.Mix, requestTime time.Time) *apiv1.Mix {
 	return c.getSubscription().reconcileMix(mix)
 }
 
-// GetModel returns a registered model.
-func (c *Client) GetModel(ctx context.Context, name string) (*apiv1.Model, error) {
-	response, err := callUnary(ctx, c, service.GetModel, &apiv1.GetModelRequest{Name: name})
-	if err == nil {
-		c.config.Observer.ObserveModel(response.GetModel())
-	}
-	return response.GetModel(), err
-}
-
 // CreateMix creates a mix, or returns the one that an equal request has created.
 func (c *Client) CreateMix(ctx context.Context, request *apiv1.MixRequest) (*apiv1.Mix, error) {
 	return callForMix(ctx, c, service.CreateMix, &apiv1.CreateMixRequest{Request: request})

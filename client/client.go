@@ -44,9 +44,10 @@ type Client struct {
 	// token identifies this client's claims.
 	token                uint64
 	instanceHeader       []string
-	uplinkLimiter        *rate.Limiter // nil without a cap
+	uplinkLimiter        atomic.Pointer[rate.Limiter] // nil without a cap
 	byteCounts           ByteCounts
-	backlogMs            atomic.Int64 // -1 until SetBacklog
+	backlogMs            atomic.Int64  // -1 until SetBacklog
+	featureLevel         atomic.Uint32 // that of the last session
 	requests             *requestQueue
 	pending              pendingCalls
 	offerSlots, bodySlot *semaphore.Weighted
@@ -82,11 +83,8 @@ func New(config Config) (*Client, error) {
 		config: config, token: rand.Uint64() | 1, addresses: slices.Compact(slices.Sorted(slices.Values(config.Addresses))),
 		requests: newRequestQueue(), offerSlots: semaphore.NewWeighted(offerSlotCount), bodySlot: semaphore.NewWeighted(1),
 	}
-	if limit := config.MaxUplinkBytesPerSecond; limit != 0 {
-		if limit < MinUplinkBytesPerSecond {
-			return nil, fmt.Errorf("the uplink cap is %d bytes per second, expected at least %d", limit, MinUplinkBytesPerSecond)
-		}
-		client.uplinkLimiter = rate.NewLimiter(rate.Limit(limit), max(uplinkBurstBytes, limit/50))
+	if err := client.SetUplinkLimit(config.MaxUplinkBytesPerSecond); err != nil {
+		return nil, err
 	}
 	if len(config.Instances) > 0 {
 		var fields []string
@@ -112,6 +110,19 @@ func (c *Client) Close() {
 // SetBacklog sets the queued work that the next message reports.
 func (c *Client) SetBacklog(backlog time.Duration) {
 	c.backlogMs.Store(min(max(backlog.Milliseconds(), 0), 1<<32-1))
+}
+
+// SetUplinkLimit replaces Config.MaxUplinkBytesPerSecond.
+func (c *Client) SetUplinkLimit(bytesPerSecond int) error {
+	switch {
+	case bytesPerSecond == 0:
+		c.uplinkLimiter.Store(nil)
+	case bytesPerSecond < MinUplinkBytesPerSecond:
+		return fmt.Errorf("the uplink cap is %d bytes per second, expected at least %d", bytesPerSecond, MinUplinkBytesPerSecond)
+	default:
+		c.uplinkLimiter.Store(rate.NewLimiter(rate.Limit(bytesPerSecond), max(uplinkBurstBytes, bytesPerSecond/50)))
+	}
+	return nil
 }
 
 // GetByteCounts returns the bytes on the wire so far, TLS included.

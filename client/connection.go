@@ -47,7 +47,11 @@ type connection struct {
 	// lastRead and lastMessage, which is that of the session to the node, are in nanoseconds since startTime.
 	lastRead, lastMessage atomic.Int64
 	isHeartbeatDue        atomic.Bool
-	downloads             downloadRoute
+	// hasPartialTransfer is set once a resumable transfer has progressed, and isBroken if the socket itself has failed.
+	hasPartialTransfer, isBroken atomic.Bool
+	// primary is the session's connection if this is a download connection.
+	primary   atomic.Pointer[connection]
+	downloads downloadRoute
 	// instanceHeader is nil without Config.Instances.
 	instanceHeader []string
 	// isLevelKnown is closed after the session's first response has set featureLevel, which is 0 for a protocol 1 node.
@@ -83,7 +87,7 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(c.address)
 	}
-	secured := rpc.NewSocket(socket, tls.Client, config, streamWindowBytes)
+	secured := rpc.NewSocket(socket, tls.Client, config)
 	if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
 		if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
 			return fmt.Errorf("%w: %w", ErrWrongAuthority, err)
@@ -160,6 +164,10 @@ type meteredSocket struct {
 func (s *meteredSocket) Read(buffer []byte) (int, error) {
 	count, err := s.Conn.Read(buffer)
 	s.connection.lastRead.Store(int64(s.connection.getAge()))
+	// On a slow downlink, the downloads delay the session's heartbeats, but they show as well that the node is alive.
+	if primary := s.connection.primary.Load(); primary != nil && count > 0 {
+		primary.lastRead.Store(int64(primary.getAge()))
+	}
 	return count, err
 }
 
@@ -167,7 +175,7 @@ func (s *meteredSocket) Write(buffer []byte) (int, error) {
 	total := 0
 	for total < len(buffer) {
 		part := buffer[total:]
-		if limiter := s.client.uplinkLimiter; limiter != nil {
+		if limiter := s.client.uplinkLimiter.Load(); limiter != nil {
 			part = part[:min(len(part), limiter.Burst())]
 			if err := limiter.WaitN(s.connection.ctx, len(part)); err != nil {
 				return total, err
@@ -194,6 +202,7 @@ func (s *securedSocket) Read(buffer []byte) (int, error) {
 		return count, nil
 	}
 	cause := err
+	s.connection.isBroken.CompareAndSwap(false, s.connection.ctx.Err() == nil)
 	// In TLS 1.3, the alert that rejects a client certificate arrives after the client's handshake has returned.
 	if alert, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && alert.Op == "remote error" {
 		cause = fmt.Errorf("%w: %w", ErrNotAuthorized, err)

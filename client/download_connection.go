@@ -37,12 +37,12 @@ func (c *connection) selectDownloadConnection() *connection {
 	return c
 }
 
-// prepareLargeDownloads starts to open conn's download connection if link is large and there is none.
-func (c *Client) prepareLargeDownloads(conn *connection, link *apiv1.GetVersionsResponse) {
+// prepareLargeDownloads starts to open conn's download connection if response is large and there is none.
+func (c *Client) prepareLargeDownloads(conn *connection, response *apiv1.GetVersionsResponse) {
 	route := &conn.downloads
 	route.mutex.Lock()
 	defer route.mutex.Unlock()
-	if route.isDialing || (route.connection != nil && route.connection.ctx.Err() == nil) || proto.Size(link) <= apiv1.MaxInlineBytes {
+	if route.isDialing || (route.connection != nil && route.connection.ctx.Err() == nil) || proto.Size(response) <= apiv1.MaxInlineBytes {
 		return
 	}
 	// The client's mutex orders the start of the goroutine with Close.
@@ -55,6 +55,7 @@ func (c *Client) prepareLargeDownloads(conn *connection, link *apiv1.GetVersions
 	c.goroutines.Go(func() {
 		second, err := c.openConnection(conn.ctx, conn.address, downloadPingInterval)
 		if err == nil {
+			second.primary.Store(conn)
 			stop := context.AfterFunc(conn.ctx, func() { second.fail(context.Cause(conn.ctx)) })
 			context.AfterFunc(second.ctx, func() { stop() })
 		}

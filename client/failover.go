@@ -38,9 +38,10 @@ type supervisor struct {
 	reconnected chan struct{} // closed and replaced when connection changes
 
 	// Only run, or the watchSilence that it waits for, uses these.
-	failures      map[string]error // by address, since the last backoff or stable connection
-	lastAddress   string
-	roundTripTime time.Duration
+	failures           map[string]error // by address, since the last backoff or stable connection
+	lastAddress        string
+	prefersLastAddress bool
+	roundTripTime      time.Duration
 }
 
 // startSupervisor returns the running supervisor, and starts one if there is none.
@@ -107,7 +108,9 @@ func (s *supervisor) run() error {
 		conn.fail(err)
 		replacement = <-replacements
 		s.client.reportDisconnect(fmt.Errorf("node %s: %w", conn.address, err))
-		if time.Since(conn.startTime) < stableLifetime {
+		// If only the link has failed, the same node is the best choice, because it holds the first part of an upload.
+		s.prefersLastAddress = conn.isBroken.Load() && conn.hasPartialTransfer.Load()
+		if time.Since(conn.startTime) < stableLifetime && !s.prefersLastAddress {
 			s.failures[conn.address] = err
 		} else {
 			backoff = minBackoff
@@ -141,6 +144,8 @@ func (s *supervisor) listCandidates() []string {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	getRank := func(address string) int {
 		switch {
+		case address == s.lastAddress && s.prefersLastAddress:
+			return -1
 		case address == s.lastAddress:
 			return 2
 		case !slices.Contains(announced, address):

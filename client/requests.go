@@ -53,7 +53,8 @@ func (q *requestQueue) addRequest(entry request) (uint64, <-chan *apiv1.Refusal)
 	q.lastID++
 	entry.result = make(chan *apiv1.Refusal, 1)
 	if entry.skip != nil {
-		entry.skip = &apiv1.Skip{RequestId: q.lastID, Mix: entry.skip.GetMix(), Round: entry.skip.GetRound()}
+		entry.skip = entry.skip.CloneVT()
+		entry.skip.RequestId = q.lastID
 	} else {
 		entry.upload = &apiv1.Upload{RequestId: q.lastID, Header: entry.upload.GetHeader(), Payload: entry.upload.GetPayload()}
 	}
@@ -109,7 +110,12 @@ func sendSignal(signal chan<- struct{}) {
 
 // Skip asks to be left out of a round's expected members.
 func (c *Client) Skip(ctx context.Context, mix uint64, round uint32) error {
-	return c.submitRequest(ctx, request{skip: &apiv1.Skip{Mix: mix, Round: round}})
+	return c.SkipRounds(ctx, mix, round, 1)
+}
+
+// SkipRounds is Skip for roundCount rounds from round. Each of them still expects the studio if it needs it.
+func (c *Client) SkipRounds(ctx context.Context, mix uint64, round, roundCount uint32) error {
+	return c.submitRequest(ctx, request{skip: &apiv1.Skip{Mix: mix, Round: round, RoundCount: roundCount}})
 }
 
 // submitRequest sends a request in the session and waits for its final reply.

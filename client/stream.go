@@ -21,10 +21,11 @@ func (c *Client) runStream(conn *connection) error {
 	c.stopStream = stop
 	c.mutex.Unlock()
 
-	sender := &sessionSender{client: c, connection: conn, sentBacklogMs: -1, hello: &apiv1.Hello{
-		ProtocolVersion: apiv1.ProtocolVersion, MaxProtocolVersion: apiv1.MaxProtocolVersion,
-		IsSubscribed: subscription != nil, KnownMixes: subscription.listKnownMixes(),
-	}}
+	hello := &apiv1.Hello{
+		ProtocolVersion: apiv1.ProtocolVersion, MaxProtocolVersion: apiv1.MaxProtocolVersion, IsSubscribed: subscription != nil,
+	}
+	subscription.addKnownMixes(hello, c.featureLevel.Load() >= 2)
+	sender := &sessionSender{client: c, connection: conn, sentBacklogMs: -1, hello: hello}
 	c.requests.requeuePending()
 	requestTime := time.Now()
 	stream, err := conn.openStream(ctx, apiv1connect.CoordinatorServiceOpenSessionProcedure, sender.waitForMessage)
@@ -37,6 +38,10 @@ func (c *Client) runStream(conn *connection) error {
 			break
 		}
 		conn.recordLevel(response.GetFeatureLevel())
+		if c.featureLevel.Store(conn.featureLevel); conn.featureLevel == 0 && hello.GetHeldMixes() != nil {
+			err = errResubscribe // The node has ignored held_mixes.
+			break
+		}
 		for _, reply := range response.GetReplies() {
 			c.handleReply(reply)
 		}

@@ -16,7 +16,10 @@ import (
 )
 
 const (
+	// maxDownloadCount hides the round trip between two downloads.
 	maxDownloadCount = 4
+	// maxEarlyVersionCount is the coordinator's longest tail. Beyond it, a checkpoint replaces the older versions.
+	maxEarlyVersionCount = 32
 	// downloadRetryDelay follows a download that failed for another reason than a failover.
 	downloadRetryDelay = 5 * time.Second
 )
@@ -28,10 +31,24 @@ type trackedMix struct {
 	spec          *apiv1.MixSpec
 	status        *apiv1.MixStatus
 	isDownloading bool
+	// areVersionsDeferred is that of the last event.
+	areVersionsDeferred bool
+	// isHeld is true from a Hello that has the mix in held_mixes until the mix's next event.
+	isHeld bool
+	// earlyVersions arrived in events while an earlier version was missing. They are in ascending order.
+	earlyVersions []*apiv1.Version
 }
 
 func (m *trackedMix) needsDownload() bool {
-	return m.status.GetVersion() > m.position.Version && !m.status.GetState().IsFinal()
+	return m.status.GetVersion() > m.position.Version && !m.status.GetState().IsFinal() && !m.areVersionsDeferred
+}
+
+// findLastMissingVersion returns the end of the gap that follows the position.
+func (m *trackedMix) findLastMissingVersion() uint32 {
+	if len(m.earlyVersions) > 0 {
+		return m.earlyVersions[0].GetReceipt().GetVersion() - 1
+	}
+	return m.status.GetVersion()
 }
 
 // subscription merges the session's events and the downloads into one ordered sequence of handler calls.
@@ -120,7 +137,7 @@ func (s *subscription) forgetMix(number uint64) {
 	delete(s.queuedMixes, number)
 }
 
-func (s *subscription) listKnownMixes() (references []*apiv1.VersionReference) {
+func (s *subscription) addKnownMixes(hello *apiv1.Hello, canListHeldMixes bool) {
 	s.runLocked(func() {
 		for _, known := range s.handler.ListKnownMixes() {
 			if mix := s.trackMix(known.Mix); known.Version > mix.position.Version {
@@ -129,11 +146,20 @@ func (s *subscription) listKnownMixes() (references []*apiv1.VersionReference) {
 		}
 		// The oldest mixes end first. Any other that is live gets its events regardless, and a later Hello names the rest.
 		numbers := slices.Sorted(maps.Keys(s.mixes))
+		var previousNumber uint64
 		for _, number := range numbers[:min(len(numbers), apiv1.MaxKnownMixCount)] {
-			references = append(references, &apiv1.VersionReference{Mix: number, Version: s.mixes[number].position.Version})
+			mix := s.mixes[number]
+			if mix.isHeld = canListHeldMixes && mix.spec != nil; !mix.isHeld {
+				hello.KnownMixes = append(hello.KnownMixes, &apiv1.VersionReference{Mix: number, Version: mix.position.Version})
+				continue
+			}
+			held := cmp.Or(hello.HeldMixes, new(apiv1.HeldMixes))
+			held.NumberIncrements = append(held.NumberIncrements, number-previousNumber)
+			held.Versions = append(held.Versions, mix.position.Version)
+			held.StatusChecksums = append(held.StatusChecksums, mix.status.ComputeChecksum())
+			hello.HeldMixes, previousNumber = held, number
 		}
 	})
-	return references
 }
 
 func (s *subscription) reportDisconnect(err error) {
@@ -185,10 +211,21 @@ func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTi
 			for _, number := range response.GetUnknownMixes() {
 				s.forgetMix(number)
 			}
+			s.repeatUnchangedEvents()
 			s.handler.HandleSynchronized(response.GetUnknownMixes())
 		}
 		s.startDownloads()
 	})
+}
+
+// repeatUnchangedEvents delivers the first events that the session has omitted.
+func (s *subscription) repeatUnchangedEvents() {
+	for _, number := range slices.Sorted(maps.Keys(s.mixes)) {
+		if mix := s.mixes[number]; mix.isHeld {
+			mix.isHeld = false
+			s.handler.HandleEvent(Event{Spec: mix.spec, Status: mix.status})
+		}
+	}
 }
 
 func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time) {
@@ -201,15 +238,17 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 	}
 	s.client.config.Observer.ObserveMix(mix.spec, event.GetStatus(), requestTime)
 	mix.status = mergeStatus(mix.status, event.GetStatus())
-	delivery := Event{Spec: mix.spec, Status: mix.status}
+	mix.isHeld, mix.areVersionsDeferred = false, event.GetAreVersionsDeferred()
 	for _, version := range event.GetVersions() {
 		s.client.config.Observer.ObserveVersion(event.GetMix(), version)
-		// A version that does not verify is downloaded again, which reports the error.
-		if s.acceptLink(mix, &apiv1.GetVersionsResponse{Version: version}) {
-			delivery.Versions = append(delivery.Versions, version)
+		index, isPresent := slices.BinarySearchFunc(mix.earlyVersions, version, func(first, second *apiv1.Version) int {
+			return cmp.Compare(first.GetReceipt().GetVersion(), second.GetReceipt().GetVersion())
+		})
+		if !isPresent {
+			mix.earlyVersions = slices.Insert(mix.earlyVersions, index, version)
 		}
 	}
-	s.handler.HandleEvent(delivery)
+	s.handler.HandleEvent(Event{Spec: mix.spec, Status: mix.status, Versions: s.takeEarlyVersions(mix)})
 	if event.GetStatus().GetState().IsFinal() {
 		s.forgetMix(event.GetMix())
 	} else {
@@ -217,12 +256,26 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 	}
 }
 
-// acceptLink reports whether link is the next to deliver.
-func (s *subscription) acceptLink(mix *trackedMix, link *apiv1.GetVersionsResponse) bool {
-	if !mix.position.isContinuedBy(link) || mix.position.advanceVersion(link) != nil {
+// takeEarlyVersions returns those that continue the position. One that does not verify is downloaded again, which
+// reports the error.
+func (s *subscription) takeEarlyVersions(mix *trackedMix) (accepted []*apiv1.Version) {
+	mix.earlyVersions = slices.DeleteFunc(mix.earlyVersions, func(version *apiv1.Version) bool {
+		isDue := version.GetReceipt().GetVersion() <= mix.position.Version+1
+		if isDue && s.acceptResponse(mix, &apiv1.GetVersionsResponse{Version: version}) {
+			accepted = append(accepted, version)
+		}
+		return isDue
+	})
+	mix.earlyVersions = slices.Delete(mix.earlyVersions, 0, max(len(mix.earlyVersions)-maxEarlyVersionCount, 0))
+	return accepted
+}
+
+// acceptResponse reports whether response is the next to deliver.
+func (s *subscription) acceptResponse(mix *trackedMix, response *apiv1.GetVersionsResponse) bool {
+	if !mix.position.isContinuedBy(response) || mix.position.advanceVersion(response) != nil {
 		return false
 	}
-	s.client.config.Observer.ObserveDelivery(mix.position.Mix, getReceipt(link))
+	s.client.config.Observer.ObserveDelivery(mix.position.Mix, getReceipt(response))
 	return true
 }
 
@@ -248,28 +301,28 @@ func (s *subscription) compareDownloads(first, second *trackedMix) int {
 func (s *subscription) startDownloads() {
 	for s.downloadCount < maxDownloadCount && len(s.queuedMixes) > 0 {
 		mix := slices.MinFunc(slices.Collect(maps.Values(s.queuedMixes)), s.compareDownloads)
-		position := mix.position
-		delete(s.queuedMixes, position.Mix)
+		delete(s.queuedMixes, mix.position.Mix)
 		if mix.needsDownload() {
 			mix.isDownloading = true
 			s.downloadCount++
-			s.downloads.Go(func() { s.downloadMix(mix, position) })
+			download := &versionDownload{client: s.client, known: mix.position, lastVersion: mix.findLastMissingVersion()}
+			s.downloads.Go(func() { s.downloadMix(mix, download) })
 		}
 	}
 }
 
-func (s *subscription) downloadMix(mix *trackedMix, position KnownMix) {
-	linkCount := 0
-	err := s.client.GetVersions(s.ctx, position, func(link *apiv1.GetVersionsResponse) error {
-		linkCount++
-		s.runLocked(func() { s.deliverLink(mix, link) })
+func (s *subscription) downloadMix(mix *trackedMix, download *versionDownload) {
+	position := download.known
+	download.visit = func(response *apiv1.GetVersionsResponse) error {
+		s.runLocked(func() { s.deliverResponse(mix, response) })
 		return nil
-	})
+	}
+	err := download.run(s.ctx)
 	s.runLocked(func() {
 		s.downloadCount--
 		s.startDownloads()
 	})
-	if (err != nil || linkCount == 0) && s.ctx.Err() == nil {
+	if (err != nil || download.known.Version == position.Version) && s.ctx.Err() == nil {
 		s.client.config.Logger.Error("cannot download the versions of a mix; retrying", "mix", position.Mix, "after_version", position.Version, "error", err)
 		_ = clock.Sleep(s.ctx, downloadRetryDelay)
 	}
@@ -280,14 +333,15 @@ func (s *subscription) downloadMix(mix *trackedMix, position KnownMix) {
 	})
 }
 
-func (s *subscription) deliverLink(mix *trackedMix, link *apiv1.GetVersionsResponse) {
+func (s *subscription) deliverResponse(mix *trackedMix, response *apiv1.GetVersionsResponse) {
 	// A version ahead of the status arrives again with its own event, or with the download that follows that event.
-	if s.mixes[mix.position.Mix] != mix || getReceipt(link).GetVersion() > mix.status.GetVersion() || !s.acceptLink(mix, link) {
+	if s.mixes[mix.position.Mix] != mix || getReceipt(response).GetVersion() > mix.status.GetVersion() || !s.acceptResponse(mix, response) {
 		return
 	}
-	delivery := Event{Spec: mix.spec, Status: mix.status, Checkpoint: link.GetCheckpoint()}
-	if link.GetVersion() != nil {
-		delivery.Versions = []*apiv1.Version{link.GetVersion()}
+	delivery := Event{Spec: mix.spec, Status: mix.status, Checkpoint: response.GetCheckpoint()}
+	if response.GetVersion() != nil {
+		delivery.Versions = []*apiv1.Version{response.GetVersion()}
 	}
+	delivery.Versions = append(delivery.Versions, s.takeEarlyVersions(mix)...)
 	s.handler.HandleEvent(delivery)
 }

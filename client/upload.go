@@ -61,6 +61,8 @@ func (u *largeUpload) runAttempt(ctx context.Context, conn *connection) error {
 	defer stream.Close()
 	response := new(apiv1.UploadDeltaResponse)
 	if err = stream.Receive(response.UnmarshalVT); err == nil && response.GetIsBodyRequested() {
+		sender.sentBytes = min(int(response.GetOffsetBytes()), len(u.payload))
+		conn.hasPartialTransfer.Store(true)
 		close(sender.isRequested)
 		response.Reset()
 		err = stream.Receive(response.UnmarshalVT)
@@ -79,17 +81,18 @@ func (u *largeUpload) runAttempt(ctx context.Context, conn *connection) error {
 // bodySender supplies the messages of one UploadDelta call.
 type bodySender struct {
 	*largeUpload
-	isRequested             chan struct{}
-	hasOffered, hasBodySlot bool
-	sentBytes               int
+	isRequested                         chan struct{}
+	hasOffered, hasStarted, hasBodySlot bool
+	// sentBytes includes the part that the node had kept.
+	sentBytes int
 }
 
 func (s *bodySender) waitForMessage(ctx context.Context) (rpc.Message, error) {
 	switch {
 	case !s.hasOffered:
 		s.hasOffered = true
-		return &apiv1.UploadDeltaRequest{Offer: s.offer}, nil
-	case s.sentBytes == 0:
+		return &apiv1.UploadDeltaRequest{Offer: s.offer, CanResume: true}, nil
+	case !s.hasStarted:
 		select {
 		case <-s.isRequested:
 		case <-ctx.Done():
@@ -98,8 +101,9 @@ func (s *bodySender) waitForMessage(ctx context.Context) (rpc.Message, error) {
 		if err := s.client.bodySlot.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		s.hasBodySlot = true
-	case s.sentBytes == len(s.payload):
+		s.hasStarted, s.hasBodySlot = true, true
+	}
+	if s.sentBytes == len(s.payload) {
 		s.client.config.Observer.ObserveUploadSent(s.offer.GetHeader(), s.offer.GetDigest())
 		s.releaseOfferSlot()
 		s.releaseBodySlot()

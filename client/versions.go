@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,63 +18,84 @@ var ErrBrokenChain = errors.New("the version does not continue the mix's hash ch
 // GetVersions visits the versions after known in ascending order, preceded by a checkpoint if their updates are gone.
 // It resumes after a failover. RunSession downloads the versions of live mixes by itself.
 func (c *Client) GetVersions(ctx context.Context, known KnownMix, visit func(*apiv1.GetVersionsResponse) error) error {
-	var visitErr error
-	err := c.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
-		download := func(route *connection) error {
-			request := &apiv1.GetVersionsRequest{After: &apiv1.VersionReference{Mix: known.Mix, Version: known.Version}}
-			stream, err := route.service.GetVersions(ctx, connect.NewRequest(request))
-			if err != nil {
-				return err
-			}
-			defer func() { _ = stream.Close() }()
-			for stream.Receive() {
-				c.observeLink(known.Mix, stream.Msg())
-				if err := known.advanceVersion(stream.Msg()); err != nil {
-					// Another node may hold an intact copy.
-					conn.fail(err)
-					visitErr = err
-					return nil
-				}
-				c.prepareLargeDownloads(conn, stream.Msg())
-				if visitErr = visit(stream.Msg()); visitErr != nil {
-					return nil
-				}
-			}
-			return stream.Err()
-		}
+	return (&versionDownload{client: c, known: known, visit: visit}).run(ctx)
+}
+
+// versionDownload is one GetVersions call with all its attempts.
+type versionDownload struct {
+	client *Client
+	known  KnownMix
+	// lastVersion is 0 for the latest.
+	lastVersion uint32
+	visit       func(*apiv1.GetVersionsResponse) error
+	// chunks is nil until an attempt has failed, because whole messages cost both ends less.
+	chunks   *chunkBuffer
+	visitErr error
+}
+
+func (d *versionDownload) run(ctx context.Context) error {
+	err := d.client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
 		// Only an error on conn itself says anything about the node.
-		if route := conn.selectDownloadConnection(); route != conn && download(route) == nil {
+		if route := conn.selectDownloadConnection(); route != conn && d.runAttempt(ctx, conn, route) == nil {
 			return nil
 		}
-		return download(conn)
+		return d.runAttempt(ctx, conn, conn)
 	})
+	return cmp.Or(err, d.visitErr)
+}
+
+func (d *versionDownload) runAttempt(ctx context.Context, conn, route *connection) error {
+	request := &apiv1.GetVersionsRequest{
+		After: &apiv1.VersionReference{Mix: d.known.Mix, Version: d.known.Version}, LastVersion: d.lastVersion, Resume: d.chunks.getPosition(),
+	}
+	d.chunks = cmp.Or(d.chunks, new(chunkBuffer))
+	stream, err := route.service.GetVersions(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
 	}
-	return visitErr
-}
-
-func getReceipt(link *apiv1.GetVersionsResponse) *apiv1.Receipt {
-	if link.GetCheckpoint() != nil {
-		return link.GetCheckpoint().GetReceipt()
+	defer func() { _ = stream.Close() }()
+	for d.visitErr == nil && stream.Receive() {
+		response := stream.Msg()
+		if chunk := response.GetChunk(); chunk != nil {
+			conn.hasPartialTransfer.Store(true)
+			if isComplete, err := d.chunks.addChunk(chunk, response); err != nil {
+				return err
+			} else if !isComplete {
+				continue
+			}
+		}
+		d.client.observeResponse(d.known.Mix, response)
+		if d.visitErr = d.known.advanceVersion(response); d.visitErr != nil {
+			conn.fail(d.visitErr) // Another node may hold an intact copy.
+			break
+		}
+		d.client.prepareLargeDownloads(conn, response)
+		d.visitErr = d.visit(response)
 	}
-	return link.GetVersion().GetReceipt()
+	return stream.Err()
 }
 
-// isContinuedBy reports whether link is a later checkpoint or the next version.
-func (k *KnownMix) isContinuedBy(link *apiv1.GetVersionsResponse) bool {
-	version := getReceipt(link).GetVersion()
-	return version == k.Version+1 || (link.GetCheckpoint() != nil && version > k.Version)
+func getReceipt(response *apiv1.GetVersionsResponse) *apiv1.Receipt {
+	if response.GetCheckpoint() != nil {
+		return response.GetCheckpoint().GetReceipt()
+	}
+	return response.GetVersion().GetReceipt()
 }
 
-// advanceVersion verifies link and moves to it.
-func (k *KnownMix) advanceVersion(link *apiv1.GetVersionsResponse) error {
-	receipt := getReceipt(link)
-	if !k.isContinuedBy(link) {
+// isContinuedBy reports whether response is a later checkpoint or the next version.
+func (k *KnownMix) isContinuedBy(response *apiv1.GetVersionsResponse) bool {
+	version := getReceipt(response).GetVersion()
+	return version == k.Version+1 || (response.GetCheckpoint() != nil && version > k.Version)
+}
+
+// advanceVersion verifies response and moves to it.
+func (k *KnownMix) advanceVersion(response *apiv1.GetVersionsResponse) error {
+	receipt := getReceipt(response)
+	if !k.isContinuedBy(response) {
 		return fmt.Errorf("%w: mix %d: received version %d after version %d", ErrBrokenChain, k.Mix, receipt.GetVersion(), k.Version)
 	}
-	if link.GetCheckpoint() == nil && k.Hash != nil {
-		if err := model.VerifyVersion(k.Hash, link.GetVersion()); err != nil {
+	if response.GetCheckpoint() == nil && k.Hash != nil {
+		if err := model.VerifyVersion(k.Hash, response.GetVersion()); err != nil {
 			return fmt.Errorf("%w: mix %d, version %d: %w", ErrBrokenChain, k.Mix, receipt.GetVersion(), err)
 		}
 	}
@@ -81,10 +103,10 @@ func (k *KnownMix) advanceVersion(link *apiv1.GetVersionsResponse) error {
 	return nil
 }
 
-func (c *Client) observeLink(mix uint64, link *apiv1.GetVersionsResponse) {
-	if link.GetCheckpoint() != nil {
-		c.config.Observer.ObserveCheckpoint(mix, link.GetCheckpoint())
+func (c *Client) observeResponse(mix uint64, response *apiv1.GetVersionsResponse) {
+	if response.GetCheckpoint() != nil {
+		c.config.Observer.ObserveCheckpoint(mix, response.GetCheckpoint())
 	} else {
-		c.config.Observer.ObserveVersion(mix, link.GetVersion())
+		c.config.Observer.ObserveVersion(mix, response.GetVersion())
 	}
 }

@@ -102,7 +102,9 @@ type Hello struct {
 	// A connection that only uploads receives no mix events.
 	IsSubscribed bool `protobuf:"varint,2,opt,name=is_subscribed,json=isSubscribed,proto3" json:"is_subscribed,omitempty"`
 	// The mixes that the client believes to be live, with the version that it holds.
-	KnownMixes    []*VersionReference `protobuf:"bytes,3,rep,name=known_mixes,json=knownMixes,proto3" json:"known_mixes,omitempty"`
+	KnownMixes []*VersionReference `protobuf:"bytes,3,rep,name=known_mixes,json=knownMixes,proto3" json:"known_mixes,omitempty"`
+	// Further known mixes, for a cluster at feature level 2.
+	HeldMixes     *HeldMixes `protobuf:"bytes,5,opt,name=held_mixes,json=heldMixes,proto3" json:"held_mixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,77 @@ func (x *Hello) GetKnownMixes() []*VersionReference {
 	return nil
 }
 
+func (x *Hello) GetHeldMixes() *HeldMixes {
+	if x != nil {
+		return x.HeldMixes
+	}
+	return nil
+}
+
+// HeldMixes lists, in about 6 bytes each, the known mixes whose spec and status the client holds. The session omits
+// their specs, and the first event of each whose status is unchanged. The lists have one entry per mix.
+type HeldMixes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The increase of the mix number over the previous one.
+	NumberIncrements []uint64 `protobuf:"varint,1,rep,packed,name=number_increments,json=numberIncrements,proto3" json:"number_increments,omitempty"`
+	Versions         []uint32 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// CRC-32 of the encoded MixStatus.
+	StatusChecksums []uint32 `protobuf:"fixed32,3,rep,packed,name=status_checksums,json=statusChecksums,proto3" json:"status_checksums,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HeldMixes) Reset() {
+	*x = HeldMixes{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldMixes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldMixes) ProtoMessage() {}
+
+func (x *HeldMixes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldMixes.ProtoReflect.Descriptor instead.
+func (*HeldMixes) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HeldMixes) GetNumberIncrements() []uint64 {
+	if x != nil {
+		return x.NumberIncrements
+	}
+	return nil
+}
+
+func (x *HeldMixes) GetVersions() []uint32 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *HeldMixes) GetStatusChecksums() []uint32 {
+	if x != nil {
+		return x.StatusChecksums
+	}
+	return nil
+}
+
 // VersionReference names a version of a mix.
 type VersionReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -176,7 +249,7 @@ type VersionReference struct {
 
 func (x *VersionReference) Reset() {
 	*x = VersionReference{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[2]
+	mi := &file_api_v1_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +261,7 @@ func (x *VersionReference) String() string {
 func (*VersionReference) ProtoMessage() {}
 
 func (x *VersionReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[2]
+	mi := &file_api_v1_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +274,7 @@ func (x *VersionReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionReference.ProtoReflect.Descriptor instead.
 func (*VersionReference) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VersionReference) GetMix() uint64 {
@@ -236,7 +309,7 @@ type DeltaHeader struct {
 
 func (x *DeltaHeader) Reset() {
 	*x = DeltaHeader{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[3]
+	mi := &file_api_v1_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +321,7 @@ func (x *DeltaHeader) String() string {
 func (*DeltaHeader) ProtoMessage() {}
 
 func (x *DeltaHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[3]
+	mi := &file_api_v1_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +334,7 @@ func (x *DeltaHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaHeader.ProtoReflect.Descriptor instead.
 func (*DeltaHeader) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeltaHeader) GetMix() uint64 {
@@ -318,7 +391,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[4]
+	mi := &file_api_v1_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +403,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[4]
+	mi := &file_api_v1_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +416,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Upload) GetRequestId() uint64 {
@@ -369,17 +442,19 @@ func (x *Upload) GetPayload() []byte {
 
 // Skip asks to be left out of one round's expected members.
 type Skip struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Mix           uint64                 `protobuf:"varint,2,opt,name=mix,proto3" json:"mix,omitempty"`
-	Round         uint32                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Mix       uint64                 `protobuf:"varint,2,opt,name=mix,proto3" json:"mix,omitempty"`
+	Round     uint32                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// From feature level 2, a granted skip covers this many rounds, until the member delivers. 0 means 1.
+	RoundCount    uint32 `protobuf:"varint,4,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[5]
+	mi := &file_api_v1_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +466,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[5]
+	mi := &file_api_v1_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +479,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Skip) GetRequestId() uint64 {
@@ -424,6 +499,13 @@ func (x *Skip) GetMix() uint64 {
 func (x *Skip) GetRound() uint32 {
 	if x != nil {
 		return x.Round
+	}
+	return 0
+}
+
+func (x *Skip) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
 	}
 	return 0
 }
@@ -448,7 +530,7 @@ type SessionResponse struct {
 
 func (x *SessionResponse) Reset() {
 	*x = SessionResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[6]
+	mi := &file_api_v1_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +542,7 @@ func (x *SessionResponse) String() string {
 func (*SessionResponse) ProtoMessage() {}
 
 func (x *SessionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[6]
+	mi := &file_api_v1_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +555,7 @@ func (x *SessionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionResponse.ProtoReflect.Descriptor instead.
 func (*SessionResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionResponse) GetReplies() []*Reply {
@@ -529,7 +611,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[7]
+	mi := &file_api_v1_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +623,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[7]
+	mi := &file_api_v1_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +636,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reply) GetRequestId() uint64 {
@@ -575,18 +657,20 @@ func (x *Reply) GetRefusal() *Refusal {
 type MixEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Mix   uint64                 `protobuf:"varint,1,opt,name=mix,proto3" json:"mix,omitempty"`
-	// Present in the session's first event for this mix.
+	// Present in the session's first event for this mix, unless the mix is in Hello.held_mixes.
 	Spec   *MixSpec   `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	Status *MixStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// Consecutive new versions, if they are small. The client fetches any others with GetVersions.
-	Versions      []*Version `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Versions []*Version `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
+	// The studio skips rounds of a long plan. It should fetch the missing versions later, when a checkpoint replaces most.
+	AreVersionsDeferred bool `protobuf:"varint,5,opt,name=are_versions_deferred,json=areVersionsDeferred,proto3" json:"are_versions_deferred,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *MixEvent) Reset() {
 	*x = MixEvent{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[8]
+	mi := &file_api_v1_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +682,7 @@ func (x *MixEvent) String() string {
 func (*MixEvent) ProtoMessage() {}
 
 func (x *MixEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[8]
+	mi := &file_api_v1_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +695,7 @@ func (x *MixEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixEvent.ProtoReflect.Descriptor instead.
 func (*MixEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MixEvent) GetMix() uint64 {
@@ -642,18 +726,27 @@ func (x *MixEvent) GetVersions() []*Version {
 	return nil
 }
 
+func (x *MixEvent) GetAreVersionsDeferred() bool {
+	if x != nil {
+		return x.AreVersionsDeferred
+	}
+	return false
+}
+
 type UploadDeltaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Present in the first message only.
-	Offer         *Offer `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
-	Chunk         []byte `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Offer *Offer `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
+	Chunk []byte `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// In the first message: the client can start the body at the response's offset_bytes.
+	CanResume     bool `protobuf:"varint,3,opt,name=can_resume,json=canResume,proto3" json:"can_resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadDeltaRequest) Reset() {
 	*x = UploadDeltaRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[9]
+	mi := &file_api_v1_coordinator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +758,7 @@ func (x *UploadDeltaRequest) String() string {
 func (*UploadDeltaRequest) ProtoMessage() {}
 
 func (x *UploadDeltaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[9]
+	mi := &file_api_v1_coordinator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +771,7 @@ func (x *UploadDeltaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDeltaRequest.ProtoReflect.Descriptor instead.
 func (*UploadDeltaRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UploadDeltaRequest) GetOffer() *Offer {
@@ -695,6 +788,13 @@ func (x *UploadDeltaRequest) GetChunk() []byte {
 	return nil
 }
 
+func (x *UploadDeltaRequest) GetCanResume() bool {
+	if x != nil {
+		return x.CanResume
+	}
+	return false
+}
+
 // Offer announces a large delta, so that its body is sent only if the coordinator needs it.
 type Offer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -709,7 +809,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[10]
+	mi := &file_api_v1_coordinator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +821,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[10]
+	mi := &file_api_v1_coordinator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +834,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetHeader() *DeltaHeader {
@@ -770,13 +870,15 @@ type UploadDeltaResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	IsBodyRequested bool                   `protobuf:"varint,1,opt,name=is_body_requested,json=isBodyRequested,proto3" json:"is_body_requested,omitempty"`
 	Refusal         *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With is_body_requested: the part of the body that this node has kept from an interrupted call.
+	OffsetBytes   uint32 `protobuf:"varint,3,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadDeltaResponse) Reset() {
 	*x = UploadDeltaResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[11]
+	mi := &file_api_v1_coordinator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +890,7 @@ func (x *UploadDeltaResponse) String() string {
 func (*UploadDeltaResponse) ProtoMessage() {}
 
 func (x *UploadDeltaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[11]
+	mi := &file_api_v1_coordinator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +903,7 @@ func (x *UploadDeltaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadDeltaResponse.ProtoReflect.Descriptor instead.
 func (*UploadDeltaResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadDeltaResponse) GetIsBodyRequested() bool {
@@ -818,16 +920,27 @@ func (x *UploadDeltaResponse) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *UploadDeltaResponse) GetOffsetBytes() uint32 {
+	if x != nil {
+		return x.OffsetBytes
+	}
+	return 0
+}
+
 type GetVersionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         *VersionReference      `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After *VersionReference      `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// If it is not 0, the stream ends once it has reached this version.
+	LastVersion uint32 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// If present, each response arrives encoded, in chunks.
+	Resume        *ChunkPosition `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[12]
+	mi := &file_api_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +952,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[12]
+	mi := &file_api_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +965,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetVersionsRequest) GetAfter() *VersionReference {
@@ -862,18 +975,148 @@ func (x *GetVersionsRequest) GetAfter() *VersionReference {
 	return nil
 }
 
+func (x *GetVersionsRequest) GetLastVersion() uint32 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *GetVersionsRequest) GetResume() *ChunkPosition {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+// ChunkPosition names the part of an encoded message that a client holds. Another message starts at offset 0.
+type ChunkPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// CRC-32 of the whole encoded message.
+	Checksum      uint32 `protobuf:"fixed32,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	OffsetBytes   uint32 `protobuf:"varint,2,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkPosition) Reset() {
+	*x = ChunkPosition{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkPosition) ProtoMessage() {}
+
+func (x *ChunkPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkPosition.ProtoReflect.Descriptor instead.
+func (*ChunkPosition) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ChunkPosition) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *ChunkPosition) GetOffsetBytes() uint32 {
+	if x != nil {
+		return x.OffsetBytes
+	}
+	return 0
+}
+
+// Chunk is a part of an encoded response, for a link that breaks before a whole one arrives.
+type Chunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *ChunkPosition         `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast        bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chunk) Reset() {
+	*x = Chunk{}
+	mi := &file_api_v1_coordinator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chunk) ProtoMessage() {}
+
+func (x *Chunk) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_coordinator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
+func (*Chunk) Descriptor() ([]byte, []int) {
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Chunk) GetPosition() *ChunkPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *Chunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Chunk) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 // GetVersionsResponse holds one of its fields.
 type GetVersionsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Chunk         *Chunk                 `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetVersionsResponse) Reset() {
 	*x = GetVersionsResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[13]
+	mi := &file_api_v1_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1128,7 @@ func (x *GetVersionsResponse) String() string {
 func (*GetVersionsResponse) ProtoMessage() {}
 
 func (x *GetVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[13]
+	mi := &file_api_v1_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1141,7 @@ func (x *GetVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsResponse.ProtoReflect.Descriptor instead.
 func (*GetVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetVersionsResponse) GetCheckpoint() *Checkpoint {
@@ -915,16 +1158,25 @@ func (x *GetVersionsResponse) GetVersion() *Version {
 	return nil
 }
 
+func (x *GetVersionsResponse) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
 type GetModelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If present, the response is the next chunk of the encoded Model.
+	Resume        *ChunkPosition `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetModelRequest) Reset() {
 	*x = GetModelRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[14]
+	mi := &file_api_v1_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1188,7 @@ func (x *GetModelRequest) String() string {
 func (*GetModelRequest) ProtoMessage() {}
 
 func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[14]
+	mi := &file_api_v1_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1201,7 @@ func (x *GetModelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelRequest.ProtoReflect.Descriptor instead.
 func (*GetModelRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetModelRequest) GetName() string {
@@ -959,16 +1211,24 @@ func (x *GetModelRequest) GetName() string {
 	return ""
 }
 
+func (x *GetModelRequest) GetResume() *ChunkPosition {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 type GetModelResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Model         *Model                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	Chunk         *Chunk                 `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetModelResponse) Reset() {
 	*x = GetModelResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[15]
+	mi := &file_api_v1_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1240,7 @@ func (x *GetModelResponse) String() string {
 func (*GetModelResponse) ProtoMessage() {}
 
 func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[15]
+	mi := &file_api_v1_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,12 +1253,19 @@ func (x *GetModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModelResponse.ProtoReflect.Descriptor instead.
 func (*GetModelResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetModelResponse) GetModel() *Model {
 	if x != nil {
 		return x.Model
+	}
+	return nil
+}
+
+func (x *GetModelResponse) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
 	}
 	return nil
 }
@@ -1012,7 +1279,7 @@ type CreateMixRequest struct {
 
 func (x *CreateMixRequest) Reset() {
 	*x = CreateMixRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[16]
+	mi := &file_api_v1_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1291,7 @@ func (x *CreateMixRequest) String() string {
 func (*CreateMixRequest) ProtoMessage() {}
 
 func (x *CreateMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[16]
+	mi := &file_api_v1_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1304,7 @@ func (x *CreateMixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMixRequest.ProtoReflect.Descriptor instead.
 func (*CreateMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateMixRequest) GetRequest() *MixRequest {
@@ -1056,7 +1323,7 @@ type MixReference struct {
 
 func (x *MixReference) Reset() {
 	*x = MixReference{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[17]
+	mi := &file_api_v1_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1335,7 @@ func (x *MixReference) String() string {
 func (*MixReference) ProtoMessage() {}
 
 func (x *MixReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[17]
+	mi := &file_api_v1_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1348,7 @@ func (x *MixReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixReference.ProtoReflect.Descriptor instead.
 func (*MixReference) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MixReference) GetMix() uint64 {
@@ -1100,7 +1367,7 @@ type MixResponse struct {
 
 func (x *MixResponse) Reset() {
 	*x = MixResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[18]
+	mi := &file_api_v1_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1379,7 @@ func (x *MixResponse) String() string {
 func (*MixResponse) ProtoMessage() {}
 
 func (x *MixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[18]
+	mi := &file_api_v1_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1392,7 @@ func (x *MixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixResponse.ProtoReflect.Descriptor instead.
 func (*MixResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MixResponse) GetMix() *Mix {
@@ -1144,7 +1411,7 @@ type ListMixesRequest struct {
 
 func (x *ListMixesRequest) Reset() {
 	*x = ListMixesRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[19]
+	mi := &file_api_v1_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1423,7 @@ func (x *ListMixesRequest) String() string {
 func (*ListMixesRequest) ProtoMessage() {}
 
 func (x *ListMixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[19]
+	mi := &file_api_v1_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1436,7 @@ func (x *ListMixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMixesRequest.ProtoReflect.Descriptor instead.
 func (*ListMixesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListMixesRequest) GetAfterMix() uint64 {
@@ -1189,7 +1456,7 @@ type ListMixesResponse struct {
 
 func (x *ListMixesResponse) Reset() {
 	*x = ListMixesResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[20]
+	mi := &file_api_v1_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1468,7 @@ func (x *ListMixesResponse) String() string {
 func (*ListMixesResponse) ProtoMessage() {}
 
 func (x *ListMixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[20]
+	mi := &file_api_v1_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1481,7 @@ func (x *ListMixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMixesResponse.ProtoReflect.Descriptor instead.
 func (*ListMixesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListMixesResponse) GetMixes() []*Mix {
@@ -1236,7 +1503,7 @@ type DropMembersRequest struct {
 
 func (x *DropMembersRequest) Reset() {
 	*x = DropMembersRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[21]
+	mi := &file_api_v1_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1515,7 @@ func (x *DropMembersRequest) String() string {
 func (*DropMembersRequest) ProtoMessage() {}
 
 func (x *DropMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[21]
+	mi := &file_api_v1_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1528,7 @@ func (x *DropMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropMembersRequest.ProtoReflect.Descriptor instead.
 func (*DropMembersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DropMembersRequest) GetMix() uint64 {
@@ -1299,7 +1566,7 @@ type CompleteMixRequest struct {
 
 func (x *CompleteMixRequest) Reset() {
 	*x = CompleteMixRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[22]
+	mi := &file_api_v1_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1578,7 @@ func (x *CompleteMixRequest) String() string {
 func (*CompleteMixRequest) ProtoMessage() {}
 
 func (x *CompleteMixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[22]
+	mi := &file_api_v1_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1591,7 @@ func (x *CompleteMixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMixRequest.ProtoReflect.Descriptor instead.
 func (*CompleteMixRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CompleteMixRequest) GetMix() uint64 {
@@ -1363,7 +1630,7 @@ type GetSharingRequest struct {
 
 func (x *GetSharingRequest) Reset() {
 	*x = GetSharingRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	mi := &file_api_v1_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1642,7 @@ func (x *GetSharingRequest) String() string {
 func (*GetSharingRequest) ProtoMessage() {}
 
 func (x *GetSharingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[23]
+	mi := &file_api_v1_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1655,7 @@ func (x *GetSharingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSharingRequest.ProtoReflect.Descriptor instead.
 func (*GetSharingRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 // GetSharingResponse is the caller's consent.
@@ -1402,7 +1669,7 @@ type GetSharingResponse struct {
 
 func (x *GetSharingResponse) Reset() {
 	*x = GetSharingResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1681,7 @@ func (x *GetSharingResponse) String() string {
 func (*GetSharingResponse) ProtoMessage() {}
 
 func (x *GetSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[24]
+	mi := &file_api_v1_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1694,7 @@ func (x *GetSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSharingResponse.ProtoReflect.Descriptor instead.
 func (*GetSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetSharingResponse) GetSharing() *Sharing {
@@ -1456,7 +1723,7 @@ type SetSharingRequest struct {
 
 func (x *SetSharingRequest) Reset() {
 	*x = SetSharingRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[25]
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1735,7 @@ func (x *SetSharingRequest) String() string {
 func (*SetSharingRequest) ProtoMessage() {}
 
 func (x *SetSharingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[25]
+	mi := &file_api_v1_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1748,7 @@ func (x *SetSharingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharingRequest.ProtoReflect.Descriptor instead.
 func (*SetSharingRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetSharingRequest) GetSharing() *Sharing {
@@ -1506,7 +1773,7 @@ type SetSharingResponse struct {
 
 func (x *SetSharingResponse) Reset() {
 	*x = SetSharingResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[26]
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1785,7 @@ func (x *SetSharingResponse) String() string {
 func (*SetSharingResponse) ProtoMessage() {}
 
 func (x *SetSharingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[26]
+	mi := &file_api_v1_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1798,7 @@ func (x *SetSharingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSharingResponse.ProtoReflect.Descriptor instead.
 func (*SetSharingResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 type SetProfileRequest struct {
@@ -1543,7 +1810,7 @@ type SetProfileRequest struct {
 
 func (x *SetProfileRequest) Reset() {
 	*x = SetProfileRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1822,7 @@ func (x *SetProfileRequest) String() string {
 func (*SetProfileRequest) ProtoMessage() {}
 
 func (x *SetProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[27]
+	mi := &file_api_v1_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1835,7 @@ func (x *SetProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProfileRequest.ProtoReflect.Descriptor instead.
 func (*SetProfileRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetProfileRequest) GetProfile() *StudioProfile {
@@ -1586,7 +1853,7 @@ type SetProfileResponse struct {
 
 func (x *SetProfileResponse) Reset() {
 	*x = SetProfileResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1865,7 @@ func (x *SetProfileResponse) String() string {
 func (*SetProfileResponse) ProtoMessage() {}
 
 func (x *SetProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[28]
+	mi := &file_api_v1_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1878,7 @@ func (x *SetProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProfileResponse.ProtoReflect.Descriptor instead.
 func (*SetProfileResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 // PauseMixesRequest makes the caller absent from the mixes until it resumes them or delivers to them.
@@ -1627,7 +1894,7 @@ type PauseMixesRequest struct {
 
 func (x *PauseMixesRequest) Reset() {
 	*x = PauseMixesRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1906,7 @@ func (x *PauseMixesRequest) String() string {
 func (*PauseMixesRequest) ProtoMessage() {}
 
 func (x *PauseMixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[29]
+	mi := &file_api_v1_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1919,7 @@ func (x *PauseMixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMixesRequest.ProtoReflect.Descriptor instead.
 func (*PauseMixesRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PauseMixesRequest) GetMixes() []uint64 {
@@ -1677,7 +1944,7 @@ type PauseMixesResponse struct {
 
 func (x *PauseMixesResponse) Reset() {
 	*x = PauseMixesResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	mi := &file_api_v1_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1956,7 @@ func (x *PauseMixesResponse) String() string {
 func (*PauseMixesResponse) ProtoMessage() {}
 
 func (x *PauseMixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[30]
+	mi := &file_api_v1_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1969,7 @@ func (x *PauseMixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseMixesResponse.ProtoReflect.Descriptor instead.
 func (*PauseMixesResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 type ListPartnersRequest struct {
@@ -1713,7 +1980,7 @@ type ListPartnersRequest struct {
 
 func (x *ListPartnersRequest) Reset() {
 	*x = ListPartnersRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[31]
+	mi := &file_api_v1_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1992,7 @@ func (x *ListPartnersRequest) String() string {
 func (*ListPartnersRequest) ProtoMessage() {}
 
 func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[31]
+	mi := &file_api_v1_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +2005,7 @@ func (x *ListPartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersRequest.ProtoReflect.Descriptor instead.
 func (*ListPartnersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 // Partner is another studio, as the caller may see it.
@@ -1757,7 +2024,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[32]
+	mi := &file_api_v1_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +2036,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[32]
+	mi := &file_api_v1_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +2049,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Partner) GetStudio() string {
@@ -1835,7 +2102,7 @@ type ListPartnersResponse struct {
 
 func (x *ListPartnersResponse) Reset() {
 	*x = ListPartnersResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[33]
+	mi := &file_api_v1_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +2114,7 @@ func (x *ListPartnersResponse) String() string {
 func (*ListPartnersResponse) ProtoMessage() {}
 
 func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[33]
+	mi := &file_api_v1_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +2127,7 @@ func (x *ListPartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartnersResponse.ProtoReflect.Descriptor instead.
 func (*ListPartnersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPartnersResponse) GetPartners() []*Partner {
@@ -1899,7 +2166,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[34]
+	mi := &file_api_v1_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2178,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[34]
+	mi := &file_api_v1_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2191,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 type LeaveResponse struct {
@@ -1937,7 +2204,7 @@ type LeaveResponse struct {
 
 func (x *LeaveResponse) Reset() {
 	*x = LeaveResponse{}
-	mi := &file_api_v1_coordinator_proto_msgTypes[35]
+	mi := &file_api_v1_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2216,7 @@ func (x *LeaveResponse) String() string {
 func (*LeaveResponse) ProtoMessage() {}
 
 func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_coordinator_proto_msgTypes[35]
+	mi := &file_api_v1_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2229,7 @@ func (x *LeaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveResponse.ProtoReflect.Descriptor instead.
 func (*LeaveResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LeaveResponse) GetStyleHolders() []string {
@@ -1983,13 +2250,19 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05skips\x18\x03 \x03(\v2\x12.sketchmix.v1.SkipR\x05skips\x12\"\n" +
 	"\n" +
 	"backlog_ms\x18\x04 \x01(\rH\x00R\tbacklogMs\x88\x01\x01B\r\n" +
-	"\v_backlog_ms\"\xca\x01\n" +
+	"\v_backlog_ms\"\x82\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\x14max_protocol_version\x18\x04 \x01(\rR\x12maxProtocolVersion\x12#\n" +
 	"\ris_subscribed\x18\x02 \x01(\bR\fisSubscribed\x12?\n" +
 	"\vknown_mixes\x18\x03 \x03(\v2\x1e.sketchmix.v1.VersionReferenceR\n" +
-	"knownMixes\">\n" +
+	"knownMixes\x126\n" +
+	"\n" +
+	"held_mixes\x18\x05 \x01(\v2\x17.sketchmix.v1.HeldMixesR\theldMixes\"\x7f\n" +
+	"\tHeldMixes\x12+\n" +
+	"\x11number_increments\x18\x01 \x03(\x04R\x10numberIncrements\x12\x1a\n" +
+	"\bversions\x18\x02 \x03(\rR\bversions\x12)\n" +
+	"\x10status_checksums\x18\x03 \x03(\aR\x0fstatusChecksums\">\n" +
 	"\x10VersionReference\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"\xb4\x01\n" +
@@ -2005,12 +2278,14 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.sketchmix.v1.DeltaHeaderR\x06header\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"M\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"n\n" +
 	"\x04Skip\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x10\n" +
 	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\rR\x05round\"\x8a\x02\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\x12\x1f\n" +
+	"\vround_count\x18\x04 \x01(\rR\n" +
+	"roundCount\"\x8a\x02\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.sketchmix.v1.ReplyR\areplies\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.sketchmix.v1.MixEventR\x06events\x12'\n" +
@@ -2021,35 +2296,51 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05Reply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +
-	"\arefusal\x18\x02 \x01(\v2\x15.sketchmix.v1.RefusalR\arefusal\"\xab\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\x15.sketchmix.v1.RefusalR\arefusal\"\xdf\x01\n" +
 	"\bMixEvent\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12)\n" +
 	"\x04spec\x18\x02 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x121\n" +
-	"\bversions\x18\x04 \x03(\v2\x15.sketchmix.v1.VersionR\bversions\"U\n" +
+	"\bversions\x18\x04 \x03(\v2\x15.sketchmix.v1.VersionR\bversions\x122\n" +
+	"\x15are_versions_deferred\x18\x05 \x01(\bR\x13areVersionsDeferred\"t\n" +
 	"\x12UploadDeltaRequest\x12)\n" +
 	"\x05offer\x18\x01 \x01(\v2\x13.sketchmix.v1.OfferR\x05offer\x12\x14\n" +
-	"\x05chunk\x18\x02 \x01(\fR\x05chunk\"\x94\x01\n" +
+	"\x05chunk\x18\x02 \x01(\fR\x05chunk\x12\x1d\n" +
+	"\n" +
+	"can_resume\x18\x03 \x01(\bR\tcanResume\"\x94\x01\n" +
 	"\x05Offer\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.sketchmix.v1.DeltaHeaderR\x06header\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fclient_token\x18\x04 \x01(\x06R\vclientToken\"r\n" +
+	"\fclient_token\x18\x04 \x01(\x06R\vclientToken\"\x95\x01\n" +
 	"\x13UploadDeltaResponse\x12*\n" +
 	"\x11is_body_requested\x18\x01 \x01(\bR\x0fisBodyRequested\x12/\n" +
-	"\arefusal\x18\x02 \x01(\v2\x15.sketchmix.v1.RefusalR\arefusal\"J\n" +
+	"\arefusal\x18\x02 \x01(\v2\x15.sketchmix.v1.RefusalR\arefusal\x12!\n" +
+	"\foffset_bytes\x18\x03 \x01(\rR\voffsetBytes\"\xa2\x01\n" +
 	"\x12GetVersionsRequest\x124\n" +
-	"\x05after\x18\x01 \x01(\v2\x1e.sketchmix.v1.VersionReferenceR\x05after\"\x80\x01\n" +
+	"\x05after\x18\x01 \x01(\v2\x1e.sketchmix.v1.VersionReferenceR\x05after\x12!\n" +
+	"\flast_version\x18\x02 \x01(\rR\vlastVersion\x123\n" +
+	"\x06resume\x18\x03 \x01(\v2\x1b.sketchmix.v1.ChunkPositionR\x06resume\"N\n" +
+	"\rChunkPosition\x12\x1a\n" +
+	"\bchecksum\x18\x01 \x01(\aR\bchecksum\x12!\n" +
+	"\foffset_bytes\x18\x02 \x01(\rR\voffsetBytes\"m\n" +
+	"\x05Chunk\x127\n" +
+	"\bposition\x18\x01 \x01(\v2\x1b.sketchmix.v1.ChunkPositionR\bposition\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\"\xab\x01\n" +
 	"\x13GetVersionsResponse\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.sketchmix.v1.CheckpointR\n" +
 	"checkpoint\x12/\n" +
-	"\aversion\x18\x02 \x01(\v2\x15.sketchmix.v1.VersionR\aversion\"%\n" +
+	"\aversion\x18\x02 \x01(\v2\x15.sketchmix.v1.VersionR\aversion\x12)\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x13.sketchmix.v1.ChunkR\x05chunk\"Z\n" +
 	"\x0fGetModelRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"=\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\x06resume\x18\x02 \x01(\v2\x1b.sketchmix.v1.ChunkPositionR\x06resume\"h\n" +
 	"\x10GetModelResponse\x12)\n" +
-	"\x05model\x18\x01 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\"F\n" +
+	"\x05model\x18\x01 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\x12)\n" +
+	"\x05chunk\x18\x02 \x01(\v2\x13.sketchmix.v1.ChunkR\x05chunk\"F\n" +
 	"\x10CreateMixRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\" \n" +
 	"\fMixReference\x12\x10\n" +
@@ -2139,125 +2430,134 @@ func file_api_v1_coordinator_proto_rawDescGZIP() []byte {
 	return file_api_v1_coordinator_proto_rawDescData
 }
 
-var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_v1_coordinator_proto_goTypes = []any{
 	(*SessionRequest)(nil),       // 0: sketchmix.v1.SessionRequest
 	(*Hello)(nil),                // 1: sketchmix.v1.Hello
-	(*VersionReference)(nil),     // 2: sketchmix.v1.VersionReference
-	(*DeltaHeader)(nil),          // 3: sketchmix.v1.DeltaHeader
-	(*Upload)(nil),               // 4: sketchmix.v1.Upload
-	(*Skip)(nil),                 // 5: sketchmix.v1.Skip
-	(*SessionResponse)(nil),      // 6: sketchmix.v1.SessionResponse
-	(*Reply)(nil),                // 7: sketchmix.v1.Reply
-	(*MixEvent)(nil),             // 8: sketchmix.v1.MixEvent
-	(*UploadDeltaRequest)(nil),   // 9: sketchmix.v1.UploadDeltaRequest
-	(*Offer)(nil),                // 10: sketchmix.v1.Offer
-	(*UploadDeltaResponse)(nil),  // 11: sketchmix.v1.UploadDeltaResponse
-	(*GetVersionsRequest)(nil),   // 12: sketchmix.v1.GetVersionsRequest
-	(*GetVersionsResponse)(nil),  // 13: sketchmix.v1.GetVersionsResponse
-	(*GetModelRequest)(nil),      // 14: sketchmix.v1.GetModelRequest
-	(*GetModelResponse)(nil),     // 15: sketchmix.v1.GetModelResponse
-	(*CreateMixRequest)(nil),     // 16: sketchmix.v1.CreateMixRequest
-	(*MixReference)(nil),         // 17: sketchmix.v1.MixReference
-	(*MixResponse)(nil),          // 18: sketchmix.v1.MixResponse
-	(*ListMixesRequest)(nil),     // 19: sketchmix.v1.ListMixesRequest
-	(*ListMixesResponse)(nil),    // 20: sketchmix.v1.ListMixesResponse
-	(*DropMembersRequest)(nil),   // 21: sketchmix.v1.DropMembersRequest
-	(*CompleteMixRequest)(nil),   // 22: sketchmix.v1.CompleteMixRequest
-	(*GetSharingRequest)(nil),    // 23: sketchmix.v1.GetSharingRequest
-	(*GetSharingResponse)(nil),   // 24: sketchmix.v1.GetSharingResponse
-	(*SetSharingRequest)(nil),    // 25: sketchmix.v1.SetSharingRequest
-	(*SetSharingResponse)(nil),   // 26: sketchmix.v1.SetSharingResponse
-	(*SetProfileRequest)(nil),    // 27: sketchmix.v1.SetProfileRequest
-	(*SetProfileResponse)(nil),   // 28: sketchmix.v1.SetProfileResponse
-	(*PauseMixesRequest)(nil),    // 29: sketchmix.v1.PauseMixesRequest
-	(*PauseMixesResponse)(nil),   // 30: sketchmix.v1.PauseMixesResponse
-	(*ListPartnersRequest)(nil),  // 31: sketchmix.v1.ListPartnersRequest
-	(*Partner)(nil),              // 32: sketchmix.v1.Partner
-	(*ListPartnersResponse)(nil), // 33: sketchmix.v1.ListPartnersResponse
-	(*LeaveRequest)(nil),         // 34: sketchmix.v1.LeaveRequest
-	(*LeaveResponse)(nil),        // 35: sketchmix.v1.LeaveResponse
-	(*Refusal)(nil),              // 36: sketchmix.v1.Refusal
-	(*MixSpec)(nil),              // 37: sketchmix.v1.MixSpec
-	(*MixStatus)(nil),            // 38: sketchmix.v1.MixStatus
-	(*Version)(nil),              // 39: sketchmix.v1.Version
-	(*Checkpoint)(nil),           // 40: sketchmix.v1.Checkpoint
-	(*Model)(nil),                // 41: sketchmix.v1.Model
-	(*MixRequest)(nil),           // 42: sketchmix.v1.MixRequest
-	(*Mix)(nil),                  // 43: sketchmix.v1.Mix
-	(*Sharing)(nil),              // 44: sketchmix.v1.Sharing
-	(*StudioProfile)(nil),        // 45: sketchmix.v1.StudioProfile
+	(*HeldMixes)(nil),            // 2: sketchmix.v1.HeldMixes
+	(*VersionReference)(nil),     // 3: sketchmix.v1.VersionReference
+	(*DeltaHeader)(nil),          // 4: sketchmix.v1.DeltaHeader
+	(*Upload)(nil),               // 5: sketchmix.v1.Upload
+	(*Skip)(nil),                 // 6: sketchmix.v1.Skip
+	(*SessionResponse)(nil),      // 7: sketchmix.v1.SessionResponse
+	(*Reply)(nil),                // 8: sketchmix.v1.Reply
+	(*MixEvent)(nil),             // 9: sketchmix.v1.MixEvent
+	(*UploadDeltaRequest)(nil),   // 10: sketchmix.v1.UploadDeltaRequest
+	(*Offer)(nil),                // 11: sketchmix.v1.Offer
+	(*UploadDeltaResponse)(nil),  // 12: sketchmix.v1.UploadDeltaResponse
+	(*GetVersionsRequest)(nil),   // 13: sketchmix.v1.GetVersionsRequest
+	(*ChunkPosition)(nil),        // 14: sketchmix.v1.ChunkPosition
+	(*Chunk)(nil),                // 15: sketchmix.v1.Chunk
+	(*GetVersionsResponse)(nil),  // 16: sketchmix.v1.GetVersionsResponse
+	(*GetModelRequest)(nil),      // 17: sketchmix.v1.GetModelRequest
+	(*GetModelResponse)(nil),     // 18: sketchmix.v1.GetModelResponse
+	(*CreateMixRequest)(nil),     // 19: sketchmix.v1.CreateMixRequest
+	(*MixReference)(nil),         // 20: sketchmix.v1.MixReference
+	(*MixResponse)(nil),          // 21: sketchmix.v1.MixResponse
+	(*ListMixesRequest)(nil),     // 22: sketchmix.v1.ListMixesRequest
+	(*ListMixesResponse)(nil),    // 23: sketchmix.v1.ListMixesResponse
+	(*DropMembersRequest)(nil),   // 24: sketchmix.v1.DropMembersRequest
+	(*CompleteMixRequest)(nil),   // 25: sketchmix.v1.CompleteMixRequest
+	(*GetSharingRequest)(nil),    // 26: sketchmix.v1.GetSharingRequest
+	(*GetSharingResponse)(nil),   // 27: sketchmix.v1.GetSharingResponse
+	(*SetSharingRequest)(nil),    // 28: sketchmix.v1.SetSharingRequest
+	(*SetSharingResponse)(nil),   // 29: sketchmix.v1.SetSharingResponse
+	(*SetProfileRequest)(nil),    // 30: sketchmix.v1.SetProfileRequest
+	(*SetProfileResponse)(nil),   // 31: sketchmix.v1.SetProfileResponse
+	(*PauseMixesRequest)(nil),    // 32: sketchmix.v1.PauseMixesRequest
+	(*PauseMixesResponse)(nil),   // 33: sketchmix.v1.PauseMixesResponse
+	(*ListPartnersRequest)(nil),  // 34: sketchmix.v1.ListPartnersRequest
+	(*Partner)(nil),              // 35: sketchmix.v1.Partner
+	(*ListPartnersResponse)(nil), // 36: sketchmix.v1.ListPartnersResponse
+	(*LeaveRequest)(nil),         // 37: sketchmix.v1.LeaveRequest
+	(*LeaveResponse)(nil),        // 38: sketchmix.v1.LeaveResponse
+	(*Refusal)(nil),              // 39: sketchmix.v1.Refusal
+	(*MixSpec)(nil),              // 40: sketchmix.v1.MixSpec
+	(*MixStatus)(nil),            // 41: sketchmix.v1.MixStatus
+	(*Version)(nil),              // 42: sketchmix.v1.Version
+	(*Checkpoint)(nil),           // 43: sketchmix.v1.Checkpoint
+	(*Model)(nil),                // 44: sketchmix.v1.Model
+	(*MixRequest)(nil),           // 45: sketchmix.v1.MixRequest
+	(*Mix)(nil),                  // 46: sketchmix.v1.Mix
+	(*Sharing)(nil),              // 47: sketchmix.v1.Sharing
+	(*StudioProfile)(nil),        // 48: sketchmix.v1.StudioProfile
 }
 var file_api_v1_coordinator_proto_depIdxs = []int32{
 	1,  // 0: sketchmix.v1.SessionRequest.hello:type_name -> sketchmix.v1.Hello
-	4,  // 1: sketchmix.v1.SessionRequest.uploads:type_name -> sketchmix.v1.Upload
-	5,  // 2: sketchmix.v1.SessionRequest.skips:type_name -> sketchmix.v1.Skip
-	2,  // 3: sketchmix.v1.Hello.known_mixes:type_name -> sketchmix.v1.VersionReference
-	3,  // 4: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	7,  // 5: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
-	8,  // 6: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
-	36, // 7: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
-	37, // 8: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
-	38, // 9: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
-	39, // 10: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
-	10, // 11: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
-	3,  // 12: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
-	36, // 13: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
-	2,  // 14: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
-	40, // 15: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
-	39, // 16: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
-	41, // 17: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
-	42, // 18: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
-	43, // 19: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
-	43, // 20: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
-	44, // 21: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
-	44, // 22: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	45, // 23: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
-	45, // 24: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
-	32, // 25: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
-	44, // 26: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
-	45, // 27: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
-	0,  // 28: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
-	9,  // 29: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
-	12, // 30: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
-	14, // 31: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
-	16, // 32: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
-	17, // 33: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
-	19, // 34: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	17, // 35: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
-	17, // 36: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
-	21, // 37: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
-	17, // 38: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
-	22, // 39: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
-	23, // 40: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
-	25, // 41: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	27, // 42: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
-	29, // 43: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
-	31, // 44: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	34, // 45: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	6,  // 46: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
-	11, // 47: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
-	13, // 48: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
-	15, // 49: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
-	18, // 50: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
-	18, // 51: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
-	20, // 52: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	18, // 53: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
-	18, // 54: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
-	18, // 55: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
-	18, // 56: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
-	18, // 57: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
-	24, // 58: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
-	26, // 59: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
-	28, // 60: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
-	30, // 61: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
-	33, // 62: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	35, // 63: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	46, // [46:64] is the sub-list for method output_type
-	28, // [28:46] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 1: sketchmix.v1.SessionRequest.uploads:type_name -> sketchmix.v1.Upload
+	6,  // 2: sketchmix.v1.SessionRequest.skips:type_name -> sketchmix.v1.Skip
+	3,  // 3: sketchmix.v1.Hello.known_mixes:type_name -> sketchmix.v1.VersionReference
+	2,  // 4: sketchmix.v1.Hello.held_mixes:type_name -> sketchmix.v1.HeldMixes
+	4,  // 5: sketchmix.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	8,  // 6: sketchmix.v1.SessionResponse.replies:type_name -> sketchmix.v1.Reply
+	9,  // 7: sketchmix.v1.SessionResponse.events:type_name -> sketchmix.v1.MixEvent
+	39, // 8: sketchmix.v1.Reply.refusal:type_name -> sketchmix.v1.Refusal
+	40, // 9: sketchmix.v1.MixEvent.spec:type_name -> sketchmix.v1.MixSpec
+	41, // 10: sketchmix.v1.MixEvent.status:type_name -> sketchmix.v1.MixStatus
+	42, // 11: sketchmix.v1.MixEvent.versions:type_name -> sketchmix.v1.Version
+	11, // 12: sketchmix.v1.UploadDeltaRequest.offer:type_name -> sketchmix.v1.Offer
+	4,  // 13: sketchmix.v1.Offer.header:type_name -> sketchmix.v1.DeltaHeader
+	39, // 14: sketchmix.v1.UploadDeltaResponse.refusal:type_name -> sketchmix.v1.Refusal
+	3,  // 15: sketchmix.v1.GetVersionsRequest.after:type_name -> sketchmix.v1.VersionReference
+	14, // 16: sketchmix.v1.GetVersionsRequest.resume:type_name -> sketchmix.v1.ChunkPosition
+	14, // 17: sketchmix.v1.Chunk.position:type_name -> sketchmix.v1.ChunkPosition
+	43, // 18: sketchmix.v1.GetVersionsResponse.checkpoint:type_name -> sketchmix.v1.Checkpoint
+	42, // 19: sketchmix.v1.GetVersionsResponse.version:type_name -> sketchmix.v1.Version
+	15, // 20: sketchmix.v1.GetVersionsResponse.chunk:type_name -> sketchmix.v1.Chunk
+	14, // 21: sketchmix.v1.GetModelRequest.resume:type_name -> sketchmix.v1.ChunkPosition
+	44, // 22: sketchmix.v1.GetModelResponse.model:type_name -> sketchmix.v1.Model
+	15, // 23: sketchmix.v1.GetModelResponse.chunk:type_name -> sketchmix.v1.Chunk
+	45, // 24: sketchmix.v1.CreateMixRequest.request:type_name -> sketchmix.v1.MixRequest
+	46, // 25: sketchmix.v1.MixResponse.mix:type_name -> sketchmix.v1.Mix
+	46, // 26: sketchmix.v1.ListMixesResponse.mixes:type_name -> sketchmix.v1.Mix
+	47, // 27: sketchmix.v1.GetSharingResponse.sharing:type_name -> sketchmix.v1.Sharing
+	47, // 28: sketchmix.v1.SetSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	48, // 29: sketchmix.v1.SetProfileRequest.profile:type_name -> sketchmix.v1.StudioProfile
+	48, // 30: sketchmix.v1.Partner.profile:type_name -> sketchmix.v1.StudioProfile
+	35, // 31: sketchmix.v1.ListPartnersResponse.partners:type_name -> sketchmix.v1.Partner
+	47, // 32: sketchmix.v1.ListPartnersResponse.sharing:type_name -> sketchmix.v1.Sharing
+	48, // 33: sketchmix.v1.ListPartnersResponse.profile:type_name -> sketchmix.v1.StudioProfile
+	0,  // 34: sketchmix.v1.CoordinatorService.OpenSession:input_type -> sketchmix.v1.SessionRequest
+	10, // 35: sketchmix.v1.CoordinatorService.UploadDelta:input_type -> sketchmix.v1.UploadDeltaRequest
+	13, // 36: sketchmix.v1.CoordinatorService.GetVersions:input_type -> sketchmix.v1.GetVersionsRequest
+	17, // 37: sketchmix.v1.CoordinatorService.GetModel:input_type -> sketchmix.v1.GetModelRequest
+	19, // 38: sketchmix.v1.CoordinatorService.CreateMix:input_type -> sketchmix.v1.CreateMixRequest
+	20, // 39: sketchmix.v1.CoordinatorService.GetMix:input_type -> sketchmix.v1.MixReference
+	22, // 40: sketchmix.v1.CoordinatorService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	20, // 41: sketchmix.v1.CoordinatorService.CancelMix:input_type -> sketchmix.v1.MixReference
+	20, // 42: sketchmix.v1.CoordinatorService.DeleteMix:input_type -> sketchmix.v1.MixReference
+	24, // 43: sketchmix.v1.CoordinatorService.DropMembers:input_type -> sketchmix.v1.DropMembersRequest
+	20, // 44: sketchmix.v1.CoordinatorService.ApproveMix:input_type -> sketchmix.v1.MixReference
+	25, // 45: sketchmix.v1.CoordinatorService.CompleteMix:input_type -> sketchmix.v1.CompleteMixRequest
+	26, // 46: sketchmix.v1.CoordinatorService.GetSharing:input_type -> sketchmix.v1.GetSharingRequest
+	28, // 47: sketchmix.v1.CoordinatorService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
+	30, // 48: sketchmix.v1.CoordinatorService.SetProfile:input_type -> sketchmix.v1.SetProfileRequest
+	32, // 49: sketchmix.v1.CoordinatorService.PauseMixes:input_type -> sketchmix.v1.PauseMixesRequest
+	34, // 50: sketchmix.v1.CoordinatorService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	37, // 51: sketchmix.v1.CoordinatorService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	7,  // 52: sketchmix.v1.CoordinatorService.OpenSession:output_type -> sketchmix.v1.SessionResponse
+	12, // 53: sketchmix.v1.CoordinatorService.UploadDelta:output_type -> sketchmix.v1.UploadDeltaResponse
+	16, // 54: sketchmix.v1.CoordinatorService.GetVersions:output_type -> sketchmix.v1.GetVersionsResponse
+	18, // 55: sketchmix.v1.CoordinatorService.GetModel:output_type -> sketchmix.v1.GetModelResponse
+	21, // 56: sketchmix.v1.CoordinatorService.CreateMix:output_type -> sketchmix.v1.MixResponse
+	21, // 57: sketchmix.v1.CoordinatorService.GetMix:output_type -> sketchmix.v1.MixResponse
+	23, // 58: sketchmix.v1.CoordinatorService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	21, // 59: sketchmix.v1.CoordinatorService.CancelMix:output_type -> sketchmix.v1.MixResponse
+	21, // 60: sketchmix.v1.CoordinatorService.DeleteMix:output_type -> sketchmix.v1.MixResponse
+	21, // 61: sketchmix.v1.CoordinatorService.DropMembers:output_type -> sketchmix.v1.MixResponse
+	21, // 62: sketchmix.v1.CoordinatorService.ApproveMix:output_type -> sketchmix.v1.MixResponse
+	21, // 63: sketchmix.v1.CoordinatorService.CompleteMix:output_type -> sketchmix.v1.MixResponse
+	27, // 64: sketchmix.v1.CoordinatorService.GetSharing:output_type -> sketchmix.v1.GetSharingResponse
+	29, // 65: sketchmix.v1.CoordinatorService.SetSharing:output_type -> sketchmix.v1.SetSharingResponse
+	31, // 66: sketchmix.v1.CoordinatorService.SetProfile:output_type -> sketchmix.v1.SetProfileResponse
+	33, // 67: sketchmix.v1.CoordinatorService.PauseMixes:output_type -> sketchmix.v1.PauseMixesResponse
+	36, // 68: sketchmix.v1.CoordinatorService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	38, // 69: sketchmix.v1.CoordinatorService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	52, // [52:70] is the sub-list for method output_type
+	34, // [34:52] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_coordinator_proto_init() }
@@ -2270,14 +2570,14 @@ func file_api_v1_coordinator_proto_init() {
 	file_api_v1_refusal_proto_init()
 	file_api_v1_studio_proto_init()
 	file_api_v1_coordinator_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_v1_coordinator_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_v1_coordinator_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_coordinator_proto_rawDesc), len(file_api_v1_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

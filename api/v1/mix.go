@@ -4,6 +4,7 @@ package apiv1
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"strings"
 )
@@ -97,4 +98,10 @@ func (x *MemberStatus) IsOutlier() bool {
 func (x *MixRequest) NeedsLevel2() bool {
 	hasStyle := slices.ContainsFunc(x.GetCohort(), func(share *Share) bool { return share.GetStyle() != "" })
 	return len(x.GetHeadKey()) > 0 || x.GetRoundCount() > 0 || hasStyle
+}
+
+// ComputeChecksum returns the status's entry in HeldMixes.
+func (x *MixStatus) ComputeChecksum() uint32 {
+	encoded, _ := x.MarshalVT() // A status has no field whose encoding can fail.
+	return crc32.ChecksumIEEE(encoded)
 }

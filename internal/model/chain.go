@@ -115,7 +115,7 @@ func VerifyVersion(previousHash []byte, version *apiv1.Version) error {
 	if hasUpdate && !bytes.Equal(Digest(version.GetUpdate()), receipt.GetUpdateDigest()) {
 		return fmt.Errorf("the update of version %d has digest %x, expected %x", receipt.GetVersion(), Digest(version.GetUpdate()), receipt.GetUpdateDigest())
 	}
-	unmatched := slices.Clone(receipt.GetContributions())
+	unmatched := slices.Concat(receipt.GetContributions(), receipt.GetPreviews())
 	for _, row := range version.GetRows() {
 		digest := Digest(row.GetPayload())
 		index := slices.IndexFunc(unmatched, func(contribution *apiv1.Contribution) bool {

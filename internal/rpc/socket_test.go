@@ -3,22 +3,17 @@ package rpc
 import (
 	"bytes"
 	"crypto/tls"
-	"encoding/binary"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 )
-
-const testWindowBytes = 1000
 
 // socketPair is a Socket whose peer reads everything. It must be used in a synctest bubble.
 type socketPair struct {
@@ -49,7 +44,7 @@ func connectPair(t *testing.T) (*socketPair, *tls.Conn) {
 	near, far := net.Pipe()
 	t.Cleanup(func() { _ = far.Close() })
 	pair, peer := &socketPair{Conn: near}, tls.Server(far, authority.IssueNode("node").GetServerTLS())
-	pair.socket = NewSocket(pair, tls.Client, authority.IssueNode("other").GetNodeClientTLS("node"), testWindowBytes)
+	pair.socket = NewSocket(pair, tls.Client, authority.IssueNode("other").GetNodeClientTLS("node"))
 	go func() { _ = peer.HandshakeContext(t.Context()) }()
 	require.NoError(t, pair.socket.GetTLS().HandshakeContext(t.Context()))
 	pair.writeCount.Store(0)
@@ -77,46 +72,12 @@ func writeFrames(t *testing.T, writer io.Writer, frames []byte) []byte {
 	return frames
 }
 
-func newWindowUpdate(incrementBytes uint32) []byte {
-	return binary.BigEndian.AppendUint32([]byte{0, 0, 4, 8, 0, 0, 0, 0, 1}, incrementBytes)
-}
-
-func TestRecordsOfOneWriteLeaveTogetherWithHeldWindowUpdates(t *testing.T) {
+func TestRecordsOfOneWriteLeaveTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pair := startPair(t)
-		update := writeFrames(t, pair.socket, newWindowUpdate(100))
-		require.Empty(t, pair.takeReceived())
 		data := writeFrames(t, pair.socket, bytes.Repeat([]byte("data"), 25_000))
-		require.Equal(t, slices.Concat(update, data), pair.takeReceived())
+		require.Equal(t, data, pair.takeReceived())
 		require.EqualValues(t, 1, pair.writeCount.Load())
-	})
-}
-
-func TestWindowUpdatesAreHeldWithinLimits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pair := startPair(t)
-		writeFrames(t, pair.socket, newWindowUpdate(testWindowBytes/2-1))
-		require.Empty(t, pair.takeReceived())
-		writeFrames(t, pair.socket, newWindowUpdate(1))
-		require.Len(t, pair.takeReceived(), 2*windowUpdateBytes, "half of the window")
-
-		writeFrames(t, pair.socket, newWindowUpdate(1))
-		time.Sleep(maxHoldDelay / 2)
-		writeFrames(t, pair.socket, newWindowUpdate(1))
-		require.Empty(t, pair.takeReceived())
-		time.Sleep(maxHoldDelay / 2)
-		require.Len(t, pair.takeReceived(), 2*windowUpdateBytes, "the delay")
-
-		for range maxHeldBytes / windowUpdateBytes {
-			writeFrames(t, pair.socket, newWindowUpdate(1))
-		}
-		require.NotEmpty(t, pair.takeReceived(), "the number of records")
-
-		writeFrames(t, pair.socket, nil)
-		pair.takeReceived()
-		update := writeFrames(t, pair.socket, newWindowUpdate(1))
-		require.NoError(t, pair.socket.Close())
-		require.Equal(t, update, pair.takeReceived(), "the closing alert")
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -63,20 +64,27 @@ type testNode struct {
 	applyGate sync.Mutex
 	// applyDelay is added to the duration of each Apply, in nanoseconds.
 	applyDelay atomic.Int64
+	// rewriteCommand, if set, replaces each command that the node applies, as a faulty build would.
+	rewriteCommand atomic.Pointer[func(command []byte) []byte]
 	// interceptProposal, if set, runs before each proposal. Its error replaces the result of the applied command.
 	interceptProposal atomic.Pointer[func(command []byte) error]
 }
 
 type gatedStateMachine struct {
 	*server.StateMachine
-	gate  *sync.Mutex
-	delay *atomic.Int64
+	node *testNode
 }
 
 func (m gatedStateMachine) Apply(batch kv.Batch, commands [][]byte, commit func() error) ([]any, error) {
-	time.Sleep(time.Duration(m.delay.Load()))
-	m.gate.Lock()
-	defer m.gate.Unlock()
+	time.Sleep(time.Duration(m.node.applyDelay.Load()))
+	m.node.applyGate.Lock()
+	defer m.node.applyGate.Unlock()
+	if rewrite := m.node.rewriteCommand.Load(); rewrite != nil {
+		commands = slices.Clone(commands)
+		for i, command := range commands {
+			commands[i] = (*rewrite)(command)
+		}
+	}
 	return m.StateMachine.Apply(batch, commands, commit)
 }
 
@@ -128,7 +136,14 @@ func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *t
 		cluster.nodes = append(cluster.nodes, cluster.startNode(peers, peers[i], peerListeners[i], clientListeners[i]))
 	}
 	for _, node := range cluster.nodes {
-		cluster.waitUntil(node.server.CanServe)
+		cluster.waitUntil(func() bool {
+			var level uint32
+			_ = node.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
+				level = machine.GetFeatureLevel()
+				return nil
+			})
+			return node.server.CanServe() && level == apiv1.MaxFeatureLevel
+		})
 	}
 	return cluster
 }
@@ -141,7 +156,7 @@ func (c *testCluster) startNode(peers []replica.Peer, peer replica.Peer, peerLis
 	node.Node, err = replica.Open(replica.Config{
 		Name: peer.Name, DataDirectory: directory, Seeds: peers, Listener: faultyListener{peerListener, node.peerLink}, Dial: node.peerLink.dialAddress,
 		ServerTLS: credentials.GetServerTLS(), GetClientTLS: credentials.GetNodeClientTLS, GetPeerName: pki.GetNodeName,
-		StateMachine: gatedStateMachine{node.stateMachine, &node.applyGate, &node.applyDelay}, Logger: slog.New(slog.DiscardHandler),
+		StateMachine: gatedStateMachine{node.stateMachine, node}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(c.t, err)
 	node.server = server.New(server.Config{Node: node, StateMachine: node.stateMachine, Registerer: node.registry, BodyTimeout: c.bodyTimeout})

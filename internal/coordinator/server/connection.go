@@ -26,6 +26,7 @@ const handshakeTimeout = 10 * time.Second
 type connection struct {
 	// callCount includes the session.
 	callCount atomic.Int32
+	hasInput  atomic.Bool
 	net.Conn
 	// ctx ends when the socket is closed.
 	ctx    context.Context
@@ -42,6 +43,9 @@ type connectionKey struct{}
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	if count > 0 {
+		c.hasInput.Store(true)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, timer := range c.echoTimers {
@@ -98,12 +102,14 @@ func (l securedListener) Accept() (net.Conn, error) {
 	}
 	accepted := &connection{Conn: socket}
 	accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
-	secured := rpc.NewSocket(accepted, tls.Server, l.config, receiveWindowBytes)
+	secured := rpc.NewSocket(accepted, tls.Server, l.config)
 	return &securedConnection{Socket: secured, connection: accepted, getState: sync.OnceValues(func() (*tls.ConnectionState, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 		defer cancel()
 		if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
-			l.errorLog.Printf("the TLS handshake with %s has failed: %v", socket.RemoteAddr(), err)
+			if accepted.hasInput.Load() { // A TCP health check sends nothing.
+				l.errorLog.Printf("the TLS handshake with %s has failed: %v", socket.RemoteAddr(), err)
+			}
 			if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
 				_, _ = io.WriteString(header.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port expects HTTPS with a client certificate.\n")
 			}

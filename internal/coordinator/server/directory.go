@@ -163,10 +163,15 @@ func (m *liveMix) publishStatus(machine *state.Machine, store kv.Reader, mix *ap
 	var versions []*apiv1.Version
 	isReusable, previousVersion := false, m.version
 	m.version = mix.GetStatus().GetVersion()
-	for _, studio := range m.members {
+	for memberIndex, studio := range m.members {
 		studio.wakeOffers(mix.GetSpec().GetNumber(), mix.GetStatus())
-		for i, outbox := range studio.listSubscribers() {
-			if i == 0 && !isReusable {
+		isSkipping := mix.GetStatus().GetMembers()[memberIndex].GetRole() == apiv1.MemberRole_MEMBER_ROLE_SKIPPED
+		for _, outbox := range studio.listSubscribers() {
+			if isSkipping && outbox.hasProtocol2 && m.layout.GetRoundCount() > state.MaxTailLength {
+				outbox.addDeferringEvent(mix)
+				continue
+			}
+			if !isReusable {
 				reader := versionReader{machine: machine, store: store, viewer: studio.id, remainingBytes: maxInlineVersionBytes}
 				versions, isReusable = reader.readVersions(mix, previousVersion), !reader.hasSeenRows
 			}

@@ -54,7 +54,8 @@ func (s *session) submitBatch(message *apiv1.SessionRequest) error {
 	}
 	for _, skip := range message.GetSkips() {
 		if request := (&inlineRequest{id: skip.GetRequestId(), mix: skip.GetMix()}); s.admitRequest(request) {
-			request.encodeAndPropose(&statepb.Command{Operation: &statepb.Command_Skip{Skip: &apiv1.Skip{Mix: skip.GetMix(), Round: skip.GetRound()}}})
+			copied := &apiv1.Skip{Mix: skip.GetMix(), Round: skip.GetRound(), RoundCount: skip.GetRoundCount()}
+			request.encodeAndPropose(&statepb.Command{Operation: &statepb.Command_Skip{Skip: copied}})
 		}
 	}
 	return s.ctx.Err()

@@ -33,6 +33,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for step := time.Duration(0); ; step += maintenanceInterval {
 		status := s.node.GetStatus()
 		s.updateAddresses(status)
+		s.partialBodies.removeExpiredBodies(time.Now())
 		s.compareStates(status, divergences)
 		if status.IsLeader && status.CanServe && s.shouldRaiseLevel(status) {
 			raise := &statepb.Command_RaiseLevel{RaiseLevel: &statepb.RaiseLevel{Level: apiv1.MaxFeatureLevel}}

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -11,6 +10,10 @@ import (
 const (
 	// maxInlineVersionBytes bounds the versions that wait in one outbox. The client downloads any others.
 	maxInlineVersionBytes = 256 << 10
+	// A client acts only on a whole message. The limit of a message's events starts small, so that a connection that breaks
+	// after a few kilobytes makes progress, and doubles with each full message.
+	minEventLimitBytes = 1 << 10
+	maxEventLimitBytes = 64 << 10
 	// maxQueuedReplyCount is the number of unsent replies at which a session stops reading.
 	maxQueuedReplyCount = 1024
 	// maxEndedMixCount bounds the ended mixes that wait in the outbox of a client that does not read.
@@ -19,9 +22,10 @@ const (
 
 // dirtyMix is the unsent state of one mix.
 type dirtyMix struct {
-	mix          *apiv1.Mix
-	versions     []*apiv1.Version
-	versionBytes int
+	mix                 *apiv1.Mix
+	versions            []*apiv1.Version
+	versionBytes        int
+	areVersionsDeferred bool
 }
 
 // outbox holds what a session has yet to send. A newer status replaces an unsent one, so its size depends on the
@@ -30,14 +34,18 @@ type outbox struct {
 	// hasContent wakes the writer, and hasCapacity the reader.
 	hasContent, hasCapacity chan struct{}
 	onOverflow              func()
-	// omitsSealedMixes is set before the first event, for a client that would upload its head unsealed.
-	omitsSealedMixes bool
+	// hasProtocol2 is set before the first event. An older client gets no sealed mix, because it would not seal its head.
+	hasProtocol2 bool
 
-	mutex        sync.Mutex // guards the fields below
-	replies      []*apiv1.Reply
-	dirtyMixes   map[uint64]*dirtyMix
-	versionBytes int
-	endedCount   int
+	mutex      sync.Mutex // guards the fields below
+	replies    []*apiv1.Reply
+	dirtyMixes map[uint64]*dirtyMix
+	// dirtyOrder holds the keys of dirtyMixes, longest waiting first.
+	dirtyOrder []uint64
+	// eventLimitBytes bounds the events of the next message.
+	eventLimitBytes int
+	versionBytes    int
+	endedCount      int
 	// unansweredCounts holds back a mix's event while the session has a proposal for it, so that the reply is never later.
 	unansweredCounts map[uint64]int
 	// announcedMixes are the live mixes whose spec the client has.
@@ -51,13 +59,28 @@ type outbox struct {
 func newOutbox(onOverflow func()) *outbox {
 	return &outbox{
 		hasContent: make(chan struct{}, 1), hasCapacity: make(chan struct{}, 1), onOverflow: onOverflow,
-		dirtyMixes: map[uint64]*dirtyMix{}, unansweredCounts: map[uint64]int{}, announcedMixes: map[uint64]bool{}, initialMixes: map[uint64]bool{},
+		eventLimitBytes: minEventLimitBytes,
+		dirtyMixes:      map[uint64]*dirtyMix{}, unansweredCounts: map[uint64]int{}, announcedMixes: map[uint64]bool{}, initialMixes: map[uint64]bool{},
 	}
 }
 
 // addEvent queues the latest state of a mix with its new versions.
 func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
-	if o.omitsSealedMixes && mix.GetSpec().IsSealed() {
+	o.queueEvent(mix, versions, false)
+}
+
+// addDeferringEvent queues the latest state of a mix whose versions the client does not need yet.
+func (o *outbox) addDeferringEvent(mix *apiv1.Mix) { o.queueEvent(mix, nil, true) }
+
+// markAnnounced records that the client has the spec of a mix.
+func (o *outbox) markAnnounced(number uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.announcedMixes[number] = true
+}
+
+func (o *outbox) queueEvent(mix *apiv1.Mix, versions []*apiv1.Version, areVersionsDeferred bool) {
+	if !o.hasProtocol2 && mix.GetSpec().IsSealed() {
 		return
 	}
 	o.mutex.Lock()
@@ -66,14 +89,14 @@ func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
 	dirty := o.dirtyMixes[number]
 	if dirty == nil {
 		dirty = new(dirtyMix)
-		o.dirtyMixes[number] = dirty
+		o.dirtyMixes[number], o.dirtyOrder = dirty, append(o.dirtyOrder, number)
 	}
 	if mix.GetStatus().GetState().IsFinal() && !dirty.mix.GetStatus().GetState().IsFinal() {
 		if o.endedCount++; o.endedCount == maxEndedMixCount {
 			o.onOverflow()
 		}
 	}
-	dirty.mix = mix
+	dirty.mix, dirty.areVersionsDeferred = mix, areVersionsDeferred
 	for _, version := range versions {
 		sizeBytes := version.SizeVT()
 		isConsecutive := len(dirty.versions) == 0 || dirty.versions[len(dirty.versions)-1].GetReceipt().GetVersion()+1 == version.GetReceipt().GetVersion()
@@ -130,19 +153,26 @@ func (o *outbox) isDrained() bool {
 	return o.isSynchronized && len(o.replies) == 0 && len(o.unansweredCounts) == 0
 }
 
-// takeResponse empties the outbox into one message, and reports whether that has any content.
+// takeResponse moves all replies and the oldest events into one message, and reports whether that has any content.
 func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	response := &apiv1.SessionResponse{Replies: o.replies}
 	o.replies = nil
 	sendSignal(o.hasCapacity)
-	for number, dirty := range o.dirtyMixes {
-		if o.unansweredCounts[number] == 0 {
-			response.Events = append(response.Events, o.takeEvent(number, dirty))
+	remainingBytes := o.eventLimitBytes
+	o.dirtyOrder = slices.DeleteFunc(o.dirtyOrder, func(number uint64) bool {
+		if remainingBytes <= 0 || o.unansweredCounts[number] > 0 {
+			return false
 		}
+		event := o.takeEvent(number, o.dirtyMixes[number])
+		response.Events, remainingBytes = append(response.Events, event), remainingBytes-event.SizeVT()
+		return true
+	})
+	if remainingBytes <= 0 {
+		o.eventLimitBytes = min(2*o.eventLimitBytes, maxEventLimitBytes)
+		sendSignal(o.hasContent)
 	}
-	slices.SortFunc(response.Events, func(first, second *apiv1.MixEvent) int { return cmp.Compare(first.GetMix(), second.GetMix()) })
 	if o.isSnapshotDone && len(o.initialMixes) == 0 {
 		response.IsSynchronized, response.UnknownMixes = true, o.unknownMixes
 		o.isSnapshotDone, o.isSynchronized, o.unknownMixes = false, true, nil
@@ -151,7 +181,7 @@ func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 }
 
 func (o *outbox) takeEvent(number uint64, dirty *dirtyMix) *apiv1.MixEvent {
-	event := &apiv1.MixEvent{Mix: number, Status: dirty.mix.GetStatus(), Versions: dirty.versions}
+	event := &apiv1.MixEvent{Mix: number, Status: dirty.mix.GetStatus(), Versions: dirty.versions, AreVersionsDeferred: dirty.areVersionsDeferred}
 	if !o.announcedMixes[number] {
 		event.Spec = dirty.mix.GetSpec()
 		o.announcedMixes[number] = true

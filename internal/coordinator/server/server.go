@@ -62,6 +62,7 @@ type Server struct {
 	startTime    time.Time
 
 	inlinePool, bodyPool, downloadPool *memoryPool
+	partialBodies                      partialBodies
 	// validationSlots and proposedBodyBytes queue the large deltas that have arrived.
 	validationSlots, proposedBodyBytes *semaphore.Weighted
 

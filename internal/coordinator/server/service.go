@@ -1,9 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -57,28 +55,6 @@ func (s *service) serveMixCommand(ctx context.Context, command *statepb.Command)
 		return nil, s.encodeError(ctx, err)
 	}
 	return connect.NewResponse(&apiv1.MixResponse{Mix: result.Mix}), nil
-}
-
-// reserveDownload accounts for message until the returned function is called.
-func (s *Server) reserveDownload(ctx context.Context, message proto.Message) (func(), error) {
-	owner, sizeBytes := getCall(ctx).studio, proto.Size(message)
-	if refusal := s.downloadPool.reserveBytes(owner, sizeBytes); refusal != nil {
-		return nil, refusal
-	}
-	return func() { s.downloadPool.releaseBytes(owner, sizeBytes) }, nil
-}
-
-func (s *service) GetModel(ctx context.Context, request *connect.Request[apiv1.GetModelRequest]) (*connect.Response[apiv1.GetModelResponse], error) {
-	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, _ string, response *apiv1.GetModelResponse) (err error) {
-		if response.Model, err = machine.GetModel(store, request.Msg.GetName()); err != nil {
-			return err
-		}
-		release, err := s.reserveDownload(ctx, response)
-		if err == nil {
-			getCall(ctx).onFinish = release
-		}
-		return err
-	})
 }
 
 func (s *service) GetMix(ctx context.Context, request *connect.Request[apiv1.MixReference]) (*mixResponse, error) {
@@ -166,50 +142,6 @@ func (s *service) Leave(ctx context.Context, _ *connect.Request[apiv1.LeaveReque
 		return nil, s.encodeError(ctx, err)
 	}
 	return connect.NewResponse(&apiv1.LeaveResponse{StyleHolders: result.StyleHolders}), nil
-}
-
-func (s *service) GetVersions(ctx context.Context, request *connect.Request[apiv1.GetVersionsRequest], stream *connect.ServerStream[apiv1.GetVersionsResponse]) error {
-	return s.encodeError(ctx, s.sendVersions(ctx, request.Msg.GetAfter(), stream))
-}
-
-// sendVersions holds one version at a time, and no lock while it sends.
-func (s *Server) sendVersions(ctx context.Context, after *apiv1.VersionReference, stream *connect.ServerStream[apiv1.GetVersionsResponse]) error {
-	caller := getCall(ctx).studio.id
-	var mix *apiv1.Mix
-	err := s.viewLinearizable(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
-		mix, err = machine.GetMix(store, caller, after.GetMix())
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	for sent := after.GetVersion(); sent < mix.GetStatus().GetVersion(); {
-		link := new(apiv1.GetVersionsResponse)
-		err := s.stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
-			if link.Version, err = machine.GetVersion(store, caller, after.GetMix(), sent+1); link.Version == nil && err == nil {
-				link.Checkpoint, err = machine.GetCheckpoint(store, caller, after.GetMix())
-			}
-			return err
-		})
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return err
-		}
-		next := max(link.GetVersion().GetReceipt().GetVersion(), link.GetCheckpoint().GetReceipt().GetVersion())
-		if next <= sent {
-			return fmt.Errorf("mix %d has neither version %d nor a checkpoint that includes it", after.GetMix(), sent+1)
-		}
-		release, err := s.reserveDownload(ctx, link)
-		if err != nil {
-			return err
-		}
-		err = stream.Send(link)
-		release()
-		if err != nil {
-			return err
-		}
-		sent = next
-	}
-	return nil
 }
 
 func (s *service) SetProfile(

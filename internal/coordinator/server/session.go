@@ -119,7 +119,7 @@ func (s *session) handleFirstMessage(message *apiv1.SessionRequest) error {
 		return refusal
 	}
 	s.protocolVersion = min(max(hello.GetProtocolVersion(), hello.GetMaxProtocolVersion()), apiv1.MaxProtocolVersion)
-	s.outbox.omitsSealedMixes = s.protocolVersion < 2
+	s.outbox.hasProtocol2 = s.protocolVersion >= 2
 	s.isUnsubscribed.Store(!hello.GetIsSubscribed())
 	s.recordHeartbeat(message)
 	go func() {
@@ -143,6 +143,9 @@ func newInvalidRefusal(format string, arguments ...any) *apiv1.Refusal {
 }
 
 func validateHello(hello *apiv1.Hello) *apiv1.Refusal {
+	held := hello.GetHeldMixes()
+	heldCount := len(held.GetNumberIncrements())
+	knownCount := len(hello.GetKnownMixes()) + heldCount
 	switch {
 	case hello == nil:
 		return newInvalidRefusal("the first message of a session has no Hello")
@@ -151,8 +154,10 @@ func validateHello(hello *apiv1.Hello) *apiv1.Refusal {
 			"the agent needs protocol version %d and the coordinator has versions %d to %d; "+
 				"install a sketchmix release with protocol version %[2]d to %[3]d on this machine",
 			hello.GetProtocolVersion(), apiv1.ProtocolVersion, apiv1.MaxProtocolVersion)
-	case len(hello.GetKnownMixes()) > apiv1.MaxKnownMixCount:
-		return newInvalidRefusal("known_mixes has %d entries, expected at most %d", len(hello.GetKnownMixes()), apiv1.MaxKnownMixCount)
+	case len(held.GetVersions()) != heldCount || len(held.GetStatusChecksums()) != heldCount:
+		return newInvalidRefusal("the three lists of held_mixes differ in length")
+	case knownCount > apiv1.MaxKnownMixCount:
+		return newInvalidRefusal("known_mixes has %d entries, expected at most %d", knownCount, apiv1.MaxKnownMixCount)
 	}
 	return nil
 }
@@ -182,7 +187,7 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 	}
 	var unknownMixes []uint64
 	if err == nil && hello.GetIsSubscribed() {
-		unknownMixes, err = s.subscribeToMixes(hello.GetKnownMixes())
+		unknownMixes, err = s.subscribeToMixes(hello)
 	}
 	if err == nil {
 		s.outbox.finishSnapshot(unknownMixes)
@@ -191,17 +196,26 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 }
 
 // subscribeToMixes takes the snapshot and subscribes in one view, so that no change falls between the two.
-func (s *session) subscribeToMixes(knownMixes []*apiv1.VersionReference) (unknownMixes []uint64, err error) {
-	knownVersions := make(map[uint64]uint32, len(knownMixes))
-	for _, known := range knownMixes {
+func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes []uint64, err error) {
+	knownVersions, checksums := map[uint64]uint32{}, map[uint64]uint32{}
+	held, number := hello.GetHeldMixes(), uint64(0)
+	for i, increment := range held.GetNumberIncrements() {
+		number += increment
+		knownVersions[number], checksums[number] = held.GetVersions()[i], held.GetStatusChecksums()[i]
+		s.outbox.markAnnounced(number)
+	}
+	for _, known := range hello.GetKnownMixes() {
 		knownVersions[known.GetMix()] = known.GetVersion()
 	}
 	err = s.server.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
 		s.studio.addSubscriber(s.ctx, s.outbox)
 		reader := versionReader{machine: machine, store: store, viewer: s.studio.id, remainingBytes: maxInlineVersionBytes}
 		for _, mix := range machine.ListLiveMixes(s.studio.id) {
-			s.outbox.addEvent(mix, reader.readVersions(mix, knownVersions[mix.GetSpec().GetNumber()]))
-			delete(knownVersions, mix.GetSpec().GetNumber())
+			number := mix.GetSpec().GetNumber()
+			if checksum, isHeld := checksums[number]; !isHeld || checksum != mix.GetStatus().ComputeChecksum() {
+				s.outbox.addEvent(mix, reader.readVersions(mix, knownVersions[number]))
+			}
+			delete(knownVersions, number)
 		}
 		return nil
 	})

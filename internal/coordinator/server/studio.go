@@ -69,12 +69,15 @@ type studio struct {
 	calls          map[*call]struct{}
 	subscribers    []*outbox // copied on write
 	offerWatches   []*offerWatch
+	// receivingUploads maps each resumable upload to a channel that is closed once it has stopped receiving.
+	receivingUploads map[*largeUpload]chan struct{}
 }
 
 func newStudio(id string) *studio {
 	return &studio{
 		id: id, validationSlots: make(chan struct{}, maxValidationCount),
 		connections: map[*connection]struct{}{}, calls: map[*call]struct{}{},
+		receivingUploads: map[*largeUpload]chan struct{}{},
 	}
 }
 

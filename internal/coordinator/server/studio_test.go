@@ -35,6 +35,7 @@ type testStudio struct {
 	mutex                sync.Mutex // guards the fields below
 	mixes                map[uint64]*mixView
 	synchronizationCount int
+	isFenced             bool
 }
 
 // mixView is what a studio's handler has received of one mix.
@@ -128,7 +129,17 @@ func (s *testStudio) ListKnownMixes() (known []client.KnownMix) {
 	return known
 }
 
-func (s *testStudio) HandleDisconnect(error) {}
+func (s *testStudio) HandleDisconnect(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isFenced = s.isFenced || apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED
+}
+
+func (s *testStudio) wasFenced() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isFenced
+}
 
 func (s *testStudio) HandleSynchronized([]uint64) {
 	s.mutex.Lock()

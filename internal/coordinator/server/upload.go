@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -37,6 +38,7 @@ type largeUpload struct {
 	messages   chan receivedMessage
 	isHandled  chan struct{}
 	offer      *apiv1.Offer
+	canResume  bool
 	definition *mixDefinition
 	hasChanged <-chan struct{}
 	claimTimer *time.Ticker
@@ -109,6 +111,7 @@ func (u *largeUpload) receiveOffer(ctx context.Context) error {
 		u.offer = &apiv1.Offer{
 			Header: copyHeader(offer.GetHeader()), SizeBytes: offer.GetSizeBytes(), Digest: bytes.Clone(offer.GetDigest()), ClientToken: offer.GetClientToken(),
 		}
+		u.canResume = received.message.GetCanResume()
 		sendSignal(u.isHandled)
 		if u.offer.GetHeader() == nil || len(u.offer.GetDigest()) != sha256.Size || len(received.message.GetChunk()) > 0 {
 			return newInvalidRefusal("the first message must hold an offer with a header and a digest of %d bytes, and no chunk", sha256.Size)
@@ -224,11 +227,28 @@ func (u *largeUpload) getDeadline(body *bodyProgress) time.Time {
 	return body.firstChunkTime.Add(allowance + u.server.bodyTimeout)
 }
 
+// receiveBody continues the body of an interrupted call, and keeps what it has received if it is interrupted itself.
 func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
-	if err := u.stream.sendMessage(&apiv1.UploadDeltaResponse{IsBodyRequested: true}); err != nil {
-		return nil, err
-	}
 	body := &bodyProgress{requestTime: time.Now()}
+	key := partialBodyKey{studio: u.studio.id, digest: string(u.offer.GetDigest()), sizeBytes: u.offer.GetSizeBytes()}
+	if u.canResume {
+		u.studio.supersedeUpload(ctx, u)
+		defer u.studio.removeUpload(u)
+		body.payload = u.server.partialBodies.takeBody(key)
+	}
+	err := u.stream.sendMessage(&apiv1.UploadDeltaResponse{IsBodyRequested: true, OffsetBytes: uint32(len(body.payload))})
+	if err == nil {
+		err = u.receiveChunks(ctx, body)
+	}
+	refusal := apiv1.FindRefusal(err)
+	isInterrupted := err != nil && !errors.Is(err, errDelivered) && (refusal == nil || refusal.GetRetryAfterMs() > 0)
+	if isInterrupted && u.canResume && len(body.payload) > 0 {
+		u.server.partialBodies.storeBody(key, body.payload)
+	}
+	return body.payload, err
+}
+
+func (u *largeUpload) receiveChunks(ctx context.Context, body *bodyProgress) error {
 	timeout := time.NewTimer(u.server.bodyTimeout)
 	defer timeout.Stop()
 	for {
@@ -236,7 +256,7 @@ func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
 		select {
 		case received := <-u.messages:
 			if errors.Is(received.err, io.EOF) {
-				return body.payload, nil
+				return nil
 			}
 			if err = received.err; err == nil {
 				err = u.appendChunk(body, received.message.GetChunk())
@@ -257,7 +277,7 @@ func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
 			err = ctx.Err()
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
 }
@@ -271,8 +291,8 @@ func (u *largeUpload) appendChunk(body *bodyProgress, chunk []byte) error {
 		return newMalformedRefusal("the body is longer than the offer's size_bytes, %d", sizeBytes)
 	}
 	now := time.Now()
-	if body.payload == nil {
-		body.payload, body.firstChunkTime = make([]byte, 0, sizeBytes), now
+	if body.firstChunkTime.IsZero() {
+		body.payload, body.firstChunkTime = slices.Grow(body.payload, sizeBytes-len(body.payload)), now
 	}
 	body.payload, body.lastChunkTime = append(body.payload, chunk...), now
 	u.connection.lastChunkTime.Store(&now)

@@ -39,12 +39,20 @@ type fixture struct {
 	machine *state.Machine
 	layout  *model.Layout
 	// backlogs holds the studios that send heartbeats.
-	backlogs map[string]uint32
-	tick     *statepb.Tick
-	log      []*statepb.Command
-	results  []state.Result
-	mixCount int
+	backlogs             map[string]uint32
+	tick                 *statepb.Tick
+	log                  []*statepb.Command
+	results              []state.Result
+	mixCount, purgeCount int
+	stateHashes          []*statepb.StateHash
 }
+
+type purgeCounter struct {
+	kv.Memory
+	count *int
+}
+
+func (p purgeCounter) PurgeDeletedValues() { *p.count++ }
 
 // newFixture registers a plan of averagedRoundCount averaged rounds and rowRoundCount per-member rounds.
 func newFixture(t require.TestingT, averagedRoundCount, rowRoundCount uint32) *fixture {
@@ -130,8 +138,36 @@ func (f *fixture) newUpload(studio string, mix uint64, value float32) *statepb.C
 	status := f.getStatus(mix)
 	payload, err := f.layout.EncodeDelta(status.Phase, make([]float32, tensorLength), slices.Repeat([]float32{value}, tensorLength), apiv1.MaxBudgetBytes)
 	require.NoError(f.t, err)
+	if f.getMix(mix).Spec.IsSealed() && f.layout.IsPerMember(status.Phase) {
+		payload = model.FrameHead(payload, true)
+	}
 	header := &apiv1.DeltaHeader{Mix: mix, Round: status.Round, BaseVersion: status.Version, Phase: status.Phase}
-	return &statepb.Command{Studio: studio, Operation: &statepb.Command_Upload{Upload: &statepb.Upload{Header: header, Digest: model.Digest(payload), Payload: payload}}}
+	command := newUploadCommand(studio, header, payload)
+	command.DeltaNorm, _ = f.layout.MeasureDelta(status.Phase, payload)
+	return command
+}
+
+func newUploadCommand(studio string, header *apiv1.DeltaHeader, payload []byte) *statepb.Command {
+	upload := &statepb.Upload{Header: header, Digest: model.Digest(payload), Payload: payload}
+	return &statepb.Command{Studio: studio, Operation: &statepb.Command_Upload{Upload: upload}}
+}
+
+func (f *fixture) newPreview(studio string, mix uint64) *statepb.Command {
+	header := &apiv1.DeltaHeader{Mix: mix, BaseVersion: f.getStatus(mix).Version, StyleRevision: 7}
+	return newUploadCommand(studio, header, model.FrameHead(fmt.Append(nil, studio, header.BaseVersion), false))
+}
+
+func newPause(studio string, mix uint64, reason string) *statepb.Command {
+	request := &apiv1.PauseMixesRequest{Mixes: []uint64{mix}, Reason: reason}
+	return &statepb.Command{Studio: studio, Operation: &statepb.Command_PauseMixes{PauseMixes: request}}
+}
+
+func newDelete(studio string, mix uint64) *statepb.Command {
+	return &statepb.Command{Studio: studio, Operation: &statepb.Command_DeleteMix{DeleteMix: &apiv1.MixReference{Mix: mix}}}
+}
+
+func newRaiseLevel(level uint32) *statepb.Command {
+	return &statepb.Command{Operation: &statepb.Command_RaiseLevel{RaiseLevel: &statepb.RaiseLevel{Level: level}}}
 }
 
 func newClaim(upload *statepb.Command, clientToken uint64) *statepb.Command {
@@ -167,7 +203,8 @@ func (f *fixture) reloadMachine() {
 }
 
 func (f *fixture) applyCommand(command *statepb.Command) state.Result {
-	results, _, err := f.machine.Apply(f.store, []*statepb.Command{command})
+	results, changes, err := f.machine.Apply(purgeCounter{f.store, &f.purgeCount}, []*statepb.Command{command.CloneVT()})
+	f.stateHashes = append(f.stateHashes, changes.StateHashes...)
 	require.NoError(f.t, err)
 	f.log, f.results = append(f.log, command), append(f.results, results[0])
 	return results[0]

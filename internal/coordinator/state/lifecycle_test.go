@@ -213,6 +213,9 @@ func TestNewerFormatAndUnknownCommandAreFatal(t *testing.T) {
 	f := newFixture(t, 1, 1)
 	_, _, err = f.machine.Apply(f.store, []*statepb.Command{{}})
 	require.ErrorContains(t, err, "does not know")
+	f.reloadMachine()
+	_, _, err = f.machine.Apply(f.store, []*statepb.Command{newRaiseLevel(apiv1.MaxFeatureLevel + 1)})
+	require.ErrorContains(t, err, "does not know")
 }
 
 func TestProgressOnOtherMixesDoesNotPostponeAMissingApproval(t *testing.T) {

@@ -18,22 +18,32 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-// runRandomWorkload applies a random sequence of valid, invalid and replayed commands.
-func runRandomWorkload(t *rapid.T) *fixture {
+// runRandomWorkload applies a random sequence of valid, invalid and replayed commands, and may raise the level to maxLevel.
+func runRandomWorkload(t *rapid.T, maxLevel uint32) *fixture {
 	f := newFixture(t, 2, rapid.Uint32Range(0, 2).Draw(t, "row round count"))
 	f.requireApplied(newSettings(&apiv1.Settings{AbsenceTimeoutMs: 40_000, MaxConcurrentMixCount: 2, WeightRetentionMs: 30_000}))
 	f.createMix("a", "b", "c")
 	members := studioIDs[:5]
-	for range rapid.IntRange(20, 80).Draw(t, "action count") {
+	raiseIndex := rapid.IntRange(0, 60).Draw(t, "raise index")
+	for index := range rapid.IntRange(20, 80).Draw(t, "action count") {
+		if index == raiseIndex {
+			f.requireApplied(newRaiseLevel(maxLevel))
+		}
 		studio := rapid.SampledFrom(members).Draw(t, "studio")
 		mixes, err := f.machine.ListMixes(f.store, "", 0, 100)
 		require.NoError(t, err)
 		mix := rapid.SampledFrom(mixes).Draw(t, "mix").Spec.Number
-		upload := f.newUpload(studio, mix, float32(rapid.IntRange(1, 2).Draw(t, "value")))
+		upload := f.newUpload(studio, mix, float32(rapid.IntRange(1, 3).Draw(t, "value")))
 		actions := map[string]func(){
 			"create": func() {
 				cohort := rapid.Permutation(members).Draw(t, "cohort")[:rapid.IntRange(2, 5).Draw(t, "cohort size")]
-				f.applyCommand(newCreate(fmt.Sprint("random-", len(f.log)), cohort...))
+				command := newCreate(fmt.Sprint("random-", len(f.log)), cohort...)
+				command.GetCreateMix().HeadKey = rapid.SampledFrom([][]byte{{1}, nil}).Draw(t, "head key")
+				f.applyCommand(command)
+			},
+			"preview": func() { f.applyCommand(f.newPreview(studio, mix)) },
+			"pause": func() {
+				f.applyCommand(newPause(studio, mix, rapid.SampledFrom([]string{"paused", ""}).Draw(t, "reason")))
 			},
 			"deliver":    func() { f.deliverExpectedDeltas(mix) },
 			"upload":     func() { f.applyCommand(upload) },
@@ -46,7 +56,7 @@ func runRandomWorkload(t *rapid.T) *fixture {
 			"connect":    func() { f.connectStudio(studio, rapid.Uint32Range(0, 2).Draw(t, "backlog")) },
 			"control": func() {
 				f.applyCommand(rapid.SampledFrom([]*statepb.Command{
-					newApprove(studio, mix), newDrop(studio, mix, studio), newCancel(studio, mix),
+					newApprove(studio, mix), newDrop(studio, mix, studio), newCancel(studio, mix), newDelete(studio, mix),
 					newSetSharing(studio, &apiv1.Sharing{Studios: members[1:], RequiresApproval: true}), newRemove(members[4]),
 				}).Draw(t, "command"))
 			},
@@ -75,7 +85,7 @@ func (f *fixture) checkReceipts() {
 	acknowledged := map[string][]byte{}
 	formatSlot := func(mix uint64, round uint32, studio string) string { return fmt.Sprint(mix, "/", round, "/", studio) }
 	for index, command := range f.log {
-		if upload := command.GetUpload(); upload != nil && f.results[index].Refusal == nil {
+		if upload := command.GetUpload(); upload != nil && !upload.Header.IsPreview() && f.results[index].Refusal == nil {
 			slot := formatSlot(upload.Header.Mix, upload.Header.Round, command.Studio)
 			require.True(f.t, acknowledged[slot] == nil || bytes.Equal(acknowledged[slot], upload.Digest), "two deltas in slot %s", slot)
 			acknowledged[slot] = upload.Digest
@@ -105,7 +115,7 @@ func (f *fixture) checkReceipts() {
 
 func TestEveryMixEndsWithValidReceipts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := runRandomWorkload(t)
+		f := runRandomWorkload(t, apiv1.MaxFeatureLevel)
 		for _, studio := range studioIDs {
 			f.backlogs[studio] = 0
 		}
@@ -128,7 +138,7 @@ func TestEveryMixEndsWithValidReceipts(t *testing.T) {
 
 func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := runRandomWorkload(t)
+		f := runRandomWorkload(t, apiv1.MaxFeatureLevel)
 		store := kv.Memory{}
 		for start := 0; start < len(f.log); {
 			end := min(start+rapid.IntRange(1, 200).Draw(t, "batch size"), len(f.log))
@@ -149,7 +159,7 @@ func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
 // A machine that was just loaded advances every mix on a tick.
 func TestSkippingIdleMixesChangesNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := runRandomWorkload(t)
+		f := runRandomWorkload(t, apiv1.MaxFeatureLevel)
 		expectedStore, actualStore := kv.Memory{}, kv.Memory{}
 		running, err := state.Load(actualStore)
 		require.NoError(t, err)

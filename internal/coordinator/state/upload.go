@@ -180,6 +180,9 @@ func (t *transaction) grantSkip(caller *studio, skip *apiv1.Skip) error {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_SKIP_DENIED, "studio %q cannot skip round %d of mix %d: %s", caller.Studio.Id, skip.Round, skip.Mix, reason)
 	}
 	mix.Slots[index].HasAskedToSkip = true
+	if record := mix.getMemberRecord(index); record != nil {
+		record.SkipsUntilRound = uint64(skip.Round) + uint64(skip.RoundCount)
+	}
 	t.markDirty(mix)
 	t.advanceMix(mix)
 	return nil

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxTailLength is the most updates that a mix stores after its checkpoint.
-	maxTailLength = 32
+	// MaxTailLength is the most updates that a mix stores after its checkpoint.
+	MaxTailLength = 32
 	// minTailLength is the number of updates that stay when the older ones are folded into the checkpoint.
 	minTailLength = 8
 )
@@ -53,6 +53,11 @@ func (t *transaction) scheduleVersion(mix *mixEntry, receipt *apiv1.Receipt) {
 			pending.norms = append(pending.norms, mix.Slots[index].Norm)
 		}
 		receipt.NormLimit, mix.RecentNorms = model.ComputeNormLimit(mix.RecentNorms, pending.norms)
+		for i, index := range pending.memberIndices {
+			if receipt.NormLimit > 0 && pending.norms[i] > receipt.NormLimit {
+				mix.Status.Members[index].ClippedCount++
+			}
+		}
 		if mix.layout.IsLastOfPhase(receipt.Version - 1) {
 			mix.RecentNorms = nil
 		}
@@ -122,7 +127,7 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 	if p.encodedReceipt, err = receipt.MarshalVT(); err != nil {
 		return err
 	}
-	if p.encodedVersion, err = p.version.MarshalVT(); err != nil || receipt.Version-mix.CheckpointVersion <= maxTailLength {
+	if p.encodedVersion, err = p.version.MarshalVT(); err != nil || receipt.Version-mix.CheckpointVersion <= MaxTailLength {
 		return err
 	}
 	return p.foldVersions(store)

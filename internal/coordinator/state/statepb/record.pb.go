@@ -584,10 +584,12 @@ type MemberRecord struct {
 	// Rounds below this one wait for the member only if their quorum needs it.
 	OptionalUntilRound uint32 `protobuf:"varint,4,opt,name=optional_until_round,json=optionalUntilRound,proto3" json:"optional_until_round,omitempty"`
 	// A round was refused while the member was expected, and the member has delivered nothing to this mix since.
-	IsOverdue     bool        `protobuf:"varint,5,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
-	Head          *HeadRecord `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOverdue bool        `protobuf:"varint,5,opt,name=is_overdue,json=isOverdue,proto3" json:"is_overdue,omitempty"`
+	Head      *HeadRecord `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
+	// The member has asked to skip the rounds below this one.
+	SkipsUntilRound uint64 `protobuf:"varint,7,opt,name=skips_until_round,json=skipsUntilRound,proto3" json:"skips_until_round,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -660,6 +662,13 @@ func (x *MemberRecord) GetHead() *HeadRecord {
 		return x.Head
 	}
 	return nil
+}
+
+func (x *MemberRecord) GetSkipsUntilRound() uint64 {
+	if x != nil {
+		return x.SkipsUntilRound
+	}
+	return 0
 }
 
 // HeadRecord describes the one sealed head that is stored for a member.
@@ -984,7 +993,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x12version_size_bytes\x18\r \x01(\rR\x10versionSizeBytes\x12,\n" +
 	"\x05usage\x18\x0e \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usageB\f\n" +
 	"\n" +
-	"_quorum_ms\"\x93\x02\n" +
+	"_quorum_ms\"\xbf\x02\n" +
 	"\fMemberRecord\x12\x1b\n" +
 	"\tabsent_ms\x18\x01 \x01(\x04R\babsentMs\x12-\n" +
 	"\x10awaited_since_ms\x18\x02 \x01(\x04H\x00R\x0eawaitedSinceMs\x88\x01\x01\x12\x1d\n" +
@@ -993,7 +1002,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x14optional_until_round\x18\x04 \x01(\rR\x12optionalUntilRound\x12\x1d\n" +
 	"\n" +
 	"is_overdue\x18\x05 \x01(\bR\tisOverdue\x122\n" +
-	"\x04head\x18\x06 \x01(\v2\x1e.sketchmix.state.v1.HeadRecordR\x04headB\x13\n" +
+	"\x04head\x18\x06 \x01(\v2\x1e.sketchmix.state.v1.HeadRecordR\x04head\x12*\n" +
+	"\x11skips_until_round\x18\a \x01(\x04R\x0fskipsUntilRoundB\x13\n" +
 	"\x11_awaited_since_ms\"p\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +

@@ -206,6 +206,7 @@ func (m *MemberRecord) CloneVT() *MemberRecord {
 	r.OptionalUntilRound = m.OptionalUntilRound
 	r.IsOverdue = m.IsOverdue
 	r.Head = m.Head.CloneVT()
+	r.SkipsUntilRound = m.SkipsUntilRound
 	if rhs := m.AwaitedSinceMs; rhs != nil {
 		tmpVal := *rhs
 		r.AwaitedSinceMs = &tmpVal
@@ -833,6 +834,11 @@ func (m *MemberRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsUntilRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipsUntilRound))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Head != nil {
 		size, err := m.Head.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1328,6 +1334,9 @@ func (m *MemberRecord) SizeVT() (n int) {
 	if m.Head != nil {
 		l = m.Head.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SkipsUntilRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipsUntilRound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2985,6 +2994,25 @@ func (m *MemberRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsUntilRound", wireType)
+			}
+			m.SkipsUntilRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkipsUntilRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5088,6 +5116,25 @@ func (m *MemberRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsUntilRound", wireType)
+			}
+			m.SkipsUntilRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkipsUntilRound |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+)
+
+const (
+	// versionChunkBytes is what each of a client's four downloads gets of a 1 Mbit/s link in a quarter of a second.
+	versionChunkBytes = 8 << 10
+	// modelChunkBytes is larger, because each chunk of a model takes a round trip.
+	modelChunkBytes = 32 << 10
+)
+
+// splitMessage returns the chunks of message that follow held, or all of them if held is a part of another message.
+func splitMessage(message interface{ MarshalVT() ([]byte, error) }, held *apiv1.ChunkPosition, chunkBytes int) ([]*apiv1.Chunk, error) {
+	encoded, err := message.MarshalVT()
+	checksum, offset := crc32.ChecksumIEEE(encoded), 0
+	if held.GetChecksum() == checksum && int(held.GetOffsetBytes()) < len(encoded) {
+		offset = int(held.GetOffsetBytes())
+	}
+	var chunks []*apiv1.Chunk
+	for ; offset < len(encoded); offset += chunkBytes {
+		end, position := min(offset+chunkBytes, len(encoded)), &apiv1.ChunkPosition{Checksum: checksum, OffsetBytes: uint32(offset)}
+		chunks = append(chunks, &apiv1.Chunk{Position: position, Data: encoded[offset:end], IsLast: end == len(encoded)})
+	}
+	return chunks, err
+}
+
+// reserveDownload accounts for message until the returned function is called.
+func (s *Server) reserveDownload(ctx context.Context, message proto.Message) (func(), error) {
+	owner, sizeBytes := getCall(ctx).studio, proto.Size(message)
+	if refusal := s.downloadPool.reserveBytes(owner, sizeBytes); refusal != nil {
+		return nil, refusal
+	}
+	return func() { s.downloadPool.releaseBytes(owner, sizeBytes) }, nil
+}
+
+func (s *service) GetModel(ctx context.Context, request *connect.Request[apiv1.GetModelRequest]) (*connect.Response[apiv1.GetModelResponse], error) {
+	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, _ string, response *apiv1.GetModelResponse) (err error) {
+		if response.Model, err = machine.GetModel(store, request.Msg.GetName()); err != nil {
+			return err
+		}
+		if held := request.Msg.GetResume(); held != nil {
+			chunks, err := splitMessage(response.GetModel(), held, modelChunkBytes)
+			if err != nil {
+				return err
+			}
+			response.Model, response.Chunk = nil, chunks[0]
+		}
+		release, err := s.reserveDownload(ctx, response)
+		if err == nil {
+			getCall(ctx).onFinish = release
+		}
+		return err
+	})
+}
+
+func (s *service) GetVersions(ctx context.Context, request *connect.Request[apiv1.GetVersionsRequest], stream *connect.ServerStream[apiv1.GetVersionsResponse]) error {
+	return s.encodeError(ctx, s.sendVersions(ctx, request.Msg, stream))
+}
+
+// sendVersions holds one version at a time, and no lock while it sends.
+func (s *Server) sendVersions(ctx context.Context, request *apiv1.GetVersionsRequest, stream *connect.ServerStream[apiv1.GetVersionsResponse]) error {
+	caller, after := getCall(ctx).studio.id, request.GetAfter()
+	var mix *apiv1.Mix
+	err := s.viewLinearizable(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
+		mix, err = machine.GetMix(store, caller, after.GetMix())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	latest := mix.GetStatus().GetVersion()
+	for sent := after.GetVersion(); sent < min(latest, cmp.Or(request.GetLastVersion(), latest)); {
+		response := new(apiv1.GetVersionsResponse)
+		err := s.stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+			if response.Version, err = machine.GetVersion(store, caller, after.GetMix(), sent+1); response.Version == nil && err == nil {
+				response.Checkpoint, err = machine.GetCheckpoint(store, caller, after.GetMix())
+			}
+			return err
+		})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		next := max(response.GetVersion().GetReceipt().GetVersion(), response.GetCheckpoint().GetReceipt().GetVersion())
+		if next <= sent {
+			return fmt.Errorf("mix %d has neither version %d nor a checkpoint that includes it", after.GetMix(), sent+1)
+		}
+		release, err := s.reserveDownload(ctx, response)
+		if err != nil {
+			return err
+		}
+		err = sendVersion(stream, response, request.GetResume())
+		release()
+		if err != nil {
+			return err
+		}
+		sent = next
+	}
+	return nil
+}
+
+func sendVersion(
+	stream *connect.ServerStream[apiv1.GetVersionsResponse], response *apiv1.GetVersionsResponse, held *apiv1.ChunkPosition,
+) error {
+	if held == nil {
+		return stream.Send(response)
+	}
+	chunks, err := splitMessage(response, held, versionChunkBytes)
+	for ; len(chunks) > 0 && err == nil; chunks = chunks[1:] {
+		err = stream.Send(&apiv1.GetVersionsResponse{Chunk: chunks[0]})
+	}
+	return err
+}

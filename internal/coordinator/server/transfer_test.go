@@ -1,0 +1,115 @@
+package server_test
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/model"
+)
+
+// limitConnections closes every connection once it has carried limitBytes in one direction.
+func (l *faultyLink) limitConnections(isOutbound bool, limitBytes int64) {
+	var byteCounts sync.Map
+	l.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
+		count, _ := byteCounts.LoadOrStore(conn, new(atomic.Int64))
+		if isWrite == isOutbound && count.(*atomic.Int64).Add(int64(sizeBytes)) > limitBytes {
+			conn.isSilent.Store(true)
+			_ = conn.Close()
+		}
+	}))
+}
+
+func (s *testStudio) getReceivedBytes() int {
+	_, received := s.GetByteCounts()
+	return int(received)
+}
+
+func TestTransfersResumeOnALinkThatBreaksBeforeEachEnds(t *testing.T) {
+	t.Parallel()
+	const deltaBytes, limitBytes = 384_000, 100_000
+	cluster, mix := startMix(t, 3, 2, deltaBytes)
+	sender, receiver := mix.cohort[0], mix.cohort[1]
+	sender.link.limitConnections(true, limitBytes)
+	receiver.link.limitConnections(false, limitBytes)
+	mix.runRounds(1, 1)
+	mix.requireFullRounds(1)
+	require.EqualValues(t, sender.getSentBytes()/deltaBytes, 1)
+
+	manifest, values := mix.layout.GetManifest().CloneVT(), make([]float32, 4*deltaBytes)
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range values[:200_000] {
+		values[i] = random.Float32()
+	}
+	manifest.Name = "large"
+	registered, err := model.NewModel(manifest, values, values)
+	require.NoError(t, err)
+	cluster.proposeCommand(&statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: registered}})
+	received, err := receiver.GetModel(cluster.ctx, "large")
+	require.NoError(t, err)
+	require.True(t, proto.Equal(registered, received))
+	cluster.checkHistory()
+}
+
+// versionCounter blocks the download of version 1 until isReleased is closed.
+type versionCounter struct {
+	client.NopObserver
+	count      atomic.Int64
+	isReleased chan struct{}
+}
+
+func (c *versionCounter) ObserveVersion(_ uint64, version *apiv1.Version) {
+	if c.count.Add(1); version.GetReceipt().GetVersion() == 1 {
+		<-c.isReleased
+	}
+}
+
+func TestVersionsThatOvertakeADownloadAreSentOnce(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 1, 2, 2*largeDeltaBytes)
+	counter := &versionCounter{isReleased: make(chan struct{})}
+	mix.cohort[0].startClient(client.Config{Observer: counter})
+	mix.runRounds(1, 1)
+	cluster.waitUntil(func() bool { return counter.count.Load() == 1 })
+	zeros := make([]float32, 8*largeDeltaBytes)
+	small, err := mix.layout.EncodeDelta(0, zeros, append([]float32{10}, zeros[1:]...), apiv1.MaxBudgetBytes)
+	require.NoError(t, err)
+	for _, studio := range mix.cohort {
+		require.NoError(t, studio.UploadDelta(cluster.ctx, &apiv1.DeltaHeader{Mix: mix.number, Round: 2, BaseVersion: 1}, small))
+	}
+	cluster.waitUntil(func() bool { return mix.cohort[0].getView(mix).status.GetVersion() == 2 })
+	countBeforeRelease := counter.count.Load()
+	close(counter.isReleased)
+	mix.requireFullRounds(2)
+	require.Equal(t, []int64{2, 2}, []int64{countBeforeRelease, counter.count.Load()})
+}
+
+func TestReconnectionWithHundredsOfMixesTakesAFewKilobytes(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
+	var requests sync.WaitGroup
+	for range 30 {
+		requests.Go(func() {
+			for range 10 {
+				cluster.createMix(mix.layout, 0, mix.cohort...)
+			}
+		})
+	}
+	requests.Wait()
+	studio := mix.cohort[1]
+	studio.moveToNode(cluster.nodes[0])
+	sentBytes, receivedBytes := studio.getSentBytes(), studio.getReceivedBytes()
+	studio.moveToNode(cluster.nodes[0])
+	sentBytes, receivedBytes = studio.getSentBytes()-sentBytes, studio.getReceivedBytes()-receivedBytes
+	t.Logf("sent %d bytes and received %d, with the TLS handshake", sentBytes, receivedBytes)
+	require.Less(t, max(sentBytes, receivedBytes), 8000)
+	mix.runRounds(1, 1)
+	mix.requireFullRounds(1)
+}

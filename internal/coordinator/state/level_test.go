@@ -1,0 +1,136 @@
+package state_test
+
+import (
+	"bufio"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// Each line of the file is the digest of the store that commit 1dd2685 computed from a log, and then that log, in
+// hexadecimal. The logs include fields that only feature level 2 knows.
+func TestLevel1LogsReplayBitForBit(t *testing.T) {
+	file, err := os.Open("testdata/level-1-logs.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	reader, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	lines, logCount := bufio.NewScanner(reader), 0
+	for lines.Buffer(nil, 1<<24); lines.Scan(); logCount++ {
+		f, fields := &fixture{t: t, store: kv.Memory{}}, strings.Fields(lines.Text())
+		f.reloadMachine()
+		for _, field := range fields[1:] {
+			encoded, err := hex.DecodeString(field)
+			require.NoError(t, err)
+			command, err := state.DecodeCommand(encoded)
+			require.NoError(t, err)
+			f.applyCommand(command)
+		}
+		digest := sha256.New()
+		for _, key := range slices.Sorted(maps.Keys(f.store)) {
+			fmt.Fprintf(digest, "%x=%x\n", key, f.store[key])
+		}
+		require.Equal(t, fields[0], hex.EncodeToString(digest.Sum(nil)), "log %d", logCount)
+	}
+	require.NoError(t, lines.Err())
+	require.Greater(t, logCount, 100)
+}
+
+func TestStateHashDetectsEachKindOfDifference(t *testing.T) {
+	computeHash := func(change func(f *fixture, mix uint64)) []byte {
+		f := newFixture(t, 2, 1)
+		f.requireApplied(newRaiseLevel(2))
+		change(f, f.createMix("a", "b"))
+		f.advanceTime(17 * time.Second)
+		return f.stateHashes[len(f.stateHashes)-1].Hash
+	}
+	for name, change := range map[string]func(f *fixture, mix uint64, value int){
+		"delta": func(f *fixture, mix uint64, value int) { f.requireApplied(f.newUpload("a", mix, float32(value))) },
+		"consent": func(f *fixture, _ uint64, value int) {
+			f.requireApplied(newSetSharing("c", &apiv1.Sharing{Studios: studioIDs[:value]}))
+		},
+		"update": func(f *fixture, mix uint64, value int) {
+			upload := f.newUpload("a", mix, 1)
+			upload.GetUpload().Payload = f.newUpload("a", mix, float32(value)).GetUpload().Payload
+			f.requireApplied(upload)
+			f.uploadDeltas(mix, "b")
+			f.requireApplied(newCancel("a", mix))
+		},
+	} {
+		first := computeHash(func(f *fixture, mix uint64) { change(f, mix, 1) })
+		require.Equal(t, first, computeHash(func(f *fixture, mix uint64) { change(f, mix, 1) }), name)
+		require.NotEqual(t, first, computeHash(func(f *fixture, mix uint64) { change(f, mix, 2) }), name)
+	}
+}
+
+func TestRemovalErasesRowsInBoundedStepsAndThenPurges(t *testing.T) {
+	const mixCount = 80
+	f := newFixture(t, 0, 1)
+	for range mixCount {
+		mix := f.createMix("a", "b")
+		f.uploadDeltas(mix, "a")
+		f.requireApplied(f.newUpload("b", mix, 3))
+		f.requireApplied(f.newComplete(mix))
+	}
+	row := string(f.newUpload("b", 1, 3).GetUpload().Payload)
+	countRows := func() (count int) {
+		for _, value := range f.store {
+			count += strings.Count(string(value), row)
+		}
+		return count
+	}
+	f.requireApplied(newRaiseLevel(2))
+	require.Equal(t, []string{"a"}, f.requireApplied(newRemove("b")).StyleHolders)
+	require.Zero(t, f.readWeights("a", mixCount).GetRow(1)[0], "the rows are hidden at once")
+	for _, expectedCount := range []int{mixCount, mixCount - 32, mixCount - 64} {
+		require.Equal(t, expectedCount, countRows())
+		require.Zero(t, f.purgeCount)
+		f.reloadMachine()
+		f.applyTick(state.TickInterval)
+	}
+	require.Zero(t, countRows())
+	require.Equal(t, 1, f.purgeCount)
+}
+
+func TestMomentumThatWasRegisteredAtLevel1StaysIgnored(t *testing.T) {
+	f, registered := newFixture(t, 1, 1), newTestModel(t, 1, 1)
+	registered.Manifest.Name, registered.Manifest.MomentumPermille = "early", 500
+	f.requireApplied(&statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: registered}})
+	f.requireApplied(newRaiseLevel(2))
+	f.reloadMachine()
+	stored, err := f.machine.GetModel(f.store, "early")
+	require.NoError(t, err)
+	require.Zero(t, stored.Manifest.MomentumPermille)
+	require.Zero(t, f.machine.ListManifests()[0].MomentumPermille)
+}
+
+func TestRetentionDeletesHeadsAndResiduals(t *testing.T) {
+	f := newFixture(t, 3, 1)
+	f.requireApplied(newRaiseLevel(2))
+	f.requireApplied(newSettings(&apiv1.Settings{WeightRetentionMs: 1000}))
+	create := newCreate("sealed", "a", "b")
+	create.GetCreateMix().HeadKey = []byte{1}
+	mix := f.requireApplied(create).Mix.Spec.Number
+	f.requireApplied(f.newPreview("b", mix))
+	f.requireApplied(f.newUpload("a", mix, 1.01))
+	f.requireApplied(f.newUpload("b", mix, 1.3))
+	require.Equal(t, []int{1, 1}, []int{f.countKeys('h'), f.countKeys('e')})
+	require.EqualValues(t, 7, f.getStatus(mix).Members[1].StyleRevision)
+	f.requireApplied(newCancel("a", mix))
+	f.advanceTime(2 * time.Second)
+	require.Zero(t, f.countKeys('h')+f.countKeys('e')+f.countKeys('v'))
+}
