@@ -125,11 +125,6 @@ func enrollKey(ctx context.Context, request JoinRequest, token *pki.Token) (*pki
 	return credentials, response, err
 }
 
-func requestCertificate[Request any](ctx context.Context, pool *nodepool.Pool, method nodepool.UnaryMethod[apiv1connect.IdentityServiceClient, Request, apiv1.CertificateResponse], request *Request) (*apiv1.CertificateResponse, error) {
-	defer pool.Close()
-	return nodepool.CallUnary(ctx, pool, apiv1connect.NewIdentityServiceClient, method, request)
-}
-
 // DescribeSharing returns a consent in the syntax of --share-with, followed by any need for approval.
 func DescribeSharing(sharing *apiv1.Sharing) string {
 	description := cmp.Or(strings.Join(sharing.GetStudios(), ","), "none")

@@ -3,6 +3,8 @@ package enrollment
 import (
 	"context"
 	"log/slog"
+	"net"
+	"sync"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -19,6 +21,8 @@ const (
 	renewalTimeout       = time.Minute
 	// minRenewalInterval bounds the requests of a studio whose clock is so far ahead that a new certificate is due at once.
 	minRenewalInterval = time.Hour
+	// revocationPollInterval bounds how long a studio stays connected to a stolen node. A poll costs one handshake per node.
+	revocationPollInterval = 15 * time.Minute
 )
 
 // RenewStudioCertificate replaces a studio's certificate, also one that has expired. It fails with a refusal if the
@@ -36,24 +40,47 @@ func RenewStudioCertificate(ctx context.Context, credentials *pki.Credentials, d
 	return credentials.InstallCertificate(response.GetChain())
 }
 
-// RunRenewalLoop renews a studio's certificate whenever two thirds of its lifetime have passed, until ctx ends.
-// It checks at once, so a studio that was offline past the expiry recovers when its agent starts.
+// RunRenewalLoop renews a studio's certificate whenever two thirds of its lifetime have passed, and keeps its revocation
+// list current, until ctx ends. It checks at once, so a studio that was offline past the expiry recovers when its agent starts.
 func RunRenewalLoop(ctx context.Context, credentials *pki.Credentials, dial client.DialFunc, logger *slog.Logger) {
-	for ctx.Err() == nil {
-		interval := renewalCheckInterval
-		if time.Now().After(credentials.GetRenewalTime()) {
-			attemptCtx, cancel := context.WithTimeout(ctx, renewalTimeout)
-			err := RenewStudioCertificate(attemptCtx, credentials, dial)
-			cancel()
-			if err == nil {
-				logger.Info("renewed the certificate", "expiry", credentials.GetExpiry())
-			} else if ctx.Err() == nil {
-				logger.Warn("cannot renew the certificate", "expiry", credentials.GetExpiry(), "error", err)
-			}
-			if err == nil || apiv1.FindRefusal(err) != nil {
-				interval = minRenewalInterval
-			}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { pollRevocationLists(ctx, credentials, nodepool.SelectDialer(dial)) })
+	var lastAnswerTime time.Time // without a monotonic reading, so that a corrected clock ends the interval
+	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, renewalCheckInterval) {
+		if time.Now().Before(credentials.GetRenewalTime()) || time.Since(lastAnswerTime).Abs() < minRenewalInterval {
+			continue
 		}
-		_ = clock.Sleep(ctx, interval)
+		attemptCtx, cancel := context.WithTimeout(ctx, renewalTimeout)
+		err := RenewStudioCertificate(attemptCtx, credentials, dial)
+		cancel()
+		if err == nil {
+			logger.Info("renewed the certificate", "expiry", credentials.GetExpiry())
+		} else if ctx.Err() == nil {
+			logger.Warn("cannot renew the certificate", "expiry", credentials.GetExpiry(), "error", err)
+		}
+		if err == nil || apiv1.FindRefusal(err) != nil {
+			lastAnswerTime = time.Now().Round(0)
+		}
+	}
+}
+
+// pollRevocationLists asks all nodes, because a stolen node would not announce its own revocation to its clients.
+func pollRevocationLists(ctx context.Context, credentials *pki.Credentials, dial client.DialFunc) {
+	for clock.Sleep(ctx, revocationPollInterval) == nil {
+		for _, address := range credentials.GetAddresses() {
+			_ = credentials.ExchangeRevocationList(ctx, dial, address) // The session reports unreachable nodes.
+		}
+	}
+}
+
+// NewSessionDialer returns dial for long-lived connections, which must end when a node is revoked.
+func NewSessionDialer(credentials *pki.Credentials, dial client.DialFunc) client.DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := nodepool.SelectDialer(dial)(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return credentials.CloseOnNodeRevocation(socket), nil
 	}
 }

@@ -48,11 +48,17 @@ func New(config *tls.Config, dial client.DialFunc, getAddresses func() []string)
 // Close closes the pool's idle connections.
 func (p *Pool) Close() { p.HTTPClient.CloseIdleConnections() }
 
-// NewHTTPClient returns an HTTP/2 client that detects a silent node. A nil dial uses the proxy of the environment.
-func NewHTTPClient(config *tls.Config, dial client.DialFunc) *http.Client {
+// SelectDialer returns dial or, if that is nil, a dialer that uses the proxy of the environment.
+func SelectDialer(dial client.DialFunc) client.DialFunc {
 	if dial == nil {
 		dial, _ = client.NewDialer("") // cannot fail without a proxy URL
 	}
+	return dial
+}
+
+// NewHTTPClient returns an HTTP/2 client that detects a silent node.
+func NewHTTPClient(config *tls.Config, dial client.DialFunc) *http.Client {
+	dial = SelectDialer(dial)
 	return &http.Client{Transport: &http.Transport{
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: connectTimeout,
@@ -67,7 +73,9 @@ func NewHTTPClient(config *tls.Config, dial client.DialFunc) *http.Client {
 }
 
 // UnaryMethod is a method expression of a generated client, such as apiv1connect.AdminServiceClient.Invite.
-type UnaryMethod[Service, Request, Response any] = func(Service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+type UnaryMethod[Service, Request, Response any] = func(
+	Service, context.Context, *connect.Request[Request],
+) (*connect.Response[Response], error)
 
 // CallUnary is CallAnyNode for one unary method.
 func CallUnary[Service, Request, Response any](
@@ -110,7 +118,8 @@ func (p *Pool) CallAnyNode(ctx context.Context, attempt func(url string) error) 
 			return fmt.Errorf("no coordinator node has a valid certificate:\n%w", joinFailures(addresses, failures))
 		}
 		if clock.Sleep(ctx, interval) != nil {
-			return fmt.Errorf("no coordinator node answered (%w); check that a majority of the nodes is running and reachable:\n%w", ctx.Err(), joinFailures(addresses, failures))
+			return fmt.Errorf("no coordinator node answered (%w); check that a majority of the nodes is running and reachable:\n%w",
+				ctx.Err(), joinFailures(addresses, failures))
 		}
 	}
 }
@@ -148,8 +157,11 @@ func findPermanentError(err error) error {
 		return refusal
 	}
 	switch connect.CodeOf(err) {
-	case connect.CodePermissionDenied, connect.CodeUnauthenticated, connect.CodeInvalidArgument, connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
+	case connect.CodePermissionDenied, connect.CodeUnauthenticated, connect.CodeInvalidArgument,
+		connect.CodeFailedPrecondition, connect.CodeResourceExhausted:
 		return err
+	case connect.CodeUnimplemented:
+		return fmt.Errorf("a node runs an older release, so upgrade all nodes first: %w", err)
 	default:
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"net"
 	"path/filepath"
+	"strconv"
 	"time"
 )
 
@@ -31,8 +32,15 @@ const (
 	authorityLifetime = 25 * 365 * 24 * time.Hour
 )
 
+// ErrNoAuthorityKey reports an administrator's home without the authority's key.
+var ErrNoAuthorityKey = errors.New("this command needs the authority's key")
+
 // Authority is the root key of a consortium.
-type Authority struct{ root *tls.Certificate }
+type Authority struct {
+	root *tls.Certificate
+	// generation is written into the certificates that the authority issues. See RevocationList.
+	generation uint64
+}
 
 // NewAuthority generates an authority.
 func NewAuthority() (*Authority, error) {
@@ -46,9 +54,13 @@ func NewAuthority() (*Authority, error) {
 func OpenAuthority(home string) (*Authority, error) {
 	root, err := readKeyPair(filepath.Join(GetIdentityDirectory(home), authorityKeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("this command needs the authority's key: pass the administrator's --home, or copy the file back from its backup: %w", err)
+		return nil, fmt.Errorf("%w: pass the --home that holds it, or copy the file back from its backup: %w", ErrNoAuthorityKey, err)
+	} else if err != nil {
+		return nil, err
 	}
-	return &Authority{root: root}, err
+	holder := &Credentials{authority: root.Leaf}
+	err = holder.readRevocationList(home)
+	return &Authority{root: root, generation: holder.GetRevocationList().Sequence}, err
 }
 
 // Save writes the authority's key into the administrator's home, which must exist.
@@ -58,14 +70,14 @@ func (a *Authority) Save(home string) error {
 
 // IssueClient generates the credentials of an administrator or a monitor.
 func (a *Authority) IssueClient(role Role, name string) (*Credentials, error) {
-	keyPair, err := generateCertificate(newTemplate(role, name, OperatorLifetime), a.root)
+	keyPair, err := generateCertificate(a.newOperatorTemplate(role, name), a.root)
 	return &Credentials{authority: a.root.Leaf, keyPair: keyPair}, err
 }
 
 // IssueNode generates the credentials of a node, including its issuer of studio certificates. host is the node's
 // DNS name or IP address.
 func (a *Authority) IssueNode(name, host string) (*Credentials, error) {
-	keyPair, err := generateCertificate(newNodeTemplate(name, host), a.root)
+	keyPair, err := generateCertificate(a.newNodeTemplate(name, host), a.root)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +90,7 @@ func (a *Authority) IssueNode(name, host string) (*Credentials, error) {
 
 // RenewNode returns a new certificate chain for the existing key of a node.
 func (a *Authority) RenewNode(name, host string, publicKey crypto.PublicKey) ([][]byte, error) {
-	return signCertificate(newNodeTemplate(name, host), publicKey, a.root)
+	return signCertificate(a.newNodeTemplate(name, host), publicKey, a.root)
 }
 
 // IssueStudio returns a certificate chain for a studio's DER-encoded public key. c must be a node's credentials.
@@ -113,8 +125,16 @@ func newTemplate(role Role, name string, lifetime time.Duration) *x509.Certifica
 	}
 }
 
-func newNodeTemplate(name, host string) *x509.Certificate {
-	template := newTemplate(RoleNode, name, OperatorLifetime)
+func (a *Authority) newOperatorTemplate(role Role, name string) *x509.Certificate {
+	template := newTemplate(role, name, OperatorLifetime)
+	if a.generation > 0 {
+		template.Subject.SerialNumber = strconv.FormatUint(a.generation, 10)
+	}
+	return template
+}
+
+func (a *Authority) newNodeTemplate(name, host string) *x509.Certificate {
+	template := a.newOperatorTemplate(RoleNode, name)
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	template.DNSNames = []string{ServerName, formatNodeServerName(name)}
 	if address := net.ParseIP(host); address != nil {

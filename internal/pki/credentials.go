@@ -23,6 +23,7 @@ const (
 	authorityFile    = "authority.pem" // the root certificate, for other programs such as curl and Prometheus
 	authorityKeyFile = "authority-key.pem"
 	issuerFile       = "issuer.pem"
+	revocationFile   = "revocations.der"
 )
 
 // ErrNoIdentity reports a home without credentials.
@@ -37,8 +38,9 @@ func GetStateDirectory(home string) string { return filepath.Join(home, "state")
 // Credentials are the key, the certificate and the profile of one process. They are safe for concurrent use.
 // Credentials that have a home read it again on use, so a change by another process needs no restart.
 type Credentials struct {
-	authority *x509.Certificate
-	issuer    *tls.Certificate // nil unless the role is RoleNode
+	authority   *x509.Certificate
+	issuer      *tls.Certificate // nil unless the role is RoleNode
+	revocations revocationState
 
 	mutex   sync.Mutex // guards the fields below
 	home    string     // empty until Save
@@ -63,7 +65,8 @@ func OpenCredentials(home string) (*Credentials, error) {
 	directory := GetIdentityDirectory(home)
 	keyPair, err := readKeyPair(filepath.Join(directory, credentialsFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("home %q has %w: pass the --home that `sketchmix cluster init` or `sketchmix studio join` created", home, ErrNoIdentity)
+		return nil, fmt.Errorf("home %q has %w: pass the --home that `sketchmix cluster init` or `sketchmix studio join` created",
+			home, ErrNoIdentity)
 	} else if err != nil {
 		return nil, err
 	}
@@ -78,6 +81,9 @@ func OpenCredentials(home string) (*Credentials, error) {
 		if credentials.issuer, err = readKeyPair(filepath.Join(directory, issuerFile)); err != nil {
 			return nil, err
 		}
+	}
+	if err := credentials.readRevocationList(home); err != nil {
+		return nil, err
 	}
 	credentials.home = home
 	return credentials, nil
@@ -104,7 +110,8 @@ func (c *Credentials) Save(home string, profile Profile) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	err := errors.Join(writeProfile(home, profile), atomicfile.WriteFile(filepath.Join(directory, authorityFile), encodeChain(c.authority.Raw)))
+	err := errors.Join(writeProfile(home, profile), c.writeRevocationList(home),
+		atomicfile.WriteFile(filepath.Join(directory, authorityFile), encodeChain(c.authority.Raw)))
 	if err == nil && c.issuer != nil {
 		err = writeKeyPair(filepath.Join(directory, issuerFile), c.issuer)
 	}
@@ -124,10 +131,23 @@ func (c *Credentials) GetCertificate() []byte { return c.loadKeyPair().Leaf.Raw 
 // GetExpiry returns the end of the certificate's validity.
 func (c *Credentials) GetExpiry() time.Time { return c.loadKeyPair().Leaf.NotAfter }
 
-// GetRenewalTime returns the time at which two thirds of the certificate's lifetime have passed.
+// GetRenewalTime returns the time at which two thirds of the certificate's lifetime have passed. A certificate
+// that a wrong clock has dated in the future is due at once.
 func (c *Credentials) GetRenewalTime() time.Time {
 	leaf := c.loadKeyPair().Leaf
+	if CheckValidityStart(leaf) != nil {
+		return time.Time{}
+	}
 	return leaf.NotAfter.Add(-leaf.NotAfter.Sub(leaf.NotBefore.Add(MaxClockError)) / 3)
+}
+
+// CheckValidityStart refuses a certificate that is not valid yet, which would lock its holder out.
+func CheckValidityStart(certificate *x509.Certificate) error {
+	if time.Now().Before(certificate.NotBefore) {
+		return fmt.Errorf("the certificate is not valid before %s: the issuer's clock is ahead, or the holder's is behind",
+			certificate.NotBefore.Format(time.DateOnly))
+	}
+	return nil
 }
 
 // InstallCertificate replaces the certificate with one for the same key, subject and authority. New connections use
@@ -138,8 +158,12 @@ func (c *Credentials) InstallCertificate(chain [][]byte) error {
 	if err != nil {
 		return fmt.Errorf("renewed certificate: %w", err)
 	}
-	if subject, expected := keyPair.Leaf.Subject.String(), current.Leaf.Subject.String(); subject != expected {
-		return fmt.Errorf("renewed certificate has subject %q, expected %q", subject, expected)
+	renewed, expected := parseIdentity(keyPair.Leaf), parseIdentity(current.Leaf)
+	if renewed.Role != expected.Role || renewed.Name != expected.Name {
+		return fmt.Errorf("renewed certificate has subject %q, expected %q", keyPair.Leaf.Subject, current.Leaf.Subject)
+	}
+	if err := errors.Join(CheckValidityStart(keyPair.Leaf), c.GetRevocationList().CheckIdentity(renewed)); err != nil {
+		return fmt.Errorf("renewed certificate: %w", err)
 	}
 	certificates, err := parseChain(chain)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
 )
 
 // Role determines which calls a certificate may make.
@@ -38,6 +39,8 @@ const (
 
 	roleAuthority Role = "authority"
 	roleIssuer    Role = "issuer"
+	// roleRevocationList marks the signed form of a RevocationList.
+	roleRevocationList Role = "revocations"
 	// roleAgent and roleWorker are self-signed and used only within a studio. See LANIdentity.
 	roleAgent  Role = "agent"
 	roleWorker Role = "worker"
@@ -52,6 +55,8 @@ type Identity struct {
 	PublicKey []byte
 	// KeyFingerprint is the SHA-256 of PublicKey.
 	KeyFingerprint []byte
+	// Generation is 0 for a studio. See RevocationList.
+	Generation uint64
 }
 
 // GetIdentity returns the peer of a connection. state must come from a TLS configuration of this package, because
@@ -105,6 +110,7 @@ func ValidateName(parameter, name string) error {
 func parseIdentity(certificate *x509.Certificate) Identity {
 	publicKey := certificate.RawSubjectPublicKeyInfo
 	identity := Identity{Name: certificate.Subject.CommonName, PublicKey: publicKey, KeyFingerprint: HashPublicKey(publicKey)}
+	identity.Generation, _ = strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64) // absent in generation 0
 	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
 		identity.Role = Role(units[0])
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"path/filepath"
 	"slices"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
@@ -23,6 +24,11 @@ type Profile struct {
 	FormatVersion int `json:"format_version"`
 	// Nodes are the last known members of the cluster. Only nodes and the administrator have them.
 	Nodes []Node `json:"nodes,omitempty"`
+	// AddressChanges were made offline, so the replicated membership does not have them.
+	AddressChanges []AddressChange `json:"address_changes,omitempty"`
+	// ReplacedAddresses are the client addresses of the cluster that a restore has replaced with this node's, at RestoreTime.
+	ReplacedAddresses []string  `json:"replaced_addresses,omitempty"`
+	RestoreTime       time.Time `json:"restore_time,omitzero"`
 
 	// The remaining fields belong to studios.
 
@@ -34,6 +40,22 @@ type Profile struct {
 	ConsortiumID string `json:"consortium_id,omitempty"`
 	// Sharing is the owner's consent.
 	Sharing *apiv1.Sharing `json:"sharing,omitempty"`
+}
+
+// AddressChange gives a member of the replicated membership other addresses.
+type AddressChange struct {
+	From Node `json:"from"`
+	To   Node `json:"to"`
+}
+
+// ResolveNode returns the current addresses of a member.
+func (p Profile) ResolveNode(member Node) Node {
+	for _, change := range p.AddressChanges {
+		if change.From == member {
+			return change.To
+		}
+	}
+	return member
 }
 
 // GetProfile returns the profile in the home, or the previous one while that file is unreadable. The caller must not

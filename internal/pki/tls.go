@@ -15,7 +15,8 @@ func (c *Credentials) GetClientTLS() *tls.Config {
 		MinVersion:           tls.VersionTLS13,
 		RootCAs:              newPool(c.authority),
 		ServerName:           ServerName,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.loadKeyPair(), nil },
+		VerifyConnection:     c.checkPeerRevocation,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.loadHandshakeKeyPair(), nil },
 	}
 }
 
@@ -51,7 +52,7 @@ func (c *Credentials) GetRenewalTLS() (*tls.Config, error) {
 func (c *Credentials) GetServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.loadKeyPair(), nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.loadHandshakeKeyPair(), nil },
 		ClientAuth:     tls.RequireAnyClientCert,
 		// No client resumes sessions, and a ticket holds the client's whole chain.
 		SessionTicketsDisabled: true,
@@ -59,7 +60,10 @@ func (c *Credentials) GetServerTLS() *tls.Config {
 			if role := parseIdentity(state.PeerCertificates[0]).Role; role == RoleInvitation || role == RoleRenewal {
 				return nil
 			}
-			return verifyChain(state.PeerCertificates, c.authority, time.Now())
+			if err := verifyChain(state.PeerCertificates, c.authority, time.Now()); err != nil {
+				return err
+			}
+			return c.checkPeerRevocation(state)
 		},
 	}
 }
@@ -87,7 +91,7 @@ func verifyChain(certificates []*x509.Certificate, authority *x509.Certificate, 
 // pinAuthority replaces the standard verification of the server with one against the authority that ends the
 // server's chain, which must have the given hash. getTime selects the time of validity.
 func pinAuthority(config *tls.Config, authorityHash []byte, getTime func(leaf *x509.Certificate) time.Time) {
-	serverName := config.ServerName
+	serverName, checkRevocation := config.ServerName, config.VerifyConnection
 	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		leaf, authority := state.PeerCertificates[0], state.PeerCertificates[len(state.PeerCertificates)-1]
@@ -95,8 +99,12 @@ func pinAuthority(config *tls.Config, authorityHash []byte, getTime func(leaf *x
 			err := fmt.Errorf("the server belongs to authority %x, expected %x", actual, authorityHash)
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 		}
-		if _, err := leaf.Verify(x509.VerifyOptions{Roots: newPool(authority), DNSName: serverName, CurrentTime: getTime(leaf)}); err != nil {
+		options := x509.VerifyOptions{Roots: newPool(authority), DNSName: serverName, CurrentTime: getTime(leaf)}
+		if _, err := leaf.Verify(options); err != nil {
 			return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+		}
+		if checkRevocation != nil {
+			return checkRevocation(state)
 		}
 		return nil
 	}

@@ -1,0 +1,117 @@
+package pki
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+)
+
+// revocationScheme versions the encoding of a list.
+const revocationScheme = "sketchmix-revocations-1"
+
+// ErrRevoked reports a certificate that the revocation list covers.
+var ErrRevoked = errors.New("is revoked")
+
+// RevocationList names the certificates of administrators, monitors and nodes that are no longer valid.
+//
+// It needs neither a clock nor a register of issued certificates. Each certificate has a generation, which is the
+// Sequence of the list that its issuer knew. An entry covers the earlier generations of a name, so a name can be used again.
+//
+// The signed form is a certificate of the authority with the list in its URI. TLS 1.3 permits additional certificates
+// in a chain, so nodes and administrators send it in every handshake, and each side adopts a newer one before it checks its peer.
+type RevocationList struct {
+	// RestoreSequence is the Sequence that the latest restore created. It revokes every earlier generation of nodes.
+	RestoreSequence uint64       `json:"restore_sequence,omitempty"`
+	Sequence        uint64       `json:"sequence"`
+	Entries         []Revocation `json:"entries,omitempty"`
+
+	// Signed is the DER-encoded signed form. It is nil while nothing has been revoked.
+	Signed []byte `json:"-"`
+}
+
+// Revocation covers the certificates of one role and name whose generation is below Sequence.
+type Revocation struct {
+	Role     Role   `json:"role"`
+	Name     string `json:"name"`
+	Sequence uint64 `json:"sequence"`
+	// ExemptKeyFingerprint identifies a node that has already replaced the revoked one under the same name.
+	ExemptKeyFingerprint []byte `json:"exempt_key,omitempty"`
+}
+
+// CheckIdentity returns an error that wraps ErrRevoked if the list covers identity.
+func (l RevocationList) CheckIdentity(identity Identity) error {
+	if identity.Role == RoleNode && identity.Generation < l.RestoreSequence {
+		return fmt.Errorf("the certificate of node %q %w, because a restore has replaced its cluster", identity.Name, ErrRevoked)
+	}
+	for _, entry := range l.Entries {
+		if entry.Role == identity.Role && entry.Name == identity.Name && identity.Generation < entry.Sequence &&
+			!bytes.Equal(entry.ExemptKeyFingerprint, identity.KeyFingerprint) {
+			return fmt.Errorf("the certificate of %s %q %w", identity.Role, identity.Name, ErrRevoked)
+		}
+	}
+	return nil
+}
+
+// isNewerThan ranks the list of a restored cluster above every list that the replaced cluster goes on to create.
+func (l RevocationList) isNewerThan(other RevocationList) bool {
+	return cmp.Or(cmp.Compare(l.RestoreSequence, other.RestoreSequence), cmp.Compare(l.Sequence, other.Sequence)) > 0
+}
+
+// SignRevocation returns the successor of list that also has entry, whose Sequence it sets.
+func (a *Authority) SignRevocation(list RevocationList, entry Revocation) (RevocationList, error) {
+	list.Sequence++
+	entry.Sequence = list.Sequence
+	isSuperseded := func(earlier Revocation) bool { return earlier.Role == entry.Role && earlier.Name == entry.Name }
+	list.Entries = append(slices.DeleteFunc(slices.Clone(list.Entries), isSuperseded), entry)
+	return a.signList(list)
+}
+
+// SignRestore returns the successor of list that revokes all nodes other than those that a issues after the call.
+func (a *Authority) SignRestore(list RevocationList) (RevocationList, error) {
+	// The Unix time exceeds any sequence that the replaced cluster has reached without this administrator's knowledge.
+	list.Sequence = max(list.Sequence+1, uint64(time.Now().Unix()))
+	list.RestoreSequence = list.Sequence
+	list.Entries = slices.DeleteFunc(slices.Clone(list.Entries), func(entry Revocation) bool { return entry.Role == RoleNode })
+	a.generation = list.Sequence
+	return a.signList(list)
+}
+
+func (a *Authority) signList(list RevocationList) (RevocationList, error) {
+	encoded, err := json.Marshal(list)
+	if err != nil {
+		return list, err
+	}
+	template := newTemplate(roleRevocationList, "sketchmix", time.Until(a.root.Leaf.NotAfter))
+	template.URIs = []*url.URL{{Scheme: revocationScheme, Opaque: base64.RawURLEncoding.EncodeToString(encoded)}}
+	keyPair, err := generateCertificate(template, a.root) // The key is discarded, so the certificate authenticates nobody.
+	if err == nil {
+		list.Signed = keyPair.Leaf.Raw
+	}
+	return list, err
+}
+
+func parseRevocationList(signed []byte, authority *x509.Certificate) (RevocationList, error) {
+	list := RevocationList{Signed: signed}
+	certificate, err := x509.ParseCertificate(signed)
+	if err == nil {
+		err = certificate.CheckSignatureFrom(authority)
+	}
+	if err != nil {
+		return list, fmt.Errorf("the revocation list is not signed by this consortium's authority: %w", err)
+	}
+	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != revocationScheme {
+		return list, fmt.Errorf("the revocation list does not have the format %q: install a newer sketchmix", revocationScheme)
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(certificate.URIs[0].Opaque)
+	if err == nil {
+		err = json.Unmarshal(encoded, &list)
+	}
+	return list, err
+}
