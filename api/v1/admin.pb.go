@@ -25,40 +25,43 @@ const (
 type AuditAction int32
 
 const (
-	AuditAction_AUDIT_ACTION_UNSPECIFIED     AuditAction = 0
-	AuditAction_AUDIT_ACTION_INVITE          AuditAction = 1
-	AuditAction_AUDIT_ACTION_JOIN            AuditAction = 2
-	AuditAction_AUDIT_ACTION_REVOKE          AuditAction = 3
-	AuditAction_AUDIT_ACTION_REMOVE          AuditAction = 4
-	AuditAction_AUDIT_ACTION_LEAVE           AuditAction = 5
-	AuditAction_AUDIT_ACTION_UPDATE_SETTINGS AuditAction = 6
-	AuditAction_AUDIT_ACTION_REGISTER_MODEL  AuditAction = 7
-	AuditAction_AUDIT_ACTION_RESTORE         AuditAction = 8
+	AuditAction_AUDIT_ACTION_UNSPECIFIED        AuditAction = 0
+	AuditAction_AUDIT_ACTION_INVITE             AuditAction = 1
+	AuditAction_AUDIT_ACTION_JOIN               AuditAction = 2
+	AuditAction_AUDIT_ACTION_REVOKE             AuditAction = 3
+	AuditAction_AUDIT_ACTION_REMOVE             AuditAction = 4
+	AuditAction_AUDIT_ACTION_LEAVE              AuditAction = 5
+	AuditAction_AUDIT_ACTION_UPDATE_SETTINGS    AuditAction = 6
+	AuditAction_AUDIT_ACTION_REGISTER_MODEL     AuditAction = 7
+	AuditAction_AUDIT_ACTION_RESTORE            AuditAction = 8
+	AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE AuditAction = 20
 )
 
 // Enum value maps for AuditAction.
 var (
 	AuditAction_name = map[int32]string{
-		0: "AUDIT_ACTION_UNSPECIFIED",
-		1: "AUDIT_ACTION_INVITE",
-		2: "AUDIT_ACTION_JOIN",
-		3: "AUDIT_ACTION_REVOKE",
-		4: "AUDIT_ACTION_REMOVE",
-		5: "AUDIT_ACTION_LEAVE",
-		6: "AUDIT_ACTION_UPDATE_SETTINGS",
-		7: "AUDIT_ACTION_REGISTER_MODEL",
-		8: "AUDIT_ACTION_RESTORE",
+		0:  "AUDIT_ACTION_UNSPECIFIED",
+		1:  "AUDIT_ACTION_INVITE",
+		2:  "AUDIT_ACTION_JOIN",
+		3:  "AUDIT_ACTION_REVOKE",
+		4:  "AUDIT_ACTION_REMOVE",
+		5:  "AUDIT_ACTION_LEAVE",
+		6:  "AUDIT_ACTION_UPDATE_SETTINGS",
+		7:  "AUDIT_ACTION_REGISTER_MODEL",
+		8:  "AUDIT_ACTION_RESTORE",
+		20: "AUDIT_ACTION_REVOKE_CERTIFICATE",
 	}
 	AuditAction_value = map[string]int32{
-		"AUDIT_ACTION_UNSPECIFIED":     0,
-		"AUDIT_ACTION_INVITE":          1,
-		"AUDIT_ACTION_JOIN":            2,
-		"AUDIT_ACTION_REVOKE":          3,
-		"AUDIT_ACTION_REMOVE":          4,
-		"AUDIT_ACTION_LEAVE":           5,
-		"AUDIT_ACTION_UPDATE_SETTINGS": 6,
-		"AUDIT_ACTION_REGISTER_MODEL":  7,
-		"AUDIT_ACTION_RESTORE":         8,
+		"AUDIT_ACTION_UNSPECIFIED":        0,
+		"AUDIT_ACTION_INVITE":             1,
+		"AUDIT_ACTION_JOIN":               2,
+		"AUDIT_ACTION_REVOKE":             3,
+		"AUDIT_ACTION_REMOVE":             4,
+		"AUDIT_ACTION_LEAVE":              5,
+		"AUDIT_ACTION_UPDATE_SETTINGS":    6,
+		"AUDIT_ACTION_REGISTER_MODEL":     7,
+		"AUDIT_ACTION_RESTORE":            8,
+		"AUDIT_ACTION_REVOKE_CERTIFICATE": 20,
 	}
 )
 
@@ -89,6 +92,204 @@ func (AuditAction) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
+type GetRosterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRosterRequest) Reset() {
+	*x = GetRosterRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRosterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRosterRequest) ProtoMessage() {}
+
+func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
+func (*GetRosterRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+// Roster is the part of the state that a restore must not take back. Administrators' homes and the nodes' backup
+// directories keep the newest one.
+type Roster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only id, sharing, sharing_revision, key_fingerprint and is_removed are set.
+	Studios         []*Studio `protobuf:"bytes,1,rep,name=studios,proto3" json:"studios,omitempty"`
+	LastMixNumber   uint64    `protobuf:"varint,2,opt,name=last_mix_number,json=lastMixNumber,proto3" json:"last_mix_number,omitempty"`
+	AuditEventCount uint64    `protobuf:"varint,3,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
+	// The leader's wall clock.
+	UnixMs int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The signed revocation list, or empty.
+	RevocationList []byte `protobuf:"bytes,5,opt,name=revocation_list,json=revocationList,proto3" json:"revocation_list,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_api_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Roster) GetStudios() []*Studio {
+	if x != nil {
+		return x.Studios
+	}
+	return nil
+}
+
+func (x *Roster) GetLastMixNumber() uint64 {
+	if x != nil {
+		return x.LastMixNumber
+	}
+	return 0
+}
+
+func (x *Roster) GetAuditEventCount() uint64 {
+	if x != nil {
+		return x.AuditEventCount
+	}
+	return 0
+}
+
+func (x *Roster) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Roster) GetRevocationList() []byte {
+	if x != nil {
+		return x.RevocationList
+	}
+	return nil
+}
+
+type SetRevocationListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A DER-encoded certificate of the authority.
+	SignedList    []byte `protobuf:"bytes,1,opt,name=signed_list,json=signedList,proto3" json:"signed_list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRevocationListRequest) Reset() {
+	*x = SetRevocationListRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRevocationListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRevocationListRequest) ProtoMessage() {}
+
+func (x *SetRevocationListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRevocationListRequest.ProtoReflect.Descriptor instead.
+func (*SetRevocationListRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SetRevocationListRequest) GetSignedList() []byte {
+	if x != nil {
+		return x.SignedList
+	}
+	return nil
+}
+
+type SetRevocationListResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRevocationListResponse) Reset() {
+	*x = SetRevocationListResponse{}
+	mi := &file_api_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRevocationListResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRevocationListResponse) ProtoMessage() {}
+
+func (x *SetRevocationListResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRevocationListResponse.ProtoReflect.Descriptor instead.
+func (*SetRevocationListResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
 type GetRevisionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the revision of the settings.
@@ -99,7 +300,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[0]
+	mi := &file_api_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +312,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[0]
+	mi := &file_api_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +325,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRevisionRequest) GetStudio() string {
@@ -145,7 +346,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[1]
+	mi := &file_api_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +358,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[1]
+	mi := &file_api_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +371,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRevisionResponse) GetRevision() uint64 {
@@ -198,7 +399,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[2]
+	mi := &file_api_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +411,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[2]
+	mi := &file_api_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +424,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -245,15 +446,17 @@ type InviteRequest struct {
 	Studio                string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	InvitationFingerprint []byte                 `protobuf:"bytes,2,opt,name=invitation_fingerprint,json=invitationFingerprint,proto3" json:"invitation_fingerprint,omitempty"`
 	// The node adds this to its own clock, so the administrator's clock plays no part.
-	LifetimeMs    uint64 `protobuf:"varint,3,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
-	BaseRevision  uint64 `protobuf:"varint,4,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LifetimeMs   uint64 `protobuf:"varint,3,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	BaseRevision uint64 `protobuf:"varint,4,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
+	// Refuse the invitation if a studio has ever joined under this ID.
+	RequiresUnusedId bool `protobuf:"varint,5,opt,name=requires_unused_id,json=requiresUnusedId,proto3" json:"requires_unused_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[3]
+	mi := &file_api_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +468,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[3]
+	mi := &file_api_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +481,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InviteRequest) GetStudio() string {
@@ -309,6 +512,13 @@ func (x *InviteRequest) GetBaseRevision() uint64 {
 	return 0
 }
 
+func (x *InviteRequest) GetRequiresUnusedId() bool {
+	if x != nil {
+		return x.RequiresUnusedId
+	}
+	return false
+}
+
 type InviteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ExpiresUnixMs int64                  `protobuf:"varint,1,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"`
@@ -320,7 +530,7 @@ type InviteResponse struct {
 
 func (x *InviteResponse) Reset() {
 	*x = InviteResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[4]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +542,7 @@ func (x *InviteResponse) String() string {
 func (*InviteResponse) ProtoMessage() {}
 
 func (x *InviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[4]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +555,7 @@ func (x *InviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteResponse.ProtoReflect.Descriptor instead.
 func (*InviteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InviteResponse) GetExpiresUnixMs() int64 {
@@ -372,7 +582,7 @@ type StudioReference struct {
 
 func (x *StudioReference) Reset() {
 	*x = StudioReference{}
-	mi := &file_api_v1_admin_proto_msgTypes[5]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +594,7 @@ func (x *StudioReference) String() string {
 func (*StudioReference) ProtoMessage() {}
 
 func (x *StudioReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[5]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +607,7 @@ func (x *StudioReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudioReference.ProtoReflect.Descriptor instead.
 func (*StudioReference) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StudioReference) GetStudio() string {
@@ -422,7 +632,7 @@ type RevokeStudioResponse struct {
 
 func (x *RevokeStudioResponse) Reset() {
 	*x = RevokeStudioResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[6]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +644,7 @@ func (x *RevokeStudioResponse) String() string {
 func (*RevokeStudioResponse) ProtoMessage() {}
 
 func (x *RevokeStudioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[6]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +657,7 @@ func (x *RevokeStudioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudioResponse.ProtoReflect.Descriptor instead.
 func (*RevokeStudioResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type RegisterModelResponse struct {
@@ -458,7 +668,7 @@ type RegisterModelResponse struct {
 
 func (x *RegisterModelResponse) Reset() {
 	*x = RegisterModelResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +680,7 @@ func (x *RegisterModelResponse) String() string {
 func (*RegisterModelResponse) ProtoMessage() {}
 
 func (x *RegisterModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +693,7 @@ func (x *RegisterModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterModelResponse.ProtoReflect.Descriptor instead.
 func (*RegisterModelResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 // AuditEvent is one change of the consortium. A repeated request that changes nothing has none.
@@ -499,14 +709,16 @@ type AuditEvent struct {
 	// The key with which a studio joined.
 	KeyFingerprint []byte `protobuf:"bytes,5,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
 	// The settings that an update changed.
-	Settings      *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *Settings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The name in the certificate of the administrator who made the change.
+	Administrator string `protobuf:"bytes,20,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +730,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +743,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditEvent) GetNumber() uint64 {
@@ -576,6 +788,13 @@ func (x *AuditEvent) GetSettings() *Settings {
 	return nil
 }
 
+func (x *AuditEvent) GetAdministrator() string {
+	if x != nil {
+		return x.Administrator
+	}
+	return ""
+}
+
 type ListAuditEventsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterNumber   uint64                 `protobuf:"varint,1,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
@@ -585,7 +804,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +816,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +829,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListAuditEventsRequest) GetAfterNumber() uint64 {
@@ -630,7 +849,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +861,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +874,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -673,7 +892,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +904,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +917,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 // Overview is the replicated state without its history.
@@ -717,7 +936,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +948,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +961,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Overview) GetStudios() []*Studio {
@@ -797,7 +1016,7 @@ type ManifestList struct {
 
 func (x *ManifestList) Reset() {
 	*x = ManifestList{}
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +1028,7 @@ func (x *ManifestList) String() string {
 func (*ManifestList) ProtoMessage() {}
 
 func (x *ManifestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1041,7 @@ func (x *ManifestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestList.ProtoReflect.Descriptor instead.
 func (*ManifestList) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ManifestList) GetManifests() []*Manifest {
@@ -841,7 +1060,7 @@ type ListReceiptsResponse struct {
 
 func (x *ListReceiptsResponse) Reset() {
 	*x = ListReceiptsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1072,7 @@ func (x *ListReceiptsResponse) String() string {
 func (*ListReceiptsResponse) ProtoMessage() {}
 
 func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1085,7 @@ func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListReceiptsResponse) GetReceipts() []*Receipt {
@@ -884,7 +1103,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1115,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1128,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 // NodeAddress names a node and its addresses, as HOST:PORT.
@@ -924,7 +1143,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1155,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1168,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -990,15 +1209,19 @@ type NodeStatus struct {
 	// The node's certificate, DER-encoded.
 	Certificate []byte `protobuf:"bytes,9,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The node's wall clock.
-	UnixMs        int64          `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Replica       *ReplicaStatus `protobuf:"bytes,11,opt,name=replica,proto3" json:"replica,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnixMs  int64          `protobuf:"varint,10,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Replica *ReplicaStatus `protobuf:"bytes,11,opt,name=replica,proto3" json:"replica,omitempty"`
+	// Problems of the node's background tasks, such as a backup that is overdue.
+	Warnings []string `protobuf:"bytes,30,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// When the node's newest scheduled backup began, or 0.
+	LastBackupUnixMs int64 `protobuf:"varint,31,opt,name=last_backup_unix_ms,json=lastBackupUnixMs,proto3" json:"last_backup_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[17]
+	mi := &file_api_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1233,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[17]
+	mi := &file_api_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1246,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1103,6 +1326,20 @@ func (x *NodeStatus) GetReplica() *ReplicaStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetLastBackupUnixMs() int64 {
+	if x != nil {
+		return x.LastBackupUnixMs
+	}
+	return 0
+}
+
 // ReplicaStatus is what one node holds, and its view of the other nodes.
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1123,7 +1360,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[18]
+	mi := &file_api_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1372,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[18]
+	mi := &file_api_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1385,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetIncarnation() uint64 {
@@ -1216,7 +1453,7 @@ type ReplicaMember struct {
 
 func (x *ReplicaMember) Reset() {
 	*x = ReplicaMember{}
-	mi := &file_api_v1_admin_proto_msgTypes[19]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1465,7 @@ func (x *ReplicaMember) String() string {
 func (*ReplicaMember) ProtoMessage() {}
 
 func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[19]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1478,7 @@ func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMember.ProtoReflect.Descriptor instead.
 func (*ReplicaMember) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaMember) GetName() string {
@@ -1293,7 +1530,7 @@ type OverrideRecoveryRequest struct {
 
 func (x *OverrideRecoveryRequest) Reset() {
 	*x = OverrideRecoveryRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1542,7 @@ func (x *OverrideRecoveryRequest) String() string {
 func (*OverrideRecoveryRequest) ProtoMessage() {}
 
 func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1555,7 @@ func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OverrideRecoveryRequest) GetIncarnation() uint64 {
@@ -1350,7 +1587,7 @@ type OverrideRecoveryResponse struct {
 
 func (x *OverrideRecoveryResponse) Reset() {
 	*x = OverrideRecoveryResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[21]
+	mi := &file_api_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1599,7 @@ func (x *OverrideRecoveryResponse) String() string {
 func (*OverrideRecoveryResponse) ProtoMessage() {}
 
 func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[21]
+	mi := &file_api_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1612,7 @@ func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*OverrideRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type AddNodeRequest struct {
@@ -1391,7 +1628,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[22]
+	mi := &file_api_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1640,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[22]
+	mi := &file_api_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1653,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -1458,7 +1695,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[23]
+	mi := &file_api_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1707,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[23]
+	mi := &file_api_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1720,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1509,7 +1746,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[24]
+	mi := &file_api_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1758,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[24]
+	mi := &file_api_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1771,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -1554,7 +1791,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[25]
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1803,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[25]
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1816,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -1597,7 +1834,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[26]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1846,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[26]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1859,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type GetBackupRequest struct {
@@ -1633,7 +1870,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[27]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1882,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[27]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1895,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type GetBackupResponse struct {
@@ -1670,7 +1907,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1919,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1932,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -1709,7 +1946,18 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\",\n" +
+	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
+	"\x10GetRosterRequest\"\xce\x01\n" +
+	"\x06Roster\x12.\n" +
+	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x12&\n" +
+	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
+	"\x11audit_event_count\x18\x03 \x01(\x04R\x0fauditEventCount\x12\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12'\n" +
+	"\x0frevocation_list\x18\x05 \x01(\fR\x0erevocationList\";\n" +
+	"\x18SetRevocationListRequest\x12\x1f\n" +
+	"\vsigned_list\x18\x01 \x01(\fR\n" +
+	"signedList\"\x1b\n" +
+	"\x19SetRevocationListResponse\",\n" +
 	"\x12GetRevisionRequest\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\"\\\n" +
 	"\x13GetRevisionResponse\x12\x1a\n" +
@@ -1717,13 +1965,14 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\"p\n" +
 	"\x15UpdateSettingsRequest\x122\n" +
 	"\bsettings\x18\x01 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12#\n" +
-	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\xa4\x01\n" +
+	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\xd2\x01\n" +
 	"\rInviteRequest\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x125\n" +
 	"\x16invitation_fingerprint\x18\x02 \x01(\fR\x15invitationFingerprint\x12\x1f\n" +
 	"\vlifetime_ms\x18\x03 \x01(\x04R\n" +
 	"lifetimeMs\x12#\n" +
-	"\rbase_revision\x18\x04 \x01(\x04R\fbaseRevision\"_\n" +
+	"\rbase_revision\x18\x04 \x01(\x04R\fbaseRevision\x12,\n" +
+	"\x12requires_unused_id\x18\x05 \x01(\bR\x10requiresUnusedId\"_\n" +
 	"\x0eInviteResponse\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x01 \x01(\x03R\rexpiresUnixMs\x12%\n" +
 	"\x0enode_addresses\x18\x02 \x03(\tR\rnodeAddresses\"N\n" +
@@ -1731,7 +1980,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12#\n" +
 	"\rbase_revision\x18\x02 \x01(\x04R\fbaseRevision\"\x16\n" +
 	"\x14RevokeStudioResponse\"\x17\n" +
-	"\x15RegisterModelResponse\"\xe7\x01\n" +
+	"\x15RegisterModelResponse\"\x8d\x02\n" +
 	"\n" +
 	"AuditEvent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
@@ -1739,7 +1988,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x06action\x18\x03 \x01(\x0e2\x19.sketchmix.v1.AuditActionR\x06action\x12\x18\n" +
 	"\asubject\x18\x04 \x01(\tR\asubject\x12'\n" +
 	"\x0fkey_fingerprint\x18\x05 \x01(\fR\x0ekeyFingerprint\x122\n" +
-	"\bsettings\x18\x06 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\";\n" +
+	"\bsettings\x18\x06 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12$\n" +
+	"\radministrator\x18\x14 \x01(\tR\radministrator\";\n" +
 	"\x16ListAuditEventsRequest\x12!\n" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"K\n" +
 	"\x17ListAuditEventsResponse\x120\n" +
@@ -1764,7 +2014,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\vNodeAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
-	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\"\xf0\x02\n" +
+	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\"\xbb\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1778,7 +2028,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\vcertificate\x18\t \x01(\fR\vcertificate\x12\x17\n" +
 	"\aunix_ms\x18\n" +
 	" \x01(\x03R\x06unixMs\x125\n" +
-	"\areplica\x18\v \x01(\v2\x1b.sketchmix.v1.ReplicaStatusR\areplica\"\x8a\x02\n" +
+	"\areplica\x18\v \x01(\v2\x1b.sketchmix.v1.ReplicaStatusR\areplica\x12\x1a\n" +
+	"\bwarnings\x18\x1e \x03(\tR\bwarnings\x12-\n" +
+	"\x13last_backup_unix_ms\x18\x1f \x01(\x03R\x10lastBackupUnixMs\"\x8a\x02\n" +
 	"\rReplicaStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1814,7 +2066,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1aInstallCertificateResponse\"\x12\n" +
 	"\x10GetBackupRequest\"'\n" +
 	"\x11GetBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data*\x82\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data*\xa7\x02\n" +
 	"\vAuditAction\x12\x1c\n" +
 	"\x18AUDIT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13AUDIT_ACTION_INVITE\x10\x01\x12\x15\n" +
@@ -1824,8 +2076,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x12AUDIT_ACTION_LEAVE\x10\x05\x12 \n" +
 	"\x1cAUDIT_ACTION_UPDATE_SETTINGS\x10\x06\x12\x1f\n" +
 	"\x1bAUDIT_ACTION_REGISTER_MODEL\x10\a\x12\x18\n" +
-	"\x14AUDIT_ACTION_RESTORE\x10\b2\xae\n" +
-	"\n" +
+	"\x14AUDIT_ACTION_RESTORE\x10\b\x12#\n" +
+	"\x1fAUDIT_ACTION_REVOKE_CERTIFICATE\x10\x142\xd7\v\n" +
 	"\fAdminService\x12R\n" +
 	"\vGetRevision\x12 .sketchmix.v1.GetRevisionRequest\x1a!.sketchmix.v1.GetRevisionResponse\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +
@@ -1843,7 +2095,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"RemoveNode\x12\x1f.sketchmix.v1.RemoveNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12a\n" +
 	"\x10OverrideRecovery\x12%.sketchmix.v1.OverrideRecoveryRequest\x1a&.sketchmix.v1.OverrideRecoveryResponse\x12g\n" +
 	"\x12InstallCertificate\x12'.sketchmix.v1.InstallCertificateRequest\x1a(.sketchmix.v1.InstallCertificateResponse\x12N\n" +
-	"\tGetBackup\x12\x1e.sketchmix.v1.GetBackupRequest\x1a\x1f.sketchmix.v1.GetBackupResponse0\x01B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\tGetBackup\x12\x1e.sketchmix.v1.GetBackupRequest\x1a\x1f.sketchmix.v1.GetBackupResponse0\x01\x12A\n" +
+	"\tGetRoster\x12\x1e.sketchmix.v1.GetRosterRequest\x1a\x14.sketchmix.v1.Roster\x12d\n" +
+	"\x11SetRevocationList\x12&.sketchmix.v1.SetRevocationListRequest\x1a'.sketchmix.v1.SetRevocationListResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_admin_proto_rawDescOnce sync.Once
@@ -1858,104 +2112,113 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
-	(*GetRevisionRequest)(nil),         // 1: sketchmix.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 2: sketchmix.v1.GetRevisionResponse
-	(*UpdateSettingsRequest)(nil),      // 3: sketchmix.v1.UpdateSettingsRequest
-	(*InviteRequest)(nil),              // 4: sketchmix.v1.InviteRequest
-	(*InviteResponse)(nil),             // 5: sketchmix.v1.InviteResponse
-	(*StudioReference)(nil),            // 6: sketchmix.v1.StudioReference
-	(*RevokeStudioResponse)(nil),       // 7: sketchmix.v1.RevokeStudioResponse
-	(*RegisterModelResponse)(nil),      // 8: sketchmix.v1.RegisterModelResponse
-	(*AuditEvent)(nil),                 // 9: sketchmix.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),     // 10: sketchmix.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil),    // 11: sketchmix.v1.ListAuditEventsResponse
-	(*GetOverviewRequest)(nil),         // 12: sketchmix.v1.GetOverviewRequest
-	(*Overview)(nil),                   // 13: sketchmix.v1.Overview
-	(*ManifestList)(nil),               // 14: sketchmix.v1.ManifestList
-	(*ListReceiptsResponse)(nil),       // 15: sketchmix.v1.ListReceiptsResponse
-	(*GetNodeStatusRequest)(nil),       // 16: sketchmix.v1.GetNodeStatusRequest
-	(*NodeAddress)(nil),                // 17: sketchmix.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 18: sketchmix.v1.NodeStatus
-	(*ReplicaStatus)(nil),              // 19: sketchmix.v1.ReplicaStatus
-	(*ReplicaMember)(nil),              // 20: sketchmix.v1.ReplicaMember
-	(*OverrideRecoveryRequest)(nil),    // 21: sketchmix.v1.OverrideRecoveryRequest
-	(*OverrideRecoveryResponse)(nil),   // 22: sketchmix.v1.OverrideRecoveryResponse
-	(*AddNodeRequest)(nil),             // 23: sketchmix.v1.AddNodeRequest
-	(*RemoveNodeRequest)(nil),          // 24: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 25: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 26: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 27: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 28: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 29: sketchmix.v1.GetBackupResponse
-	nil,                                // 30: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Settings)(nil),                   // 31: sketchmix.v1.Settings
-	(*Studio)(nil),                     // 32: sketchmix.v1.Studio
-	(*Mix)(nil),                        // 33: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 34: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 35: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 36: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 37: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 38: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 39: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 40: sketchmix.v1.ListMixesResponse
+	(*GetRosterRequest)(nil),           // 1: sketchmix.v1.GetRosterRequest
+	(*Roster)(nil),                     // 2: sketchmix.v1.Roster
+	(*SetRevocationListRequest)(nil),   // 3: sketchmix.v1.SetRevocationListRequest
+	(*SetRevocationListResponse)(nil),  // 4: sketchmix.v1.SetRevocationListResponse
+	(*GetRevisionRequest)(nil),         // 5: sketchmix.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 6: sketchmix.v1.GetRevisionResponse
+	(*UpdateSettingsRequest)(nil),      // 7: sketchmix.v1.UpdateSettingsRequest
+	(*InviteRequest)(nil),              // 8: sketchmix.v1.InviteRequest
+	(*InviteResponse)(nil),             // 9: sketchmix.v1.InviteResponse
+	(*StudioReference)(nil),            // 10: sketchmix.v1.StudioReference
+	(*RevokeStudioResponse)(nil),       // 11: sketchmix.v1.RevokeStudioResponse
+	(*RegisterModelResponse)(nil),      // 12: sketchmix.v1.RegisterModelResponse
+	(*AuditEvent)(nil),                 // 13: sketchmix.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),     // 14: sketchmix.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),    // 15: sketchmix.v1.ListAuditEventsResponse
+	(*GetOverviewRequest)(nil),         // 16: sketchmix.v1.GetOverviewRequest
+	(*Overview)(nil),                   // 17: sketchmix.v1.Overview
+	(*ManifestList)(nil),               // 18: sketchmix.v1.ManifestList
+	(*ListReceiptsResponse)(nil),       // 19: sketchmix.v1.ListReceiptsResponse
+	(*GetNodeStatusRequest)(nil),       // 20: sketchmix.v1.GetNodeStatusRequest
+	(*NodeAddress)(nil),                // 21: sketchmix.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 22: sketchmix.v1.NodeStatus
+	(*ReplicaStatus)(nil),              // 23: sketchmix.v1.ReplicaStatus
+	(*ReplicaMember)(nil),              // 24: sketchmix.v1.ReplicaMember
+	(*OverrideRecoveryRequest)(nil),    // 25: sketchmix.v1.OverrideRecoveryRequest
+	(*OverrideRecoveryResponse)(nil),   // 26: sketchmix.v1.OverrideRecoveryResponse
+	(*AddNodeRequest)(nil),             // 27: sketchmix.v1.AddNodeRequest
+	(*RemoveNodeRequest)(nil),          // 28: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 29: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 30: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 31: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 32: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 33: sketchmix.v1.GetBackupResponse
+	nil,                                // 34: sketchmix.v1.Overview.EndedMixCountsEntry
+	(*Studio)(nil),                     // 35: sketchmix.v1.Studio
+	(*Settings)(nil),                   // 36: sketchmix.v1.Settings
+	(*Mix)(nil),                        // 37: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 38: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 39: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 40: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 41: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 42: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 43: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 44: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	31, // 0: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
-	0,  // 1: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	31, // 2: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
-	9,  // 3: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	32, // 4: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	33, // 5: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	30, // 6: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	31, // 7: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	34, // 8: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	17, // 9: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	34, // 10: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	35, // 11: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	17, // 12: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	19, // 13: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
-	20, // 14: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	17, // 15: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	1,  // 16: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	4,  // 17: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	6,  // 18: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	6,  // 19: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	3,  // 20: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	36, // 21: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	12, // 22: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	37, // 23: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	38, // 24: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	10, // 25: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	16, // 26: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	23, // 27: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	24, // 28: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	21, // 29: sketchmix.v1.AdminService.OverrideRecovery:input_type -> sketchmix.v1.OverrideRecoveryRequest
-	26, // 30: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	28, // 31: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	2,  // 32: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	5,  // 33: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	7,  // 34: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	39, // 35: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	31, // 36: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	8,  // 37: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	13, // 38: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	40, // 39: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	15, // 40: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	11, // 41: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	18, // 42: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	25, // 43: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	25, // 44: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	22, // 45: sketchmix.v1.AdminService.OverrideRecovery:output_type -> sketchmix.v1.OverrideRecoveryResponse
-	27, // 46: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	29, // 47: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	32, // [32:48] is the sub-list for method output_type
-	16, // [16:32] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	35, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
+	36, // 1: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	0,  // 2: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
+	36, // 3: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	13, // 4: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
+	35, // 5: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	37, // 6: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	34, // 7: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	36, // 8: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	38, // 9: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	21, // 10: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	38, // 11: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	39, // 12: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	21, // 13: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	23, // 14: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
+	24, // 15: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
+	21, // 16: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	5,  // 17: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	8,  // 18: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	10, // 19: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 20: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	7,  // 21: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	40, // 22: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	16, // 23: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	41, // 24: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	42, // 25: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	14, // 26: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	20, // 27: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	27, // 28: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	28, // 29: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	25, // 30: sketchmix.v1.AdminService.OverrideRecovery:input_type -> sketchmix.v1.OverrideRecoveryRequest
+	30, // 31: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	32, // 32: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 33: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	3,  // 34: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	6,  // 35: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	9,  // 36: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	11, // 37: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	43, // 38: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	36, // 39: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	12, // 40: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	17, // 41: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	44, // 42: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	19, // 43: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	15, // 44: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	22, // 45: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	29, // 46: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	29, // 47: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	26, // 48: sketchmix.v1.AdminService.OverrideRecovery:output_type -> sketchmix.v1.OverrideRecoveryResponse
+	31, // 49: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	33, // 50: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 51: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	4,  // 52: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	35, // [35:53] is the sub-list for method output_type
+	17, // [17:35] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -1973,7 +2236,7 @@ func file_api_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -85,7 +85,7 @@ func TestClientsAcceptOnlyNodesOfTheirAuthority(t *testing.T) {
 	servers := map[string]*Credentials{
 		"administrator":       f.admin,
 		"other authority":     newFixture(t).node,
-		"signed by an issuer": f.issueWithParent(t, newNodeTemplate("node-1", "127.0.0.1"), f.node.issuer),
+		"signed by an issuer": f.issueWithParent(t, f.authority.newNodeTemplate("node-1", "127.0.0.1"), f.node.issuer),
 	}
 	for _, config := range []*tls.Config{f.admin.GetClientTLS(), f.admin.GetNodeClientTLS("node-1"), f.admin.GetExpiredNodeClientTLS("node-1"), tokenConfig} {
 		_, clientErr, serverErr := runHandshake(t, config, f.node.GetServerTLS())

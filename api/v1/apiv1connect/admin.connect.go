@@ -76,6 +76,11 @@ const (
 	AdminServiceInstallCertificateProcedure = "/sketchmix.v1.AdminService/InstallCertificate"
 	// AdminServiceGetBackupProcedure is the fully-qualified name of the AdminService's GetBackup RPC.
 	AdminServiceGetBackupProcedure = "/sketchmix.v1.AdminService/GetBackup"
+	// AdminServiceGetRosterProcedure is the fully-qualified name of the AdminService's GetRoster RPC.
+	AdminServiceGetRosterProcedure = "/sketchmix.v1.AdminService/GetRoster"
+	// AdminServiceSetRevocationListProcedure is the fully-qualified name of the AdminService's
+	// SetRevocationList RPC.
+	AdminServiceSetRevocationListProcedure = "/sketchmix.v1.AdminService/SetRevocationList"
 )
 
 // AdminServiceClient is a client for the sketchmix.v1.AdminService service.
@@ -107,6 +112,9 @@ type AdminServiceClient interface {
 	InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error)
 	// GetBackup streams a checksummed copy of the replicated state.
 	GetBackup(context.Context, *connect.Request[v1.GetBackupRequest]) (*connect.ServerStreamForClient[v1.GetBackupResponse], error)
+	GetRoster(context.Context, *connect.Request[v1.GetRosterRequest]) (*connect.Response[v1.Roster], error)
+	// SetRevocationList is refused with CONFLICT unless the list's sequence exceeds that of the replicated one.
+	SetRevocationList(context.Context, *connect.Request[v1.SetRevocationListRequest]) (*connect.Response[v1.SetRevocationListResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the sketchmix.v1.AdminService service. By default,
@@ -216,6 +224,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("GetBackup")),
 			connect.WithClientOptions(opts...),
 		),
+		getRoster: connect.NewClient[v1.GetRosterRequest, v1.Roster](
+			httpClient,
+			baseURL+AdminServiceGetRosterProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetRoster")),
+			connect.WithClientOptions(opts...),
+		),
+		setRevocationList: connect.NewClient[v1.SetRevocationListRequest, v1.SetRevocationListResponse](
+			httpClient,
+			baseURL+AdminServiceSetRevocationListProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetRevocationList")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -237,6 +257,8 @@ type adminServiceClient struct {
 	overrideRecovery   *connect.Client[v1.OverrideRecoveryRequest, v1.OverrideRecoveryResponse]
 	installCertificate *connect.Client[v1.InstallCertificateRequest, v1.InstallCertificateResponse]
 	getBackup          *connect.Client[v1.GetBackupRequest, v1.GetBackupResponse]
+	getRoster          *connect.Client[v1.GetRosterRequest, v1.Roster]
+	setRevocationList  *connect.Client[v1.SetRevocationListRequest, v1.SetRevocationListResponse]
 }
 
 // GetRevision calls sketchmix.v1.AdminService.GetRevision.
@@ -319,6 +341,16 @@ func (c *adminServiceClient) GetBackup(ctx context.Context, req *connect.Request
 	return c.getBackup.CallServerStream(ctx, req)
 }
 
+// GetRoster calls sketchmix.v1.AdminService.GetRoster.
+func (c *adminServiceClient) GetRoster(ctx context.Context, req *connect.Request[v1.GetRosterRequest]) (*connect.Response[v1.Roster], error) {
+	return c.getRoster.CallUnary(ctx, req)
+}
+
+// SetRevocationList calls sketchmix.v1.AdminService.SetRevocationList.
+func (c *adminServiceClient) SetRevocationList(ctx context.Context, req *connect.Request[v1.SetRevocationListRequest]) (*connect.Response[v1.SetRevocationListResponse], error) {
+	return c.setRevocationList.CallUnary(ctx, req)
+}
+
 // AdminServiceHandler is an implementation of the sketchmix.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetRevision(context.Context, *connect.Request[v1.GetRevisionRequest]) (*connect.Response[v1.GetRevisionResponse], error)
@@ -348,6 +380,9 @@ type AdminServiceHandler interface {
 	InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error)
 	// GetBackup streams a checksummed copy of the replicated state.
 	GetBackup(context.Context, *connect.Request[v1.GetBackupRequest], *connect.ServerStream[v1.GetBackupResponse]) error
+	GetRoster(context.Context, *connect.Request[v1.GetRosterRequest]) (*connect.Response[v1.Roster], error)
+	// SetRevocationList is refused with CONFLICT unless the list's sequence exceeds that of the replicated one.
+	SetRevocationList(context.Context, *connect.Request[v1.SetRevocationListRequest]) (*connect.Response[v1.SetRevocationListResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -453,6 +488,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("GetBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceGetRosterHandler := connect.NewUnaryHandler(
+		AdminServiceGetRosterProcedure,
+		svc.GetRoster,
+		connect.WithSchema(adminServiceMethods.ByName("GetRoster")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceSetRevocationListHandler := connect.NewUnaryHandler(
+		AdminServiceSetRevocationListProcedure,
+		svc.SetRevocationList,
+		connect.WithSchema(adminServiceMethods.ByName("SetRevocationList")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sketchmix.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetRevisionProcedure:
@@ -487,6 +534,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceInstallCertificateHandler.ServeHTTP(w, r)
 		case AdminServiceGetBackupProcedure:
 			adminServiceGetBackupHandler.ServeHTTP(w, r)
+		case AdminServiceGetRosterProcedure:
+			adminServiceGetRosterHandler.ServeHTTP(w, r)
+		case AdminServiceSetRevocationListProcedure:
+			adminServiceSetRevocationListHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -558,4 +609,12 @@ func (UnimplementedAdminServiceHandler) InstallCertificate(context.Context, *con
 
 func (UnimplementedAdminServiceHandler) GetBackup(context.Context, *connect.Request[v1.GetBackupRequest], *connect.ServerStream[v1.GetBackupResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.GetBackup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetRoster(context.Context, *connect.Request[v1.GetRosterRequest]) (*connect.Response[v1.Roster], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.GetRoster is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetRevocationList(context.Context, *connect.Request[v1.SetRevocationListRequest]) (*connect.Response[v1.SetRevocationListResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.SetRevocationList is not implemented"))
 }
