@@ -13,7 +13,9 @@ import (
 
 func newTestMix(number uint64, status *apiv1.MixStatus) *apiv1.Mix {
 	cohort := []*apiv1.Share{{Studio: "a", WeightPpm: 750_000}, {Studio: "007", WeightPpm: 250_000}}
-	return &apiv1.Mix{Spec: &apiv1.MixSpec{Number: number, Request: &apiv1.MixRequest{Id: "1e5", Model: "m", Cohort: cohort}}, Status: status}
+	return &apiv1.Mix{
+		Spec: &apiv1.MixSpec{Number: number, Request: &apiv1.MixRequest{Id: "1e5", Model: "m", Cohort: cohort}}, Status: status,
+	}
 }
 
 func TestAuditCSVKeepsUserTextAsText(t *testing.T) {
@@ -22,7 +24,8 @@ func TestAuditCSVKeepsUserTextAsText(t *testing.T) {
 		{Round: 2, Version: 1, Hash: []byte{1}, Contributions: []*apiv1.Contribution{{Digest: []byte{2}}, {MemberIndex: 1, Digest: []byte{3}}}},
 	}
 	for designer, expected := range map[string]string{
-		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@A1": "'@A1", "\t=1": "'\t=1", " =1": "' =1", "'x": "''x", "Zoë, \"Z\"\n=1": "Zoë, \"Z\"\n=1",
+		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@A1": "'@A1", "\t=1": "'\t=1", " =1": "' =1", "'x": "''x",
+		"a\x1b[2J\u009b\r\u202e": "a\ufffd[2J\ufffd\ufffd\ufffd", "Zoë, \"Z\"\n=1": "Zoë, \"Z\"\n=1",
 	} {
 		mix := newTestMix(9, &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, Members: []*apiv1.MemberStatus{{}, {DropReason: "vetoed"}}})
 		mix.Spec.Request.Designer = designer

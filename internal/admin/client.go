@@ -3,18 +3,15 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
+	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/nodepool"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -30,6 +27,8 @@ type Client struct {
 	credentials *pki.Credentials
 	dial        client.DialFunc
 	pool        *nodepool.Pool
+	// rosterMutex orders the writes of the roster file.
+	rosterMutex sync.Mutex
 }
 
 // NewClient returns a client with the identity in the administrator's home. A nil dial connects directly.
@@ -39,6 +38,7 @@ func NewClient(home string, dial client.DialFunc) (*Client, error) {
 		return nil, err
 	}
 	pool := nodepool.New(credentials.GetClientTLS(), dial, credentials.GetAddresses)
+	pool.CheckCaller = credentials.CheckOwnRevocation
 	return &Client{home: home, credentials: credentials, dial: dial, pool: pool}, nil
 }
 
@@ -61,8 +61,17 @@ type Invitation struct {
 	ExpiresAt time.Time `json:"expires_at"`
 }
 
-// Invite returns a single-use token that enrolls studio, or replaces the key of an enrolled studio.
+// Invite returns a single-use token that enrolls a new studio. It refuses an ID under which a studio has ever joined.
 func (c *Client) Invite(ctx context.Context, studio string, lifetime time.Duration) (*Invitation, error) {
+	return c.inviteStudio(ctx, studio, lifetime, true)
+}
+
+// InviteAgain is Invite for any ID. Using the token replaces the key of a studio that has joined before.
+func (c *Client) InviteAgain(ctx context.Context, studio string, lifetime time.Duration) (*Invitation, error) {
+	return c.inviteStudio(ctx, studio, lifetime, false)
+}
+
+func (c *Client) inviteStudio(ctx context.Context, studio string, lifetime time.Duration, isNew bool) (*Invitation, error) {
 	if err := ValidateStudioID(studio); err != nil {
 		return nil, err
 	}
@@ -70,7 +79,10 @@ func (c *Client) Invite(ctx context.Context, studio string, lifetime time.Durati
 		return nil, fmt.Errorf("the invitation's lifetime is %s, expected a positive duration", lifetime)
 	}
 	token := c.credentials.NewToken(studio, nil)
-	request := &apiv1.InviteRequest{Studio: studio, InvitationFingerprint: token.GetFingerprint(), LifetimeMs: uint64(lifetime.Milliseconds())}
+	request := &apiv1.InviteRequest{
+		Studio: studio, InvitationFingerprint: token.GetFingerprint(), LifetimeMs: uint64(lifetime.Milliseconds()),
+		RequiresUnusedId: isNew,
+	}
 	response, err := changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.Invite, request, studio, &request.BaseRevision)
 	if err != nil {
 		return nil, err
@@ -83,6 +95,7 @@ func (c *Client) Invite(ctx context.Context, studio string, lifetime time.Durati
 func (c *Client) RevokeStudio(ctx context.Context, studio string) error {
 	request := &apiv1.StudioReference{Studio: studio}
 	_, err := changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.RevokeStudio, request, studio, &request.BaseRevision)
+	_, _ = c.refreshRoster(ctx) // A failure does not affect the revocation.
 	return err
 }
 
@@ -90,7 +103,9 @@ func (c *Client) RevokeStudio(ctx context.Context, studio string) error {
 // that have already received one.
 func (c *Client) RemoveStudio(ctx context.Context, studio string) (*apiv1.LeaveResponse, error) {
 	request := &apiv1.StudioReference{Studio: studio}
-	return changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.RemoveStudio, request, studio, &request.BaseRevision)
+	response, err := changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.RemoveStudio, request, studio, &request.BaseRevision)
+	_, _ = c.refreshRoster(ctx) // A failure does not affect the removal.
+	return response, err
 }
 
 // UpdateSettings changes the nonzero fields of update and returns all settings.
@@ -128,38 +143,10 @@ func (c *Client) ListReceipts(ctx context.Context, mix uint64) ([]*apiv1.Receipt
 	return response.GetReceipts(), err
 }
 
-// WriteBackup replaces the file at path with a backup of the live cluster. A failure leaves the file unchanged.
-func (c *Client) WriteBackup(ctx context.Context, path string) error {
-	var fileErr error // a local failure, which another node cannot repair
-	err := c.pool.CallAnyNode(ctx, func(url string) error {
-		err := atomicfile.WriteStream(path, func(writer io.Writer) error { return c.downloadBackup(ctx, url, writer) })
-		if _, isNodeError := errors.AsType[*connect.Error](err); isNodeError {
-			return err
-		}
-		fileErr = err
-		return nil
-	})
-	return errors.Join(err, fileErr)
-}
-
-func (c *Client) downloadBackup(ctx context.Context, url string, writer io.Writer) error {
-	stream, err := apiv1connect.NewAdminServiceClient(c.pool.HTTPClient, url).GetBackup(ctx, connect.NewRequest(&apiv1.GetBackupRequest{}))
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	for stream.Receive() {
-		if _, err := writer.Write(stream.Msg().GetData()); err != nil {
-			return err
-		}
-	}
-	return stream.Err()
-}
-
 // changeAtRevision sends request with the current revision of studio in its field baseRevision. It repeats both steps
 // after a conflict, which an earlier attempt of the same call can cause. Once it has succeeded, no earlier request can apply.
 func changeAtRevision[Request, Response any](
-	ctx context.Context, c *Client, method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request, studio string, baseRevision *uint64,
+	ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request, studio string, baseRevision *uint64,
 ) (*Response, error) {
 	for {
 		current, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRevision, &apiv1.GetRevisionRequest{Studio: studio})
@@ -176,9 +163,14 @@ func changeAtRevision[Request, Response any](
 	}
 }
 
-func callAdmin[Request, Response any](ctx context.Context, c *Client, method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, Response], request *Request) (*Response, error) {
+type adminMethod[Request, Response any] = nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, Response]
+
+func callAdmin[Request, Response any](
+	ctx context.Context, c *Client, method adminMethod[Request, Response], request *Request,
+) (*Response, error) {
 	if expiry := c.credentials.GetExpiry(); time.Now().After(expiry) {
-		return nil, fmt.Errorf("the administrator's certificate expired on %s: run `sketchmix cluster renew`", expiry.Format(time.DateOnly))
+		return nil, fmt.Errorf("the administrator's certificate expired on %s: run `sketchmix cluster renew`",
+			expiry.Format(time.DateOnly))
 	}
 	return nodepool.CallUnary(ctx, c.pool, apiv1connect.NewAdminServiceClient, method, request)
 }

@@ -17,11 +17,12 @@ import (
 
 // AuditEvent is one change of the studios, the settings or the models. See apiv1.AuditEvent.
 type AuditEvent struct {
-	Number  uint64    `json:"number"`
-	Time    time.Time `json:"time,omitzero"`
-	Action  string    `json:"action"`
-	Subject string    `json:"subject,omitempty"`
-	Detail  string    `json:"detail,omitempty"`
+	Number        uint64    `json:"number"`
+	Time          time.Time `json:"time,omitzero"`
+	Action        string    `json:"action"`
+	Subject       string    `json:"subject,omitempty"`
+	Detail        string    `json:"detail,omitempty"`
+	Administrator string    `json:"administrator,omitempty"`
 }
 
 // VisitAuditEvents visits every event with a number above afterNumber, oldest first. requestTimeout bounds each request.
@@ -54,7 +55,7 @@ func newAuditEvent(stored *apiv1.AuditEvent) AuditEvent {
 	slices.Sort(details)
 	event := AuditEvent{
 		Number: stored.GetNumber(), Action: strings.ToLower(strings.TrimPrefix(stored.GetAction().String(), "AUDIT_ACTION_")),
-		Subject: stored.GetSubject(), Detail: strings.Join(details, " "),
+		Subject: stored.GetSubject(), Detail: strings.Join(details, " "), Administrator: stored.GetAdministrator(),
 	}
 	if stored.GetUnixMs() != 0 { // The built-in models can precede the first tick.
 		event.Time = time.UnixMilli(stored.GetUnixMs()).UTC()
@@ -64,7 +65,10 @@ func newAuditEvent(stored *apiv1.AuditEvent) AuditEvent {
 
 // NewAuditEventWriter is NewAuditWriter for events, with one line or row for each.
 func NewAuditEventWriter(output io.Writer, format string) (func(AuditEvent) error, error) {
-	return newRecordWriter(output, format, "number,time,action,subject,detail", func(event AuditEvent) [][]string {
-		return [][]string{{strconv.FormatUint(event.Number, 10), formatTime(event.Time), event.Action, escapeCell(event.Subject), escapeCell(event.Detail)}}
+	return newRecordWriter(output, format, "number,time,action,subject,detail,administrator", func(event AuditEvent) [][]string {
+		return [][]string{{
+			strconv.FormatUint(event.Number, 10), formatTime(event.Time), event.Action, escapeCell(event.Subject),
+			escapeCell(event.Detail), escapeCell(event.Administrator),
+		}}
 	})
 }

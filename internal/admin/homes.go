@@ -27,7 +27,8 @@ func InitCluster(outputDirectory string, nodes []pki.Node) (isCreated bool, err 
 	}
 	if existing, err := pki.OpenCredentials(filepath.Join(outputDirectory, AdminHomeName)); err == nil {
 		if existingNodes := existing.GetProfile().Nodes; !slices.Equal(sortNodes(existingNodes), sortNodes(nodes)) {
-			return false, fmt.Errorf("%s already holds a cluster with the nodes %v: change it with `sketchmix cluster add` and `remove`, or pass another --output", outputDirectory, existingNodes)
+			return false, fmt.Errorf("%s already holds a cluster with the nodes %v: "+
+				"change it with `sketchmix cluster add` and `remove`, or pass another --output", outputDirectory, existingNodes)
 		}
 		return false, nil
 	}
@@ -40,28 +41,12 @@ func InitCluster(outputDirectory string, nodes []pki.Node) (isCreated bool, err 
 		if name == AdminHomeName {
 			return saveAdminHome(authority, home, nodes)
 		}
-		if err := saveNodeHome(authority, home, name, nodes); err != nil {
+		if err := saveNodeHome(authority, home, name, pki.Profile{Nodes: nodes}, pki.RevocationList{}); err != nil {
 			return err
 		}
 		return replica.Bootstrap(pki.GetStateDirectory(home), name, clusterID, convertToPeers(nodes))
 	})
 	return err == nil, err
-}
-
-// IssueMonitor writes credentials that may only read metrics and health into home, or renews those that it holds.
-func IssueMonitor(adminHome, home string) error {
-	authority, err := pki.OpenAuthority(adminHome)
-	if err != nil {
-		return err
-	}
-	if _, err := pki.OpenRoleCredentials(home, pki.RoleMonitor); err != nil && !errors.Is(err, pki.ErrNoIdentity) {
-		return fmt.Errorf("the output directory holds another identity: %w", err)
-	}
-	credentials, err := authority.IssueClient(pki.RoleMonitor, "monitor")
-	if err != nil {
-		return err
-	}
-	return credentials.Save(home, pki.Profile{})
 }
 
 func validateInitialNodes(nodes []pki.Node) error {
@@ -114,13 +99,17 @@ func saveAdminHome(authority *pki.Authority, home string, nodes []pki.Node) erro
 	return authority.Save(home)
 }
 
-// saveNodeHome writes the identity of the node that has the given name in nodes.
-func saveNodeHome(authority *pki.Authority, home, name string, nodes []pki.Node) error {
-	credentials, err := authority.IssueNode(name, getHost(nodes[findNode(nodes, name)]))
+// saveNodeHome writes the identity of the node that has the given name in profile.
+func saveNodeHome(authority *pki.Authority, home, name string, profile pki.Profile, revocations pki.RevocationList) error {
+	credentials, err := authority.IssueNode(name, getHost(profile.Nodes[findNode(profile.Nodes, name)]))
+	if err == nil {
+		err = credentials.InstallRevocationList(revocations.Signed)
+	}
 	if err != nil {
 		return err
 	}
-	return credentials.Save(home, pki.Profile{Nodes: sortNodes(nodes)})
+	profile.Nodes = sortNodes(profile.Nodes)
+	return credentials.Save(home, profile)
 }
 
 func listNames(nodes []pki.Node) []string {

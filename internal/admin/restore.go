@@ -1,73 +1,121 @@
 package admin
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-// RestoreCluster creates the home outputDirectory/NAME of each node of a new cluster that has the state of a backup
-// and the authority of adminHome, and points adminHome at it. The new cluster fails every mix that was live.
-func RestoreCluster(adminHome, backupPath, outputDirectory string, nodes []pki.Node) error {
-	credentials, err := pki.OpenRoleCredentials(adminHome, pki.RoleAdmin)
-	if err != nil {
-		return err
-	}
-	authority, err := pki.OpenAuthority(adminHome)
-	if err != nil {
-		return err
-	}
-	if err := restoreHomes(authority, false, backupPath, outputDirectory, nodes); err != nil {
-		return err
-	}
-	return credentials.UpdateProfile(func(profile *pki.Profile) { profile.Nodes = sortNodes(nodes) })
+// RestoreRequest describes a new cluster with the state of a backup. That cluster fails every mix that was live.
+type RestoreRequest struct {
+	BackupPath string
+	// OutputDirectory receives the home of each node.
+	OutputDirectory string
+	Nodes           []pki.Node
 }
 
-// RestoreWithNewAuthority is RestoreCluster for a consortium whose keys were stolen or lost. It needs none of them, and the new
-// cluster accepts none: it has a new authority with the home outputDirectory/admin, and every studio is revoked.
-func RestoreWithNewAuthority(backupPath, outputDirectory string, nodes []pki.Node) error {
+// RestoreCluster creates a cluster that replaces the present one, and points the administrator's home at it. It revokes
+// the present nodes, and refuses while they serve. It returns the roster that the new cluster applies on top of the backup,
+// or nil if it has found none.
+func (c *Client) RestoreCluster(ctx context.Context, request RestoreRequest) (*apiv1.Roster, error) {
+	for _, node := range c.inspectNodes(ctx, c.credentials.GetProfile().Nodes) {
+		if node.Health == "healthy" {
+			return nil, fmt.Errorf("node %q is still serving, and a restore would replace its cluster: "+
+				"pass --trial to test the backup, or stop the nodes first", node.Name)
+		}
+	}
+	authority, err := pki.OpenAuthority(c.home)
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return nil, err
+	}
+	plan := restorePlan{RestoreRequest: request, keyHome: c.home, authority: authority, replacedAddresses: c.credentials.GetAddresses()}
+	plan.roster = findNewestRoster(c.home, request.BackupPath)
+	_ = c.credentials.InstallRevocationList(plan.roster.GetRevocationList()) // A list of a replaced authority is void.
+	if plan.revocations, err = authority.SignRestore(c.credentials.GetRevocationList()); err != nil {
+		return nil, err
+	}
+	if err := plan.createHomes(); err != nil {
+		return nil, err
+	}
+	return plan.roster, errors.Join(c.credentials.InstallRevocationList(plan.revocations.Signed),
+		c.credentials.UpdateProfile(func(profile *pki.Profile) { *profile = pki.Profile{Nodes: sortNodes(request.Nodes)} }))
+}
+
+// RestoreWithNewAuthority creates a cluster that is independent of the present one, for a trial or after the loss of the
+// authority's key. It has its own administrator's home in OutputDirectory, and every studio in it is revoked. keyHome is
+// only read: it supplies a roster, and the key of an encrypted backup.
+func RestoreWithNewAuthority(keyHome string, request RestoreRequest) (*apiv1.Roster, error) {
 	authority, err := pki.NewAuthority()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return restoreHomes(authority, true, backupPath, outputDirectory, nodes)
+	plan := restorePlan{RestoreRequest: request, keyHome: keyHome, authority: authority, isNewAuthority: true}
+	plan.roster = findNewestRoster(keyHome, request.BackupPath)
+	return plan.roster, plan.createHomes()
 }
 
-func restoreHomes(authority *pki.Authority, isNewAuthority bool, backupPath, outputDirectory string, nodes []pki.Node) error {
-	if err := validateInitialNodes(nodes); err != nil {
+type restorePlan struct {
+	RestoreRequest
+	keyHome           string
+	authority         *pki.Authority
+	isNewAuthority    bool
+	roster            *apiv1.Roster
+	revocations       pki.RevocationList
+	replacedAddresses []string
+}
+
+func (p restorePlan) createHomes() error {
+	if err := validateInitialNodes(p.Nodes); err != nil {
 		return err
 	}
-	epoch := &statepb.StartEpoch{UnixMs: time.Now().UnixMilli(), RevokesStudios: isNewAuthority}
-	firstCommand, err := proto.Marshal(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: epoch}})
+	if info, err := os.Stat(p.BackupPath); err == nil && !info.Mode().IsRegular() && len(p.Nodes) > 1 {
+		return fmt.Errorf("%s is not a regular file, and a restore reads it once for each node", p.BackupPath)
+	}
+	firstCommand, err := p.encodeFirstCommand()
 	if err != nil {
 		return err
 	}
-	names, clusterID := listNames(nodes), rand.Text()
-	if isNewAuthority {
+	names, clusterID := listNames(p.Nodes), rand.Text()
+	if p.isNewAuthority {
 		names = append(names, AdminHomeName)
 	}
-	return createHomes(outputDirectory, names, func(name, home string) error {
+	profile := pki.Profile{Nodes: p.Nodes, ReplacedAddresses: p.replacedAddresses, RestoreTime: time.Now()}
+	return createHomes(p.OutputDirectory, names, func(name, home string) error {
 		if name == AdminHomeName {
-			return saveAdminHome(authority, home, nodes)
+			return saveAdminHome(p.authority, home, p.Nodes)
 		}
-		backup, err := os.Open(backupPath)
+		if err := saveNodeHome(p.authority, home, name, profile, p.revocations); err != nil {
+			return err
+		}
+		err := backup.ReadFile(p.BackupPath, p.keyHome, func(reader io.Reader) error {
+			return replica.Restore(reader, pki.GetStateDirectory(home), name, clusterID, convertToPeers(p.Nodes), firstCommand)
+		})
 		if err != nil {
-			return err
-		}
-		defer backup.Close()
-		if err := saveNodeHome(authority, home, name, nodes); err != nil {
-			return err
-		}
-		if err := replica.Restore(backup, pki.GetStateDirectory(home), name, clusterID, convertToPeers(nodes), firstCommand); err != nil {
-			return fmt.Errorf("restore %s: %w", backupPath, err)
+			return fmt.Errorf("restore %s: %w", p.BackupPath, err)
 		}
 		return nil
 	})
+}
+
+func (p restorePlan) encodeFirstCommand() ([]byte, error) {
+	roster, err := proto.Marshal(p.roster)
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: &statepb.StartEpoch{
+		UnixMs: time.Now().UnixMilli(), RevokesStudios: p.isNewAuthority, Roster: roster, KeepsMixNumbersShort: true,
+	}}})
 }

@@ -33,7 +33,9 @@ const (
 
 // Pool sends each call to one node, and repeats it on the others until it has an answer.
 type Pool struct {
-	HTTPClient   *http.Client
+	HTTPClient *http.Client
+	// CheckCaller, if set, ends a failing call with its error. A TLS alert does not say why a certificate was refused.
+	CheckCaller  func() error
 	getAddresses func() []string
 
 	mutex       sync.Mutex // guards lastAddress
@@ -104,7 +106,7 @@ func (p *Pool) CallAnyNode(ctx context.Context, attempt func(url string) error) 
 				p.PreferAddress(address)
 				return nil
 			}
-			if permanentErr := findPermanentError(err); permanentErr != nil {
+			if permanentErr := p.findPermanentError(err); permanentErr != nil {
 				return permanentErr
 			}
 			if ctx.Err() == nil || failures[address] == nil {
@@ -149,7 +151,12 @@ func joinFailures(addresses []string, failures map[string]error) error {
 }
 
 // findPermanentError returns the error to report if every node would answer with err, and otherwise nil.
-func findPermanentError(err error) error {
+func (p *Pool) findPermanentError(err error) error {
+	if p.CheckCaller != nil {
+		if callerErr := p.CheckCaller(); callerErr != nil {
+			return callerErr
+		}
+	}
 	if refusal := rpc.DecodeRefusal(err); refusal != nil {
 		if refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED {
 			return nil

@@ -26,6 +26,8 @@ type Profile struct {
 	Nodes []Node `json:"nodes,omitempty"`
 	// AddressChanges were made offline, so the replicated membership does not have them.
 	AddressChanges []AddressChange `json:"address_changes,omitempty"`
+	// IssuedSubjects are the administrators and monitors that this home has certified. See FormatSubject.
+	IssuedSubjects []string `json:"issued_subjects,omitempty"`
 	// ReplacedAddresses are the client addresses of the cluster that a restore has replaced with this node's, at RestoreTime.
 	ReplacedAddresses []string  `json:"replaced_addresses,omitempty"`
 	RestoreTime       time.Time `json:"restore_time,omitzero"`

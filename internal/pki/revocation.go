@@ -97,11 +97,15 @@ func (a *Authority) signList(list RevocationList) (RevocationList, error) {
 	return list, err
 }
 
-func parseRevocationList(signed []byte, authority *x509.Certificate) (RevocationList, error) {
+// FormatSubject returns the text by which commands and the audit trail name the holder of a certificate.
+func FormatSubject(role Role, name string) string { return string(role) + " " + name }
+
+// VerifyRevocationList decodes a list that c's authority has signed, without adopting it.
+func (c *Credentials) VerifyRevocationList(signed []byte) (RevocationList, error) {
 	list := RevocationList{Signed: signed}
 	certificate, err := x509.ParseCertificate(signed)
 	if err == nil {
-		err = certificate.CheckSignatureFrom(authority)
+		err = certificate.CheckSignatureFrom(c.authority)
 	}
 	if err != nil {
 		return list, fmt.Errorf("the revocation list is not signed by this consortium's authority: %w", err)

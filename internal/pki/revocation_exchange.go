@@ -48,7 +48,7 @@ func (c *Credentials) InstallRevocationList(signed []byte) error {
 	if len(signed) == 0 || bytes.Equal(signed, c.GetRevocationList().Signed) {
 		return nil
 	}
-	list, err := parseRevocationList(signed, c.authority)
+	list, err := c.VerifyRevocationList(signed)
 	if err != nil || !c.revocations.adoptList(list) {
 		return err
 	}

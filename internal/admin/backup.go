@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/server"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// WriteBackup replaces the file at path with a backup of the live cluster. A failure leaves a regular file unchanged.
+func (c *Client) WriteBackup(ctx context.Context, path string) error {
+	var outputErr error // a failure that another node cannot repair
+	err := c.pool.CallAnyNode(ctx, func(url string) error {
+		service := apiv1connect.NewAdminServiceClient(c.pool.HTTPClient, url)
+		stream, err := service.GetBackup(ctx, connect.NewRequest(&apiv1.GetBackupRequest{}))
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		// The output is opened after the first message, because a FIFO can be written only once.
+		if !stream.Receive() {
+			return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+		}
+		err = atomicfile.WriteStream(path, func(writer io.Writer) error {
+			for hasMessage := true; hasMessage; hasMessage = stream.Receive() {
+				if _, err := writer.Write(stream.Msg().GetData()); err != nil {
+					return err
+				}
+			}
+			return stream.Err()
+		})
+		if _, isNodeError := errors.AsType[*connect.Error](err); isNodeError && !atomicfile.IsStream(path) {
+			return err
+		}
+		outputErr = err
+		return nil
+	})
+	return errors.Join(err, outputErr)
+}
+
+// WriteOfflineBackup is WriteBackup from the home of a stopped node. See replica.WriteOfflineBackup.
+func WriteOfflineBackup(nodeHome, path string) (lastIndex uint64, err error) {
+	credentials, err := pki.OpenRoleCredentials(nodeHome, pki.RoleNode)
+	if err != nil {
+		return 0, err
+	}
+	err = atomicfile.WriteStream(path, func(writer io.Writer) (err error) {
+		directory, name := pki.GetStateDirectory(nodeHome), credentials.GetIdentity().Name
+		lastIndex, err = replica.WriteOfflineBackup(directory, name, server.NewStateMachine(), writer)
+		return err
+	})
+	return lastIndex, err
+}

@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/nodepool"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// IssueCertificate writes the credentials of a named administrator or monitor into home, or renews those that it holds.
+// The home does not receive the authority's key, so its holder can be revoked.
+func IssueCertificate(adminHome, home string, role pki.Role, name string) error {
+	if role != pki.RoleAdmin && role != pki.RoleMonitor {
+		return fmt.Errorf("the role is %q, expected admin or monitor", role)
+	}
+	if err := pki.ValidateName("name", name); err != nil {
+		return err
+	}
+	issuer, err := pki.OpenRoleCredentials(adminHome, pki.RoleAdmin)
+	if err != nil {
+		return err
+	}
+	authority, err := pki.OpenAuthority(adminHome)
+	if err != nil {
+		return err
+	}
+	if existing, err := pki.OpenCredentials(home); err == nil {
+		identity := existing.GetIdentity()
+		if identity.Role != role || identity.Name != name {
+			return fmt.Errorf("the output directory holds another identity: %s %q", identity.Role, identity.Name)
+		} else if role == pki.RoleAdmin && existing.GetAuthorityID() != issuer.GetAuthorityID() {
+			return errors.New("the output directory holds an administrator of another consortium")
+		}
+	} else if !errors.Is(err, pki.ErrNoIdentity) {
+		return err
+	}
+	credentials, err := authority.IssueClient(role, name)
+	if err != nil {
+		return err
+	}
+	err = issuer.UpdateProfile(func(profile *pki.Profile) {
+		profile.IssuedSubjects = slices.Compact(slices.Sorted(slices.Values(
+			append(slices.Clone(profile.IssuedSubjects), pki.FormatSubject(role, name)))))
+	})
+	if err = errors.Join(err, credentials.InstallRevocationList(issuer.GetRevocationList().Signed)); err != nil {
+		return err
+	}
+	return credentials.Save(home, issuer.GetProfile())
+}
+
+// CertificateReport describes the holder of a certificate.
+type CertificateReport struct {
+	// Subject is the role and the name, separated by a space.
+	Subject string `json:"subject"`
+	// HasRevocation reports that the subject's certificates were revoked. It may have received a new one since.
+	HasRevocation bool `json:"has_revocation"`
+}
+
+// ListCertificates returns the subjects that this home has issued or knows as revoked. It contacts no node.
+func (c *Client) ListCertificates() []CertificateReport {
+	// Homes of the first release kept no record of these two.
+	subjects := map[string]bool{"admin admin": false, "monitor monitor": false}
+	profile := c.credentials.GetProfile()
+	for _, subject := range profile.IssuedSubjects {
+		subjects[subject] = false
+	}
+	for _, node := range profile.Nodes {
+		subjects[pki.FormatSubject(pki.RoleNode, node.Name)] = false
+	}
+	for _, entry := range c.credentials.GetRevocationList().Entries {
+		subjects[pki.FormatSubject(entry.Role, entry.Name)] = true
+	}
+	var reports []CertificateReport
+	for _, subject := range slices.Sorted(maps.Keys(subjects)) {
+		reports = append(reports, CertificateReport{Subject: subject, HasRevocation: subjects[subject]})
+	}
+	return reports
+}
+
+// RevokeCertificate revokes all present certificates of another administrator, a monitor, or a node that is no longer a member.
+func (c *Client) RevokeCertificate(ctx context.Context, role pki.Role, name string) error {
+	if role != pki.RoleAdmin && role != pki.RoleMonitor && role != pki.RoleNode {
+		return fmt.Errorf("the role is %q, expected admin, monitor or node; for a studio, use `sketchmix admin studio revoke`", role)
+	}
+	if err := pki.ValidateName("name", name); err != nil {
+		return err
+	}
+	if identity := c.credentials.GetIdentity(); identity.Role == role && identity.Name == name {
+		return fmt.Errorf("administrator %q cannot revoke its own certificate: pass another administrator's --home", name)
+	}
+	members, err := c.refreshMembers(ctx)
+	if err != nil {
+		return err
+	}
+	if role == pki.RoleNode && findNode(members, name) >= 0 {
+		return fmt.Errorf("node %q is a member: `sketchmix cluster replace` and `sketchmix cluster remove` also revoke it", name)
+	}
+	return c.publishRevocation(ctx, pki.Revocation{Role: role, Name: name})
+}
+
+// RevokeRemovedNode revokes a node after its removal. A successor of the same name in outputDirectory stays valid.
+func (c *Client) RevokeRemovedNode(ctx context.Context, name, outputDirectory string) error {
+	entry := pki.Revocation{Role: pki.RoleNode, Name: name}
+	if findNode(c.credentials.GetProfile().Nodes, name) >= 0 {
+		successor, err := pki.OpenRoleCredentials(filepath.Join(outputDirectory, name), pki.RoleNode)
+		if err != nil {
+			return err
+		}
+		entry.ExemptKeyFingerprint = successor.GetIdentity().KeyFingerprint
+	}
+	return c.publishRevocation(ctx, entry)
+}
+
+// publishRevocation extends the replicated list, and repeats that after a conflict with another administrator.
+func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation) error {
+	authority, err := pki.OpenAuthority(c.home)
+	if err != nil {
+		return err
+	}
+	for {
+		if _, err := c.refreshRoster(ctx); err != nil {
+			return err
+		}
+		list, err := authority.SignRevocation(c.credentials.GetRevocationList(), entry)
+		if err != nil {
+			return err
+		}
+		request := &apiv1.SetRevocationListRequest{SignedList: list.Signed}
+		if _, err = callAdmin(ctx, c, apiv1connect.AdminServiceClient.SetRevocationList, request); err == nil {
+			_, err = c.refreshRoster(ctx)
+			c.announceRevocationList(ctx)
+			return err
+		} else if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+			return err
+		}
+	}
+}
+
+// announceRevocationList returns once every reachable node enforces the list. The others adopt it from their peers.
+func (c *Client) announceRevocationList(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, address := range c.credentials.GetAddresses() {
+		group.Go(func() { _ = c.credentials.ExchangeRevocationList(ctx, nodepool.SelectDialer(c.dial), address) })
+	}
+	group.Wait()
+}

@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+)
+
+// backupSource implements backup.Source.
+type backupSource struct {
+	*replica.Node
+	owner *node
+}
+
+func (s backupSource) GetRoster() (roster *apiv1.Roster) {
+	if s.owner.server.CanServe() {
+		_ = s.owner.stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+			roster, err = machine.GetRoster(store)
+			return err // The replica reports a failed read.
+		})
+	}
+	return roster
+}
+
+func (n *node) newBackupScheduler() *backup.Scheduler {
+	schedule := n.config.Backups
+	schedule.Directory = cmp.Or(schedule.Directory, filepath.Join(n.config.Home, "backups"))
+	return backup.NewScheduler(schedule, n.credentials, backupSource{Node: n.replica, owner: n}, n.config.Logger)
+}
+
+// addTaskStatus fills the fields of status that describe the node's background tasks.
+func (n *node) addTaskStatus(status *apiv1.NodeStatus) {
+	lastBackupTime, warnings := n.backups.GetStatus()
+	status.Warnings = slices.Concat(warnings, n.listReplacedNodeWarnings())
+	if !lastBackupTime.IsZero() {
+		status.LastBackupUnixMs = lastBackupTime.UnixMilli()
+	}
+}

@@ -1,0 +1,95 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+const (
+	// revocationPollInterval bounds how long a node serves after it has learned of its own revocation.
+	revocationPollInterval = 200 * time.Millisecond
+	// announcementInterval bounds how long a replaced node can serve once it is reachable again.
+	announcementInterval = 2 * time.Second
+	// announcementPeriod ends the announcements, because the old addresses are reassigned to other machines in time.
+	announcementPeriod = 30 * 24 * time.Hour
+)
+
+func checkOwnRevocation(credentials *pki.Credentials) error {
+	if err := credentials.CheckOwnRevocation(); err != nil {
+		return fmt.Errorf("%w; this home cannot run again, and `sketchmix cluster backup --offline` still reads its data", err)
+	}
+	return nil
+}
+
+// watchRevocations adopts the replicated revocation list, and fails once the node itself is revoked.
+func (n *node) watchRevocations(ctx context.Context) error {
+	var checkedList []byte
+	for clock.Sleep(ctx, revocationPollInterval) == nil {
+		var replicated *statepb.RevocationList
+		// The replica reports a failed read, and a list that cannot be stored is adopted again after a restart.
+		_ = n.stateMachine.View(func(_ *state.Machine, store kv.Reader) (err error) {
+			replicated, err = state.ReadRevocationList(store)
+			return err
+		})
+		_ = n.credentials.InstallRevocationList(replicated.GetSignedList())
+		if current := n.credentials.GetRevocationList().Signed; !bytes.Equal(current, checkedList) {
+			if err := checkOwnRevocation(n.credentials); err != nil {
+				return err
+			}
+			checkedList = current
+		}
+	}
+	return nil
+}
+
+// announceRestore hands the revocation list to the nodes that a restore has replaced, which stops any that resume.
+func (n *node) announceRestore(ctx context.Context) error {
+	profile, dial := n.credentials.GetProfile(), n.config.Dial
+	if dial == nil {
+		dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	ctx, cancel := context.WithDeadline(ctx, profile.RestoreTime.Add(announcementPeriod))
+	defer cancel()
+	var group sync.WaitGroup
+	for _, address := range profile.ReplacedAddresses {
+		group.Go(func() {
+			for ; ctx.Err() == nil; _ = clock.Sleep(ctx, announcementInterval) {
+				if !slices.Contains(n.credentials.GetAddresses(), address) {
+					n.recordReplacedNode(address, errors.Is(n.credentials.ExchangeRevocationList(ctx, dial, address), pki.ErrRevoked))
+				}
+			}
+			n.recordReplacedNode(address, false)
+		})
+	}
+	group.Wait()
+	return nil
+}
+
+func (n *node) recordReplacedNode(address string, isRunning bool) {
+	if !isRunning {
+		n.replacedNodes.Delete(address)
+	} else if _, isKnown := n.replacedNodes.LoadOrStore(address, true); !isKnown {
+		n.config.Logger.Warn("a node of the replaced cluster is running, and was sent its revocation", "address", address)
+	}
+}
+
+// listReplacedNodeWarnings matters for nodes of a release that ignores revocation lists.
+func (n *node) listReplacedNodeWarnings() (warnings []string) {
+	for address := range n.replacedNodes.Range {
+		warnings = append(warnings, fmt.Sprintf("reaches a node of the replaced cluster at %s: stop that node", address))
+	}
+	slices.Sort(warnings)
+	return warnings
+}
