@@ -3,11 +3,13 @@ package dashboard
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
@@ -26,12 +28,23 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	require.NoError(t, err)
 	ctx, stopServer := context.WithCancel(t.Context())
 	links := make(chan string, 1)
+	var isPaused atomic.Bool
+	resumed := make(chan struct{})
+	getStatus := func(ctx context.Context) *admin.ClusterStatus {
+		if isPaused.Load() {
+			select {
+			case <-resumed:
+			case <-ctx.Done():
+			}
+		}
+		return cluster.Admin.GetClusterStatus(ctx)
+	}
 	var server sync.WaitGroup
 	defer server.Wait()
 	defer stopServer()
 	server.Go(func() {
 		defer close(links)
-		if err := Serve(ctx, 0, cluster.Admin.GetClusterStatus, func(link string) { links <- link }); err != nil {
+		if err := Serve(ctx, 0, getStatus, func(link string) { links <- link }); err != nil {
 			t.Error(err)
 		}
 	})
@@ -43,10 +56,18 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	page.WaitForText("#mixes tr", "lagos (offline)")
 	page.WaitForText("#studios tr", "lagosoffline1 mix: #1")
 	page.WaitForCount("img", "", 0)
+	page.WaitForText("main > :first-child li", "lagos (offline)")
 	page.CheckLayout("dashboard")
+	page.SetWidth(browsertest.PhoneWidth)
+	page.WaitUntil(`innerWidth < 500 && [...document.querySelectorAll(".table")].every((box) => box.scrollWidth <= box.clientWidth)`)
 
+	isPaused.Store(true)
 	cluster.StopNode("node-3")
+	page.WaitForText("#staleness", "This data is stale")
+	page.WaitForText("#summary", "Health unknown")
+	close(resumed)
 	page.WaitForText("#summary", "2 of 3 nodes healthy")
+	page.WaitUntil(`document.getElementById("staleness").hidden`)
 	page.WaitForText("#nodes .card", "node-3unreachable")
 	stopServer()
 	page.WaitForText("#warnings", "sketchmix cluster dashboard")

@@ -1,15 +1,23 @@
 // Renders /status. All text enters the page as text nodes, never as markup.
 
-import { createElement } from "./modules/dom.js";
+import { createElement, setMessage, setText } from "./modules/dom.js";
 import { formatDuration } from "./modules/format.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+// A refresh takes up to 4 s while a node is silent, and follows REFRESH_INTERVAL_MS.
+const STALE_AGE_MS = 7000;
+const AGE_CHECK_INTERVAL_MS = 500;
+// Exceeds the sum of the server's own timeouts.
+const REQUEST_TIMEOUT_MS = 30000;
+const MAX_LISTED_MIX_COUNT = 10;
 const UPLINK_WINDOW_MS = 30000;
 const MAX_MIX_ROW_COUNT = 500;
 const MIX_STATES = ["running", "waiting", "queued", "complete", "partial", "failed", "cancelled"];
 
 // Accepted bytes by studio at each refresh within UPLINK_WINDOW_MS, oldest first.
 const uplinkSamples = [];
+// When the displayed status arrived, or null if none is displayed. The wall clock also advances while a laptop sleeps.
+let statusUnixMs = null;
 
 const setChildren = (id, children) => document.getElementById(id).replaceChildren(...children);
 const createState = (state) => createElement("span", `state ${state}`, state);
@@ -41,20 +49,51 @@ function formatUplink(studioId) {
 }
 
 function createNodeCard(node) {
-  const lines = node.health === "unreachable" ? [] : [`${node.role || "joining"} · log index ${node.applied_index}`, node.release];
+  const position = `${node.role || "joining"} · log index ${node.applied_index}`;
+  const lines = node.health === "unreachable" ? [] : [position, node.release];
+  if (node.last_backup_time) lines.push(`last backup ${formatDuration(Date.now() - Date.parse(node.last_backup_time))} ago`);
   return createElement("div", "card",
     createElement("h3", "", node.name, createState(node.health)),
     ...[node.client_address, ...lines, node.detail].map((line) => createElement("p", "", line)));
 }
 
+function formatMixNumbers(numbers) {
+  const listed = numbers.slice(0, MAX_LISTED_MIX_COUNT).map((number) => `#${number}`);
+  if (listed.length < numbers.length) listed.push("…");
+  return `${numbers.length} ${numbers.length === 1 ? "mix" : "mixes"}: ${listed.join(" ")}`;
+}
+
+/** Also copies the column headings into the cells, which a narrow screen stacks. */
+function setRows(id, rows) {
+  const headings = document.getElementById(id).closest("table").querySelectorAll("th");
+  for (const row of rows) headings.forEach((heading, index) => (row.cells[index].dataset.label = heading.textContent));
+  setChildren(id, rows);
+}
+
+function renderBlockedMixes(liveMixes) {
+  const byCause = Map.groupBy(liveMixes.filter((mix) => mix.state === "waiting"), (mix) => mix.cause);
+  const groups = [...byCause].sort(([, left], [, right]) => right.length - left.length);
+  document.getElementById("blocked").hidden = groups.length === 0;
+  setChildren("blocked-causes", groups.map(([cause, mixes]) =>
+    createElement("li", "", createElement("strong", "", cause), formatMixNumbers(mixes.map((mix) => mix.number)))));
+}
+
+function renderStaleness() {
+  const isStale = statusUnixMs !== null && Math.abs(Date.now() - statusUnixMs) > STALE_AGE_MS;
+  const time = new Date(statusUnixMs).toLocaleTimeString();
+  document.querySelector("main").classList.toggle("stale", isStale);
+  setMessage(document.getElementById("staleness"), isStale ? `This data is stale: the dashboard has not answered since ${time}.` : "");
+  if (isStale) setText(document.getElementById("summary"), "Health unknown");
+}
+
 function createStudioRow(studio) {
   const blocked = studio.blocked_mixes;
-  const description = `${blocked.length} ${blocked.length === 1 ? "mix" : "mixes"}: ${blocked.map((number) => `#${number}`).join(" ")}`;
   return createElement("tr", "",
     createCell(studio.id),
     createCell(createState(studio.state)),
-    createCell(blocked.length ? createElement("span", "waiting", description) : "–"),
-    ...[studio.pending_mixes.length, studio.live_mix_count, formatDuration(studio.backlog_ms), formatUplink(studio.id), formatBytes(studio.accepted_delta_bytes)].map(createNumberCell),
+    createCell(blocked.length ? createElement("span", "waiting", formatMixNumbers(blocked)) : "–"),
+    ...[studio.pending_mixes.length, studio.live_mix_count, formatDuration(studio.backlog_ms)].map(createNumberCell),
+    ...[formatUplink(studio.id), formatBytes(studio.accepted_delta_bytes)].map(createNumberCell),
     createCell(studio.sharing));
 }
 
@@ -74,23 +113,28 @@ function renderStatus(status) {
   const healthyCount = status.nodes.filter((node) => node.health === "healthy").length;
   setChildren("summary", [`${healthyCount} of ${status.nodes.length} nodes healthy · updated ${new Date().toLocaleTimeString()}`]);
   setChildren("warnings", status.warnings.map((warning) => createElement("li", "", warning)));
+  statusUnixMs = Date.now();
+  renderBlockedMixes(status.live_mixes);
   setChildren("nodes", status.nodes.map(createNodeCard));
   document.querySelector("main").hidden = false;
   document.getElementById("replicated").hidden = !status.is_available;
   if (!status.is_available) return;
 
-  setChildren("mix-counts", MIX_STATES.map((state) => createElement("div", "card", createElement("strong", "", status.mix_counts[state]), createState(state))));
+  setChildren("mix-counts", MIX_STATES.map((state) =>
+    createElement("div", "card", createElement("strong", "", status.mix_counts[state]), createState(state))));
   recordUplinkSample(status.studios);
   const onlineCount = status.studios.filter((studio) => ["online", "stalled"].includes(studio.state)).length;
   setChildren("studio-count", [`${onlineCount} of ${status.studios.length} online`]);
-  setChildren("studios", status.studios.toSorted((left, right) => right.blocked_mixes.length - left.blocked_mixes.length).map(createStudioRow));
+  setRows("studios",
+    status.studios.toSorted((left, right) => right.blocked_mixes.length - left.blocked_mixes.length).map(createStudioRow));
   const mixCount = status.live_mixes.length;
   setChildren("mix-count", [mixCount > MAX_MIX_ROW_COUNT ? `first ${MAX_MIX_ROW_COUNT} of ${mixCount}` : mixCount]);
-  setChildren("mixes", status.live_mixes.slice(0, MAX_MIX_ROW_COUNT).map(createMixRow));
+  setRows("mixes", status.live_mixes.slice(0, MAX_MIX_ROW_COUNT).map(createMixRow));
 }
 
 async function sendRequest(method, path, token) {
-  const response = await fetch(path, { method, headers: { Authorization: `Bearer ${token}` } });
+  const headers = { Authorization: `Bearer ${token}` };
+  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) throw new Error((await response.text()).trim());
   return response;
 }
@@ -104,11 +148,15 @@ async function refreshStatus() {
     }
     renderStatus(await (await sendRequest("GET", "/status", sessionStorage.getItem("token"))).json());
   } catch (error) {
+    statusUnixMs = null;
     document.querySelector("main").hidden = true;
     setChildren("summary", ["Not connected"]);
-    setChildren("warnings", [createElement("li", "", `${error.message}. Run “sketchmix cluster dashboard” and open the link that it prints.`)]);
+    const remedy = "Run “sketchmix cluster dashboard” and open the link that it prints.";
+    setChildren("warnings", [createElement("li", "", `${error.message}. ${remedy}`)]);
   }
+  renderStaleness();
   setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
 }
 
+setInterval(renderStaleness, AGE_CHECK_INTERVAL_MS);
 refreshStatus();

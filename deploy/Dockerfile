@@ -1,0 +1,19 @@
+# Build from the repository's root: docker build --file deploy/Dockerfile --tag sketchmix .
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+ARG TARGETOS TARGETARCH
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN mkdir -p /image/var/lib/sketchmix /image/tmp && chown 65532:65532 /image/var/lib/sketchmix && chmod 1777 /image/tmp && \
+    install -D -m 644 /etc/ssl/certs/ca-certificates.crt /image/etc/ssl/certs/ca-certificates.crt && \
+    CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -o /image/usr/bin/sketchmix ./cmd/sketchmix
+
+FROM scratch
+COPY --from=build /image /
+USER 65532:65532
+ENV SKETCHMIX_HOME=/var/lib/sketchmix SKETCHMIX_LOG_FORMAT=json
+VOLUME /var/lib/sketchmix
+EXPOSE 7400 7401
+ENTRYPOINT ["/usr/bin/sketchmix"]
+CMD ["coordinator", "run"]
