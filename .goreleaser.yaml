@@ -33,3 +33,7 @@ nfpms:
 
 changelog:
   disable: true
+
+release:
+  github: {owner: sketchmix, name: sketchmix}
+  draft: true

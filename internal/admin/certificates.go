@@ -85,16 +85,14 @@ func (c *Client) ListCertificates() []CertificateReport {
 	return reports
 }
 
-// RevokeCertificate revokes all present certificates of another administrator, a monitor, or a node that is no longer a member.
+// RevokeCertificate revokes all present certificates of an administrator, a monitor, or a node that is no longer a member.
+// A home that revokes its own name gets a new certificate, so only its copies lose access.
 func (c *Client) RevokeCertificate(ctx context.Context, role pki.Role, name string) error {
 	if role != pki.RoleAdmin && role != pki.RoleMonitor && role != pki.RoleNode {
 		return fmt.Errorf("the role is %q, expected admin, monitor or node; for a studio, use `sketchmix admin studio revoke`", role)
 	}
 	if err := pki.ValidateName("name", name); err != nil {
 		return err
-	}
-	if identity := c.credentials.GetIdentity(); identity.Role == role && identity.Name == name {
-		return fmt.Errorf("administrator %q cannot revoke its own certificate: pass another administrator's --home", name)
 	}
 	members, err := c.refreshMembers(ctx)
 	if err != nil {
@@ -135,17 +133,28 @@ func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation) er
 		}
 		request := &apiv1.SetRevocationListRequest{SignedList: list.Signed}
 		if _, err = callAdmin(ctx, c, apiv1connect.AdminServiceClient.SetRevocationList, request); err == nil {
-			_, err = c.refreshRoster(ctx)
-			c.announceRevocationList(ctx)
-			return err
+			return c.enforceRevocationList(ctx, list)
 		} else if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
 			return err
 		}
 	}
 }
 
-// announceRevocationList returns once every reachable node enforces the list. The others adopt it from their peers.
-func (c *Client) announceRevocationList(ctx context.Context) {
+// reissueOwnCertificate gives the home a new key and a certificate of the current generation.
+func (c *Client) reissueOwnCertificate() error {
+	defer c.pool.Close() // The open connections have the previous certificate.
+	return IssueCertificate(c.home, c.home, pki.RoleAdmin, c.credentials.GetIdentity().Name)
+}
+
+// enforceRevocationList returns once every reachable node has the list. The others adopt it from their peers.
+func (c *Client) enforceRevocationList(ctx context.Context, list pki.RevocationList) error {
+	err := c.credentials.InstallRevocationList(list.Signed)
+	if err == nil && c.credentials.CheckOwnRevocation() != nil {
+		err = c.reissueOwnCertificate()
+	}
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	var group sync.WaitGroup
@@ -153,4 +162,5 @@ func (c *Client) announceRevocationList(ctx context.Context) {
 		group.Go(func() { _ = c.credentials.ExchangeRevocationList(ctx, nodepool.SelectDialer(c.dial), address) })
 	}
 	group.Wait()
+	return nil
 }

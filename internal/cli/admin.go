@@ -11,5 +11,6 @@ func newAdminCommand() *cobra.Command {
 		newAdminModelCommand(),
 		newAdminSettingsCommand(),
 		newAdminStudioCommand(),
+		newAdminUsageCommand(),
 	)
 }

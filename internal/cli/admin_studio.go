@@ -46,12 +46,13 @@ Its mixes wait until it joins again with a new invitation.`,
 		Example: "  sketchmix admin studio revoke studio-07 --home consortium/admin",
 		Args:    cobra.ExactArgs(1),
 	}
+	addOutcomeFlag(command)
 	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
 		if err := adminClient.RevokeStudio(ctx, arguments[0]); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Revoked %[1]s. `sketchmix admin invite %[1]s` lets it join again.\n", arguments[0])
-		return nil
+		return printOutcome(command, outcome{"studio": arguments[0]},
+			fmt.Sprintf("Revoked %[1]s. `sketchmix admin invite %[1]s --replace` lets it join again.", arguments[0]))
 	})
 }
 

@@ -35,9 +35,13 @@ func runNodeAdmission(command *cobra.Command) *cobra.Command {
 		} else {
 			err = adminClient.ReplaceNode(ctx, arguments[0], nodes[0], homes.outputDirectory)
 		}
-		if err == nil {
-			homes.printStartInstructions(command.OutOrStdout(), nodes)
+		if err != nil {
+			return err
 		}
-		return err
+		result := outcome{"nodes": nodes}
+		if len(arguments) > 0 {
+			result["is_revoked"] = revokeRemovedNode(ctx, command, adminClient, arguments[0], homes.outputDirectory)
+		}
+		return printOutcome(command, result, homes.describeNodeHomes(nodes))
 	})
 }

@@ -8,27 +8,45 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
 )
 
 func newClusterBackupCommand() *cobra.Command {
-	command := &cobra.Command{
+	command := addOutcomeFlag(&cobra.Command{
 		Use:   "backup FILE",
-		Short: "Write a consistent copy of the live cluster's state",
+		Short: "Write a consistent copy of the cluster's state",
 		Long: `Write a consistent, checksummed copy of the replicated state to FILE. FILE is replaced only by a complete backup.
-It holds the studios' style heads, so keep it private. It holds no key: back up the administrator's home as well.`,
-		Example: "  sketchmix cluster backup monday.backup --home consortium/admin",
-		Args:    cobra.ExactArgs(1),
-	}
-	return runWithAdminClient(command, time.Hour, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+Unlike the nodes' scheduled backups it is not encrypted, so keep it private. It holds no key.`,
+		Example: `  sketchmix cluster backup monday.backup --home consortium/admin
+  sketchmix cluster backup survivor.backup --offline --home consortium/node-1`,
+		Args: cobra.ExactArgs(1),
+	})
+	isOffline := command.Flags().Bool("offline", false, "read the --home of a stopped node, which may lack the newest writes")
+	runOnline := runWithAdminClient(command, time.Hour, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		checkCtx, cancel := context.WithTimeout(ctx, defaultAdminTimeout)
 		defer cancel()
-		if _, err := adminClient.GetOverview(checkCtx); err != nil { // report an unavailable cluster before the long timeout
+		if _, err := client.GetOverview(checkCtx); err != nil { // report an unavailable cluster before the long timeout
 			return err
 		}
-		if err := adminClient.WriteBackup(ctx, arguments[0]); err != nil {
+		if err := client.WriteBackup(ctx, arguments[0]); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s.\n", arguments[0])
-		return nil
-	})
+		return printOutcome(command, outcome{"path": arguments[0]}, "Wrote "+arguments[0]+".")
+	}).RunE
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if atomicfile.IsStream(arguments[0]) { // The backup may go to standard output.
+			command.SetOut(command.ErrOrStderr())
+		}
+		if !*isOffline {
+			return runOnline(command, arguments)
+		}
+		lastIndex, err := admin.WriteOfflineBackup(getHome(command), arguments[0])
+		if err != nil {
+			return err
+		}
+		return printOutcome(command, outcome{"path": arguments[0], "last_index": lastIndex, "may_lack_newest_writes": true},
+			fmt.Sprintf("Wrote %s, up to log index %d. It may lack the newest writes, if this node had not received them.",
+				arguments[0], lastIndex))
+	}
+	return command
 }

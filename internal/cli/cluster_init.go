@@ -2,8 +2,8 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,7 +17,8 @@ func newClusterInitCommand() *cobra.Command {
 		Short: "Create the authority and the home of the administrator and of each node",
 		Long: `Create a certificate authority, the administrator's home DIR/admin, and the home DIR/NAME of each of 1, 3 or 5 nodes.
 Move each node's home to its machine. Running the command again changes nothing.`,
-		Example: `  sketchmix cluster init --output consortium --node node-1=a.example.org --node node-2=b.example.org --node node-3=c.example.org
+		Example: `  sketchmix cluster init --output consortium \
+    --node node-1=a.example.org --node node-2=b.example.org --node node-3=c.example.org
   sketchmix cluster init --output trial --node node-1=127.0.0.1:7400:7401`,
 		Args: cobra.NoArgs,
 	}
@@ -31,14 +32,11 @@ Move each node's home to its machine. Running the command again changes nothing.
 		if err != nil {
 			return err
 		}
-		output := command.OutOrStdout()
+		result := outcome{"is_created": isCreated, "admin_home": homes.getHome(admin.AdminHomeName), "nodes": nodes}
 		if !isCreated {
-			fmt.Fprintf(output, "%s already holds this cluster. Nothing was changed.\n", homes.outputDirectory)
-			return nil
+			return printOutcome(command, result, homes.outputDirectory+" already holds this cluster. Nothing was changed.")
 		}
-		homes.printAdminHome(output)
-		homes.printStartInstructions(output, nodes)
-		return nil
+		return printOutcome(command, result, homes.describeAdminHome(), homes.describeNodeHomes(nodes))
 	}
 	return command
 }
@@ -49,11 +47,18 @@ type homeFlags struct {
 	specifications  []string
 }
 
-func addHomeFlags(command *cobra.Command) *homeFlags {
+func addNodeFlag(command *cobra.Command) *homeFlags {
 	flags := &homeFlags{}
+	command.Flags().StringSliceVar(&flags.specifications, "node", nil,
+		"`NAME=HOST`[:CLIENT_PORT:PEER_PORT] of a node; the default ports are 7400 and 7401")
+	markFlagsRequired(command, "node")
+	return flags
+}
+
+func addHomeFlags(command *cobra.Command) *homeFlags {
+	flags := addNodeFlag(addOutcomeFlag(command))
 	command.Flags().StringVar(&flags.outputDirectory, "output", "", "`directory` in which to create the homes")
-	command.Flags().StringSliceVar(&flags.specifications, "node", nil, "`NAME=HOST`[:CLIENT_PORT:PEER_PORT] of a node; the default ports are 7400 and 7401")
-	markFlagsRequired(command, "output", "node")
+	markFlagsRequired(command, "output")
 	return flags
 }
 
@@ -69,14 +74,17 @@ func (f *homeFlags) parseNodes() ([]pki.Node, error) {
 	return nodes, nil
 }
 
-func (f *homeFlags) printAdminHome(output io.Writer) {
-	fmt.Fprintf(output, "Created the administrator's home %s. Back it up: it holds the only copy of the authority's key.\n",
-		filepath.Join(f.outputDirectory, admin.AdminHomeName))
+func (f *homeFlags) getHome(name string) string { return filepath.Join(f.outputDirectory, name) }
+
+func (f *homeFlags) describeAdminHome() string {
+	return fmt.Sprintf("Created the administrator's home %s. Back it up: it holds the only copy of the authority's key.",
+		f.getHome(admin.AdminHomeName))
 }
 
-func (f *homeFlags) printStartInstructions(output io.Writer, nodes []pki.Node) {
-	fmt.Fprintln(output, "Move each node's home to its machine, keep no copy of it, and start the node:")
+func (f *homeFlags) describeNodeHomes(nodes []pki.Node) string {
+	lines := []string{"Move each node's home to its machine, keep no copy of it, and start the node:"}
 	for _, node := range nodes {
-		fmt.Fprintf(output, "  sketchmix coordinator run --home %s  # %s\n", filepath.Join(f.outputDirectory, node.Name), node.ClientAddress)
+		lines = append(lines, fmt.Sprintf("  sketchmix coordinator run --home %s  # %s", f.getHome(node.Name), node.ClientAddress))
 	}
+	return strings.Join(lines, "\n")
 }

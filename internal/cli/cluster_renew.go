@@ -2,7 +2,7 @@ package cli
 
 import (
 	"context"
-	"fmt"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -18,11 +18,16 @@ No node restarts. Studios renew their own certificates automatically.`,
 		Example: "  sketchmix cluster renew --home consortium/admin",
 		Args:    cobra.NoArgs,
 	}
+	addOutcomeFlag(command)
 	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
 		names, err := adminClient.RenewCertificates(ctx)
-		for _, name := range names {
-			fmt.Fprintf(command.OutOrStdout(), "Renewed the certificate of %s.\n", name)
+		if len(names) == 0 {
+			return err
 		}
-		return err
+		var lines []string
+		for _, name := range names {
+			lines = append(lines, "Renewed the certificate of "+name+".")
+		}
+		return errors.Join(err, printOutcome(command, outcome{"renewed_nodes": names}, lines...))
 	})
 }

@@ -11,7 +11,8 @@ import (
 )
 
 func addProxyFlag(command *cobra.Command) {
-	command.Flags().String("proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the coordinator nodes (default: HTTPS_PROXY and NO_PROXY)")
+	command.Flags().String("proxy", "",
+		"`URL` of an HTTP CONNECT proxy through which to reach the coordinator nodes (default: HTTPS_PROXY and NO_PROXY)")
 }
 
 // getDialer returns the dialer that --proxy selects.
@@ -28,20 +29,26 @@ func markFlagsRequired(command *cobra.Command, names ...string) {
 	}
 }
 
+func openAdminClient(command *cobra.Command) (*admin.Client, error) {
+	dial, err := getDialer(command)
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(getHome(command), dial)
+}
+
+type adminFunc = func(ctx context.Context, adminClient *admin.Client, arguments []string) error
+
 // runWithAdminClient makes command call run with the administrator's client. It adds --proxy, and --timeout, which
 // ends ctx, unless defaultTimeout is 0.
-func runWithAdminClient(command *cobra.Command, defaultTimeout time.Duration, run func(ctx context.Context, adminClient *admin.Client, arguments []string) error) *cobra.Command {
+func runWithAdminClient(command *cobra.Command, defaultTimeout time.Duration, run adminFunc) *cobra.Command {
 	addProxyFlag(command)
 	var timeout time.Duration
 	if defaultTimeout > 0 {
 		command.Flags().DurationVar(&timeout, "timeout", defaultTimeout, "how long to keep trying the nodes")
 	}
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		dial, err := getDialer(command)
-		if err != nil {
-			return err
-		}
-		adminClient, err := admin.NewClient(getHome(command), dial)
+		adminClient, err := openAdminClient(command)
 		if err != nil {
 			return err
 		}
