@@ -24,6 +24,8 @@ type AuditRecord struct {
 	EndedAt   time.Time     `json:"ended_at,omitzero"`
 	Cohort    []AuditMember `json:"cohort"`
 	Rounds    []AuditRound  `json:"rounds"`
+	// Stages says where the time of an ended mix went.
+	Stages []apiv1.StageDuration `json:"stages,omitempty"`
 }
 
 // AuditMember is one member of a cohort, with its requested weight.
@@ -51,25 +53,37 @@ type AuditDelta struct {
 
 // VisitAuditRecords visits every retained mix with a number above afterMix, oldest first. requestTimeout bounds each
 // request, so that the duration of the whole export has no limit.
-func (c *Client) VisitAuditRecords(ctx context.Context, afterMix uint64, requestTimeout time.Duration, visit func(AuditRecord) error) error {
-	for {
-		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		mixes, err := c.ListMixes(requestCtx, afterMix)
-		cancel()
-		if err != nil || len(mixes) == 0 {
-			return err
-		}
+func (c *Client) VisitAuditRecords(
+	ctx context.Context, afterMix uint64, requestTimeout time.Duration, visit func(AuditRecord) error,
+) error {
+	return c.visitMixPages(ctx, afterMix, requestTimeout, func(mixes []*apiv1.Mix) error {
 		for group := range slices.Chunk(mixes, maxConcurrentAuditRequests) {
 			records, err := c.readAuditRecords(ctx, group, requestTimeout)
 			if err != nil {
 				return err
 			}
 			for _, record := range records {
-				if afterMix, err = record.Mix, visit(record); err != nil {
-					return fmt.Errorf("mix %d: %w", afterMix, err)
+				if err := visit(record); err != nil {
+					return fmt.Errorf("mix %d: %w", record.Mix, err)
 				}
 			}
 		}
+		return nil
+	})
+}
+
+func (c *Client) visitMixPages(ctx context.Context, afterMix uint64, timeout time.Duration, visit func([]*apiv1.Mix) error) error {
+	for {
+		requestCtx, cancel := context.WithTimeout(ctx, timeout)
+		mixes, err := c.ListMixes(requestCtx, afterMix)
+		cancel()
+		if err != nil || len(mixes) == 0 {
+			return err
+		}
+		if err := visit(mixes); err != nil {
+			return err
+		}
+		afterMix = mixes[len(mixes)-1].GetSpec().GetNumber()
 	}
 }
 
@@ -98,7 +112,8 @@ func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
 	spec, request, status := mix.GetSpec(), mix.GetSpec().GetRequest(), mix.GetStatus()
 	record := AuditRecord{
 		Mix: spec.GetNumber(), ID: request.GetId(), Requester: spec.GetRequester(), Designer: request.GetDesigner(), Model: request.GetModel(),
-		State: status.GetState().GetName(), Reason: status.GetReason(), CreatedAt: time.UnixMilli(spec.GetCreatedUnixMs()).UTC(), Rounds: []AuditRound{},
+		State: status.GetState().GetName(), Reason: status.GetReason(), CreatedAt: time.UnixMilli(spec.GetCreatedUnixMs()).UTC(),
+		Rounds: []AuditRound{}, Stages: mix.ListStageDurations(),
 	}
 	if status.GetState().IsFinal() {
 		record.EndedAt = time.UnixMilli(status.GetEndedUnixMs()).UTC()

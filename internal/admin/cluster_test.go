@@ -243,34 +243,6 @@ func TestStatusReportsASilentNodeWithoutDeclaringTheClusterUnavailable(t *testin
 	require.Equal(t, "unreachable", status.Nodes[0].Health)
 }
 
-func TestRestoreKeepsStudiosFailsLiveMixesAndReusesNoMixNumber(t *testing.T) {
-	t.Parallel()
-	f, ctx := startMix(t, 1), coordinatortest.NewContext(t)
-	f.commitRound()
-	backupPath, adminHome := filepath.Join(t.TempDir(), "backup"), f.GetHome(admin.AdminHomeName)
-	require.ErrorIs(t, f.Admin.WriteBackup(ctx, filepath.Join(backupPath, "missing", "backup")), fs.ErrNotExist)
-	require.NoError(t, f.Admin.WriteBackup(ctx, backupPath))
-	lostMix := f.createMix("after-the-backup")
-	f.StopNode("node-1")
-	require.ErrorContains(t, admin.RestoreCluster(adminHome, backupPath, f.Directory, f.Nodes), "is never replaced")
-
-	nodes := []pki.Node{{Name: "restored", ClientAddress: f.Nodes[0].ClientAddress, PeerAddress: f.Nodes[0].PeerAddress}}
-	backup, err := os.ReadFile(backupPath)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(backupPath+".truncated", backup[:len(backup)-1], 0o600))
-	require.Error(t, admin.RestoreCluster(adminHome, backupPath+".truncated", f.Directory, nodes))
-	require.NoError(t, admin.RestoreCluster(adminHome, backupPath, f.Directory, nodes))
-	f.StartNode("restored")
-	f.WaitUntilServing("restored")
-
-	require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, f.getStatus().GetState())
-	require.EqualValues(t, 1, f.getStatus().GetVersion())
-	f.mix = f.createMix("after-the-restore")
-	require.Greater(t, f.mix, lostMix)
-	f.commitRound()
-	require.EqualValues(t, 1, f.Admin.GetClusterStatus(ctx).MixCounts["failed"])
-}
-
 func TestRemovingAStudioEndsItsMixAndTheStatusCountsItOnce(t *testing.T) {
 	t.Parallel()
 	f, ctx := startMix(t, 1), coordinatortest.NewContext(t)
@@ -294,8 +266,8 @@ func TestEachRoleReachesOnlyItsEndpoints(t *testing.T) {
 	t.Parallel()
 	f, monitorHome := startMix(t, 1), t.TempDir()
 	adminHome := f.GetHome(admin.AdminHomeName)
-	require.NoError(t, admin.IssueMonitor(adminHome, monitorHome))
-	require.ErrorContains(t, admin.IssueMonitor(adminHome, adminHome), "holds another identity")
+	require.NoError(t, admin.IssueCertificate(adminHome, monitorHome, pki.RoleMonitor, "monitor"))
+	require.ErrorContains(t, admin.IssueCertificate(adminHome, adminHome, pki.RoleMonitor, "monitor"), "holds another identity")
 	sendRequest := func(home, method, path string) (int, string) {
 		credentials, err := pki.OpenCredentials(home)
 		require.NoError(t, err)

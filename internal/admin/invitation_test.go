@@ -28,7 +28,7 @@ func requireRefusal(t *testing.T, expected apiv1.RefusalCode, err error) {
 }
 
 func newJoinRequest(t *testing.T, cluster *coordinatortest.Cluster, studio string, lifetime time.Duration) enrollment.JoinRequest {
-	invitation, err := cluster.Admin.Invite(coordinatortest.NewContext(t), studio, lifetime)
+	invitation, err := cluster.Admin.InviteAgain(coordinatortest.NewContext(t), studio, lifetime)
 	require.NoError(t, err)
 	return enrollment.JoinRequest{Token: invitation.Token, Home: t.TempDir(), Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
 }
@@ -163,7 +163,8 @@ func TestIdentityRequestWithoutABodyTimesOut(t *testing.T) {
 	require.NoError(t, err)
 	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()
-	body, _ := io.Pipe()
+	body, bodyWriter := io.Pipe()
+	defer bodyWriter.Close()
 	url := "https://" + cluster.Nodes[0].ClientAddress + apiv1connect.IdentityServiceRenewCertificateProcedure
 	request, err := http.NewRequestWithContext(coordinatortest.NewContext(t), http.MethodPost, url, body)
 	require.NoError(t, err)

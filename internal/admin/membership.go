@@ -58,7 +58,13 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 		if err != nil {
 			return err
 		}
-		err = createHomes(outputDirectory, []string{node.Name}, func(name, home string) error { return saveNodeHome(authority, home, name, members) })
+		profile := pki.Profile{Nodes: members, AddressChanges: c.credentials.GetProfile().AddressChanges}
+		if profile.ResolveNode(node) != node {
+			return fmt.Errorf("node %q was moved away from %s: choose another name or other ports", node.Name, node.ClientAddress)
+		}
+		err = createHomes(outputDirectory, []string{node.Name}, func(name, home string) error {
+			return saveNodeHome(authority, home, name, profile, c.credentials.GetRevocationList())
+		})
 		if err != nil {
 			return err
 		}
@@ -97,7 +103,7 @@ func (c *Client) RenewCertificates(ctx context.Context) ([]string, error) {
 		return nil, err
 	}
 	nodes := c.credentials.GetProfile().Nodes
-	if err := saveAdminHome(authority, c.home, nodes); err != nil {
+	if err := c.reissueOwnCertificate(); err != nil {
 		return nil, err
 	}
 	var renewedNames []string

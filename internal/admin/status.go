@@ -21,6 +21,8 @@ const (
 	expiryWarningPeriod = 90 * 24 * time.Hour
 	// maxNodeClockError is the offset at which a node's clock is reported, because it decides when invitations expire.
 	maxNodeClockError = 10 * time.Minute
+	// conflictWarningPeriod keeps the warning of a second agent until a daily look at the status.
+	conflictWarningPeriod = 24 * time.Hour
 )
 
 // ClusterStatus is what `cluster status` and the dashboard show.
@@ -33,7 +35,9 @@ type ClusterStatus struct {
 	MixCounts map[string]uint32 `json:"mix_counts"`
 	// LiveMixes lists the waiting mixes, then the running ones, then the queue, each oldest first.
 	LiveMixes []MixReport `json:"live_mixes"`
-	Warnings  []string    `json:"warnings"`
+	// EndedMixes are the mixes that ended last, newest first and without their rounds.
+	EndedMixes []AuditRecord `json:"ended_mixes"`
+	Warnings   []string      `json:"warnings"`
 }
 
 // NodeReport describes one node.
@@ -47,11 +51,13 @@ type NodeReport struct {
 	Release           string    `json:"release"`
 	AppliedIndex      uint64    `json:"applied_index"`
 	CertificateExpiry time.Time `json:"certificate_expiry,omitzero"`
+	LastBackupTime    time.Time `json:"last_backup_time,omitzero"`
 	// ClockOffsetMs is the node's wall clock minus this machine's.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
 	// IsSuspended reports that the other nodes restart without this one, and do not count it until it has returned.
 	IsSuspended bool `json:"is_suspended"`
 	replica     *apiv1.ReplicaStatus
+	warnings    []string
 }
 
 // StudioReport describes one studio.
@@ -106,27 +112,37 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	status.Nodes = reports
 	status.describeReplicas()
 	if count := len(reports); count%2 == 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf(
-			"%d nodes survive no more failures than %d: finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1))
+		status.addWarning(
+			"%d nodes survive no more failures than %d: finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1)
 	}
 	status.checkExpiry("the administrator", c.credentials.GetExpiry())
 	for _, node := range status.Nodes {
 		status.checkExpiry("node "+node.Name, node.CertificateExpiry)
+		for _, warning := range node.warnings {
+			status.addWarning("node %s %s", node.Name, warning)
+		}
 		if offset := time.Duration(node.ClockOffsetMs) * time.Millisecond; offset.Abs() > maxNodeClockError {
-			status.Warnings = append(status.Warnings, fmt.Sprintf("the clock of node %s differs from this machine's by %s", node.Name, offset.Round(time.Second)))
+			status.addWarning("the clock of node %s differs from this machine's by %s", node.Name, offset.Round(time.Second))
 		}
 	}
 	return status
 }
 
+func (s *ClusterStatus) addWarning(format string, arguments ...any) {
+	s.Warnings = append(s.Warnings, fmt.Sprintf(format, arguments...))
+}
+
 func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
 	if !expiry.IsZero() && time.Until(expiry) < expiryWarningPeriod {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("the certificate of %s is valid until %s: run `sketchmix cluster renew`", owner, expiry.Format(time.DateOnly)))
+		s.addWarning("the certificate of %s is valid until %s: run `sketchmix cluster renew`", owner, expiry.Format(time.DateOnly))
 	}
 }
 
 // getOverviewFromHealthyNode begins with a healthy node, so that a silent one does not use up the timeout.
 func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeReport) (*apiv1.Overview, error) {
+	if err := c.credentials.CheckOwnRevocation(); err != nil {
+		return nil, err
+	}
 	index := slices.IndexFunc(reports, func(report NodeReport) bool { return report.Health == "healthy" })
 	if index < 0 {
 		return nil, errors.New("no node can serve: a majority of the nodes must run and reach each other, and a recovering node also needs the nodes that it waits for")
@@ -134,6 +150,7 @@ func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeR
 	c.pool.PreferAddress(reports[index].ClientAddress)
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
+	_, _ = c.refreshRoster(ctx) // GetOverview reports the same failure.
 	return c.GetOverview(ctx)
 }
 
@@ -156,7 +173,10 @@ func (c *Client) inspectNode(ctx context.Context, node pki.Node) NodeReport {
 	}
 	report := NodeReport{
 		Node: node, Health: "healthy", Role: status.GetRole(), Release: status.GetRelease(), AppliedIndex: status.GetAppliedIndex(),
-		ClockOffsetMs: status.GetUnixMs() - time.Now().UnixMilli(), replica: status.GetReplica(),
+		ClockOffsetMs: status.GetUnixMs() - time.Now().UnixMilli(), replica: status.GetReplica(), warnings: status.GetWarnings(),
+	}
+	if unixMs := status.GetLastBackupUnixMs(); unixMs != 0 {
+		report.LastBackupTime = time.UnixMilli(unixMs).UTC()
 	}
 	if certificate, err := x509.ParseCertificate(status.GetCertificate()); err == nil {
 		report.CertificateExpiry = certificate.NotAfter

@@ -15,12 +15,18 @@ import (
 
 // SummarizeOverview returns the part of a status that describes studios and mixes.
 func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
-	status := &ClusterStatus{Studios: []StudioReport{}, LiveMixes: []MixReport{}, Warnings: []string{}, MixCounts: map[string]uint32{}}
+	status := &ClusterStatus{
+		Studios: []StudioReport{}, LiveMixes: []MixReport{}, EndedMixes: []AuditRecord{}, Warnings: []string{},
+		MixCounts: map[string]uint32{},
+	}
 	for state := apiv1.MixState_MIX_STATE_QUEUED; state <= apiv1.MixState_MIX_STATE_CANCELLED; state++ {
 		status.MixCounts[state.GetName()] = overview.GetEndedMixCounts()[state.GetName()]
 	}
 	studios, roundCounts := map[string]*StudioReport{}, map[string]uint32{}
 	for _, studio := range overview.GetStudios() {
+		if time.Since(time.UnixMilli(studio.GetInstanceConflictUnixMs())) < conflictWarningPeriod {
+			status.addWarning("two agents have tried to act as studio %s: ask its owner to stop one", studio.GetId())
+		}
 		studios[studio.GetId()] = &StudioReport{
 			ID: studio.GetId(), State: describeStudioState(studio), Sharing: enrollment.DescribeSharing(studio.GetSharing()),
 			BacklogMs: studio.GetBacklogMs(), AcceptedDeltaBytes: studio.GetAcceptedDeltaBytes(), BlockedMixes: []string{}, PendingMixes: []string{},
@@ -37,6 +43,9 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 		report.PlannedRoundCount = roundCounts[mix.GetSpec().GetRequest().GetModel()]
 		status.LiveMixes = append(status.LiveMixes, report)
 		status.MixCounts[report.State]++
+	}
+	for _, mix := range overview.GetEndedMixes() {
+		status.EndedMixes = append(status.EndedMixes, newAuditRecord(mix, nil))
 	}
 	for _, id := range slices.Sorted(maps.Keys(studios)) {
 		status.Studios = append(status.Studios, *studios[id])
@@ -84,6 +93,9 @@ func summarizeMix(mix *apiv1.Mix, studios map[string]*StudioReport) MixReport {
 func describeAbsence(member *apiv1.MemberStatus, studio *StudioReport) string {
 	if member.GetNeedsApproval() {
 		return "has not approved"
+	}
+	if reason := member.GetPauseReason(); reason != "" && studio.State == "online" {
+		return "paused: " + reason
 	}
 	return studio.State
 }

@@ -30,6 +30,7 @@ It must name every tensor in the weights. docs/operations.md lists the other fie
 		Example: "  sketchmix admin model register manifest.json discriminator.safetensors --home consortium/admin",
 		Args:    cobra.ExactArgs(2),
 	}
+	addOutcomeFlag(command)
 	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
 		built, err := readModelFiles(arguments[0], arguments[1])
 		if err != nil {
@@ -38,8 +39,8 @@ It must name every tensor in the weights. docs/operations.md lists the other fie
 		if err := adminClient.RegisterModel(ctx, built); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "Registered %s.\n", built.GetManifest().GetName())
-		return nil
+		name := built.GetManifest().GetName()
+		return printOutcome(command, outcome{"name": name}, "Registered "+name+".")
 	})
 }
 

@@ -8,9 +8,11 @@ func newClusterCommand() *cobra.Command {
 		// One line per command.
 		newClusterAddCommand(),
 		newClusterBackupCommand(),
+		newClusterCertificateCommand(),
 		newClusterDashboardCommand(),
 		newClusterInitCommand(),
 		newClusterMonitorCommand(),
+		newClusterMoveCommand(),
 		newClusterRecoverCommand(),
 		newClusterRemoveCommand(),
 		newClusterRenewCommand(),

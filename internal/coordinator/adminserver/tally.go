@@ -2,6 +2,8 @@ package adminserver
 
 import (
 	"maps"
+	"slices"
+	"sort"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -17,9 +19,14 @@ type mixTally struct {
 	counts      map[string]uint32
 	lastNumber  uint64          // every mix up to this number is in counts or in liveNumbers
 	liveNumbers map[uint64]bool // the mixes that were live when they were last read
+	// recentMixes are the maxRecentMixCount mixes that ended last, newest first.
+	recentMixes []*apiv1.Mix
 }
 
-func (t *mixTally) countEndedMixes(stateMachine *server.StateMachine) (map[string]uint32, error) {
+// maxRecentMixCount fills one screen of the dashboard.
+const maxRecentMixCount = 20
+
+func (t *mixTally) addEndedMixes(overview *apiv1.Overview, stateMachine *server.StateMachine) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.counts == nil {
@@ -38,7 +45,8 @@ func (t *mixTally) countEndedMixes(stateMachine *server.StateMachine) (map[strin
 			return err
 		})
 	}
-	return maps.Clone(t.counts), err
+	overview.EndedMixCounts, overview.EndedMixes = maps.Clone(t.counts), slices.Clone(t.recentMixes)
+	return err
 }
 
 func (t *mixTally) rereadLiveMixes(machine *state.Machine, store kv.Reader) error {
@@ -58,6 +66,10 @@ func (t *mixTally) rereadLiveMixes(machine *state.Machine, store kv.Reader) erro
 func (t *mixTally) recordMix(mix *apiv1.Mix) {
 	if mixState := mix.GetStatus().GetState(); mixState.IsFinal() {
 		t.counts[mixState.GetName()]++
+		endMs := mix.GetStatus().GetEndedUnixMs()
+		index := sort.Search(len(t.recentMixes), func(i int) bool { return t.recentMixes[i].GetStatus().GetEndedUnixMs() <= endMs })
+		t.recentMixes = slices.Insert(t.recentMixes, index, mix)
+		t.recentMixes = t.recentMixes[:min(len(t.recentMixes), maxRecentMixCount)]
 		delete(t.liveNumbers, mix.GetSpec().GetNumber())
 	} else {
 		t.liveNumbers[mix.GetSpec().GetNumber()] = true

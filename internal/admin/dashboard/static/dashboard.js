@@ -109,6 +109,15 @@ function createMixRow(mix) {
     createCell(mix.cohort.join(", ")));
 }
 
+function createEndedMixRow(mix) {
+  return createElement("tr", "",
+    createNumberCell(`#${mix.mix}`),
+    createCell(createState(mix.state)),
+    createNumberCell(formatDuration(Date.parse(mix.ended_at) - Date.parse(mix.created_at))),
+    createCell(`${mix.id} of ${mix.requester}`),
+    createCell((mix.stages ?? []).map((stage) => `${stage.stage} ${formatDuration(stage.duration_ms)}`).join(", ")));
+}
+
 function renderStatus(status) {
   const healthyCount = status.nodes.filter((node) => node.health === "healthy").length;
   setChildren("summary", [`${healthyCount} of ${status.nodes.length} nodes healthy · updated ${new Date().toLocaleTimeString()}`]);
@@ -130,6 +139,7 @@ function renderStatus(status) {
   const mixCount = status.live_mixes.length;
   setChildren("mix-count", [mixCount > MAX_MIX_ROW_COUNT ? `first ${MAX_MIX_ROW_COUNT} of ${mixCount}` : mixCount]);
   setRows("mixes", status.live_mixes.slice(0, MAX_MIX_ROW_COUNT).map(createMixRow));
+  setRows("ended-mixes", status.ended_mixes.map(createEndedMixRow));
 }
 
 async function sendRequest(method, path, token) {

@@ -6,32 +6,55 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/admin/dashboard"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/sim"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
 )
 
-// servePages prints the links of each studio's page and of the dashboard, and returns when ctx ends.
+// servePages prints the links of each studio's page and of the dashboard, and restarts killed processes until ctx ends.
 func servePages(ctx context.Context, config Config, simulation *sim.Simulation) error {
 	photoDirectory := filepath.Join(config.OutputDirectory, "photos")
 	if err := writePhotos(simulation, photoDirectory); err != nil {
 		return err
 	}
-	text := "\nThe consortium keeps running. Each link signs you in as that studio's owner.\n"
+	var supervisors sync.WaitGroup
+	defer supervisors.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var processes []string
+	startSupervisor := func(member *consortium.Member, describeStart func() (string, error)) {
+		member.TolerateExits()
+		processes = append(processes, fmt.Sprintf("%s=%d", member.Name, member.GetProcessID()))
+		supervisors.Go(func() { superviseMember(ctx, config.Output, member, describeStart) })
+	}
+	for _, node := range simulation.Consortium.Nodes {
+		startSupervisor(&node.Member, func() (string, error) { return "", nil })
+	}
+	text := "\nThe consortium keeps running. Each link signs you in as that studio's owner."
 	for _, studio := range simulation.Consortium.Studios {
-		url, token, err := agentclient.ReadAddress(studio.Home)
+		line, err := describePage(studio)
 		if err != nil {
 			return err
 		}
-		text += fmt.Sprintf("  designer's page of %-7s %s\n", studio.Target, web.FormatSignInLink(url, token))
+		text += line
+		startSupervisor(&studio.Member, func() (string, error) { return describePage(studio) })
 	}
 	return dashboard.Serve(ctx, 0, simulation.Consortium.Admin.GetClusterStatus, func(link string) {
-		fmt.Fprintf(config.Output, "%s  administrator's dashboard  %s\n%s has photos to drop in. Press Ctrl-C to stop, which deletes the demo's mixes.\n",
-			text, link, photoDirectory)
+		fmt.Fprintf(config.Output, "%s\n  administrator's dashboard  %s\nKill a process to watch the recovery: %s\n"+
+			"%s has photos to drop in. Press Ctrl-C to stop, which deletes the demo's mixes.\n",
+			text, link, strings.Join(processes, " "), photoDirectory)
 	})
+}
+
+func describePage(studio *consortium.Studio) (string, error) {
+	url, token, err := agentclient.ReadAddress(studio.Home)
+	return fmt.Sprintf("\n  designer's page of %-7s %s", studio.Target, web.FormatSignInLink(url, token)), err
 }
 
 func writePhotos(simulation *sim.Simulation, directory string) error {

@@ -43,8 +43,9 @@ type Process struct {
 
 	mutex sync.Mutex // guards the fields below
 	// current is nil while the process is not running.
-	current *execution
-	usage   Usage
+	current        *execution
+	usage          Usage
+	toleratesExits bool
 }
 
 // execution is one start of a process.
@@ -101,12 +102,29 @@ func (p *Process) runExecution(current *execution, started chan<- error) {
 	p.current = nil
 	p.usage.CPUTime += state.UserTime() + state.SystemTime()
 	p.usage.PeakRSSBytes = max(p.usage.PeakRSSBytes, getPeakRSSBytes(state))
-	isKilled := current.isKilled
+	isExpected := current.isKilled || p.toleratesExits
 	p.mutex.Unlock()
-	if !isKilled {
+	if !isExpected {
 		p.config.OnUnexpectedExit(fmt.Errorf("%s exited unexpectedly (%s); the end of %s:\n%s",
 			p.config.Name, state, p.config.LogPath, readLogTail(p.config.LogPath)))
 	}
+}
+
+// TolerateExits ends the calls of OnUnexpectedExit.
+func (p *Process) TolerateExits() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.toleratesExits = true
+}
+
+// GetID returns the process ID, or 0 while the process is not running.
+func (p *Process) GetID() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current == nil {
+		return 0
+	}
+	return p.current.command.Process.Pid
 }
 
 // Kill sends SIGKILL, if the process is running, and waits for its exit.
