@@ -930,8 +930,10 @@ type Overview struct {
 	Settings       *Settings         `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	Manifests      []*Manifest       `protobuf:"bytes,5,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	Members        []*NodeAddress    `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The mixes that ended last, newest first.
+	EndedMixes    []*Mix `protobuf:"bytes,20,rep,name=ended_mixes,json=endedMixes,proto3" json:"ended_mixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -1002,6 +1004,13 @@ func (x *Overview) GetManifests() []*Manifest {
 func (x *Overview) GetMembers() []*NodeAddress {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Overview) GetEndedMixes() []*Mix {
+	if x != nil {
+		return x.EndedMixes
 	}
 	return nil
 }
@@ -1994,7 +2003,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"K\n" +
 	"\x17ListAuditEventsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.sketchmix.v1.AuditEventR\x06events\"\x14\n" +
-	"\x12GetOverviewRequest\"\xa4\x03\n" +
+	"\x12GetOverviewRequest\"\xd8\x03\n" +
 	"\bOverview\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x120\n" +
 	"\n" +
@@ -2002,7 +2011,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x10ended_mix_counts\x18\x03 \x03(\v2*.sketchmix.v1.Overview.EndedMixCountsEntryR\x0eendedMixCounts\x122\n" +
 	"\bsettings\x18\x04 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x124\n" +
 	"\tmanifests\x18\x05 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\x123\n" +
-	"\amembers\x18\x06 \x03(\v2\x19.sketchmix.v1.NodeAddressR\amembers\x1aA\n" +
+	"\amembers\x18\x06 \x03(\v2\x19.sketchmix.v1.NodeAddressR\amembers\x122\n" +
+	"\vended_mixes\x18\x14 \x03(\v2\x11.sketchmix.v1.MixR\n" +
+	"endedMixes\x1aA\n" +
 	"\x13EndedMixCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"D\n" +
@@ -2172,53 +2183,54 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	36, // 8: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
 	38, // 9: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
 	21, // 10: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	38, // 11: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	39, // 12: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	21, // 13: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	23, // 14: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
-	24, // 15: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	21, // 16: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	5,  // 17: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	8,  // 18: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	10, // 19: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 20: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	7,  // 21: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	40, // 22: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	16, // 23: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	41, // 24: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	42, // 25: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	14, // 26: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	20, // 27: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	27, // 28: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	28, // 29: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	25, // 30: sketchmix.v1.AdminService.OverrideRecovery:input_type -> sketchmix.v1.OverrideRecoveryRequest
-	30, // 31: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	32, // 32: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 33: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	3,  // 34: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	6,  // 35: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	9,  // 36: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	11, // 37: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	43, // 38: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	36, // 39: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	12, // 40: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	17, // 41: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	44, // 42: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	19, // 43: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	15, // 44: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	22, // 45: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	29, // 46: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	29, // 47: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	26, // 48: sketchmix.v1.AdminService.OverrideRecovery:output_type -> sketchmix.v1.OverrideRecoveryResponse
-	31, // 49: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	33, // 50: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 51: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	4,  // 52: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	35, // [35:53] is the sub-list for method output_type
-	17, // [17:35] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	37, // 11: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	38, // 12: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	39, // 13: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	21, // 14: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	23, // 15: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
+	24, // 16: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
+	21, // 17: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	5,  // 18: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	8,  // 19: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	10, // 20: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 21: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	7,  // 22: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	40, // 23: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	16, // 24: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	41, // 25: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	42, // 26: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	14, // 27: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	20, // 28: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	27, // 29: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	28, // 30: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	25, // 31: sketchmix.v1.AdminService.OverrideRecovery:input_type -> sketchmix.v1.OverrideRecoveryRequest
+	30, // 32: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	32, // 33: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 34: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	3,  // 35: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	6,  // 36: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	9,  // 37: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	11, // 38: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	43, // 39: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	36, // 40: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	12, // 41: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	17, // 42: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	44, // 43: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	19, // 44: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	15, // 45: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	22, // 46: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	29, // 47: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	29, // 48: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	26, // 49: sketchmix.v1.AdminService.OverrideRecovery:output_type -> sketchmix.v1.OverrideRecoveryResponse
+	31, // 50: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	33, // 51: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 52: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	4,  // 53: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	36, // [36:54] is the sub-list for method output_type
+	18, // [18:36] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }

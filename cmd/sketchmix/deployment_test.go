@@ -99,18 +99,32 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 	}
 }
 
-func TestDemoServesBothPagesUntilInterrupted(t *testing.T) {
+func TestDemoServesBothPagesAndRestartsKilledProcessesUntilInterrupted(t *testing.T) {
 	t.Parallel()
 	shell := newShell(t, "exec sketchmix demo --serve")
 	output, err := shell.StdoutPipe()
 	require.NoError(t, err)
 	shell.Stderr = t.Output()
 	require.NoError(t, shell.Start())
-	var links []string
-	for lines := bufio.NewScanner(output); lines.Scan() && !strings.Contains(lines.Text(), "Ctrl-C"); {
-		links = append(links, regexp.MustCompile(`http://\S+`).FindAllString(lines.Text(), -1)...)
+	lines, linkPattern := bufio.NewScanner(output), regexp.MustCompile(`http://\S+`)
+	readUntil := func(markers ...string) (text string) {
+		for _, marker := range markers {
+			for !strings.Contains(text, marker) {
+				require.True(t, lines.Scan(), "the demo ended before it printed %q:\n%s", marker, text)
+				text += lines.Text() + "\n"
+			}
+		}
+		return text
 	}
+	introduction := readUntil("Ctrl-C")
+	links := linkPattern.FindAllString(introduction, -1)
 	require.Len(t, links, 4, "three studios and the dashboard")
+	for _, name := range []string{"node-1", "paris"} {
+		processID, err := strconv.Atoi(regexp.MustCompile(name + `=([1-9]\d*)`).FindStringSubmatch(introduction)[1])
+		require.NoError(t, err)
+		require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
+	}
+	links[0] = linkPattern.FindString(readUntil("node-1 runs again", "page of paris"))
 	for _, link := range links {
 		response, err := http.Get(link)
 		require.NoError(t, err)

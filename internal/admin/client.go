@@ -78,6 +78,15 @@ func (c *Client) inviteStudio(ctx context.Context, studio string, lifetime time.
 	if lifetime < time.Millisecond {
 		return nil, fmt.Errorf("the invitation's lifetime is %s, expected a positive duration", lifetime)
 	}
+	roster, err := c.refreshRoster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range roster.GetStudios() { // A node of the first release ignores RequiresUnusedId.
+		if err := member.CheckUnused(); err != nil && isNew && member.GetId() == studio {
+			return nil, err
+		}
+	}
 	token := c.credentials.NewToken(studio, nil)
 	request := &apiv1.InviteRequest{
 		Studio: studio, InvitationFingerprint: token.GetFingerprint(), LifetimeMs: uint64(lifetime.Milliseconds()),

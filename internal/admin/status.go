@@ -111,6 +111,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	}
 	status.Nodes = reports
 	status.describeReplicas()
+	status.checkEmptyNodes()
 	if count := len(reports); count%2 == 0 {
 		status.addWarning(
 			"%d nodes survive no more failures than %d: finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1)
@@ -130,6 +131,13 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 
 func (s *ClusterStatus) addWarning(format string, arguments ...any) {
 	s.Warnings = append(s.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+func (s *ClusterStatus) checkEmptyNodes() {
+	if !slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.replica == nil || node.replica.GetLastIndex() > 0 }) {
+		s.addWarning("no node has state: mount the state/ directories that `sketchmix cluster init` created, " +
+			"or run `sketchmix cluster restore`")
+	}
 }
 
 func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {

@@ -52,5 +52,6 @@ func TestAdministratorAndOwnerCommands(t *testing.T) {
 
 	require.Contains(t, runAsAdmin("admin", "audit", "--format", "csv"), "mix,id,requester")
 	require.JSONEq(t, `{"style_holders": []}`, runAsAdmin("admin", "studio", "remove", "studio-a", "--json"))
-	require.Regexp(t, `(?s)Z,invite,studio-a,\n.*Z,update_settings,,max_concurrent_mix_count=7 .*Z,register_model,custom,.*Z,remove,studio-a,\n$`, runAsAdmin("admin", "audit", "--events", "--format", "csv"))
+	require.Regexp(t, `(?s)Z,invite,studio-a,,admin\n.*Z,update_settings,,max_concurrent_mix_count=7 .*Z,register_model,custom,.*`+
+		`Z,remove,studio-a,,admin\n$`, runAsAdmin("admin", "audit", "--events", "--format", "csv"))
 }

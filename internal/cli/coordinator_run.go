@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
@@ -17,7 +21,20 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		Args:    cobra.NoArgs,
 	}
 	proxyURL := command.Flags().String("proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the other nodes; HTTPS_PROXY is not used")
+	flags := command.Flags()
+	clientAddress := flags.String("listen", "", "`address` of the client port (default: the advertised port on all interfaces)")
+	peerAddress := flags.String("peer-listen", "", "`address` of the peer port (default: the advertised port on all interfaces)")
+	// The defaults lose at most 6 hours of the audit trail, and keep the state from before a weekend's mistake.
+	backups, backupInterval := backup.Schedule{}, dayDuration(6*time.Hour)
+	flags.Var(&backupInterval, "backup-interval", "time between scheduled backups, such as 1h or 7d")
+	flags.IntVar(&backups.RetainedCount, "backup-count", 12, "number of scheduled backups to keep; 0 turns them off")
+	flags.StringVar(&backups.Directory, "backup-directory", "", "`directory` of the scheduled backups (default: backups in the home)")
 	command.RunE = func(*cobra.Command, []string) error {
+		if backups.RetainedCount < 0 {
+			return fmt.Errorf("--backup-count is %d, expected at least 0", backups.RetainedCount)
+		} else if backups.RetainedCount > 0 {
+			backups.Interval = time.Duration(backupInterval)
+		}
 		dial, err := getDialer(command)
 		if err != nil {
 			return err
@@ -28,6 +45,7 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		return coordinator.Run(command.Context(), coordinator.Config{
 			Home: getHome(command), Models: retired.GetModels(), Dial: dial, Logger: newLogger(command),
 			Release: getBuildVersion(), ShouldTuneHeap: true,
+			ClientListenAddress: *clientAddress, PeerListenAddress: *peerAddress, Backups: backups,
 		})
 	}
 	return command

@@ -52,9 +52,7 @@ func TestEveryCommandHasHelpWithAValidExample(t *testing.T) {
 
 // commandsWithoutData run a service, write files, or print only a confirmation. `scenario generate` prints nothing but JSON.
 var commandsWithoutData = []string{
-	"admin model register", "admin studio revoke",
-	"cluster add", "cluster backup", "cluster dashboard", "cluster init", "cluster monitor", "cluster recover", "cluster remove", "cluster renew",
-	"cluster replace", "cluster restore", "coordinator run",
+	"cluster dashboard", "cluster recover", "coordinator run",
 	"dataset generate", "demo", "draw", "mix delete", "mix export", "scenario generate",
 	"studio account remove", "studio backup", "studio join", "studio model disable", "studio run", "studio share",
 	"studio worker revoke",

@@ -78,6 +78,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "For designers", newDrawCommand(), newMixCommand())
 	addCommandGroup(root, "For studio owners", newDatasetCommand(), newStudioCommand())
 	addCommandGroup(root, "For the consortium's administrator", newAdminCommand(), newClusterCommand(), newCoordinatorCommand())
+	limitShutdownTime(root) // The commands below must clean up their child processes, however long that takes.
 	addCommandGroup(root, "For evaluating and developing sketchmix",
 		// One line per command.
 		newAblateCommand(),

@@ -3,9 +3,11 @@ package compatibility
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"image"
 	"image/png"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -141,7 +143,14 @@ func TestDataDirectoriesOpenAndTheUnfinishedMixContinues(t *testing.T) {
 func TestBackupsRestore(t *testing.T) {
 	runOnEachFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, os.RemoveAll(f.getPath(node.Name)))
-		require.NoError(t, admin.RestoreCluster(f.getPath(admin.AdminHomeName), f.getPath(clusterBackupFile), f.directory, []pki.Node{node}))
+		// The addresses in the fixture are not this test's.
+		refuseDial := func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
+		adminClient, err := admin.NewClient(f.getPath(admin.AdminHomeName), refuseDial)
+		require.NoError(t, err)
+		_, err = adminClient.RestoreCluster(t.Context(), admin.RestoreRequest{
+			BackupPath: f.getPath(clusterBackupFile), OutputDirectory: f.directory, Nodes: []pki.Node{node},
+		})
+		require.NoError(t, err)
 		running := startNode(t, f.directory)
 		require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, f.requireMixes(running).GetState())
 

@@ -38,6 +38,9 @@ func (n *node) newBackupScheduler() *backup.Scheduler {
 func (n *node) addTaskStatus(status *apiv1.NodeStatus) {
 	lastBackupTime, warnings := n.backups.GetStatus()
 	status.Warnings = slices.Concat(warnings, n.listReplacedNodeWarnings())
+	if divergence := n.server.GetDivergence(); divergence != "" {
+		status.Warnings = append(status.Warnings, "has stopped serving: "+divergence)
+	}
 	if !lastBackupTime.IsZero() {
 		status.LastBackupUnixMs = lastBackupTime.UnixMilli()
 	}

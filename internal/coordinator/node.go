@@ -19,6 +19,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/adminserver"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
@@ -36,6 +37,10 @@ type Config struct {
 	// Listen opens the client port and the peer port, given the address at which others reach each. Nil listens on
 	// that port of all interfaces, or only on the address itself if it is a loopback address.
 	Listen func(address string) (net.Listener, error)
+	// ClientListenAddress and PeerListenAddress, if set, take precedence over Listen.
+	ClientListenAddress, PeerListenAddress string
+	// Backups has the default directory Home/backups.
+	Backups backup.Schedule
 	// Dial opens a TCP connection to a peer. Nil connects directly.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// WrapHandler, if set, sees every request to the client port. The audit of promise 5 records them with it.
@@ -53,6 +58,9 @@ type node struct {
 	stateMachine *server.StateMachine
 	replica      *replica.Node
 	server       *server.Server
+	backups      *backup.Scheduler
+	// replacedNodes has as keys the addresses at which a node of a replaced cluster answers.
+	replacedNodes sync.Map
 	// statusChanged holds a value while a change of the replica's status has not been handled.
 	statusChanged chan struct{}
 }
@@ -66,26 +74,27 @@ func Run(ctx context.Context, config Config) error {
 	name, nodes := credentials.GetIdentity().Name, credentials.GetProfile().Nodes
 	index := slices.IndexFunc(nodes, func(member pki.Node) bool { return member.Name == name })
 	if index < 0 {
-		return fmt.Errorf("the profile in %s does not list node %q: create a new home with `sketchmix cluster replace`", pki.GetIdentityDirectory(config.Home), name)
+		return fmt.Errorf("the profile in %s does not list node %q: create a new home with `sketchmix cluster replace`",
+			pki.GetIdentityDirectory(config.Home), name)
 	}
 	config.Logger = config.Logger.With("node", name)
-	if config.Listen == nil {
-		config.Listen = listenOnPort
+	if err := checkOwnRevocation(credentials); err != nil {
+		return err
 	}
-	clientListener, err := config.Listen(nodes[index].ClientAddress)
+	clientListener, err := config.openPort(config.ClientListenAddress, nodes[index].ClientAddress)
 	if err != nil {
 		return fmt.Errorf("open the client port of node %q; check that the node is not running already: %w", name, err)
 	}
 	defer clientListener.Close()
 	clientListener = descriptors.LimitListener(clientListener, func() int { return descriptors.GetBudget().ClientCount }, config.Logger)
-	peerListener, err := config.Listen(nodes[index].PeerAddress)
+	peerListener, err := config.openPort(config.PeerListenAddress, nodes[index].PeerAddress)
 	if err != nil {
 		return fmt.Errorf("open the peer port of node %q: %w", name, err)
 	}
 	defer peerListener.Close()
 
 	n := &node{config: config, credentials: credentials, stateMachine: server.NewStateMachine(), statusChanged: make(chan struct{}, 1)}
-	if err := n.openReplica(peerListener); err != nil {
+	if err := n.openReplica(revocableListener{Listener: peerListener, credentials: credentials}); err != nil {
 		return err
 	}
 	config.Logger.Info("started", "release", config.Release, "client_address", clientListener.Addr().String(),
@@ -93,20 +102,10 @@ func Run(ctx context.Context, config Config) error {
 	return n.serveClients(ctx, clientListener)
 }
 
-func listenOnPort(address string) (net.Listener, error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		address = ":" + port
-	}
-	return net.Listen("tcp", address)
-}
-
 func (n *node) openReplica(listener net.Listener) (err error) {
 	var seeds []replica.Peer
-	for _, member := range n.credentials.GetProfile().Nodes {
+	profile := n.credentials.GetProfile()
+	for _, member := range profile.Nodes {
 		seeds = append(seeds, replica.Peer(member))
 	}
 	n.replica, err = replica.Open(replica.Config{
@@ -120,6 +119,7 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 		GetPeerName:   pki.GetNodeName,
 		StateMachine:  n.stateMachine,
 		Logger:        n.config.Logger,
+		ResolvePeer:   func(peer replica.Peer) replica.Peer { return replica.Peer(profile.ResolveNode(pki.Node(peer))) },
 		OnStatusChange: func(replica.Status) {
 			select {
 			case n.statusChanged <- struct{}{}:
@@ -134,14 +134,17 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.server = server.New(server.Config{Node: n.replica, StateMachine: n.stateMachine, Logger: n.config.Logger, Registerer: registry})
+	n.backups = n.newBackupScheduler()
 	initialized := make(chan struct{})
 	mux := http.NewServeMux()
 	n.server.Register(mux)
 	adminserver.New(adminserver.Config{
 		Credentials: n.credentials, Node: n.replica, StateMachine: n.stateMachine, Proposer: n.server,
-		Initialized: initialized, Registry: registry, Logger: n.config.Logger, Release: n.config.Release,
+		Initialized: initialized, Registry: registry, Logger: n.config.Logger, Release: n.config.Release, AddTaskStatus: n.addTaskStatus,
 	}).Register(mux)
-	httpServer := &http.Server{Handler: mux, TLSConfig: n.credentials.GetServerTLS(), ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelInfo)}
+	httpServer := &http.Server{
+		Handler: mux, TLSConfig: n.credentials.GetServerTLS(), ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelInfo),
+	}
 	if n.config.WrapHandler != nil {
 		httpServer.Handler = n.config.WrapHandler(mux)
 	}
@@ -157,6 +160,9 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	}
 	startTask("replica", n.replica.Run)
 	startTask("server", n.server.Run)
+	startTask("backups", n.backups.Run)
+	startTask("revocation", n.watchRevocations)
+	startTask("announce the restore", n.announceRestore)
 	startTask("heap", n.tuneHeap)
 	startTask("client port", func(context.Context) error { return server.ServeTLS(httpServer, listener) })
 	startTask("shutdown", func(ctx context.Context) error {
@@ -172,6 +178,7 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 
 // storeMembers keeps the profile's nodes current until ctx ends, so that a node that loses its state finds its peers.
 func (n *node) storeMembers(ctx context.Context) {
+	addressChanges := n.credentials.GetProfile().AddressChanges
 	for {
 		select {
 		case <-n.statusChanged:
@@ -185,7 +192,9 @@ func (n *node) storeMembers(ctx context.Context) {
 		}
 		slices.SortFunc(nodes, func(left, right pki.Node) int { return strings.Compare(left.Name, right.Name) })
 		isMember := slices.ContainsFunc(nodes, func(member pki.Node) bool { return member.Name == status.Name })
-		if !status.CanServe || !isMember || slices.Equal(nodes, n.credentials.GetProfile().Nodes) {
+		profile := n.credentials.GetProfile()
+		isMoving := !slices.Equal(profile.AddressChanges, addressChanges) // The new addresses await a restart.
+		if !status.CanServe || !isMember || isMoving || slices.Equal(nodes, profile.Nodes) {
 			continue
 		}
 		if err := n.credentials.UpdateProfile(func(profile *pki.Profile) { profile.Nodes = nodes }); err != nil {

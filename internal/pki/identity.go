@@ -18,7 +18,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 )
 
@@ -97,11 +96,9 @@ func ValidatePublicKey(publicKey []byte) error {
 	return errors.New("public_key is not a DER-encoded ECDSA public key")
 }
 
-var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
-
-// ValidateName checks a studio ID or a node name. parameter names the value in the error.
+// ValidateName checks the name in a certificate, which has the syntax of a studio ID. parameter names the value in the error.
 func ValidateName(parameter, name string) error {
-	if !namePattern.MatchString(name) {
+	if apiv1.CheckStudioID(name) != nil {
 		return fmt.Errorf("%s %q is invalid: use 1 to 63 characters of a-z, 0-9 and '-', beginning with a letter or digit", parameter, name)
 	}
 	return nil

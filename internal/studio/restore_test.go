@@ -22,7 +22,9 @@ func backUpCluster(t *testing.T, cluster *coordinatortest.Cluster) (restore func
 		cluster.StopNode("node-1")
 		restored := cluster.Nodes[0]
 		restored.Name = "restored"
-		require.NoError(t, admin.RestoreCluster(cluster.GetHome(admin.AdminHomeName), path, cluster.Directory, []pki.Node{restored}))
+		request := admin.RestoreRequest{BackupPath: path, OutputDirectory: cluster.Directory, Nodes: []pki.Node{restored}}
+		_, err := cluster.Admin.RestoreCluster(coordinatortest.NewContext(t), request)
+		require.NoError(t, err)
 		cluster.StartNode(restored.Name)
 	}
 }

@@ -31,6 +31,17 @@ func (s *Server) Invite(ctx context.Context, request *connect.Request[apiv1.Invi
 		InvitationFingerprint: request.Msg.GetInvitationFingerprint(),
 		ExpiresUnixMs:         time.Now().UnixMilli() + int64(request.Msg.GetLifetimeMs()),
 	}
+	if request.Msg.GetRequiresUnusedId() {
+		err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
+			if machine.GetFeatureLevel() >= 2 { // The state machine can repeat the check atomically.
+				invite.ReplacesKey = new(false)
+			}
+			return machine.GetStudio(request.Msg.GetStudio()).CheckUnused()
+		})
+		if err != nil {
+			return nil, encodeError(err)
+		}
+	}
 	operation := &statepb.Command_Invite{Invite: invite}
 	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation})
 	return buildResponse(&apiv1.InviteResponse{ExpiresUnixMs: invite.GetExpiresUnixMs(), NodeAddresses: s.listClientAddresses()}, err)
@@ -81,7 +92,7 @@ func (s *Server) GetOverview(ctx context.Context, _ *connect.Request[apiv1.GetOv
 		return nil
 	})
 	if err == nil {
-		overview.EndedMixCounts, err = s.tally.countEndedMixes(s.config.StateMachine)
+		err = s.tally.addEndedMixes(overview, s.config.StateMachine)
 	}
 	overview.Members = s.listMembers()
 	return buildResponse(overview, err)
@@ -116,13 +127,16 @@ func (s *Server) ListAuditEvents(ctx context.Context, request *connect.Request[a
 
 // proposeAsAdmin replicates the command of an administrator's request, and logs it if it succeeds.
 func (s *Server) proposeAsAdmin(ctx context.Context, request connect.AnyRequest, command *statepb.Command) (state.Result, error) {
+	command.Administrator = getCaller(ctx).Name
 	result, err := s.proposeCommand(ctx, command)
 	if err == nil {
-		s.logChange(request, "studio", command.GetStudio())
+		s.logChange(ctx, request, "studio", command.GetStudio())
 	}
 	return result, err
 }
 
-func (s *Server) logChange(request connect.AnyRequest, attributes ...any) {
-	s.config.Logger.With("procedure", request.Spec().Procedure, "remote_address", request.Peer().Addr).Info("applied an administrator's change", attributes...)
+func (s *Server) logChange(ctx context.Context, request connect.AnyRequest, attributes ...any) {
+	s.config.Logger.
+		With("procedure", request.Spec().Procedure, "remote_address", request.Peer().Addr, "administrator", getCaller(ctx).Name).
+		Info("applied an administrator's change", attributes...)
 }

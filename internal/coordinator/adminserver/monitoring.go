@@ -30,6 +30,8 @@ var (
 	termMetric          = describeMetric("raft_term", "The current term, which increases with each election.")
 	appliedIndexMetric  = describeMetric("raft_applied_index", "Index of the last applied log entry.")
 	expiryMetric        = describeMetric("certificate_expiry_timestamp_seconds", "When the node's certificate expires.")
+	backupMetric        = describeMetric("last_backup_timestamp_seconds", "When the newest scheduled backup began, or 0.")
+	degradedMetric      = describeMetric("node_degraded", "1 if the node is much slower than its peers.")
 	liveMixesMetric     = describeMetric("live_mixes", "Mixes that have not ended.", "state")
 	studioOnlineMetric  = describeMetric("studio_online", "1 if the studio is online.", "studio")
 	studioStalledMetric = describeMetric("studio_stalled", "1 if the studio missed a deadline and has had no delta accepted since.", "studio")
@@ -56,6 +58,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(termMetric, float64(status.Term))
 	sendGauge(appliedIndexMetric, float64(status.AppliedIndex))
 	sendGauge(expiryMetric, float64(config.Credentials.GetExpiry().Unix()))
+	sendGauge(degradedMetric, convertToFloat(status.Degradation != ""))
+	tasks := &apiv1.NodeStatus{}
+	config.AddTaskStatus(tasks)
+	sendGauge(backupMetric, float64(tasks.GetLastBackupUnixMs())/1000)
 
 	var studios []*apiv1.Studio
 	var mixes []*apiv1.Mix

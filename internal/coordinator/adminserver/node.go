@@ -36,6 +36,7 @@ func (s *Server) GetNodeStatus(context.Context, *connect.Request[apiv1.GetNodeSt
 			response.Role = member.Role
 		}
 	}
+	s.config.AddTaskStatus(response)
 	return connect.NewResponse(response), nil
 }
 
@@ -75,15 +76,15 @@ func (s *Server) changeMembership(ctx context.Context, request connect.AnyReques
 	if err != nil {
 		return nil, encodeError(err)
 	}
-	s.logChange(request, "member", name)
+	s.logChange(ctx, request, "member", name)
 	return connect.NewResponse(&apiv1.MembershipResponse{Members: s.listMembers()}), nil
 }
 
 // InstallCertificate implements AdminService.
-func (s *Server) InstallCertificate(_ context.Context, request *connect.Request[apiv1.InstallCertificateRequest]) (*connect.Response[apiv1.InstallCertificateResponse], error) {
+func (s *Server) InstallCertificate(ctx context.Context, request *connect.Request[apiv1.InstallCertificateRequest]) (*connect.Response[apiv1.InstallCertificateResponse], error) {
 	err := s.config.Credentials.InstallCertificate(request.Msg.GetChain())
 	if err == nil {
-		s.logChange(request, "expiry", s.config.Credentials.GetExpiry())
+		s.logChange(ctx, request, "expiry", s.config.Credentials.GetExpiry())
 	}
 	return buildResponse(&apiv1.InstallCertificateResponse{}, refuseInvalid(err))
 }

@@ -2,6 +2,7 @@
 package adminserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -48,6 +49,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// Release is the version of this build.
 	Release string
+	// AddTaskStatus fills the fields that describe the node's background tasks.
+	AddTaskStatus func(*apiv1.NodeStatus)
 }
 
 // Server implements AdminService and IdentityService.
@@ -66,20 +69,20 @@ func New(config Config) *Server {
 // Register adds the server's routes to mux, each restricted to its roles.
 func (s *Server) Register(mux *http.ServeMux) {
 	path, handler := apiv1connect.NewAdminServiceHandler(s)
-	mux.Handle(path, requireRole(http.MaxBytesHandler(handler, maxAdminRequestBytes), pki.RoleAdmin))
+	mux.Handle(path, s.requireRole(http.MaxBytesHandler(handler, maxAdminRequestBytes), pki.RoleAdmin))
 	_, handler = apiv1connect.NewIdentityServiceHandler(s, connect.WithReadMaxBytes(maxIdentityRequestBytes))
 	handler = limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes))
-	mux.Handle(apiv1connect.IdentityServiceEnrollProcedure, requireRole(handler, pki.RoleInvitation))
-	mux.Handle(apiv1connect.IdentityServiceRenewCertificateProcedure, requireRole(handler, pki.RoleRenewal))
+	mux.Handle(apiv1connect.IdentityServiceEnrollProcedure, s.requireRole(handler, pki.RoleInvitation))
+	mux.Handle(apiv1connect.IdentityServiceRenewCertificateProcedure, s.requireRole(handler, pki.RoleRenewal))
 	for pattern, handler := range map[string]http.Handler{
 		"GET /metrics": promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}),
 		"GET /healthz": http.HandlerFunc(serveHealth),
 		"GET /readyz":  http.HandlerFunc(s.serveReadiness),
 	} {
-		mux.Handle(pattern, requireRole(handler, pki.RoleAdmin, pki.RoleMonitor))
+		mux.Handle(pattern, s.requireRole(handler, pki.RoleAdmin, pki.RoleMonitor))
 	}
-	mux.Handle("GET /debug/pprof/", requireRole(http.HandlerFunc(pprof.Index), pki.RoleAdmin))
-	mux.Handle("GET /debug/pprof/profile", requireRole(http.HandlerFunc(pprof.Profile), pki.RoleAdmin))
+	mux.Handle("GET /debug/pprof/", s.requireRole(http.HandlerFunc(pprof.Index), pki.RoleAdmin))
+	mux.Handle("GET /debug/pprof/profile", s.requireRole(http.HandlerFunc(pprof.Profile), pki.RoleAdmin))
 }
 
 // limitBodyTime exists because the server has no ReadTimeout, which would end the sessions.
@@ -92,12 +95,16 @@ func limitBodyTime(next http.Handler) http.Handler {
 
 type identityKey struct{}
 
-// requireRole refuses a caller with another role before the body is read, and stores the caller for getCaller.
-func requireRole(next http.Handler, roles ...pki.Role) http.Handler {
+// requireRole refuses a caller with another role before the body is read, and stores the caller for getCaller. It also
+// refuses one that was revoked after its handshake.
+func (s *Server) requireRole(next http.Handler, roles ...pki.Role) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		identity, err := pki.GetIdentity(request.TLS)
-		if err != nil || !slices.Contains(roles, identity.Role) {
-			refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "the certificate has role %q, and %s requires one of %q", identity.Role, request.URL.Path, roles)
+		if err == nil && !slices.Contains(roles, identity.Role) {
+			err = fmt.Errorf("the certificate has role %q, and %s requires one of %q", identity.Role, request.URL.Path, roles)
+		}
+		if err = cmp.Or(err, s.config.Credentials.GetRevocationList().CheckIdentity(identity)); err != nil {
+			refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "%v", err)
 			_ = connect.NewErrorWriter().Write(writer, request, rpc.EncodeRefusal(refusal))
 			return
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -38,9 +39,10 @@ type Cluster struct {
 	// config lacks the fields that StartNode sets.
 	config coordinator.Config
 
-	mutex     sync.Mutex        // guards the maps
-	ports     map[string]*port  // by address
-	stopFuncs map[string]func() // by the name of a running node
+	mutex     sync.Mutex            // guards the maps
+	ports     map[string]*port      // by address
+	stopFuncs map[string]func()     // by the name of a running node
+	exits     map[string]chan error // by node name
 }
 
 // Studio is an enrolled studio.
@@ -61,6 +63,7 @@ func StartCluster(t testing.TB, nodeCount int, models ...*apiv1.Model) *Cluster 
 func StartConfiguredCluster(t testing.TB, nodeCount int, config coordinator.Config) *Cluster {
 	t.Helper()
 	c := &Cluster{Directory: t.TempDir(), t: t, config: config, ports: map[string]*port{}, stopFuncs: map[string]func(){}}
+	c.exits = map[string]chan error{}
 	t.Cleanup(c.stopAll)
 	for i := range nodeCount {
 		c.Nodes = append(c.Nodes, c.ReserveNode(fmt.Sprintf("node-%d", i+1)))
@@ -117,9 +120,13 @@ func (c *Cluster) StartNode(name string) {
 	stopped := make(chan error, 1)
 	config := c.config
 	config.Home, config.Listen, config.Logger, config.Release = c.GetHome(name), c.openListener, logger, "test"
-	go func() { stopped <- coordinator.Run(ctx, config) }()
+	go func() {
+		defer close(stopped)
+		stopped <- coordinator.Run(ctx, config)
+	}()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.exits[name] = stopped
 	c.stopFuncs[name] = func() {
 		cancel()
 		if err := <-stopped; !errors.Is(err, replica.ErrRemoved) {
@@ -137,6 +144,19 @@ func (c *Cluster) StopNode(name string) {
 	stop()
 }
 
+// WaitForExit returns the error with which the named node stops by itself.
+func (c *Cluster) WaitForExit(name string) error {
+	c.mutex.Lock()
+	stopped := c.exits[name]
+	c.mutex.Unlock()
+	select {
+	case err := <-stopped:
+		return err
+	case <-time.After(Timeout):
+		return fmt.Errorf("node %q is still running after %s", name, Timeout)
+	}
+}
+
 // WaitUntilServing returns once the named node has caught up and is in contact with a leader.
 func (c *Cluster) WaitUntilServing(name string) {
 	c.t.Helper()
@@ -152,9 +172,9 @@ func (c *Cluster) WaitUntilServing(name string) {
 func (c *Cluster) EnrollStudio(studio string) *Studio {
 	c.t.Helper()
 	ctx, home := NewContext(c.t), c.t.TempDir()
-	invitation, err := c.Admin.Invite(ctx, studio, time.Hour)
+	invitation, err := c.Admin.InviteAgain(ctx, studio, time.Hour)
 	require.NoError(c.t, err)
-	credentials, err := admin.Join(ctx, admin.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	credentials, err := enrollment.Join(ctx, enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
 	require.NoError(c.t, err)
 	return &Studio{Home: home, Credentials: credentials, Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()}}
 }

@@ -44,6 +44,8 @@ type transaction struct {
 	*Machine
 	batch        kv.Batch
 	commandIndex int
+	// administrator has sent the current command, or is empty.
+	administrator string
 	// dirtyMixes are the live mixes that must be written.
 	dirtyMixes      []*mixEntry
 	dirtyStudios    map[*studio]struct{}
@@ -79,7 +81,7 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 	t := &transaction{Machine: m, batch: batch, dirtyStudios: map[*studio]struct{}{}}
 	results := make([]Result, len(commands))
 	for index, command := range commands {
-		t.commandIndex = index
+		t.commandIndex, t.administrator = index, command.Administrator
 		err := t.applyAtRevision(command, &results[index])
 		if results[index].Refusal = apiv1.FindRefusal(err); results[index].Refusal == nil {
 			t.recordError(err)
@@ -114,6 +116,8 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 		return t.updateSettings(operation.UpdateSettings)
 	case *statepb.Command_RegisterModel:
 		return t.registerModel(operation.RegisterModel)
+	case *statepb.Command_SetRevocationList:
+		return t.setRevocationList(operation.SetRevocationList)
 	case *statepb.Command_Invite:
 		return t.inviteStudio(command.Studio, operation.Invite)
 	case *statepb.Command_Enroll:

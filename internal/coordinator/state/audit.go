@@ -9,6 +9,9 @@ import (
 func (t *transaction) recordAuditEvent(event *apiv1.AuditEvent) {
 	t.globals.AuditEventCount++
 	event.Number, event.UnixMs = t.globals.AuditEventCount, t.globals.LastTick.GetUnixMs()
+	if t.hasLevel2() {
+		event.Administrator = t.administrator
+	}
 	t.writeRecord(newKey(auditEventPrefix, event.Number), event)
 }
 

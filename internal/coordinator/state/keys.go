@@ -34,11 +34,12 @@ const (
 	receiptExpiryPrefix = 'x' // logical end time, mix → marker
 
 	// Feature level 2.
-	level2ModelPrefix = 'O' // name → Model
-	headPrefix        = 'h' // mix, member index → payload of the sealed head
-	residualPrefix    = 'e' // mix → the part of the means that no update has carried yet
-	profilePrefix     = 'p' // studio → StudioProfile
-	styleHolderPrefix = 'y' // studio, requester that has received one of its heads → marker
+	revocationListPrefix = 'k' // → RevocationList
+	level2ModelPrefix    = 'O' // name → Model
+	headPrefix           = 'h' // mix, member index → payload of the sealed head
+	residualPrefix       = 'e' // mix → the part of the means that no update has carried yet
+	profilePrefix        = 'p' // studio → StudioProfile
+	styleHolderPrefix    = 'y' // studio, requester that has received one of its heads → marker
 )
 
 // marker is the value of an index key.

@@ -3,12 +3,9 @@ package state
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 const maxReasonBytes = 256
@@ -176,23 +173,4 @@ func (t *transaction) endMix(mix *mixEntry, state apiv1.MixState, reason string)
 	t.writeRecord(newKey(endedPrefix, mix.Spec.Number), mix.MixRecord)
 	t.batch.Set(newKey(weightExpiryPrefix, t.globals.NowMs, mix.Spec.Number), marker)
 	t.markChanged(mix)
-}
-
-func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
-	// The restored cluster counts its Raft terms from the start.
-	t.globals.LastTick = &statepb.Tick{UnixMs: epoch.UnixMs}
-	if uint64(max(epoch.UnixMs, 0)) != t.globals.LastMixNumber {
-		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_RESTORE})
-	}
-	t.globals.LastMixNumber = max(t.globals.LastMixNumber, uint64(max(epoch.UnixMs, 0)))
-	for _, live := range sortMixes(t.liveMixes) {
-		if !live.Status.State.IsFinal() {
-			t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was restored from a backup; request the mix again")
-		}
-	}
-	if epoch.RevokesStudios {
-		for _, studioID := range slices.Sorted(maps.Keys(t.studios)) {
-			t.recordError(t.revokeStudio(studioID))
-		}
-	}
 }

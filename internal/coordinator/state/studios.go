@@ -33,6 +33,11 @@ func (t *transaction) inviteStudio(studioID string, invitation *statepb.Invite) 
 		invited = t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: studioID}})
 	}
 	if !bytes.Equal(invited.RedeemedFingerprint, invitation.InvitationFingerprint) {
+		if t.hasLevel2() && invitation.ReplacesKey != nil && !*invitation.ReplacesKey {
+			if err := invited.Studio.CheckUnused(); err != nil {
+				return err
+			}
+		}
 		if !bytes.Equal(invited.Invitation.GetInvitationFingerprint(), invitation.InvitationFingerprint) {
 			t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_INVITE, Subject: studioID})
 		}
@@ -77,12 +82,17 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 		return err
 	}
 	invited.Invitation, invited.RedeemedFingerprint = nil, enrollment.InvitationFingerprint
-	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = enrollment.KeyFingerprint, false
+	t.registerKey(invited, enrollment.KeyFingerprint)
+	return nil
+}
+
+func (t *transaction) registerKey(invited *studio, fingerprint []byte) {
+	studioID := invited.Studio.Id
+	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = fingerprint, false
 	invited.RemovedKeyFingerprint, invited.StyleHolders = nil, nil
 	invited.Instance, invited.Studio.ProtocolVersion = 0, 0
-	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_JOIN, Subject: studioID, KeyFingerprint: enrollment.KeyFingerprint})
+	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_JOIN, Subject: studioID, KeyFingerprint: fingerprint})
 	t.rekeyedStudios = append(t.rekeyedStudios, studioID)
-	return nil
 }
 
 func (t *transaction) revokeStudio(studioID string) error {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,7 +35,9 @@ func (t *Transport) acceptConnections(ctx context.Context) {
 			defer connection.closeConnection()
 			reader := bufio.NewReaderSize(connection, bufferBytes)
 			name, err := t.admitConnection(ctx, connection, reader)
-			if err != nil {
+			if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+				return // a TCP health check
+			} else if err != nil {
 				warnings.Do(func() { t.config.Logger.Warn("rejected a peer connection", "from", plain.RemoteAddr(), "error", err) })
 				return
 			}
