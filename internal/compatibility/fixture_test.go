@@ -164,7 +164,7 @@ func TestBackupsRestore(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.NoError(t, os.RemoveAll(f.getPath(studioIDs[0])))
-		_, err := backup.RestoreArchive(archive, f.getPath(studioIDs[0]))
+		_, err = backup.RestoreArchive(archive, f.getPath(studioIDs[0]))
 		require.NoError(t, err)
 		f.requireRequesterData(f.startAgent(running, 0))
 	})

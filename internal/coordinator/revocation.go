@@ -12,6 +12,8 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 

@@ -19,6 +19,8 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 // Role determines which calls a certificate may make.

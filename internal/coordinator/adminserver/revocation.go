@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
