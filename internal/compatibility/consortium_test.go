@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 )
@@ -100,9 +101,9 @@ func (n *runningNode) relayConnection(writer http.ResponseWriter, request *http.
 // enrollStudio gives the studio a new key in home.
 func (n *runningNode) enrollStudio(id, home string) *pki.Credentials {
 	ctx := coordinatortest.NewContext(n.t)
-	invitation, err := n.admin.Invite(ctx, id, time.Hour)
+	invitation, err := n.admin.InviteAgain(ctx, id, time.Hour)
 	require.NoError(n.t, err)
-	credentials, err := admin.Join(ctx, admin.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{Studios: studioIDs}, Dial: n.dialNode})
+	credentials, err := enrollment.Join(ctx, enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{Studios: studioIDs}, Dial: n.dialNode})
 	require.NoError(n.t, err)
 	return credentials
 }

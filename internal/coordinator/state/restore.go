@@ -88,7 +88,7 @@ func (t *transaction) updateRestoredStudio(latest *apiv1.Studio) error {
 	if restored == nil {
 		restored = t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: latest.Id}})
 	}
-	restored.Invitation, restored.Instance = nil, 0
+	restored.Instance = 0
 	restored.Studio.Sharing, restored.Studio.SharingRevision = latest.Sharing, latest.SharingRevision
 	t.markStudioDirty(restored)
 	switch {
@@ -100,5 +100,6 @@ func (t *transaction) updateRestoredStudio(latest *apiv1.Studio) error {
 		restored.RedeemedFingerprint = nil
 		t.registerKey(restored, latest.KeyFingerprint)
 	}
+	restored.Invitation = nil
 	return nil
 }
