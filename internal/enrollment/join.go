@@ -10,9 +10,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -62,7 +61,9 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	if err := credentials.Save(request.Home, profile); err != nil {
 		return nil, err
 	}
-	if !proto.Equal(profile.Sharing, request.Sharing) {
+	// The other fields survive a new enrollment.
+	if profile.Sharing.GetIsSharedWithAll() != request.Sharing.GetIsSharedWithAll() ||
+		!slices.Equal(profile.Sharing.GetStudios(), request.Sharing.GetStudios()) {
 		return nil, fmt.Errorf("%s has already joined with this token, and still shares with %s: change that with `sketchmix studio share`",
 			token.Studio, DescribeSharing(profile.Sharing))
 	}
