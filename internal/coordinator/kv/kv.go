@@ -21,4 +21,7 @@ type Batch interface {
 	InsertFromCommand(key, value []byte, commandIndex int)
 	// Delete removes key if it is present.
 	Delete(key []byte)
+	// PurgeDeletedValues makes every node remove the bytes of all values deleted so far from its files, within minutes. It
+	// rewrites the store, so it is for rare events.
+	PurgeDeletedValues()
 }

@@ -42,3 +42,6 @@ func (m Memory) InsertFromCommand(key, value []byte, _ int) {
 
 // Delete implements Batch.
 func (m Memory) Delete(key []byte) { delete(m, string(key)) }
+
+// PurgeDeletedValues implements Batch. A Memory keeps no deleted value.
+func (Memory) PurgeDeletedValues() {}

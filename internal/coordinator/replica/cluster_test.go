@@ -24,6 +24,9 @@ import (
 // testTimeout only ends a test that hangs. No test asserts a speed.
 const testTimeout = 2 * time.Minute
 
+// The deletion of purgeKey purges the deleted values.
+const purgeKey = ^uint64(0)
+
 // keyValueMachine stores each command under its first 8 bytes, and deletes that key if nothing follows them.
 type keyValueMachine struct{ store atomic.Pointer[kv.Reader] }
 
@@ -41,6 +44,8 @@ func (m *keyValueMachine) Apply(batch kv.Batch, commands [][]byte, commit func()
 	for i, command := range commands {
 		if results[i] = binary.BigEndian.Uint64(command); len(command) > 8 {
 			batch.Set(command[:8], command[8:])
+		} else if results[i] == purgeKey {
+			batch.PurgeDeletedValues()
 		} else {
 			batch.Delete(command)
 		}
@@ -69,6 +74,8 @@ type testCluster struct {
 	nodes     []*testNode
 	addresses sync.Map
 	retention protocol.Retention
+	// configureNode, if set, changes the Config of each node that starts.
+	configureNode func(*Config)
 }
 
 func newTestCluster(t testing.TB, nodeCount int) *testCluster {
@@ -144,6 +151,9 @@ func (c *testCluster) buildConfig(node *testNode) Config {
 func (c *testCluster) startNode(node *testNode) { c.startWithConfig(node, c.buildConfig(node)) }
 
 func (c *testCluster) startWithConfig(node *testNode, config Config) {
+	if c.configureNode != nil {
+		c.configureNode(&config)
+	}
 	opened, err := Open(config)
 	require.NoError(c.t, err)
 	c.addresses.Store(node.peer.Name, config.Listener.Addr().String())

@@ -117,9 +117,9 @@ func (d *driver) runUntilDone(ctx context.Context) error {
 			d.finishTask(err, func(core *protocol.Core) { core.HandleApplied(result) })
 		}
 	})
-	snapshotCtx, cancelSnapshots := context.WithCancel(ctx)
-	err := d.runEventLoop(ctx, snapshotCtx)
-	cancelSnapshots()
+	backgroundCtx, cancelBackground := context.WithCancel(context.WithoutCancel(ctx))
+	err := d.runEventLoop(ctx, backgroundCtx)
+	cancelBackground()
 	close(d.stopped)
 	close(d.appendTasks)
 	close(d.applyTasks)
@@ -144,6 +144,7 @@ func (d *driver) runUntilDone(ctx context.Context) error {
 // closeDisk flushes if asked to, which spares the next start from replaying the log.
 func (d *driver) closeDisk(shouldFlush bool) (err error) {
 	d.workers.Wait()
+	d.node.transport.AbandonSnapshot()
 	d.snapshotMutex.Lock()
 	disk := d.disk.Load()
 	if disk == nil {
@@ -155,7 +156,7 @@ func (d *driver) closeDisk(shouldFlush bool) (err error) {
 	return errors.Join(err, disk.Close())
 }
 
-func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
+func (d *driver) runEventLoop(ctx, backgroundCtx context.Context) (err error) {
 	defer func() {
 		// Raft panics with the error of a failed log read.
 		if recovered := recover(); recovered != nil {
@@ -197,6 +198,7 @@ func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
 			if metadata := d.node.metadata.Load(); metadata != nil {
 				d.core.SetMetadata(*metadata)
 			}
+			d.core.SetDiverged(d.node.isDiverged.Load())
 			d.core.Tick()
 		}
 		if isBatchDue {
@@ -206,7 +208,7 @@ func (d *driver) runEventLoop(ctx, snapshotCtx context.Context) (err error) {
 			}
 			clear(submissions)
 		}
-		if err := d.performEffects(ctx, snapshotCtx, isTick); err != nil {
+		if err := d.performEffects(ctx, backgroundCtx, isTick); err != nil {
 			return err
 		}
 	}
@@ -228,7 +230,7 @@ func (d *driver) getStatus() Status {
 	return status
 }
 
-func (d *driver) performEffects(ctx, snapshotCtx context.Context, isTick bool) error {
+func (d *driver) performEffects(ctx, backgroundCtx context.Context, isTick bool) error {
 	effects := d.core.TakeEffects()
 	if effects.Append != nil {
 		d.appendTasks <- *effects.Append
@@ -248,7 +250,7 @@ func (d *driver) performEffects(ctx, snapshotCtx context.Context, isTick bool) e
 	for _, completion := range effects.Completions {
 		d.node.completeRequest(completion)
 	}
-	d.startBackgroundWork(snapshotCtx, effects)
+	d.startBackgroundWork(backgroundCtx, effects)
 	if effects.Admission != nil {
 		if err := storage.CreateJoiningReplica(d.getStorageOptions(), *effects.Admission); err != nil {
 			return fmt.Errorf("create the replica in %s: %w", d.node.config.DataDirectory, err)
@@ -268,14 +270,18 @@ func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effec
 				core.SetStoreBytes(storeBytes)
 			})
 		})
+		d.runInBackground(func() error { return disk.CollectGarbage(ctx) })
+	}
+	if effects.PurgeIndex != 0 {
+		d.workers.Go(func() { d.finishTask(disk.PurgeDeletedValues(ctx, effects.PurgeIndex), (*protocol.Core).HandlePurged) })
 	}
 	for _, generation := range effects.UnusedGenerations {
 		d.runInBackground(func() error { return disk.RemoveStore(generation) })
 	}
 	for _, message := range effects.SnapshotMessages {
-		peer := d.node.transport.GetPeer(message.To)
+		peer, isResumable := d.node.transport.GetPeer(message.To), d.core.GetPeerVersion(message.To) >= protocol.Version
 		d.workers.Go(func() {
-			err := d.node.transport.SendSnapshot(ctx, peer, message, disk.WriteSnapshot)
+			err := d.node.transport.SendSnapshot(ctx, peer, message, isResumable, disk.WriteSnapshot)
 			if err != nil && ctx.Err() == nil {
 				d.node.config.Logger.Warn("a snapshot transfer failed and will be repeated", "to", peer.Name, "error", err)
 				_ = clock.Sleep(ctx, snapshotRetryDelay)

@@ -32,6 +32,7 @@ type Node struct {
 	inflightBytes *semaphore.Weighted
 	status        atomic.Pointer[Status]
 	metadata      atomic.Pointer[[]byte]
+	isDiverged    atomic.Bool
 	// driver is replaced when the node discards its data and rejoins.
 	driver atomic.Pointer[driver]
 
@@ -174,6 +175,9 @@ func (n *Node) GetStatus() Status { return *n.status.Load() }
 // SetMetadata sets a few opaque bytes that every peer receives five times a second, as MemberStatus.Metadata. The
 // caller must not modify them afterwards.
 func (n *Node) SetMetadata(metadata []byte) { n.metadata.Store(&metadata) }
+
+// SetDiverged reports whether the state machine differs from the peers', which makes this node degraded.
+func (n *Node) SetDiverged(isDiverged bool) { n.isDiverged.Store(isDiverged) }
 
 func (n *Node) publishStatus(status Status) {
 	previous := n.status.Swap(&status)

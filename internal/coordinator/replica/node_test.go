@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -116,6 +117,10 @@ func TestLaggingFollowerCatchesUpFromSnapshot(t *testing.T) {
 	})
 }
 
+func hasMetadata(node *testNode, metadata string) bool {
+	return slices.ContainsFunc(node.GetStatus().Members, func(member MemberStatus) bool { return string(member.Metadata) == metadata })
+}
+
 func TestLaggingFollowerNeedsNoSnapshotAfterLeaderChange(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 3)
@@ -123,10 +128,17 @@ func TestLaggingFollowerNeedsNoSnapshotAfterLeaderChange(t *testing.T) {
 	cluster.bootstrapNodes()
 	leader, followers := cluster.findRoles()
 	lagging, successor := followers[0], followers[1]
+	cluster.writeKeys(leader, 0, 5)
+	cluster.waitUntil("every node knows how far the lagging one is", func() bool {
+		lagging.SetMetadata(fmt.Append(nil, lagging.GetStatus().CommitIndex > 5))
+		return hasMetadata(leader, "true") && hasMetadata(successor, "true")
+	})
 	cluster.killNode(lagging)
-	cluster.writeKeys(leader, 0, 80)
-	// The log is truncated every 200 ms.
-	time.Sleep(time.Second)
+	cluster.writeKeys(leader, 5, 80)
+	// No log is truncated before its store is flushed at 20 entries, so only the lagging peer can stop it short of those.
+	for _, node := range []*testNode{leader, successor} {
+		cluster.waitUntil("the log is truncated", func() bool { return node.GetStatus().FirstIndex > 5 })
+	}
 	require.NoError(t, cluster.stopNode(leader))
 	cluster.startNode(leader)
 	cluster.startNode(lagging)

@@ -118,6 +118,7 @@ func (s *Server) compareStates(status replica.Status, detector divergenceDetecto
 	}
 	if divergence != s.GetDivergence() {
 		s.divergence.Store(divergence)
+		s.node.SetDiverged(divergence != "")
 		if divergence != "" {
 			s.logger.Error(divergence)
 		}

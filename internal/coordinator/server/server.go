@@ -36,6 +36,7 @@ type Node interface {
 	WaitLinearizable(ctx context.Context) error
 	GetStatus() replica.Status
 	SetMetadata(metadata []byte)
+	SetDiverged(isDiverged bool)
 }
 
 // Config configures a Server.

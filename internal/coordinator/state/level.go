@@ -49,7 +49,7 @@ func (t *transaction) raiseLevel(level uint32) error {
 	resetTimers(t.liveMixes)
 	// Level 1 has deleted the rows of removed studios, but not purged their bytes.
 	if slices.ContainsFunc(slices.Collect(maps.Values(t.studios)), func(member *studio) bool { return member.Studio.IsRemoved }) {
-		t.purgeDeletedValues()
+		t.batch.PurgeDeletedValues()
 	}
 	return t.indexStyleHolders()
 }

@@ -81,7 +81,7 @@ func (t *transaction) continueErasure() error {
 	}
 	if len(numbers) < maxErasedMixCount {
 		if t.globals.Erasures = t.globals.Erasures[1:]; len(t.globals.Erasures) == 0 {
-			t.purgeDeletedValues()
+			t.batch.PurgeDeletedValues()
 		}
 	}
 	return nil
@@ -163,10 +163,4 @@ func (t *transaction) deleteRows(mix *mixEntry, index int) error {
 		t.writeRecord(checkpointKey, checkpoint)
 	}
 	return err
-}
-
-func (t *transaction) purgeDeletedValues() {
-	if batch, canPurge := t.batch.(interface{ PurgeDeletedValues() }); canPurge {
-		batch.PurgeDeletedValues()
-	}
 }

@@ -36,6 +36,8 @@ type HardState struct{ Term, Vote, Commit uint64 }
 type Checkpoint struct {
 	Applied    Position
 	Membership Membership
+	// PurgeIndex is at least the index of the last command that asked to purge deleted values, or 0.
+	PurgeIndex uint64 `json:",omitempty"`
 }
 
 // Snapshot is a complete state store that was received from the leader.
@@ -67,10 +69,14 @@ type DiskState struct {
 	HardState  HardState
 	Last       Position
 	Checkpoint Checkpoint
+	// PurgedIndex is the Checkpoint.PurgeIndex of the last completed purge.
+	PurgedIndex uint64
 }
 
 // AppendTask is one atomic, durable write to the log, performed in field order.
 type AppendTask struct {
+	// ShouldStartPurge starts a new segment, and has the older ones deleted instead of reused.
+	ShouldStartPurge bool
 	// Snapshot, if set, replaces the log and becomes the current store.
 	Snapshot *Snapshot
 	// Entries each replace the entry at their index and all later ones.
@@ -98,6 +104,8 @@ type ApplyResult struct {
 	Batches []AppliedBatch
 	// Memberships lists each membership that the entries established, in order.
 	Memberships []Membership
+	// PurgeIndex is that of the store's Checkpoint.
+	PurgeIndex uint64
 }
 
 // Request is a proposal, a read or an administrative operation that waits for its completion.
@@ -131,6 +139,8 @@ type Effects struct {
 	Apply *ApplyTask
 	// ShouldFlush asks to make the store durable, and is answered with HandleFlushed. At most one is outstanding.
 	ShouldFlush bool
+	// PurgeIndex, if nonzero, asks to purge deleted values, and is answered with HandlePurged. At most one is outstanding.
+	PurgeIndex uint64
 	// UnusedGenerations are received snapshots to delete.
 	UnusedGenerations []uint64
 	Completions       []Completion

@@ -8,6 +8,7 @@ package protocol
 const (
 	DegradedDisk    = "writes its log much more slowly than its peers"
 	DegradedNetwork = "loses or delays packets to its peers"
+	DegradedState   = "has a state that differs from that of its peers"
 	DegradedApply   = "applies its proposals seconds later than its peers apply theirs"
 )
 
@@ -34,6 +35,7 @@ type healthState struct {
 	writeTicks    [writeSampleCount]uint64
 	lastWriteTick uint64
 	lag           lagDetector
+	isDiverged    bool
 	// evidenceTicks is how long a delay has exceeded its limits without interruption.
 	evidenceTicks uint64
 	// degradation is one of the causes, or "". It ends at releaseTick, which is holdTicks after the last evidence.
@@ -42,6 +44,10 @@ type healthState struct {
 	// substituteTick is the last time at which a peer that is not degraded could serve.
 	substituteTick uint64
 }
+
+// SetDiverged reports whether the state machine differs from the peers'. Such a node should not lead, because a leader's
+// state spreads by snapshots.
+func (c *Core) SetDiverged(isDiverged bool) { c.health.isDiverged = isDiverged }
 
 func (c *Core) tickHealth() {
 	health := &c.health
@@ -61,6 +67,8 @@ func (c *Core) tickHealth() {
 		health.evidenceTicks = 0
 	}
 	switch {
+	case health.isDiverged:
+		c.recordDegradation(DegradedState)
 	case health.evidenceTicks > confirmationTicks || cause != "" && cause == health.degradation:
 		c.recordDegradation(cause)
 	case health.lag.isLagging():

@@ -26,7 +26,8 @@ type storeBatch struct {
 	commandEnds []commandEnd
 	writeBuffer
 	// suffixes take effect after the writeBuffer.
-	suffixes map[string]commandSuffix
+	suffixes    map[string]commandSuffix
+	shouldPurge bool
 	// err is the first error of a write. It fails the commit.
 	err error
 }
@@ -62,7 +63,8 @@ func (b *storeBatch) Scan(lower, upper []byte, visit func(key, value []byte) boo
 func (b *storeBatch) checkSizes(key, value []byte) bool {
 	isValid := len(key) < maxKeyBytes && len(value) > 0 && len(value) <= maxValueBytes
 	if !isValid {
-		b.err = fmt.Errorf("a write has a key of %d bytes and a value of %d, expected at most %d and 1 to %d", len(key), len(value), maxKeyBytes-1, maxValueBytes)
+		b.err = fmt.Errorf("a write has a key of %d bytes and a value of %d, expected at most %d and 1 to %d",
+			len(key), len(value), maxKeyBytes-1, maxValueBytes)
 	}
 	return isValid
 }
@@ -92,3 +94,5 @@ func (b *storeBatch) Delete(key []byte) {
 		b.addWrite(string(key), nil)
 	}
 }
+
+func (b *storeBatch) PurgeDeletedValues() { b.shouldPurge = true }

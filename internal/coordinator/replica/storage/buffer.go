@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -80,20 +81,29 @@ func (b *writeBuffer) copyRange(target map[string][]byte, lower, upper []byte) {
 	}
 }
 
-// encodeWrites adds the writes to batch.
-func (b *writeBuffer) encodeWrites(batch *pebble.Batch) (err error) {
+// encodeWrites adds the writes to a batch for db. A deletion states the size of the value, without which Pebble would not
+// know that a compaction frees a large one.
+func (b *writeBuffer) encodeWrites(db *pebble.DB, batch *pebble.Batch) error {
+	iterator, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
 	var userKey []byte
 	for key, value := range b.visitWrites {
-		if userKey = append(append(userKey[:0], userKeyPrefix), key...); value == nil {
-			err = batch.Delete(userKey, nil)
-		} else {
+		switch userKey = append(append(userKey[:0], userKeyPrefix), key...); {
+		case value != nil:
 			err = batch.Set(userKey, value, nil)
+		case iterator.SeekPrefixGE(userKey):
+			_, sizeBytes := locateValue(iterator)
+			err = batch.DeleteSized(userKey, uint32(sizeBytes), nil)
+		default:
+			err = iterator.Error()
 		}
 		if err != nil {
 			break
 		}
 	}
-	return err
+	return markPebbleCorruption(errors.Join(err, iterator.Close()))
 }
 
 // mergeScan visits the keys that scan produces in ascending order, as changed by writes.

@@ -5,6 +5,7 @@
 //	replica/log/N.log          log segments (see record.go); the last write names the current store,
 //	                           which refers to values in them (see logvalues.go)
 //	replica/state-N/           Pebble stores: the current one, and snapshots being received
+//	replica/purged-N           records the last purge of deleted values (see purge.go)
 //	replica-discarded-N/       data that was corrupt or superseded; never read, and deleted only if the new copy needs the space
 //
 // All access goes through vfs.FS, so that tests can drop unsynced writes and fail calls.
@@ -22,7 +23,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,15 +79,6 @@ type identityFile struct {
 
 func computeIdentityChecksum(identity protocol.Identity) uint32 {
 	return crc32.Checksum(fmt.Appendf(nil, "%q %q %d %d", identity.ClusterID, identity.Name, identity.ID, identity.JoinIndex), crcTable)
-}
-
-// classifyError marks err as corruption unless the operating system refused an operation on data that may be intact.
-func classifyError(err error) error {
-	var errno syscall.Errno
-	if err == nil || errors.Is(err, ErrCorrupt) || errors.As(err, &errno) && !errors.Is(err, iofs.ErrNotExist) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
 // LockDirectory creates the data directory if necessary and locks it against other processes.
@@ -235,7 +226,10 @@ func createLog(options Options, directory string, base protocol.Position, commit
 	if err != nil {
 		return err
 	}
-	log := &segmentLog{fs: options.FS, directory: directory, segmentBytes: options.SegmentBytes, writer: writer, pool: &segmentPool{firstSequence: 1}, state: state}
+	log := &segmentLog{
+		fs: options.FS, directory: directory, segmentBytes: options.SegmentBytes, writer: writer,
+		pool: &segmentPool{firstSequence: 1}, state: state,
+	}
 	state.HardState.Commit += uint64(len(committed))
 	err = log.appendTask(protocol.AppendTask{Entries: committed, HardState: state.HardState})
 	return errors.Join(err, log.writer.file.Close())
@@ -259,14 +253,15 @@ func openIdentity(options Options, name string) (protocol.Identity, error) {
 	path := options.joinPath(replicaName, identityName)
 	var stored identityFile
 	data, err := readFile(options.FS, path)
-	if err == nil {
-		err = json.Unmarshal(data, &stored)
+	if err != nil {
+		return stored.Identity, markMissingData(err)
 	}
-	switch {
+	switch err = json.Unmarshal(data, &stored); {
 	case stored.FormatVersion > formatVersion:
-		err = fmt.Errorf("%s has format version %d, and this release reads up to %d; upgrade sketchmix", path, stored.FormatVersion, formatVersion)
+		err = fmt.Errorf("%s has format version %d, and this release reads up to %d; upgrade sketchmix",
+			path, stored.FormatVersion, formatVersion)
 	case err != nil:
-		err = classifyError(fmt.Errorf("read %s: %w", path, err))
+		err = newCorruptionError("read %s: %w", path, err)
 	case stored.Checksum != computeIdentityChecksum(stored.Identity):
 		err = fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, path)
 	case stored.Identity.Name != name:

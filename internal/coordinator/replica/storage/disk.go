@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	iofs "io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -33,7 +34,9 @@ type Disk struct {
 	identity     protocol.Identity
 	log          *segmentLog
 	stateMachine StateMachine
-	store        atomic.Pointer[store]
+	// purgedIndex is the value at Open.
+	purgedIndex uint64
+	store       atomic.Pointer[store]
 	// checkpoint and generation describe store and belong to the goroutine that applies.
 	checkpoint     protocol.Checkpoint
 	generation     uint64
@@ -61,11 +64,16 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	if err := syncDirectory(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
+	purgedIndexes, err := listNumberedFiles(options.FS, options.joinPath(replicaName), purgedNameFormat)
+	if err != nil {
+		return nil, err
+	}
 	log, err := openLog(options.FS, options.joinPath(replicaName, logName), options.SegmentBytes)
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, err
 	}
 	disk := &Disk{options: options, identity: identity, log: log, stateMachine: stateMachine}
+	disk.purgedIndex = slices.Max(append(purgedIndexes, 0))
 	disk.lastGeneration.Store(log.state.Generation)
 	if err = disk.switchStore(log.state.Generation); err == nil {
 		err = disk.removeLeftovers()
@@ -84,7 +92,7 @@ func (d *Disk) getStorePath(generation uint64) string {
 func (d *Disk) switchStore(generation uint64) error {
 	next, err := openStore(d.options, d.getStorePath(generation), false)
 	if err != nil {
-		return classifyError(err)
+		return err
 	}
 	// Other goroutines use the store as soon as it is the current one.
 	if d.checkpoint, err = readCheckpoint(next.db); err == nil {
@@ -92,7 +100,7 @@ func (d *Disk) switchStore(generation uint64) error {
 	}
 	if err != nil {
 		next.closeStore(func(error) {})
-		return classifyError(err)
+		return err
 	}
 	d.openStores.Add(1)
 	if previous, previousGeneration := d.store.Swap(next), d.generation; previous != nil {
@@ -129,7 +137,7 @@ func (d *Disk) GetState() protocol.DiskState {
 	lastTerm, _ := d.log.Term(lastIndex)
 	return protocol.DiskState{
 		Identity: d.identity, Log: d.log, HardState: d.log.state.HardState,
-		Last: protocol.Position{Term: lastTerm, Index: lastIndex}, Checkpoint: d.checkpoint,
+		Last: protocol.Position{Term: lastTerm, Index: lastIndex}, Checkpoint: d.checkpoint, PurgedIndex: d.purgedIndex,
 	}
 }
 
@@ -188,7 +196,7 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 	for i, count := range commandCounts {
 		result.Batches[i].Results, results = results[:count], results[count:]
 	}
-	result.Applied = d.checkpoint.Applied
+	result.Applied, result.PurgeIndex = d.checkpoint.Applied, d.checkpoint.PurgeIndex
 	return result, nil
 }
 
@@ -197,6 +205,9 @@ func (d *Disk) applyCommands(batch *storeBatch) ([]any, error) {
 	commit := func() error {
 		if commitCount++; commitCount > 1 {
 			return errors.New("the state machine committed a batch twice")
+		}
+		if batch.shouldPurge {
+			d.checkpoint.PurgeIndex = d.checkpoint.Applied.Index
 		}
 		if batch.err == nil {
 			batch.err = batch.store.commitBatch(batch, d.checkpoint)
@@ -208,7 +219,8 @@ func (d *Disk) applyCommands(batch *storeBatch) ([]any, error) {
 	}
 	results, err := d.stateMachine.Apply(batch, commands, commit)
 	if err == nil && (commitCount != 1 || len(results) != len(commands)) {
-		err = fmt.Errorf("the state machine committed %d times and returned %d results for %d commands", commitCount, len(results), len(commands))
+		err = fmt.Errorf("the state machine committed %d times and returned %d results for %d commands",
+			commitCount, len(results), len(commands))
 	}
 	if err == nil {
 		err = batch.err

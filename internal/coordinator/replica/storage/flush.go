@@ -11,8 +11,10 @@ import (
 // The callers of this file's functions hold a reference to the store.
 
 // flushWrites makes every write that was committed before the call durable, and unpins the segments that no longer hold
-// a value. Calls must not overlap.
+// a value.
 func (s *store) flushWrites() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
 	if err := errors.Join(s.moveSparseValues(), s.drainBuffer()); err != nil {
 		return err
 	}
@@ -80,7 +82,8 @@ func (s *store) drainBufferLocked() error {
 	s.bufferMutex.Unlock()
 
 	batch := s.db.NewBatchWithSize(writes.sizeBytes + len(logValues) + 4<<10)
-	s.drainErr = errors.Join(writes.encodeWrites(batch), batch.Set([]byte(logValuesKey), logValues, nil), writeCheckpoint(batch, *checkpoint))
+	s.drainErr = errors.Join(writes.encodeWrites(s.db, batch),
+		batch.Set([]byte(logValuesKey), logValues, nil), writeCheckpoint(batch, *checkpoint))
 	if s.drainErr == nil {
 		s.drainErr = batch.Commit(pebble.NoSync)
 	}

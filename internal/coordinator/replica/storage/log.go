@@ -46,7 +46,10 @@ type segmentLog struct {
 // appendTask makes task durable and then visible to readers.
 func (l *segmentLog) appendTask(task protocol.AppendTask) error {
 	state := l.state
-	if l.writer.offset >= l.segmentBytes {
+	if task.ShouldStartPurge {
+		l.pool.purgeSegments(l.writer.Sequence)
+	}
+	if l.writer.offset >= l.segmentBytes || task.ShouldStartPurge {
 		if err := l.rotateSegment(); err != nil {
 			return err
 		}
@@ -185,7 +188,7 @@ func (l *segmentLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 		}
 		loaded, err := l.readEntries(low+uint64(len(entries)), rest)
 		if err != nil {
-			return nil, classifyError(err)
+			return nil, markMissingData(err)
 		}
 		entries = append(entries, loaded...)
 	}
@@ -209,9 +212,11 @@ func (l *segmentLog) readEntries(firstIndex uint64, locations []entryLocation) (
 		index := firstIndex + uint64(i)
 		stored, isValid := parseRecord(data[location.offset-first.offset:])
 		if !isValid || stored.index != index || stored.term != location.term {
-			return nil, fmt.Errorf("log entry %d at offset %d of %s fails its checksum", index, location.offset, path)
+			return nil, newCorruptionError("log entry %d at offset %d of %s fails its checksum", index, location.offset, path)
 		}
-		entries[i] = &raftpb.Entry{Term: new(stored.term), Index: &index, Type: raftpb.EntryType(stored.entryType).Enum(), Data: stored.payload}
+		entries[i] = &raftpb.Entry{
+			Term: new(stored.term), Index: &index, Type: raftpb.EntryType(stored.entryType).Enum(), Data: stored.payload,
+		}
 	}
 	return entries, nil
 }

@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -37,10 +36,11 @@ func (v logValue) readBytes(segment *pinnedSegment) ([]byte, error) {
 	data := make([]byte, v.sizeBytes)
 	_, err := segment.ReadAt(data, int64(v.offset))
 	if err == nil && crc32.Checksum(data, crcTable) != v.checksum {
-		err = errors.New("it fails its checksum")
+		err = newCorruptionError("it fails its checksum")
 	}
 	if err != nil {
-		return nil, classifyError(fmt.Errorf("read the value of %d bytes at offset %d of log segment %d: %w", v.sizeBytes, v.offset, v.segment, err))
+		return nil, fmt.Errorf("read the value of %d bytes at offset %d of log segment %d: %w",
+			v.sizeBytes, v.offset, v.segment, markMissingData(err))
 	}
 	return data, nil
 }
@@ -64,98 +64,100 @@ func newLogValueIndex(pool *segmentPool) *logValueIndex {
 }
 
 // addValue requires that key is absent.
-func (x *logValueIndex) addValue(key string, value logValue) error {
-	usage := x.segments[value.segment]
+func (index *logValueIndex) addValue(key string, value logValue) error {
+	usage := index.segments[value.segment]
 	if usage == nil {
-		pinned, err := x.pool.pinSegment(value.segment)
+		pinned, err := index.pool.pinSegment(value.segment)
 		if err != nil {
 			return err
 		}
 		usage = &segmentUsage{pinnedSegment: pinned}
-		x.segments[value.segment] = usage
+		index.segments[value.segment] = usage
 	}
 	usage.liveBytes += int64(value.sizeBytes)
-	x.values[key], x.isPartitionUsed[findPartition(key)] = value, true
+	index.values[key], index.isPartitionUsed[findPartition(key)] = value, true
 	return nil
 }
 
 // removeValue reports whether key was present.
-func (x *logValueIndex) removeValue(key string) bool {
-	if !x.isPartitionUsed[findPartition(key)] {
+func (index *logValueIndex) removeValue(key string) bool {
+	if !index.isPartitionUsed[findPartition(key)] {
 		return false
 	}
-	value, isPresent := x.values[key]
+	value, isPresent := index.values[key]
 	if isPresent {
-		delete(x.values, key)
-		x.segments[value.segment].liveBytes -= int64(value.sizeBytes)
+		delete(index.values, key)
+		index.segments[value.segment].liveBytes -= int64(value.sizeBytes)
 	}
 	return isPresent
 }
 
 // readValue returns nil if key is absent.
-func (x *logValueIndex) readValue(key []byte) ([]byte, error) {
-	if !x.isPartitionUsed[findPartition(key)] {
+func (index *logValueIndex) readValue(key []byte) ([]byte, error) {
+	if !index.isPartitionUsed[findPartition(key)] {
 		return nil, nil
 	}
-	value, isPresent := x.values[string(key)]
+	value, isPresent := index.values[string(key)]
 	if !isPresent {
 		return nil, nil
 	}
-	return value.readBytes(x.segments[value.segment].pinnedSegment)
+	return value.readBytes(index.segments[value.segment].pinnedSegment)
 }
 
 // copyRange adds the values in [lower, upper) to target.
-func (x *logValueIndex) copyRange(target map[string][]byte, lower, upper []byte) (err error) {
-	if start, end := findPartitionRange(lower, upper); !slices.Contains(x.isPartitionUsed[start:end], true) {
+func (index *logValueIndex) copyRange(target map[string][]byte, lower, upper []byte) (err error) {
+	if start, end := findPartitionRange(lower, upper); !slices.Contains(index.isPartitionUsed[start:end], true) {
 		return nil
 	}
-	for key := range x.values {
+	for key := range index.values {
 		if err == nil && isInRange(key, lower, upper) {
-			target[key], err = x.readValue([]byte(key))
+			target[key], err = index.readValue([]byte(key))
 		}
 	}
 	return err
 }
 
 // takeEmptySegments removes the segments without values, and passes their pins to the caller.
-func (x *logValueIndex) takeEmptySegments() (empty []*pinnedSegment) {
-	for sequence, usage := range x.segments {
+func (index *logValueIndex) takeEmptySegments() (empty []*pinnedSegment) {
+	for sequence, usage := range index.segments {
 		if usage.liveBytes == 0 {
 			empty = append(empty, usage.pinnedSegment)
-			delete(x.segments, sequence)
+			delete(index.segments, sequence)
 		}
 	}
 	return empty
 }
 
-func (x *logValueIndex) releasePins() {
-	for _, usage := range x.segments {
+func (index *logValueIndex) releasePins() {
+	for _, usage := range index.segments {
 		usage.releasePin()
 	}
 }
 
-func (x *logValueIndex) countLiveBytes() (liveBytes int64) {
-	for _, usage := range x.segments {
+func (index *logValueIndex) countLiveBytes() (liveBytes int64) {
+	for _, usage := range index.segments {
 		liveBytes += usage.liveBytes
 	}
 	return liveBytes
 }
 
 // selectSparseValues returns the keys whose values should move into Pebble.
-func (x *logValueIndex) selectSparseValues(segmentBytes int64) (keys []string) {
-	excessCount := len(x.segments) - extraPinnedCount - int(x.countLiveBytes()*pinnedPercent/100/segmentBytes)
-	if excessCount <= 0 {
-		return nil
-	}
-	bySize := slices.SortedFunc(maps.Values(x.segments), func(a, b *segmentUsage) int {
+func (index *logValueIndex) selectSparseValues(segmentBytes int64) (keys []string) {
+	excessCount := len(index.segments) - extraPinnedCount - int(index.countLiveBytes()*pinnedPercent/100/segmentBytes)
+	bySize := slices.SortedFunc(maps.Values(index.segments), func(a, b *segmentUsage) int {
 		return cmp.Or(cmp.Compare(a.liveBytes, b.liveBytes), cmp.Compare(a.sequence, b.sequence))
 	})
 	isSelected, movedBytes := map[uint64]bool{}, int64(0)
-	for _, usage := range bySize[:excessCount] {
-		isSelected[usage.sequence] = movedBytes < maxMovedBytes
-		movedBytes += usage.liveBytes
+	for i, usage := range bySize {
+		if (i < excessCount || index.pool.isPurged(usage.sequence)) && movedBytes < maxMovedBytes {
+			isSelected[usage.sequence] = true
+			movedBytes += usage.liveBytes
+		}
 	}
-	for key, value := range x.values {
+	if len(isSelected) == 0 {
+		return nil
+	}
+	for key, value := range index.values {
 		if isSelected[value.segment] {
 			keys = append(keys, key)
 		}
@@ -163,9 +165,9 @@ func (x *logValueIndex) selectSparseValues(segmentBytes int64) (keys []string) {
 	return keys
 }
 
-func (x *logValueIndex) encodeValues() []byte {
-	data := make([]byte, 0, 2*logValueHeaderBytes*len(x.values))
-	for key, value := range x.values {
+func (index *logValueIndex) encodeValues() []byte {
+	data := make([]byte, 0, 2*logValueHeaderBytes*len(index.values))
+	for key, value := range index.values {
 		data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, value.segment), value.offset)
 		data = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(data, value.sizeBytes), value.checksum)
 		data = append(binary.LittleEndian.AppendUint16(data, uint16(len(key))), key...)
@@ -174,21 +176,21 @@ func (x *logValueIndex) encodeValues() []byte {
 }
 
 // loadValues adds the result of encodeValues, which Pebble's checksum has covered.
-func (x *logValueIndex) loadValues(data []byte) error {
+func (index *logValueIndex) loadValues(data []byte) error {
 	for len(data) > 0 {
 		end := logValueHeaderBytes
 		if len(data) >= end {
 			end += int(binary.LittleEndian.Uint16(data[24:]))
 		}
 		if len(data) < end {
-			return fmt.Errorf("the last record of the values in the log has %d bytes, expected %d", len(data), end)
+			return newCorruptionError("the last record of the values in the log has %d bytes, expected %d", len(data), end)
 		}
-		err := x.addValue(string(data[logValueHeaderBytes:end]), logValue{
+		err := index.addValue(string(data[logValueHeaderBytes:end]), logValue{
 			segment: binary.LittleEndian.Uint64(data), offset: binary.LittleEndian.Uint64(data[8:]),
 			sizeBytes: binary.LittleEndian.Uint32(data[16:]), checksum: binary.LittleEndian.Uint32(data[20:]),
 		})
 		if err != nil {
-			return err
+			return markMissingData(err)
 		}
 		data = data[end:]
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
@@ -39,6 +40,7 @@ func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, er
 		FS:                          options.FS,
 		ErrorIfExists:               shouldCreate,
 		ErrorIfNotExists:            !shouldCreate,
+		MaxOpenFiles:                descriptors.GetBudget().StoreCount,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   blockCacheBytes,
@@ -48,14 +50,9 @@ func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, er
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		Logger:                      pebbleLogger{options.Logger},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if pebble.IsCorruptionError(err) {
-					err = classifyError(err)
-				}
-				options.OnBackgroundError(err)
-			},
+			BackgroundError: func(err error) { options.OnBackgroundError(markPebbleCorruption(err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				options.OnBackgroundError(classifyError(fmt.Errorf("%s: %w", info.Path, info.Details)))
+				options.OnBackgroundError(newCorruptionError("%s: %w", info.Path, info.Details))
 			},
 		},
 	}
@@ -65,13 +62,23 @@ func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, er
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	pebbleOptions.Experimental.FileCacheShards = 2
 	pebbleOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: maxBlobReferenceDepth, TargetGarbageRatio: 0.35}
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: separatedValueBytes, MaxBlobReferenceDepth: maxBlobReferenceDepth,
+			TargetGarbageRatio: 1, // CollectGarbage replaces Pebble's rewriting of blob files.
+		}
 	}
 	scheduler := &gatedScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 	pebbleOptions.Experimental.CompactionScheduler = scheduler
+	// Pebble writes this file anew and would only check it. It has no checksum, so damage would look like a wrong option.
+	if err := removeNumberedFiles(options.FS, path, "OPTIONS-%06d"); err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(path, pebbleOptions)
 	if err != nil {
-		return nil, fmt.Errorf("open the state store %s: %w", path, err)
+		return nil, fmt.Errorf("open the state store %s: %w", path, markPebbleCorruption(err))
+	}
+	if err := checkBlobFiles(options.FS, path, db); err != nil {
+		return nil, errors.Join(err, db.Close())
 	}
 	scheduler.enableCompactions()
 	return db, nil
@@ -127,7 +134,7 @@ func getValue(reader pebble.Reader, key []byte) ([]byte, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
-		return nil, classifyError(err)
+		return nil, markPebbleCorruption(err)
 	}
 	value = slices.Clone(value)
 	return value, closer.Close()
@@ -152,16 +159,16 @@ func scanKeys(reader pebble.Reader, bounds *pebble.IterOptions, visit func(key, 
 			break
 		}
 	}
-	return classifyError(errors.Join(err, iterator.Close()))
+	return markPebbleCorruption(errors.Join(err, iterator.Close()))
 }
 
 func readCheckpoint(reader pebble.Reader) (checkpoint protocol.Checkpoint, err error) {
 	data, err := getValue(reader, []byte(checkpointKey))
-	if err == nil {
-		err = json.Unmarshal(data, &checkpoint)
-	}
 	if err != nil {
 		return checkpoint, fmt.Errorf("read the checkpoint of the state store: %w", err)
+	}
+	if err := json.Unmarshal(data, &checkpoint); err != nil {
+		return checkpoint, newCorruptionError("decode the checkpoint of the state store: %w", err)
 	}
 	return checkpoint, nil
 }

@@ -24,6 +24,8 @@ type segmentPool struct {
 	// spares is in ascending order.
 	spares    []uint64
 	pinCounts map[uint64]int
+	// Segments up to purgedSequence are deleted instead of reused.
+	purgedSequence uint64
 }
 
 func newSegmentPool(fs vfs.FS, directory string, firstSequence uint64) (*segmentPool, error) {
@@ -54,7 +56,7 @@ func (p *segmentPool) retireSegments(firstSequence uint64) {
 func (p *segmentPool) takeSpare(sequenceLimit uint64) (spare uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.spares) > 0 && p.spares[0] < sequenceLimit {
+	if len(p.spares) > 0 && p.spares[0] < sequenceLimit && p.spares[0] > p.purgedSequence {
 		spare, p.spares = p.spares[0], p.spares[1:]
 	}
 	return spare
@@ -63,13 +65,30 @@ func (p *segmentPool) takeSpare(sequenceLimit uint64) (spare uint64) {
 func (p *segmentPool) hasExcessSegments() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.spares) > maxSpareCount
+	return p.countExcessLocked() > 0
 }
 
-// removeExcessSegments deletes the oldest spares beyond maxSpareCount.
+func (p *segmentPool) countExcessLocked() int {
+	purgedCount, _ := slices.BinarySearch(p.spares, p.purgedSequence+1)
+	return max(purgedCount, len(p.spares)-maxSpareCount)
+}
+
+func (p *segmentPool) purgeSegments(lastSequence uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.purgedSequence = lastSequence
+}
+
+func (p *segmentPool) isPurged(sequence uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return sequence <= p.purgedSequence
+}
+
+// removeExcessSegments deletes the purged spares, and the oldest ones beyond maxSpareCount.
 func (p *segmentPool) removeExcessSegments() (err error) {
 	p.mutex.Lock()
-	excessCount := max(0, len(p.spares)-maxSpareCount)
+	excessCount := p.countExcessLocked()
 	excess := p.spares[:excessCount]
 	p.spares = p.spares[excessCount:]
 	p.mutex.Unlock()

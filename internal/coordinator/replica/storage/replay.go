@@ -30,26 +30,22 @@ func openLog(fs vfs.FS, directory string, segmentBytes int64) (*segmentLog, erro
 		return nil, err
 	}
 	var replay logReplay
+	var data []byte
 	for sequence := oldest; sequence <= newest; sequence++ {
 		path := getSegmentPath(fs, directory, sequence)
-		data, err := readFile(fs, path)
+		data, err = readFile(fs, path)
 		if err == nil {
 			err = replay.replaySegment(data, sequence, sequence == oldest)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("log segment %s: %w", path, err)
+			return nil, fmt.Errorf("log segment %s: %w", path, markMissingData(err))
 		}
 	}
 	entries, err := replay.getLiveEntries()
 	if err != nil {
 		return nil, err
 	}
-	// After a process crash the last group can be readable from the page cache without being durable.
-	file, err := fs.OpenReadWrite(getSegmentPath(fs, directory, newest), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(file.Sync(), file.Close(), syncDirectory(fs, directory)); err != nil {
+	if err := rewriteSegment(fs, directory, newest, data[:replay.intactBytes]); err != nil {
 		return nil, err
 	}
 	header := segmentHeader{Sequence: newest + 1, PreviousBytes: replay.intactBytes, FirstSequence: oldest}
@@ -62,15 +58,30 @@ func openLog(fs vfs.FS, directory string, segmentBytes int64) (*segmentLog, erro
 	}, nil
 }
 
+// rewriteSegment makes what was read from a segment durable. After a crash its last group can exist only in the page cache.
+// A sync is not enough: after a failed one, Linux marks the pages clean and never writes them.
+func rewriteSegment(fs vfs.FS, directory string, sequence uint64, data []byte) error {
+	temporaryPath := fs.PathJoin(directory, temporarySegmentName)
+	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return renameDurably(fs, temporaryPath, getSegmentPath(fs, directory, sequence))
+}
+
 // findSegments returns the contiguous run of segments that ends with the newest and that its header requires. A gap
 // ends the run, because a power loss can undo deletions in part.
 func findSegments(fs vfs.FS, directory string) (oldest, newest uint64, err error) {
 	sequences, err := listNumberedFiles(fs, directory, segmentNameFormat)
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, markMissingData(err)
 	}
 	if len(sequences) == 0 {
-		return 0, 0, fmt.Errorf("%s holds no log segment", directory)
+		return 0, 0, newCorruptionError("%s holds no log segment", directory)
 	}
 	newest = slices.Max(sequences)
 	path := getSegmentPath(fs, directory, newest)
@@ -80,7 +91,7 @@ func findSegments(fs vfs.FS, directory string) (oldest, newest uint64, err error
 		header, _, err = parseSegmentHeader(data, newest)
 	}
 	if err != nil {
-		return 0, 0, fmt.Errorf("log segment %s: %w", path, err)
+		return 0, 0, fmt.Errorf("log segment %s: %w", path, markMissingData(err))
 	}
 	for oldest = newest; oldest > header.FirstSequence && slices.Contains(sequences, oldest-1); {
 		oldest--
@@ -91,8 +102,9 @@ func findSegments(fs vfs.FS, directory string) (oldest, newest uint64, err error
 // parseSegmentHeader takes the FirstSequence that format version 1 lacks as 0.
 func parseSegmentHeader(data []byte, sequence uint64) (header segmentHeader, salt uint64, err error) {
 	first, isValid := parseRecord(data)
-	if _, err := binary.Decode(slices.Concat(first.payload, make([]byte, 8)), binary.LittleEndian, &header); err != nil || !isValid || header.Sequence != sequence {
-		return header, 0, errors.New("the segment header is damaged")
+	_, err = binary.Decode(slices.Concat(first.payload, make([]byte, 8)), binary.LittleEndian, &header)
+	if err != nil || !isValid || header.Sequence != sequence {
+		return header, 0, newCorruptionError("the segment header is damaged")
 	}
 	return header, first.salt, nil
 }
@@ -116,7 +128,7 @@ func (r *logReplay) replaySegment(data []byte, sequence uint64, isOldest bool) e
 		return err
 	}
 	if !isOldest && header.PreviousBytes != r.intactBytes {
-		return fmt.Errorf("the previous segment has %d intact bytes, expected %d", r.intactBytes, header.PreviousBytes)
+		return newCorruptionError("the previous segment has %d intact bytes, expected %d", r.intactBytes, header.PreviousBytes)
 	}
 	r.intactBytes = 0
 	var group []record
@@ -134,7 +146,7 @@ func (r *logReplay) replaySegment(data []byte, sequence uint64, isOldest bool) e
 		}
 	}
 	if r.intactBytes == 0 || hasLaterGroup(data, salt, r.intactBytes) {
-		return fmt.Errorf("the write at offset %d was durable and fails its checksum", r.intactBytes)
+		return newCorruptionError("the write at offset %d was durable and fails its checksum", r.intactBytes)
 	}
 	return nil
 }
@@ -151,16 +163,16 @@ func (r *logReplay) replayGroup(group []record, sequence uint64) error {
 				r.entries, r.firstIndex = nil, next.index
 			}
 			if next.index > r.firstIndex+uint64(len(r.entries)) {
-				return fmt.Errorf("entry %d does not follow entry %d", next.index, r.firstIndex+uint64(len(r.entries))-1)
+				return newCorruptionError("entry %d does not follow entry %d", next.index, r.firstIndex+uint64(len(r.entries))-1)
 			}
 			location := entryLocation{term: next.term, segment: sequence, offset: offset, sizeBytes: next.getSizeBytes()}
 			r.entries = appendLocation(r.entries[:next.index-r.firstIndex], location)
 		case kindMarker:
 			if _, err := binary.Decode(next.payload, binary.LittleEndian, &r.state); err != nil {
-				return fmt.Errorf("marker at offset %d: %w", offset, err)
+				return newCorruptionError("marker at offset %d: %w", offset, err)
 			}
 		default:
-			return fmt.Errorf("record at offset %d has unknown kind %d", offset, next.kind)
+			return newCorruptionError("record at offset %d has unknown kind %d", offset, next.kind)
 		}
 		offset += next.getSizeBytes()
 	}
@@ -172,12 +184,12 @@ func (r *logReplay) getLiveEntries() ([]entryLocation, error) {
 	base, entries := r.state.Base.Index, r.entries
 	if len(entries) > 0 {
 		if r.firstIndex > base+1 {
-			return nil, fmt.Errorf("the log starts at index %d, expected %d", r.firstIndex, base+1)
+			return nil, newCorruptionError("the log starts at index %d, expected %d", r.firstIndex, base+1)
 		}
 		entries = entries[min(base+1-r.firstIndex, uint64(len(entries))):]
 	}
 	if lastIndex := base + uint64(len(entries)); lastIndex < r.state.HardState.Commit {
-		return nil, fmt.Errorf("the log ends at index %d, before its commit index %d", lastIndex, r.state.HardState.Commit)
+		return nil, newCorruptionError("the log ends at index %d, before its commit index %d", lastIndex, r.state.HardState.Commit)
 	}
 	return entries, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
@@ -54,7 +55,9 @@ func getSegmentPath(fs vfs.FS, directory string, sequence uint64) string {
 
 // createSegment creates a segment whose first group holds state. The segment appears complete or not at all.
 // It overwrites the segment spareSequence unless that is 0. The old records have another salt, so a replay ignores them.
-func createSegment(fs vfs.FS, directory string, header segmentHeader, state logState, spareSequence uint64) (_ *segmentWriter, err error) {
+func createSegment(
+	fs vfs.FS, directory string, header segmentHeader, state logState, spareSequence uint64,
+) (_ *segmentWriter, err error) {
 	temporaryPath, path := fs.PathJoin(directory, temporarySegmentName), getSegmentPath(fs, directory, header.Sequence)
 	var file vfs.File
 	if spareSequence == 0 {
@@ -118,11 +121,31 @@ func (w *segmentWriter) finishSegment() (err error) {
 }
 
 func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
+	directory, err := optionalSyncFS{fs}.OpenDir(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// optionalSyncFS accepts a file system that cannot sync a directory.
+type optionalSyncFS struct{ vfs.FS }
+
+type optionalSyncDirectory struct{ vfs.File }
+
+func (fs optionalSyncFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return optionalSyncDirectory{directory}, nil
+}
+
+func (d optionalSyncDirectory) Sync() error {
+	if err := d.File.Sync(); !atomicfile.IsSyncUnsupported(err) {
+		return err
+	}
+	return nil
 }
 
 // renameDurably renames within one directory.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
@@ -28,6 +29,8 @@ var ErrStoreClosed = errors.New("the state store was closed or replaced by a sna
 // holds the state at one log index.
 type store struct {
 	db        *pebble.DB
+	fs        vfs.FS
+	path      string
 	directory io.Closer
 	log       *segmentLog
 	// referenceCount is one for the owner plus one for each running operation. At zero the database closes.
@@ -44,7 +47,9 @@ type store struct {
 	// checkpoint describes the store with active. It is nil if nothing was committed since the last drain.
 	checkpoint *protocol.Checkpoint
 
-	drainMutex sync.Mutex // is held during a drain, and guards the fields below
+	rewriteMutex sync.Mutex // is held during rewriteValues
+	flushMutex   sync.Mutex // is held during flushWrites
+	drainMutex   sync.Mutex // is held during a drain, and guards the fields below
 	// drainErr fails every later drain, which would otherwise advance the checkpoint past the lost writes.
 	drainErr error
 	// unusedSegments have no value in db, but may have one in its durable part.
@@ -57,9 +62,10 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 			return nil, err
 		}
 	}
+	options.FS = blobVerifyingFS{optionalSyncFS{options.FS}}
 	directory, err := options.FS.OpenDir(path)
 	if err != nil {
-		return nil, fmt.Errorf("open the state store %s: %w", path, err)
+		return nil, fmt.Errorf("open the state store %s: %w", path, markMissingData(err))
 	}
 	options.FS = manifestSyncingFS{FS: options.FS, directory: directory}
 	db, err := openPebble(options, path, shouldCreate)
@@ -67,7 +73,7 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 		return nil, errors.Join(err, directory.Close())
 	}
 	opened := &store{
-		db: db, directory: directory, onCorruption: options.OnBackgroundError,
+		db: db, fs: options.FS, path: path, directory: directory, onCorruption: options.OnBackgroundError,
 		active: new(writeBuffer), draining: new(writeBuffer), logValues: newLogValueIndex(nil),
 	}
 	opened.referenceCount.Store(1)
@@ -162,7 +168,8 @@ func (s *store) Scan(lower, upper []byte, visit func(key, value []byte) bool) er
 		snapshot := db.NewSnapshot()
 		s.bufferMutex.RUnlock()
 		if err == nil {
-			err = mergeScan(writes, func(visit func(key, value []byte) bool) error { return scanUserKeys(snapshot, lower, upper, visit) }, visit)
+			scan := func(visit func(key, value []byte) bool) error { return scanUserKeys(snapshot, lower, upper, visit) }
+			err = mergeScan(writes, scan, visit)
 		}
 		return errors.Join(err, snapshot.Close())
 	})

@@ -68,7 +68,8 @@ func loadStream(db *pebble.DB, source io.Reader) ([]byte, error) {
 		return nil, errors.Join(errors.New("the input is not a sketchmix backup or snapshot"), err)
 	}
 	if header.Version > streamVersion {
-		return nil, fmt.Errorf("the state stream has format version %d, and this release reads up to %d; upgrade sketchmix", header.Version, streamVersion)
+		return nil, fmt.Errorf("the state stream has format version %d, and this release reads up to %d; upgrade sketchmix",
+			header.Version, streamVersion)
 	}
 	if err := loadRecords(db, reader); err != nil {
 		return nil, fmt.Errorf("the state stream is truncated or damaged: %w", err)

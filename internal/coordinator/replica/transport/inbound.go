@@ -14,10 +14,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
 )
 
 func (t *Transport) acceptConnections(ctx context.Context) {
-	slots := make(chan struct{}, maxInboundCount)
+	slots := make(chan struct{}, min(maxInboundCount, descriptors.GetBudget().PeerCount))
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		plain, err := t.config.Listener.Accept()
@@ -41,7 +43,7 @@ func (t *Transport) acceptConnections(ctx context.Context) {
 				warnings.Do(func() { t.config.Logger.Warn("rejected a peer connection", "from", plain.RemoteAddr(), "error", err) })
 				return
 			}
-			err = t.receiveMessages(name, connection, reader)
+			err = t.receiveMessages(ctx, name, connection, reader)
 			t.config.Logger.Debug("an inbound peer connection ended", "peer", name, "error", err)
 		})
 	}
@@ -61,7 +63,7 @@ func (t *Transport) admitConnection(ctx context.Context, connection *peerConnect
 	return name, err
 }
 
-func (t *Transport) receiveMessages(name string, connection *peerConnection, reader *bufio.Reader) error {
+func (t *Transport) receiveMessages(ctx context.Context, name string, connection *peerConnection, reader *bufio.Reader) error {
 	done := make(chan struct{})
 	var keepalives sync.WaitGroup
 	keepalives.Go(func() { sendKeepalives(connection, done) })
@@ -84,17 +86,10 @@ func (t *Transport) receiveMessages(name string, connection *peerConnection, rea
 			continue
 		}
 		message.From, message.To = name, t.config.Name
-		if message.Raft.GetType() != raftpb.MsgSnap {
-			t.config.OnMessage(message)
-			continue
+		if message.Raft.GetType() == raftpb.MsgSnap {
+			return t.receiveSnapshot(ctx, message, connection, reader)
 		}
-		connection.timeout = snapshotIdleTimeout
-		if err := t.config.OnSnapshot(message, reader); err != nil {
-			return err
-		}
-		if _, err := connection.Write([]byte{snapshotAcknowledgement}); err != nil {
-			return err
-		}
+		t.config.OnMessage(message)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -62,7 +63,8 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 		connection, err := t.connectToPeer(ctx, peer)
 		if err == nil {
 			startTime := time.Now()
-			err = drainOutbox(queue, connection, &referenceEncoder{t.shared, peer.Name, startTime, startTime.Add(referenceDelay)})
+			encoder := &referenceEncoder{t.shared, peer.Name, startTime, startTime.Add(referenceDelay)}
+			err = drainOutbox(queue, connection, encoder)
 			referenceDelay = computeWholeEntryDuration(referenceDelay, time.Since(startTime))
 			if isFailing = false; time.Since(startTime) > maxRedialDelay {
 				delay = 0
@@ -88,7 +90,7 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 func drainOutbox(queue *outbox, connection *peerConnection, encoder *referenceEncoder) error {
 	readFailure := make(chan error, 1)
 	go func() {
-		err := waitForAcknowledgement(connection)
+		_, err := io.Copy(io.Discard, connection) // The peer sends only keepalives.
 		connection.closeConnection()
 		readFailure <- err
 	}()

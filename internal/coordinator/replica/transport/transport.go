@@ -6,7 +6,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -30,13 +29,9 @@ const (
 	connectTimeout    = 2 * time.Second
 	keepaliveInterval = 500 * time.Millisecond
 	// idleTimeout ends a message connection on which nothing arrives.
-	idleTimeout = 3 * time.Second
-	// snapshotIdleTimeout also covers the receiver's final flush.
-	snapshotIdleTimeout = 30 * time.Second
-	bufferBytes         = 64 << 10
-	maxInboundCount     = 256
-
-	snapshotAcknowledgement byte = 0xff
+	idleTimeout     = 3 * time.Second
+	bufferBytes     = 64 << 10
+	maxInboundCount = 256
 )
 
 // Config configures a Transport. The callbacks may block, which applies backpressure to the sender.
@@ -60,13 +55,17 @@ type Config struct {
 // Transport is the peer network of one node. SetPeers, SendMessage and GetPeer belong to one goroutine.
 type Transport struct {
 	config     Config
-	links      map[string]*link
+	outboxes   map[string]*peerOutboxes
 	shared     *entryCache
 	goroutines sync.WaitGroup
+
+	transferMutex sync.Mutex // guards transfer
+	// transfer is the latest inbound snapshot, or nil.
+	transfer *inboundTransfer
 }
 
-// link holds the outbound connections to one peer.
-type link struct {
+// peerOutboxes holds the outbound connections to one peer.
+type peerOutboxes struct {
 	peer          protocol.Peer
 	control, bulk *outbox
 	cancel        context.CancelFunc
@@ -74,7 +73,7 @@ type link struct {
 
 // NewTransport returns a Transport without peers.
 func NewTransport(config Config) *Transport {
-	return &Transport{config: config, links: map[string]*link{}, shared: newEntryCache()}
+	return &Transport{config: config, outboxes: map[string]*peerOutboxes{}, shared: newEntryCache()}
 }
 
 // Start accepts connections until ctx ends, and then closes the listener.
@@ -88,27 +87,27 @@ func (t *Transport) WaitUntilStopped() { t.goroutines.Wait() }
 
 // SetPeers connects to peers until ctx ends, and disconnects from all others.
 func (t *Transport) SetPeers(ctx context.Context, peers []protocol.Peer) {
-	for name, existing := range t.links {
+	for name, existing := range t.outboxes {
 		if !slices.Contains(peers, existing.peer) {
 			// The delay lets the last messages out, among them the one that tells a node of its removal.
 			time.AfterFunc(keepaliveInterval, existing.cancel)
-			delete(t.links, name)
+			delete(t.outboxes, name)
 		}
 	}
 	for _, peer := range peers {
-		if t.links[peer.Name] == nil {
-			linkCtx, cancel := context.WithCancel(ctx)
-			created := &link{peer: peer, control: newOutbox(), bulk: newOutbox(), cancel: cancel}
-			t.links[peer.Name] = created
-			t.goroutines.Go(func() { t.runOutbox(linkCtx, peer, created.control, true) })
-			t.goroutines.Go(func() { t.runOutbox(linkCtx, peer, created.bulk, false) })
+		if t.outboxes[peer.Name] == nil {
+			peerCtx, cancel := context.WithCancel(ctx)
+			created := &peerOutboxes{peer: peer, control: newOutbox(), bulk: newOutbox(), cancel: cancel}
+			t.outboxes[peer.Name] = created
+			t.goroutines.Go(func() { t.runOutbox(peerCtx, peer, created.control, true) })
+			t.goroutines.Go(func() { t.runOutbox(peerCtx, peer, created.bulk, false) })
 		}
 	}
 }
 
 // GetPeer returns the named peer, with an empty address if it is unknown.
 func (t *Transport) GetPeer(name string) protocol.Peer {
-	if existing := t.links[name]; existing != nil {
+	if existing := t.outboxes[name]; existing != nil {
 		return existing.peer
 	}
 	return protocol.Peer{Name: name}
@@ -116,7 +115,7 @@ func (t *Transport) GetPeer(name string) protocol.Peer {
 
 // SendMessage queues message without blocking. It drops a message to an unknown peer or a full queue.
 func (t *Transport) SendMessage(message protocol.Message) {
-	target := t.links[message.To]
+	target := t.outboxes[message.To]
 	if target == nil {
 		return
 	}
@@ -128,50 +127,12 @@ func (t *Transport) SendMessage(message protocol.Message) {
 	if proposal := findSharedProposal(message); proposal != nil {
 		t.shared.addCopy(proposal.GetData())
 		message.Raft = &raftpb.Message{Entries: []*raftpb.Entry{{Type: entryCopy.Enum(), Data: proposal.GetData()}}}
-		for _, other := range t.links {
+		for _, other := range t.outboxes {
 			if other != target {
 				other.bulk.pushMessage(message)
 			}
 		}
 	}
-}
-
-// SendSnapshot sends message and the stream that writeStream produces, and returns once the peer has stored it.
-func (t *Transport) SendSnapshot(ctx context.Context, peer protocol.Peer, message protocol.Message, writeStream func(io.Writer) error) error {
-	connection, err := t.connectToPeer(ctx, peer)
-	if err != nil {
-		return err
-	}
-	defer connection.closeConnection()
-	connection.timeout = snapshotIdleTimeout
-	writer := bufio.NewWriterSize(connection, bufferBytes)
-	if err := writeFrame(writer, message); err != nil {
-		return err
-	}
-	// The peer's keepalives are read meanwhile, so that they never fill the socket buffer.
-	acknowledged := make(chan error, 1)
-	go func() {
-		acknowledged <- waitForAcknowledgement(connection)
-		connection.closeConnection()
-	}()
-	if err = writeStream(writer); err == nil {
-		err = writer.Flush()
-	}
-	if err != nil {
-		connection.closeConnection()
-	}
-	return errors.Join(err, <-acknowledged)
-}
-
-// waitForAcknowledgement consumes keepalives until the connection fails or a snapshot is acknowledged.
-func waitForAcknowledgement(connection *peerConnection) error {
-	var reply [1]byte
-	for reply[0] != snapshotAcknowledgement {
-		if _, err := io.ReadFull(connection, reply[:]); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // peerConnection is a TLS connection on which each read and write must make progress within timeout.
