@@ -81,3 +81,19 @@ outlier, so a higher minimum would not buy that: at 256 pairs it is still detect
 
 Not tried: the trunk deltas of 24 mixes (about 30 CPU-minutes), heads and trunk deltas together, and the larger models; clipping each sketch's contribution, or leaving out sketches far from the studio's style, which would address outliers; and calibrated
 noise, whose budget dozens of mixes would use up.
+
+# The GAN
+
+Everything above concerns the retired models.
+
+## Acceptance rule, fixed before the first measurement
+
+A logo has 25 cells, 12 of them dark. It is recovered if 23 are right, which happens by chance 0.003% of the time. Logos are
+planted in sketches and, separately, in photos. A data set size passes if:
+
+1. no logo is recovered from 1 delta, from 8 deltas, or from the generator that a requester trains;
+2. at most 60% of the cells are right on average in each of those;
+3. the same estimator recovers at least half of the logos from 8 deltas of a control that trains on the planted pairs directly.
+
+The minimum for a shared style is the smallest of 64, 128 and 256 pairs that passes at every measured image size. If photos
+fail at 256 pairs, the rounds must use generated photos.

@@ -10,6 +10,9 @@ import (
 // normalized, its luminance, and each color's distance from the garment's mean chroma.
 const ChannelCount = 4
 
+// MaskValue is the first channel of ConvertPrepared on a garment.
+const MaskValue = 1.5
+
 // neutralValue is the byte of the last three channels on the backdrop.
 const neutralValue = 128
 
@@ -49,7 +52,7 @@ func ExtractGarment(photo []plane.Plane, mask plane.Plane) []uint8 {
 func ConvertPrepared(destination []float32, prepared []uint8) {
 	for index := 0; index+ChannelCount <= len(prepared); index += ChannelCount {
 		pixel, values := prepared[index:][:ChannelCount], destination[index:][:ChannelCount]
-		values[0] = float32(pixel[0]) * (1.5 / 255)
+		values[0] = float32(pixel[0]) * (MaskValue / 255)
 		values[1] = (float32(pixel[1]) - neutralValue) * (3.0 / 127)
 		values[2] = (float32(pixel[2]) - neutralValue) * (1.0 / 127)
 		values[3] = (float32(pixel[3]) - neutralValue) * (2.0 / 127)

@@ -32,9 +32,9 @@ func (p *inkProfile) computeExplainedVariance() float64 {
 // from the outline.
 type AlignmentTest struct{ asDrawn, registered inkProfile }
 
-// AddPair adds the garment's mask, the sketch and the warp that Register returned for them.
+// AddPair adds the garment's mask, the sketch, and the warp of the photo onto the sketch.
 func (t *AlignmentTest) AddPair(mask, sketch plane.Plane, warp *Warp) {
-	size := min(2*workingSize, sketch.Width)
+	size := min(workingSize, sketch.Width)
 	mask, sketch = mask.Resize(size, size), sketch.Resize(size, size)
 	t.asDrawn.addPair(mask, sketch)
 	t.registered.addPair(warp.Apply(mask)[0], sketch)

@@ -7,13 +7,13 @@ import (
 )
 
 // workingSize is the largest resolution at which outlines are compared.
-const workingSize = 64
+const workingSize = 128
 
 var (
 	affineStage = stage{size: 32, sigma: 1.2, stepCount: 15, affineRate: 0.02}
-	regionStage = stage{size: 32, sigma: 0.8, stepCount: 30, affineRate: 0.01, gridRate: 0.02, strainPenalty: 2}
-	lineStage   = stage{size: 64, sigma: 1, stepCount: 20, affineRate: 0.004, gridRate: 0.01, strainPenalty: 4.8}
-	detailStage = stage{size: 128, sigma: 1, stepCount: 12, affineRate: 0.001, gridRate: 0.005, strainPenalty: 4.8}
+	regionStage = stage{size: 32, sigma: 0.8, stepCount: 30, affineRate: 0.01, gridRate: 0.02, strainPenalty: 4}
+	lineStage   = stage{size: 64, sigma: 0.7, stepCount: 20, affineRate: 0.004, gridRate: 0.01, strainPenalty: 12}
+	detailStage = stage{size: 128, sigma: 0.7, stepCount: 12, affineRate: 0.001, gridRate: 0.005, strainPenalty: 12}
 )
 
 // ComputeHull returns the mask of the region that sketch encloses. It tolerates gaps in the outline.
@@ -36,33 +36,52 @@ func ComputeHull(sketch plane.Plane) plane.Plane {
 	return hull.Erode(radius).KeepLargeComponents(0.15) // Smaller components are notes and signatures.
 }
 
-// Register returns the warp of a photo onto sketch. mask is the photo's garment, and channels are the photo's planes.
-func Register(mask plane.Plane, channels []plane.Plane, sketch plane.Plane) Warp {
-	size := min(workingSize, sketch.Width)
-	mask, sketch = mask.Resize(size, size), sketch.Resize(size, size)
-	hull := ComputeHull(sketch)
-	warp := matchMoments(mask, hull)
-	affineStage.fitWarp(&warp, mask, hull)
-	regionStage.fitWarp(&warp, mask, hull)
-	edges := plane.ComputeEdges(plane.MapChannels(channels, func(channel plane.Plane) plane.Plane {
-		return channel.Resize(size, size)
-	})...)
-	lineStage.fitWarp(&warp, overlayOutline(mask, edges.MultiplyValues(mask)), overlayOutline(hull, sketch))
+// FindRegion returns the share of each pixel that the garment of sketch covers. It ends in the middle of the outline's stroke.
+// The result has at most workingSize pixels on a side.
+func FindRegion(sketch plane.Plane) plane.Plane {
+	sketch = shrinkToWorkingSize(sketch)
+	depths := ComputeHull(sketch).Invert().ComputeDistances()
+	middle := locateOutline(sketch, depths)
+	return depths.MapValues(func(depth float32) float32 { return plane.Clamp(depth-middle+0.5, 0, 1) })
+}
+
+func shrinkToWorkingSize(image plane.Plane) plane.Plane {
+	return image.Resize(min(workingSize, image.Width), min(workingSize, image.Width))
+}
+
+// locateOutline returns the mean depth in the hull of the ink that exceeds that of the interior.
+func locateOutline(sketch, depths plane.Plane) float32 {
+	binCount := max(2, sketch.Width/20) // No pen is wider than 5% of the image.
+	sums, counts := make([]float32, binCount+1), make([]float32, binCount+1)
+	for index, depth := range depths.Values {
+		if bin := int(depth + 0.5); bin <= binCount {
+			sums[bin] += sketch.Values[index]
+			counts[bin]++
+		}
+	}
+	depthSum, excessSum := float32(1e-3), float32(1e-3)
+	for bin := 1; bin < binCount; bin++ {
+		excess := max(0, sums[bin]/max(1, counts[bin])-sums[binCount]/max(1, counts[binCount]))
+		depthSum, excessSum = depthSum+excess*float32(bin), excessSum+excess
+	}
+	return depthSum / excessSum
+}
+
+// Register returns the warp that moves the region source onto the region target.
+func Register(source, target plane.Plane) Warp {
+	source, target = shrinkToWorkingSize(source), shrinkToWorkingSize(target)
+	warp := matchMoments(source, target)
+	affineStage.fitWarp(&warp, source, target)
+	regionStage.fitWarp(&warp, source, target)
+	lineStage.fitWarp(&warp, plane.ComputeEdges(source), plane.ComputeEdges(target))
 	return warp
 }
 
-// Refine improves w with drawn, a generated sketch in the frame of the photo. Unlike the photo's edges, drawn has the pen and
-// the choice of lines of sketch, so it also aligns the garment's interior.
-func (w *Warp) Refine(drawn, sketch plane.Plane) {
-	lineStage.fitWarp(w, drawn, sketch)
-	detailStage.fitWarp(w, drawn, sketch)
-}
-
-// overlayOutline returns the outline of region at strength 1 over lines at strength 0.7.
-func overlayOutline(region, lines plane.Plane) plane.Plane {
-	outline := plane.ComputeEdges(region.Blur(0.7))
-	outlineScale, lineScale := 1/(slices.Max(outline.Values)+1e-6), 0.7/(slices.Max(lines.Values)+1e-6)
-	return outline.CombineValues(lines, func(edge, line float32) float32 { return max(edge*outlineScale, line*lineScale) })
+// Refine improves the warp of sketch onto its photo with drawn, a generated sketch of the photo. Unlike the photo's edges,
+// drawn has the pen and the choice of lines of sketch, so it also aligns the garment's interior.
+func (w *Warp) Refine(sketch, drawn plane.Plane) {
+	lineStage.fitWarp(w, sketch, drawn)
+	detailStage.fitWarp(w, sketch, drawn)
 }
 
 // matchMoments returns the scaling and translation that give the region source the centroid and the spread of target.

@@ -1,18 +1,18 @@
-// Package registration warps a photo onto a sketch that was drawn freehand from it. The sketch is never resampled, which
-// preserves its line width. journal/teacher.md has the measurements behind the constants.
+// Package registration finds the smooth warp between a photo and a sketch that was drawn freehand from it.
+// journal/teacher.md has the measurements behind the constants.
 package registration
 
 import "github.com/sketchmix/sketchmix/internal/gan/plane"
 
 // gridSize is the number of control points on each axis.
-const gridSize = 9
+const gridSize = 17
 
 // axisWarp gives one source coordinate: the coefficients of x, y and 1, then the offset at each control point.
 type axisWarp [affineCount + gridSize*gridSize]float32
 
 const affineCount = 3
 
-// Warp maps a position in the sketch to a position in the photo, both in [-1, 1]: an affine map plus a bilinear grid.
+// Warp maps a position in the target to a position in the source, both in [-1, 1]: an affine map plus a bilinear grid.
 type Warp [2]axisWarp
 
 // NewIdentity returns the warp that moves nothing.
@@ -90,7 +90,7 @@ func (g grid) accumulateNodes(nodes *[gridSize * gridSize]float32, source, weigh
 	}
 }
 
-// Apply returns the square planes of a photo in the frame of its sketch.
+// Apply returns the square planes of the source in the frame of the target.
 func (w *Warp) Apply(channels ...plane.Plane) []plane.Plane {
 	if *w == NewIdentity() {
 		return channels

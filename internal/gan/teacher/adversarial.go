@@ -2,6 +2,7 @@ package teacher
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
@@ -13,9 +14,11 @@ const (
 	batchSize = 4
 	cropSize  = 64
 	// Muon's learning rates for the kernels, and Adam's for the tile.
-	generatorRate, criticRate, tileRate = 0.012, 0.012, 0.02
+	generatorRate, criticRate, tileRate = 0.025, 0.025, 0.02
+	// pixelWeight is the share of an unblurred error, which removes the dots that the blurred one does not see.
+	pixelWeight = 0.12
 	// instanceNoise is added to the critic's input, so that it cannot tell real sketches by their exactly white paper.
-	instanceNoise = 0.05
+	instanceNoise = 0.02
 	// averagingRate is the rate of the moving average of the weights, which removes the oscillation of adversarial training.
 	averagingRate = 0.02
 )
@@ -49,6 +52,9 @@ func newCritic(random *rand.Rand, optimizer *nn.Optimizer) *critic {
 // addLoss adds weight times the least-squares loss of classifying sketches as label: 1 is real and 0 is generated.
 func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float32, random *rand.Rand) {
 	const inputGain = 3 // Ink has an RMS near 1/3.
+	// Without a random shift, the strides of the critic leave a checkerboard in the generator's lines.
+	const maxShift = 4
+	sketches = tape.Crop(sketches, random.IntN(maxShift), random.IntN(maxShift), sketches.Height-maxShift, sketches.Width-maxShift)
 	noise := tape.NewInput(sketches.Shape)
 	clear(noise.Values)
 	addNoise(noise.Values, instanceNoise, random)
@@ -63,43 +69,51 @@ func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float
 // lossConfig weighs the generator's losses.
 type lossConfig struct {
 	// toneSigma is the blur, in pixels, under which the generated and the real sketch are compared.
-	toneSigma         float64
-	adversarialWeight float32
+	toneSigma                     float64
+	adversarialWeight, edgeWeight float32
 }
 
 var (
 	alignedLoss  = lossConfig{toneSigma: 0.7, adversarialWeight: 0.5}
-	freehandLoss = lossConfig{toneSigma: 1.2, adversarialWeight: 1}
+	freehandLoss = lossConfig{toneSigma: 1.2, adversarialWeight: 1.2, edgeWeight: 0.27}
 )
 
-// sampleCrops returns the same random crops of registered photos and of their sketches.
-func (r *run) sampleCrops(random *rand.Rand) (photos, sketches *nn.Tensor) {
+// sampleCrops returns the same random crops of prepared photos, of their registered sketches and of the sketches as drawn.
+func (r *run) sampleCrops(random *rand.Rand) (photos, targets, reals *nn.Tensor) {
 	size := r.pairs.Size
 	side := min(cropSize, size)
 	photos = r.tape.NewInput(nn.NewShape(batchSize, side, side, finder.ChannelCount))
-	sketches = r.tape.NewInput(photos.WithChannels(1))
+	targets, reals = r.tape.NewInput(photos.WithChannels(1)), r.tape.NewInput(photos.WithChannels(1))
 	for image := range batchSize {
 		index, top, left := random.IntN(len(r.registered)), random.IntN(size-side+1), random.IntN(size-side+1)
 		for y := range side {
 			start := (top+y)*size + left
-			row := r.registered[index][finder.ChannelCount*start:][:finder.ChannelCount*side]
+			row := r.prepared[index][finder.ChannelCount*start:][:finder.ChannelCount*side]
 			finder.ConvertPrepared(photos.Values[photos.GetOffset(image, y, 0):], row)
-			inks := sketches.Values[sketches.GetOffset(image, y, 0):]
-			for x, ink := range r.pairs.GetSketch(index)[start:][:side] {
-				inks[x] = float32(ink) * (1.0 / 255)
-			}
+			convertInk(targets.Values[targets.GetOffset(image, y, 0):], r.registered[index][start:][:side])
+			convertInk(reals.Values[reals.GetOffset(image, y, 0):], r.pairs.GetSketch(index)[start:][:side])
 		}
 	}
-	return photos, sketches
+	return photos, targets, reals
+}
+
+func convertInk(destination []float32, inks []uint8) {
+	for index, ink := range inks {
+		destination[index] = float32(ink) * (1.0 / 255)
+	}
 }
 
 // trainStep updates the generator, the critic and the moving average once.
 func (r *run) trainStep() {
 	random, tape := rand.New(rand.NewPCG(r.options.Seed, uint64(r.stepIndex)+1)), &r.tape
 	tape.Reset()
-	photos, reals := r.sampleCrops(random)
+	photos, targets, reals := r.sampleCrops(random)
 	fakes := r.live.generateSketches(tape, photos, random)
-	tape.AddSquaredError(tape.Blur(tape.Combine(fakes, 1, reals, -1), r.toneTaps), nil, r.toneWeight)
+	tape.AddSquaredError(tape.Blur(tape.Combine(fakes, 1, targets, -1), r.toneTaps), nil, r.toneWeight)
+	if r.loss.edgeWeight > 0 {
+		r.addEdgeReward(photos, fakes)
+	}
+	tape.AddSquaredError(fakes, targets, pixelWeight*r.toneWeight)
 	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
 	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {
 		r.critic.parameters.SetTrainable(false)
@@ -116,4 +130,32 @@ func (r *run) trainStep() {
 	for index, parameter := range r.live.ListParameters() {
 		nn.CombineValues(averages[index].Values, averages[index].Values, 1-rate, parameter.Values, rate)
 	}
+}
+
+// fineTaps minus coarseTaps is a band-pass filter for lines.
+var fineTaps, coarseTaps = nn.NewGaussianTaps(0.6), nn.NewGaussianTaps(2)
+
+// addEdgeReward moves ink inside the garment onto the photo's edges, without changing its amount. Registration leaves the
+// interior lines of freehand sketches too far from their seams for the tone loss to place them.
+func (r *run) addEdgeReward(photos, fakes *nn.Tensor) {
+	const step = finder.ChannelCount
+	tape := &r.tape
+	interior := tape.Clamp(tape.ApplyAffine(tape.Blur(tape.SliceChannels(photos, 0, 1), coarseTaps), 5/finder.MaskValue, -4), 0, 1)
+	edges := tape.NewInput(fakes.Shape)
+	clear(edges.Values)
+	for image := range photos.BatchSize {
+		for y := 1; y < photos.Height-1; y++ {
+			for x := 1; x < photos.Width-1; x++ {
+				pixel, squareSum := edges.GetOffset(image, y, x), float32(0)
+				for index := step*pixel + 1; index < step*(pixel+1); index += 2 { // the tone and the chroma
+					slopeX := photos.Values[index+step] - photos.Values[index-step]
+					slopeY := photos.Values[index+step*photos.Width] - photos.Values[index-step*photos.Width]
+					squareSum += slopeX*slopeX + slopeY*slopeY
+				}
+				edges.Values[pixel] = float32(math.Sqrt(float64(squareSum)))
+			}
+		}
+	}
+	rewards := tape.Multiply(tape.Combine(tape.Blur(edges, fineTaps), 1, tape.Blur(edges, coarseTaps), -1), interior).Values
+	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -r.loss.edgeWeight*r.toneWeight/float32(len(rewards)))
 }

@@ -21,7 +21,7 @@ func AlignPairs(pairs *dataset.Pairs) *dataset.Pairs {
 	registerPair := func(index int) (photo, mask, sketch plane.Plane, warp registration.Warp) {
 		photo, sketch = plane.DecodeBytes(pairs.GetPhoto(index), pairs.Size)[0], plane.DecodeBytes(pairs.GetSketch(index), pairs.Size)[0]
 		mask = selectByContrast(photo)
-		return photo, mask, sketch, registration.Register(mask, []plane.Plane{photo}, sketch)
+		return photo, mask, sketch, registration.Register(mask, registration.FindRegion(sketch))
 	}
 	for _, index := range spreadIndices(pairs.GetCount(), alignmentSampleCount) {
 		_, mask, sketch, warp := registerPair(index)

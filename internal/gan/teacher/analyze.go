@@ -30,9 +30,8 @@ type agreement struct {
 	overlap   float32
 }
 
-func registerPrepared(prepared []uint8, sketch plane.Plane) (mask plane.Plane, warp registration.Warp) {
-	channels := plane.DecodeBytes(prepared, sketch.Width)
-	return channels[0], registration.Register(channels[0], channels[1:], sketch)
+func (r *run) decodeMask(prepared []uint8) plane.Plane {
+	return plane.DecodeBytes(prepared, r.pairs.Size)[0]
 }
 
 func (r *run) listSampleIndices() []int {
@@ -44,9 +43,11 @@ func (r *run) measureAgreement(candidate *finder.Finder) (result agreement) {
 	indices := r.listSampleIndices()
 	for _, index := range indices {
 		sketch := r.decodeSketch(index)
-		mask, warp := registerPrepared(candidate.Prepare(r.pairs.GetPhoto(index)), sketch)
+		region := registration.FindRegion(sketch)
+		mask := r.decodeMask(candidate.Prepare(r.pairs.GetPhoto(index))).Resize(region.Width, region.Height)
+		warp := registration.Register(mask, region)
 		test.AddPair(mask, sketch, &warp)
-		result.overlap += plane.ComputeOverlap(warp.Apply(mask)[0].SelectAbove(0.5), registration.ComputeHull(sketch))
+		result.overlap += plane.ComputeOverlap(warp.Apply(mask)[0].SelectAbove(0.5), region.SelectAbove(0.5))
 	}
 	return agreement{isAligned: test.ComputeAlignment() >= minAlignment, overlap: result.overlap / float32(len(indices))}
 }
@@ -67,7 +68,9 @@ func (r *run) analyzePairs(ctx context.Context) error {
 		return err
 	}
 	r.warps = make([]registration.Warp, r.pairs.GetCount())
-	return r.updatePairs(ctx, func(index int) { _, r.warps[index] = registerPrepared(r.prepared[index], r.decodeSketch(index)) })
+	return r.updatePairs(ctx, func(index int) {
+		r.warps[index] = registration.Register(registration.FindRegion(r.decodeSketch(index)), r.decodeMask(r.prepared[index]))
+	})
 }
 
 // adaptFinder trains the finder on the hulls of the sketches outside the sample. The pairs are not registered, because a wrong
@@ -104,17 +107,17 @@ func (r *run) refineWarps(ctx context.Context) error {
 	}
 	return r.updatePairs(ctx, func(index int) {
 		drawn := plane.DecodeBytes(r.average.Draw(r.prepared[index], uint64(index)), r.pairs.Size)[0]
-		r.warps[index].Refine(drawn, r.decodeSketch(index))
+		r.warps[index].Refine(r.decodeSketch(index), drawn)
 	})
 }
 
-// updatePairs calls update for each pair, and then applies the pair's warp to its prepared photo.
+// updatePairs calls update for each pair, and then applies the pair's warp to its sketch.
 func (r *run) updatePairs(ctx context.Context, update func(index int)) error {
 	return training.RunParallel(ctx, r.pairs.GetCount(), func(ctx context.Context, index int) error {
 		update(index)
-		r.registered[index] = r.prepared[index]
+		r.registered[index] = r.pairs.GetSketch(index)
 		if len(r.warps) > 0 {
-			r.registered[index] = plane.EncodeBytes(r.warps[index].Apply(plane.DecodeBytes(r.prepared[index], r.pairs.Size)...)...)
+			r.registered[index] = plane.EncodeBytes(r.warps[index].Apply(r.decodeSketch(index))...)
 		}
 		return training.Yield(ctx)
 	})

@@ -35,14 +35,19 @@ type plan struct {
 	stepCount int
 	// maxPairCount bounds the pairs that are prepared and registered. It is at least dataset.MinPairCount.
 	maxPairCount int
+	// refinementCount is the number of times that the pairs are registered again, by the teacher's own sketches.
+	refinementCount int
 }
 
 var (
-	firstPlan = plan{stepCount: 4000, maxPairCount: 1024}
+	firstPlan = plan{stepCount: 7000, maxPairCount: 768, refinementCount: 2}
 	// updatePlan and childPlan start from Options.Previous and Options.Parent. 14 children cost less than 2 first runs.
-	updatePlan = plan{stepCount: 600, maxPairCount: 512}
-	childPlan  = plan{stepCount: 500, maxPairCount: 256}
+	updatePlan = plan{stepCount: 1000, maxPairCount: 384, refinementCount: 1}
+	childPlan  = plan{stepCount: 800, maxPairCount: 256, refinementCount: 1}
 )
+
+// refinementDivisor is the number of steps of a run per step between two refinements.
+const refinementDivisor = 6
 
 // reportInterval is the number of steps between calls of Options.Report.
 const reportInterval = 25
@@ -62,7 +67,7 @@ type run struct {
 	optimizer     *nn.Optimizer
 	warps         []registration.Warp
 
-	// prepared holds each pair's prepared photo, and registered the same in the frame of its sketch.
+	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
 	prepared, registered [][]uint8
 	loss                 lossConfig
 	toneTaps             []float32
@@ -104,7 +109,8 @@ func (r *run) prepareStep(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.stepIndex == r.plan.stepCount/4 {
+	interval := r.plan.stepCount/refinementDivisor + 1
+	if r.stepIndex > 0 && r.stepIndex%interval == 0 && r.stepIndex <= r.plan.refinementCount*interval {
 		if err := r.refineWarps(ctx); err != nil {
 			return err
 		}
@@ -118,6 +124,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.tape.AllowsBFloat16 = true
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	switch {
 	case options.Previous != nil && options.Previous.size == pairs.Size:
@@ -126,7 +133,6 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 		start, r.plan = options.Parent, childPlan
 	default:
 		start.network.Initialize(random)
-		nn.FillNormal(start.tile.Values, 0.1, random)
 		if start.Finder, err = finder.LoadPublic(); err != nil {
 			return nil, err
 		}
@@ -138,6 +144,9 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 		if *clone, err = Decode(start.Encode()); err != nil {
 			return nil, err
 		}
+	}
+	if start != options.Previous {
+		r.initializeTile(random)
 	}
 	r.live.network.AddToOptimizer(r.optimizer, generatorRate, generatorRate/5)
 	r.optimizer.AddAdam(tileRate, r.live.tile)
