@@ -18,10 +18,7 @@ func (t *Tape) Convolve(x, weights, biases *Tensor, stride int) *Tensor {
 
 	plan := t.getPlan(convolutionGeometry{x.Shape, size, stride, weights.ChannelCount, t.AllowsBFloat16 && kernel.HasBFloat16()})
 	output := t.NewInput(plan.getOutputShape())
-	scratchStart, isPacked := t.arenaPosition, plan.packsInputChannels()
-	padded := t.padImages(x.Values, x.Shape, plan.getMargin(), isPacked)
-	plan.getForward().Compute(output.Values, biases.Values, padded, t.packRows(weights.Values, plan.outputCount, isPacked))
-	t.rewind(scratchStart)
+	t.computeOutputs(plan, output.Values, x.Values, weights.Values, biases.Values)
 	flopCount := 2 * output.CountPixels() * plan.getFanIn() * outputCount
 	t.FLOPCount += int64(flopCount)
 	t.record(operation{
@@ -32,6 +29,22 @@ func (t *Tape) Convolve(x, weights, biases *Tensor, stride int) *Tensor {
 		return t.SliceChannels(output, 0, outputCount)
 	}
 	return output
+}
+
+func (t *Tape) computeOutputs(plan *convolutionPlan, outputs, inputs, weights, biases []float32) {
+	defer t.rewind(t.arenaPosition)
+	isPacked := plan.packsInputChannels()
+	padded := t.padImages(inputs, plan.input, plan.getMargin(), isPacked)
+	if !plan.packsKernelRows() {
+		plan.getForward().Compute(outputs, biases, padded, t.packRows(weights, plan.outputCount, isPacked))
+		return
+	}
+	rowLength, offset := len(weights)/plan.size, plan.size/2
+	packed := t.packShifted(weights, offset*rowLength)
+	if plan.size%2 == 1 { // The middle row is in two pairs, and must count once.
+		kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, packed[:rowLength], weights, t.allocateZeros(rowLength))
+	}
+	plan.getForward().Compute(outputs, biases, t.packShifted(padded, plan.input.addMargin(plan.getMargin()).GetOffset(0, offset, 0)), packed)
 }
 
 func (t *Tape) getPlan(geometry convolutionGeometry) *convolutionPlan {
@@ -58,10 +71,25 @@ func (t *Tape) padImages(values []float32, shape Shape, margin int, isPacked boo
 	outer := inner.addMargin(margin)
 	padded := t.allocate(outer.CountValues())
 	if margin > 0 {
-		clear(padded)
+		clearMargins(padded, inner, margin)
 	}
 	kernel.Apply(function, getImageExtent(inner), kernel.Constants{}, viewImages(padded, outer, margin, margin), viewImages(values, shape, 0, 0))
 	return padded
+}
+
+// clearMargins zeroes at least the border of padded, whose interior has the shape inner.
+func clearMargins(padded []float32, inner Shape, margin int) {
+	// minSelectiveLength is the size, that of an L1 cache, from which one call per row costs less than clearing everything.
+	const minSelectiveLength = 8192
+	outer, start := inner.addMargin(margin), 0
+	for imageIndex := 0; imageIndex < inner.BatchSize && len(padded) >= minSelectiveLength; imageIndex++ {
+		for y := range inner.Height {
+			end := outer.GetOffset(imageIndex, margin+y, margin)
+			clear(padded[start:end])
+			start = end + inner.Width*inner.ChannelCount
+		}
+	}
+	clear(padded[start:])
 }
 
 // packRows returns matrix with rows 2i and 2i+1 as one row of pairs if isPacked is set, and matrix otherwise.
@@ -79,7 +107,12 @@ func (t *Tape) packRows(matrix []float32, columnCount int, isPacked bool) []floa
 // packShifted returns the pairs of values[i] and values[i+offset].
 func (t *Tape) packShifted(values []float32, offset int) []float32 {
 	packed := t.allocate(len(values) - offset)
-	kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, packed, values, values[offset:])
+	// The last vector overlaps the one before it, which is faster than a scalar remainder.
+	end, last := len(packed)/kernel.LaneCount*kernel.LaneCount, max(0, len(packed)-kernel.LaneCount)
+	kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, packed[:end], values, values[offset:])
+	if end < len(packed) {
+		kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, packed[last:], values[last:], values[last+offset:])
+	}
 	return packed
 }
 
@@ -91,7 +124,7 @@ func backpropagateConvolution(t *Tape, call *operation) {
 		t.FLOPCount += int64(call.integers[0])
 	}
 	if x.needsGradients {
-		t.addInputGradients(call.convolution, t.GetGradients(x), weights.Values, outputGradients)
+		t.addInputGradients(call.convolution, x, weights.Values, outputGradients)
 		t.FLOPCount += int64(call.integers[0])
 	}
 }
@@ -105,7 +138,10 @@ func (t *Tape) addWeightGradients(plan *convolutionPlan, gradients, inputs, outp
 	product.Accumulate(gradients, padded, outputGradients)
 }
 
-func (t *Tape) addInputGradients(plan *convolutionPlan, gradients, weights, outputGradients []float32) {
+func (t *Tape) addInputGradients(plan *convolutionPlan, x *Tensor, weights, outputGradients []float32) {
+	fillsVectors := plan.input.ChannelCount%kernel.LaneCount == 0
+	isUnset := fillsVectors && plan.size >= plan.stride && t.prepareGradients(x)
+	gradients := t.GetGradients(x)
 	defer t.rewind(t.arenaPosition)
 	rowLength, isPacked := roundUpToLanes(plan.getFanIn()), plan.packsOutputChannels()
 	transposed := t.allocate(plan.outputCount * rowLength)
@@ -114,13 +150,17 @@ func (t *Tape) addInputGradients(plan *convolutionPlan, gradients, weights, outp
 	}
 	kernel.Transpose(transposed, weights, plan.getFanIn(), plan.outputCount, rowLength)
 	transposed = t.packRows(transposed, rowLength, isPacked)
-	if plan.input.ChannelCount%kernel.LaneCount != 0 {
+	if !fillsVectors {
 		t.addPatchGradients(plan, gradients, t.padImages(outputGradients, plan.getOutputShape(), 0, isPacked), transposed)
 		return
 	}
 	padded := t.padImages(outputGradients, plan.getOutputShape(), plan.getMargin(), isPacked)
 	for _, product := range plan.getInputGradients() {
-		product.Accumulate(gradients, padded, transposed)
+		if isUnset {
+			product.Compute(gradients, t.allocateZeros(x.ChannelCount), padded, transposed)
+		} else {
+			product.Accumulate(gradients, padded, transposed)
+		}
 	}
 }
 

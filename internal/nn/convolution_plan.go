@@ -20,6 +20,11 @@ func (g convolutionGeometry) packsInputChannels() bool {
 		g.size*g.size*g.outputCount >= minPackedReuseCount
 }
 
+// packsKernelRows reports whether the forward pass, for lack of channel pairs, pairs the kernel rows y and y + size/2.
+func (g convolutionGeometry) packsKernelRows() bool {
+	return g.usesBFloat16 && !g.packsInputChannels() && g.size > 1 && g.getFanIn() >= kernel.LaneCount
+}
+
 func (g convolutionGeometry) packsOutputChannels() bool {
 	return g.usesBFloat16 && g.getOutputShape().Width*g.outputCount%(2*kernel.LaneCount) == 0 && roundUpToLanes(g.getFanIn()) >= minPackedReuseCount
 }
@@ -109,7 +114,12 @@ func (p *convolutionPlan) getForward() *kernel.Product {
 	if p.forward == nil {
 		packed := p.convolutionGeometry
 		packed.input = p.input.packChannels(p.packsInputChannels())
-		p.forward = kernel.NewProduct(packed.listPatches(), convertToTerms(packed.listTaps()), p.outputCount).WithPairs(p.packsInputChannels())
+		taps := packed.listTaps()
+		if p.packsKernelRows() {
+			taps = taps[:len(taps)/p.size*((p.size+1)/2)]
+		}
+		product := kernel.NewProduct(packed.listPatches(), convertToTerms(taps), p.outputCount)
+		p.forward = product.WithPairs(p.packsInputChannels() || p.packsKernelRows())
 	}
 	return p.forward
 }

@@ -9,7 +9,7 @@ func (t *Tape) AddSquaredError(x, target *Tensor, weight float32) float32 {
 		x = t.Combine(x, 1, target, -1)
 	}
 	count := float32(len(x.Values))
-	AddScaledValues(t.GetGradients(x), x.Values, 2*weight/count)
+	t.addGradients(x, x.Values, 2*weight/count)
 	return ComputeDotProduct(x.Values, x.Values) / count
 }
 

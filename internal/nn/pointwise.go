@@ -20,9 +20,8 @@ func (t *Tape) ApplyAffine(x *Tensor, scale, shift float32) *Tensor {
 }
 
 func backpropagateSum(t *Tape, call *operation) {
-	for i, scale := range call.scalars {
-		AddScaledValues(t.GetGradients(call.inputs[i]), call.output.gradients, scale)
-	}
+	t.addGradients(call.inputs[1], call.output.gradients, call.scalars[1])
+	t.moveGradients(call.inputs[0], call.output, call.scalars[0])
 }
 
 // Multiply returns the element-wise product of two tensors of the same shape.
@@ -45,7 +44,11 @@ func (t *Tape) ScaleChannels(x, gains *Tensor) *Tensor {
 	return t.record(operation{output: output, inputs: [3]*Tensor{x, gains}, backpropagate: func(t *Tape, call *operation) {
 		x, gains := call.inputs[0], call.inputs[1]
 		if x.needsGradients {
-			applyPerChannel(kernel.AddProduct, x.Shape, t.GetGradients(x), call.output.gradients, gains.Values)
+			function := kernel.AddProduct
+			if t.prepareGradients(x) {
+				function = kernel.Multiply
+			}
+			applyPerChannel(function, x.Shape, x.gradients, call.output.gradients, gains.Values)
 		}
 		addChannelProducts(t.GetGradients(gains), call.output.gradients, x.Values)
 	}})
@@ -58,11 +61,22 @@ func applyPerChannel(function kernel.Function, shape Shape, result, values, fact
 
 // ApplyLeakyReLU returns x where it is positive and slope*x elsewhere. slope is at most 1; -1 gives the absolute value.
 func (t *Tape) ApplyLeakyReLU(x *Tensor, slope float32) *Tensor {
-	call := operation{output: t.NewInput(x.Shape), inputs: [3]*Tensor{x}, scalars: [2]float32{slope}}
+	return t.recordLeakyReLU(t.NewInput(x.Shape), x, slope)
+}
+
+// ApplyLeakyReLUInPlace is ApplyLeakyReLU with half the memory, for the result of a convolution or a sum that has no other
+// use. It overwrites the values of x. slope is from 0 to 1.
+func (t *Tape) ApplyLeakyReLUInPlace(x *Tensor, slope float32) *Tensor {
+	return t.recordLeakyReLU(t.WrapValues(x.Shape, x.Values), x, slope)
+}
+
+func (t *Tape) recordLeakyReLU(output, x *Tensor, slope float32) *Tensor {
+	call := operation{output: output, inputs: [3]*Tensor{x}, scalars: [2]float32{slope}}
 	kernel.ApplyFlat(kernel.LeakyReLU, kernel.Constants{slope}, call.output.Values, x.Values)
 	call.backpropagate = func(t *Tape, call *operation) {
 		kernel.ApplyFlat(kernel.LeakyReLUBackward, kernel.Constants{call.scalars[0]},
-			t.GetGradients(call.inputs[0]), call.output.gradients, call.inputs[0].Values)
+			call.output.gradients, call.output.gradients, call.inputs[0].Values)
+		t.moveGradients(call.inputs[0], call.output, 1)
 	}
 	return t.record(call)
 }
@@ -76,10 +90,13 @@ func (t *Tape) ApplyGate(x *Tensor) *Tensor {
 	kernel.Apply(kernel.Gate, getPixelExtent(output.Shape), kernel.GateConstants,
 		viewRows(output.Values, half), viewRows(x.Values, 2*half), viewRows(x.Values[half:], 2*half))
 	return t.record(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
-		values, gradients, half := call.inputs[0].Values, t.GetGradients(call.inputs[0]), call.output.ChannelCount
+		term := Tensor{Values: call.inputs[0].Values}
+		t.prepareGradients(&term)
+		values, gradients, half := term.Values, term.gradients, call.output.ChannelCount
 		kernel.Apply(kernel.GateBackward, getPixelExtent(call.output.Shape), kernel.GateConstants,
 			viewRows(gradients, 2*half), viewRows(gradients[half:], 2*half), viewRows(call.output.gradients, half),
 			viewRows(values, 2*half), viewRows(values[half:], 2*half))
+		t.moveGradients(call.inputs[0], &term, 1)
 	}})
 }
 

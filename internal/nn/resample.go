@@ -29,24 +29,27 @@ func (s Shape) reduce(factor int) Shape {
 	return coarse
 }
 
-// addPooled adds scale times the sum of each block of factor×factor pixels of fine to coarse.
-func addPooled(coarse, fine []float32, coarseShape Shape, factor int, scale float32) {
+// sumBlocks adds scale times the sum of each block of factor×factor pixels of fine to coarse, or overwrites it if isUnset.
+func sumBlocks(coarse []float32, isUnset bool, fine []float32, coarseShape Shape, factor int, scale float32) {
+	sum := weightedSum{extent: getPhaseExtent(coarseShape), result: viewPhase(coarse, coarseShape, 1, 0), isUnset: isUnset}
 	for phase := range factor * factor {
-		source := viewPhase(fine, coarseShape.enlarge(factor), factor, phase)
-		addOperand(getPhaseExtent(coarseShape), viewPhase(coarse, coarseShape, 1, 0), source, scale)
+		sum.addTerm(viewPhase(fine, coarseShape.enlarge(factor), factor, phase), scale)
 	}
+	sum.flushTerms()
 }
 
 // AveragePool returns the mean of each block of factor×factor pixels.
 func (t *Tape) AveragePool(x *Tensor, factor int) *Tensor {
 	call := operation{output: t.NewInput(x.reduce(factor)), inputs: [3]*Tensor{x}, integers: [3]int{factor}}
-	clear(call.output.Values)
-	addPooled(call.output.Values, x.Values, call.output.Shape, factor, 1/float32(factor*factor))
+	sumBlocks(call.output.Values, true, x.Values, call.output.Shape, factor, 1/float32(factor*factor))
 	call.backpropagate = func(t *Tape, call *operation) {
 		x, output, factor := call.inputs[0], call.output, call.integers[0]
+		sum := weightedSum{extent: getPhaseExtent(output.Shape)}
+		isUnset := t.prepareGradients(x)
 		for phase := range factor * factor {
-			addOperand(getPhaseExtent(output.Shape), viewPhase(t.GetGradients(x), x.Shape, factor, phase),
-				viewPhase(output.gradients, output.Shape, 1, 0), 1/float32(factor*factor))
+			sum.result, sum.isUnset = viewPhase(x.gradients, x.Shape, factor, phase), isUnset
+			sum.addTerm(viewPhase(output.gradients, output.Shape, 1, 0), 1/float32(factor*factor))
+			sum.flushTerms()
 		}
 	}
 	return t.record(call)
@@ -72,9 +75,10 @@ func (t *Tape) AddUpsampled(fine, coarse *Tensor, scale float32) *Tensor {
 	call.backpropagate = func(t *Tape, call *operation) {
 		fine, coarse := call.inputs[0], call.inputs[1]
 		if coarse.needsGradients {
-			addPooled(t.GetGradients(coarse), call.output.gradients, coarse.Shape, fine.Width/coarse.Width, call.scalars[0])
+			isUnset := t.prepareGradients(coarse)
+			sumBlocks(coarse.gradients, isUnset, call.output.gradients, coarse.Shape, fine.Width/coarse.Width, call.scalars[0])
 		}
-		AddScaledValues(t.GetGradients(fine), call.output.gradients, 1)
+		t.moveGradients(fine, call.output, 1)
 	}
 	return t.record(call)
 }
@@ -137,21 +141,28 @@ func NewGaussianTaps(sigma float64) []float32 {
 // i - (len(taps)-1)/2.
 func (t *Tape) Blur(x *Tensor, taps []float32) *Tensor {
 	output := t.NewInput(x.Shape)
-	clear(output.Values)
-	t.addBlurred(output.Values, x.Values, x.Shape, taps, 1)
+	t.sumTaps(output.Values, true, x.Values, x.Shape, taps, 1)
 	return t.record(operation{output: output, inputs: [3]*Tensor{x}, saved: taps, backpropagate: func(t *Tape, call *operation) {
-		t.addBlurred(t.GetGradients(call.inputs[0]), call.output.gradients, call.output.Shape, call.saved, -1)
+		isUnset := t.prepareGradients(call.inputs[0])
+		t.sumTaps(call.inputs[0].gradients, isUnset, call.output.gradients, call.output.Shape, call.saved, -1)
 	}})
 }
 
-// addBlurred adds the filtered source to result. A direction of -1 mirrors the taps.
-func (t *Tape) addBlurred(result, source []float32, shape Shape, taps []float32, direction int) {
+// sumTaps adds the filtered source to result, or overwrites it if isUnset. A direction of -1 mirrors the taps.
+func (t *Tape) sumTaps(result []float32, isUnset bool, source []float32, shape Shape, taps []float32, direction int) {
 	defer t.rewind(t.arenaPosition)
-	horizontal := t.allocateZeros(len(source))
+	margin := len(taps) / 2
+	padded, paddedShape := t.padImages(source, shape, margin, false), shape.addMargin(margin)
+	rowsShape := Shape{shape.BatchSize, shape.Height, paddedShape.Width, shape.ChannelCount}
+	rows := t.allocate(rowsShape.CountValues())
+	vertical := weightedSum{extent: getImageExtent(rowsShape), result: viewImages(rows, rowsShape, 0, 0), isUnset: true}
 	for i, tap := range taps {
-		addShifted(horizontal, shape, source, shape, 0, direction*(i-(len(taps)-1)/2), tap)
+		vertical.addTerm(viewImages(padded, paddedShape, margin+direction*(i-(len(taps)-1)/2), 0), tap)
 	}
+	vertical.flushTerms()
+	horizontal := weightedSum{extent: getImageExtent(shape), result: viewImages(result, shape, 0, 0), isUnset: isUnset}
 	for i, tap := range taps {
-		addShifted(result, shape, horizontal, shape, direction*(i-(len(taps)-1)/2), 0, tap)
+		horizontal.addTerm(viewImages(rows, rowsShape, 0, margin+direction*(i-(len(taps)-1)/2)), tap)
 	}
+	horizontal.flushTerms()
 }

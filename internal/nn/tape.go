@@ -1,5 +1,11 @@
 package nn
 
+import (
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
+)
+
 // arenaChunkSize is 1 MiB of floats, which holds a whole step of the smallest networks.
 const arenaChunkSize = 1 << 18
 
@@ -57,16 +63,18 @@ type Tape struct {
 	AllowsBFloat16 bool
 
 	arena
-	tensors      []*Tensor
-	tensorCount  int
-	operations   []operation
-	isInference  bool
-	convolutions map[convolutionGeometry]*convolutionPlan
+	tensors       []*Tensor
+	tensorCount   int
+	operations    []operation
+	freeGradients [][]float32
+	isInference   bool
+	convolutions  map[convolutionGeometry]*convolutionPlan
 }
 
 // Reset starts a training step. It invalidates every tensor of the tape.
 func (t *Tape) Reset() {
 	t.rewind(arenaPosition{})
+	t.freeGradients = t.freeGradients[:0]
 	t.tensorCount, t.operations, t.isInference = 0, t.operations[:0], false
 }
 
@@ -105,10 +113,48 @@ func (t *Tape) GetGradients(x *Tensor) []float32 {
 	if x == nil || !x.needsGradients {
 		return nil
 	}
-	if x.gradients == nil {
-		x.gradients = t.allocateZeros(len(x.Values))
+	if t.prepareGradients(x) {
+		clear(x.gradients)
 	}
 	return x.gradients
+}
+
+// prepareGradients gives x gradients if it has none, and reports whether it did. The caller must then set all of them.
+// It prefers the buffer that was freed last, which is still in the cache.
+func (t *Tape) prepareGradients(x *Tensor) bool {
+	if x.gradients != nil {
+		return false
+	}
+	for i, free := range slices.Backward(t.freeGradients) {
+		if len(free) == len(x.Values) {
+			x.gradients, t.freeGradients = free, slices.Delete(t.freeGradients, i, i+1)
+			return true
+		}
+	}
+	x.gradients = t.allocate(len(x.Values))
+	return true
+}
+
+// addGradients adds scale*values to the gradients of x.
+func (t *Tape) addGradients(x *Tensor, values []float32, scale float32) {
+	switch {
+	case x == nil || !x.needsGradients:
+	case t.prepareGradients(x):
+		kernel.ApplyFlat(kernel.Scale, kernel.Constants{scale}, x.gradients, values)
+	default:
+		AddScaledValues(x.gradients, values, scale)
+	}
+}
+
+// moveGradients is addGradients for the last use of source's gradients, whose buffer x may take over.
+func (t *Tape) moveGradients(x, source *Tensor, scale float32) {
+	if !x.needsGradients || x.gradients != nil {
+		t.addGradients(x, source.gradients, scale)
+		return
+	}
+	if x.gradients, source.gradients = source.gradients, nil; scale != 1 {
+		kernel.ApplyFlat(kernel.Scale, kernel.Constants{scale}, x.gradients, x.gradients)
+	}
 }
 
 // record stores call if one of its inputs needs gradients, and returns its output.
@@ -132,11 +178,14 @@ func (t *Tape) RecordCustom(output *Tensor, backpropagate func(), inputs ...*Ten
 }
 
 // Backpropagate adds the gradients of all losses since Reset to the parameters and variables, and forgets the recorded
-// operations. Values stay valid.
+// operations and the gradients of their outputs. Values stay valid.
 func (t *Tape) Backpropagate() {
 	for i := len(t.operations) - 1; i >= 0; i-- {
 		if call := &t.operations[i]; call.output.gradients != nil {
 			call.backpropagate(t, call)
+			if call.output.gradients != nil {
+				t.freeGradients, call.output.gradients = append(t.freeGradients, call.output.gradients), nil
+			}
 		}
 	}
 	t.operations = t.operations[:0]

@@ -96,3 +96,19 @@ func TestTrainingFitsBlurWithoutGrowingTheTape(t *testing.T) {
 	require.Less(t, computeGradients(), initialLoss/100)
 	require.Zero(t, testing.AllocsPerRun(10, func() { computeGradients() }))
 }
+
+func TestBlurAndPoolEqualTheirConvolutions(t *testing.T) {
+	random := rand.New(rand.NewPCG(15, 16))
+	x, zero := newRandomTensor(random, Shape{2, 66, 70, 1}), &NewParameter("", Shape{1, 1, 1, 1}).Tensor
+	var tape Tape
+	for size := 1; size < 10; size++ {
+		taps, weights := newRandomTensor(random, Shape{1, 1, 1, size}).Values, newRandomTensor(random, Shape{size, size, 1, 1})
+		for i := range weights.Values {
+			weights.Values[i] = taps[i/size] * taps[i%size]
+		}
+		tape.Reset()
+		require.InDeltaSlice(t, convolvePlainly(x, weights, zero, 1), tape.Blur(x, taps).Values, 1e-4)
+	}
+	quarters := NewConstant(Shape{2, 2, 1, 1}, []float32{0.25, 0.25, 0.25, 0.25})
+	require.InDeltaSlice(t, convolvePlainly(x, quarters, zero, 2), tape.AveragePool(x, 2).Values, 1e-5)
+}

@@ -75,3 +75,39 @@ func copyOperand(extent kernel.Extent, result, source kernel.Operand) {
 func addOperand(extent kernel.Extent, result, source kernel.Operand, scale float32) {
 	kernel.Apply(kernel.Combine, extent, kernel.Constants{scale, 1}, result, source, result)
 }
+
+// weightedSum adds scaled operands to result, with up to four in one pass over the memory.
+type weightedSum struct {
+	extent    kernel.Extent
+	result    kernel.Operand
+	isUnset   bool // The first pass overwrites result.
+	terms     [4]kernel.Operand
+	scales    kernel.Constants
+	termCount int
+}
+
+func (s *weightedSum) addTerm(term kernel.Operand, scale float32) {
+	if s.termCount == 0 && !s.isUnset {
+		s.terms[0], s.scales[0], s.termCount = s.result, 1, 1
+	}
+	s.terms[s.termCount], s.scales[s.termCount] = term, scale
+	if s.termCount++; s.termCount == len(s.terms) {
+		s.flushTerms()
+	}
+}
+
+// flushTerms must follow the last addTerm.
+func (s *weightedSum) flushTerms() {
+	switch s.termCount {
+	case 1:
+		kernel.Apply(kernel.Scale, s.extent, s.scales, s.result, s.terms[0])
+	case 2:
+		kernel.Apply(kernel.Combine, s.extent, kernel.Constants{s.scales[0], s.scales[1]}, s.result, s.terms[0], s.terms[1])
+	case 3:
+		s.terms[3], s.scales[3] = s.terms[0], 0
+		fallthrough
+	case 4:
+		kernel.Apply(kernel.CombineFour, s.extent, s.scales, s.result, s.terms[0], s.terms[1], s.terms[2], s.terms[3])
+	}
+	s.termCount, s.isUnset = 0, false
+}

@@ -33,3 +33,10 @@ type transposeArguments struct {
 	sourceStrideBytes int
 	blockCount        int
 }
+
+type conversionArguments struct {
+	result      unsafe.Pointer
+	source      unsafe.Pointer
+	constants   unsafe.Pointer
+	vectorCount int
+}

@@ -13,12 +13,14 @@ type Function int
 const (
 	Copy              Function = iota // a = b
 	Combine                           // a = k0*b + k1*c + k2
+	Scale                             // a = k0*b
+	CombineFour                       // a = k0*b + k1*c + k2*d + k3*e
 	Multiply                          // a = b*c
 	AddProduct                        // a += b*c
 	LeakyReLU                         // a = max(b, k0*b)
-	LeakyReLUBackward                 // a += b where c > 0, and k0*b elsewhere
+	LeakyReLUBackward                 // a = b where c > 0, and k0*b elsewhere
 	Gate                              // a = b*s(c), where s(c) = 1/2 + c/(2*sqrt(1+c*c)); it takes GateConstants
-	GateBackward                      // a += c*s(e) and b += c*d*s'(e); it takes GateConstants
+	GateBackward                      // a = c*s(e) and b = c*d*s'(e); it takes GateConstants
 	Clamp                             // a = min(max(b, k0), k1)
 	ClampBackward                     // a += b, unless (d-c)*b > 0
 	Adam                              // b += k0*(d-b), c += k1*(d*d+k3-c), and then a -= k2*b/sqrt(c)
@@ -31,7 +33,7 @@ const maxOperandCount = 5
 
 var operandCounts = [functionCount]int{
 	Copy: 2, Combine: 3, Multiply: 3, AddProduct: 3, LeakyReLU: 2, LeakyReLUBackward: 3, Gate: 3, GateBackward: 5,
-	Clamp: 2, ClampBackward: 4, Adam: 4, PackAdjacent: 2, PackOperands: 3,
+	Scale: 2, CombineFour: 5, Clamp: 2, ClampBackward: 4, Adam: 4, PackAdjacent: 2, PackOperands: 3,
 }
 
 // Constants are the scalar arguments of a Function.
@@ -58,6 +60,20 @@ type operandCursor struct {
 
 // ApplyFlat applies function to operands that are at least as long as the first.
 func ApplyFlat(function Function, constants Constants, operands ...[]float32) {
+	count := len(operands[0])
+	if count > 0 && count%LaneCount == 0 && function.hasAssembly() { // The common case needs none of Apply's arithmetic.
+		checkLength("operands", len(operands), operandCounts[function])
+		var cursors [maxOperandCount]operandCursor
+		for i, values := range operands {
+			checkLength("an operand", len(values), count*function.getColumnStride(i))
+			cursors[i].pointer = getPointer(values)
+		}
+		callRoutine(active.elementwise[function], unsafe.Pointer(&elementwiseArguments{
+			operands: unsafe.Pointer(&cursors), constants: unsafe.Pointer(&constants),
+			blockCount: 1, rowCount: 1, vectorCount: active.countVectors(count),
+		}))
+		return
+	}
 	var views [maxOperandCount]Operand
 	for i, values := range operands {
 		views[i].Values = values
@@ -83,8 +99,8 @@ func Apply(function Function, extent Extent, constants Constants, operands ...Op
 		cursors[i].blockGapBytes = (operand.BlockStride - extent.RowCount*operand.RowStride) * floatBytes
 	}
 	firstColumn := 0
-	if active != nil && extent.ColumnCount >= active.laneCount && (function < PackAdjacent || HasBFloat16()) {
-		vectorCount := extent.ColumnCount / active.laneCount
+	if function.hasAssembly() && extent.ColumnCount >= active.laneCount {
+		vectorCount := active.countVectors(extent.ColumnCount)
 		firstColumn = vectorCount * active.laneCount
 		callRoutine(active.elementwise[function], unsafe.Pointer(&elementwiseArguments{
 			operands: unsafe.Pointer(&cursors), constants: unsafe.Pointer(&constants),
@@ -101,6 +117,8 @@ func Apply(function Function, extent Extent, constants Constants, operands ...Op
 	}
 }
 
+func (f Function) hasAssembly() bool { return active != nil && (f < PackAdjacent || HasBFloat16()) }
+
 func (f Function) getColumnStride(operandIndex int) int {
 	if f == PackAdjacent && operandIndex == 1 {
 		return 2
@@ -112,7 +130,7 @@ func (c operandCursor) getElement(row int) *float32 {
 	return (*float32)(unsafe.Add(c.pointer, row*c.rowStrideBytes))
 }
 
-// applyToColumn is the Go reference. Copy and Combine have their own loops because tensors with few channels use them.
+// applyToColumn is the Go reference. The linear functions have their own loops because tensors with few channels use them.
 func applyToColumn(function Function, rowCount int, k *Constants, cursors *[maxOperandCount]operandCursor) {
 	a, b, c := cursors[0], cursors[1], cursors[2]
 	switch function {
@@ -123,6 +141,15 @@ func applyToColumn(function Function, rowCount int, k *Constants, cursors *[maxO
 	case Combine:
 		for row := range rowCount {
 			*a.getElement(row) = k[2] + k[0]**b.getElement(row) + k[1]**c.getElement(row)
+		}
+	case Scale:
+		for row := range rowCount {
+			*a.getElement(row) = k[0] * *b.getElement(row)
+		}
+	case CombineFour:
+		for row := range rowCount {
+			sum := k[0]**b.getElement(row) + k[1]**c.getElement(row)
+			*a.getElement(row) = sum + k[2]**cursors[3].getElement(row) + k[3]**cursors[4].getElement(row)
 		}
 	default:
 		for row := range rowCount {
@@ -145,16 +172,16 @@ func applyToElement(function Function, k *Constants, a, b, c, d, e *float32) {
 		*a = max(*b, k[0]**b)
 	case LeakyReLUBackward:
 		if *c > 0 {
-			*a += *b
+			*a = *b
 		} else {
-			*a += k[0] * *b
+			*a = k[0] * *b
 		}
 	case Gate:
 		*a = *b * (0.5 + 0.5**c/computeSquareRoot(1+*c**c))
 	case GateBackward:
 		root := computeSquareRoot(1 + *e**e)
-		*a += *c * (0.5 + 0.5**e/root)
-		*b += *c * *d * 0.5 / (root * root * root)
+		*a = *c * (0.5 + 0.5**e/root)
+		*b = *c * *d * 0.5 / (root * root * root)
 	case Clamp:
 		*a = min(max(*b, k[0]), k[1])
 	case ClampBackward:

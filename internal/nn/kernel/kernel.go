@@ -9,6 +9,7 @@ package kernel
 
 import (
 	"fmt"
+	"math/bits"
 	"unsafe"
 )
 
@@ -22,13 +23,18 @@ type routine int
 
 // instructionSet lists the routines of one instruction set.
 type instructionSet struct {
-	name            string
-	laneCount       int
-	tileRowCount    int
-	products        []routine // Entry i computes i+1 registers of columns.
-	pairProducts    []routine // The same for pairs of bfloat16 values, or nil.
-	transpose, peak routine
-	elementwise     [functionCount]routine
+	name                          string
+	laneCount                     int
+	tileRowCount                  int
+	products                      []routine // Entry i computes i+1 registers of columns.
+	pairProducts                  []routine // The same for pairs of bfloat16 values, or nil.
+	transpose, convertBytes, peak routine
+	elementwise                   [functionCount]routine
+}
+
+// countVectors returns floatCount / s.laneCount, without the latency of a division.
+func (s *instructionSet) countVectors(floatCount int) int {
+	return floatCount >> bits.TrailingZeros(uint(s.laneCount))
 }
 
 // active is the fastest supported instruction set, or nil for the Go reference. Only tests change it.
@@ -44,6 +50,22 @@ func checkLength(name string, length, minLength int) {
 
 func panicOnLength(name string, length, minLength int) {
 	panic(fmt.Sprintf("kernel: %s has length %d, expected at least %d", name, length, minLength))
+}
+
+// ConvertBytes sets result[i] to scale*source[i] + shift for every byte of source.
+func ConvertBytes(result []float32, source []uint8, scale, shift float32) {
+	checkLength("result", len(result), len(source))
+	first := 0
+	if active != nil && len(source) >= active.laneCount {
+		vectorCount := active.countVectors(len(source))
+		first = vectorCount * active.laneCount
+		callRoutine(active.convertBytes, unsafe.Pointer(&conversionArguments{
+			result: getPointer(result), source: getPointer(source), constants: unsafe.Pointer(&Constants{scale, shift}), vectorCount: vectorCount,
+		}))
+	}
+	for i := first; i < len(source); i++ {
+		result[i] = scale*float32(source[i]) + shift
+	}
 }
 
 // Transpose sets result[column*resultStride+row] to source[row*columnCount+column].

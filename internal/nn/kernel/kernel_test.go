@@ -107,3 +107,14 @@ func TestShortOperandsPanic(t *testing.T) {
 	require.Panics(t, func() { ApplyFlat(PackAdjacent, Constants{}, values[16:], values[1:]) })
 	require.Panics(t, func() { Transpose(values[1:], values, 2, 16, 2) })
 }
+
+func TestConvertBytesMatchesReference(t *testing.T) {
+	compareWithReference(t, func(random *rand.Rand) []float32 {
+		source, result := make([]uint8, random.IntN(70)), newRandomValues(random, 70)
+		for i := range source {
+			source[i] = uint8(random.Uint32())
+		}
+		ConvertBytes(result, source, 0.5, -3)
+		return result
+	})
+}

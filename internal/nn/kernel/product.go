@@ -102,7 +102,7 @@ func (p *Product) run(result, initial []float32, initialMask int, left, right []
 	}
 	for firstTerm := 0; firstTerm < len(p.terms); firstTerm += blockSize {
 		for column := 0; column < p.columnCount; {
-			width := (p.columnCount - column) / active.laneCount
+			width := active.countVectors(p.columnCount - column)
 			if width == len(routines)+1 { // Two medium tiles are faster than the widest and the narrowest.
 				width = (width + 1) / 2
 			}

@@ -9,23 +9,26 @@ var instructionSetAVX512 = instructionSet{
 	laneCount:    16,
 	tileRowCount: 8,
 	transpose:    0,
-	peak:         1,
-	products:     []routine{2, 3, 4},
-	pairProducts: []routine{5, 6, 7},
+	convertBytes: 1,
+	peak:         2,
+	products:     []routine{3, 4, 5},
+	pairProducts: []routine{6, 7, 8},
 	elementwise: [functionCount]routine{
-		Copy:              8,
-		Combine:           9,
-		Multiply:          10,
-		AddProduct:        11,
-		LeakyReLU:         12,
-		LeakyReLUBackward: 13,
-		Gate:              14,
-		GateBackward:      15,
-		Clamp:             16,
-		ClampBackward:     17,
-		Adam:              18,
-		PackAdjacent:      19,
-		PackOperands:      20,
+		Copy:              9,
+		Combine:           10,
+		Scale:             11,
+		CombineFour:       12,
+		Multiply:          13,
+		AddProduct:        14,
+		LeakyReLU:         15,
+		LeakyReLUBackward: 16,
+		Gate:              17,
+		GateBackward:      18,
+		Clamp:             19,
+		ClampBackward:     20,
+		Adam:              21,
+		PackAdjacent:      22,
+		PackOperands:      23,
 	},
 }
 
@@ -33,21 +36,24 @@ var instructionSetAVX2 = instructionSet{
 	name:         "AVX2",
 	laneCount:    8,
 	tileRowCount: 6,
-	transpose:    21,
-	peak:         22,
-	products:     []routine{23, 24},
+	transpose:    24,
+	convertBytes: 25,
+	peak:         26,
+	products:     []routine{27, 28},
 	elementwise: [functionCount]routine{
-		Copy:              25,
-		Combine:           26,
-		Multiply:          27,
-		AddProduct:        28,
-		LeakyReLU:         29,
-		LeakyReLUBackward: 30,
-		Gate:              31,
-		GateBackward:      32,
-		Clamp:             33,
-		ClampBackward:     34,
-		Adam:              35,
+		Copy:              29,
+		Combine:           30,
+		Scale:             31,
+		CombineFour:       32,
+		Multiply:          33,
+		AddProduct:        34,
+		LeakyReLU:         35,
+		LeakyReLUBackward: 36,
+		Gate:              37,
+		GateBackward:      38,
+		Clamp:             39,
+		ClampBackward:     40,
+		Adam:              41,
 	},
 }
 
@@ -56,80 +62,95 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 0:
 		transposeAVX512(arguments)
 	case 1:
-		peakAVX512(arguments)
+		convertBytesAVX512(arguments)
 	case 2:
-		product1AVX512(arguments)
+		peakAVX512(arguments)
 	case 3:
-		product2AVX512(arguments)
+		product1AVX512(arguments)
 	case 4:
-		product3AVX512(arguments)
+		product2AVX512(arguments)
 	case 5:
-		pairProduct1AVX512(arguments)
+		product3AVX512(arguments)
 	case 6:
-		pairProduct2AVX512(arguments)
+		pairProduct1AVX512(arguments)
 	case 7:
-		pairProduct3AVX512(arguments)
+		pairProduct2AVX512(arguments)
 	case 8:
-		applyCopyAVX512(arguments)
+		pairProduct3AVX512(arguments)
 	case 9:
-		applyCombineAVX512(arguments)
+		applyCopyAVX512(arguments)
 	case 10:
-		applyMultiplyAVX512(arguments)
+		applyCombineAVX512(arguments)
 	case 11:
-		applyAddProductAVX512(arguments)
+		applyScaleAVX512(arguments)
 	case 12:
-		applyLeakyReLUAVX512(arguments)
+		applyCombineFourAVX512(arguments)
 	case 13:
-		applyLeakyReLUBackwardAVX512(arguments)
+		applyMultiplyAVX512(arguments)
 	case 14:
-		applyGateAVX512(arguments)
+		applyAddProductAVX512(arguments)
 	case 15:
-		applyGateBackwardAVX512(arguments)
+		applyLeakyReLUAVX512(arguments)
 	case 16:
-		applyClampAVX512(arguments)
+		applyLeakyReLUBackwardAVX512(arguments)
 	case 17:
-		applyClampBackwardAVX512(arguments)
+		applyGateAVX512(arguments)
 	case 18:
-		applyAdamAVX512(arguments)
+		applyGateBackwardAVX512(arguments)
 	case 19:
-		applyPackAdjacentAVX512(arguments)
+		applyClampAVX512(arguments)
 	case 20:
-		applyPackOperandsAVX512(arguments)
+		applyClampBackwardAVX512(arguments)
 	case 21:
-		transposeAVX2(arguments)
+		applyAdamAVX512(arguments)
 	case 22:
-		peakAVX2(arguments)
+		applyPackAdjacentAVX512(arguments)
 	case 23:
-		product1AVX2(arguments)
+		applyPackOperandsAVX512(arguments)
 	case 24:
-		product2AVX2(arguments)
+		transposeAVX2(arguments)
 	case 25:
-		applyCopyAVX2(arguments)
+		convertBytesAVX2(arguments)
 	case 26:
-		applyCombineAVX2(arguments)
+		peakAVX2(arguments)
 	case 27:
-		applyMultiplyAVX2(arguments)
+		product1AVX2(arguments)
 	case 28:
-		applyAddProductAVX2(arguments)
+		product2AVX2(arguments)
 	case 29:
-		applyLeakyReLUAVX2(arguments)
+		applyCopyAVX2(arguments)
 	case 30:
-		applyLeakyReLUBackwardAVX2(arguments)
+		applyCombineAVX2(arguments)
 	case 31:
-		applyGateAVX2(arguments)
+		applyScaleAVX2(arguments)
 	case 32:
-		applyGateBackwardAVX2(arguments)
+		applyCombineFourAVX2(arguments)
 	case 33:
-		applyClampAVX2(arguments)
+		applyMultiplyAVX2(arguments)
 	case 34:
-		applyClampBackwardAVX2(arguments)
+		applyAddProductAVX2(arguments)
 	case 35:
+		applyLeakyReLUAVX2(arguments)
+	case 36:
+		applyLeakyReLUBackwardAVX2(arguments)
+	case 37:
+		applyGateAVX2(arguments)
+	case 38:
+		applyGateBackwardAVX2(arguments)
+	case 39:
+		applyClampAVX2(arguments)
+	case 40:
+		applyClampBackwardAVX2(arguments)
+	case 41:
 		applyAdamAVX2(arguments)
 	}
 }
 
 //go:noescape
 func transposeAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func convertBytesAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func peakAVX512(arguments unsafe.Pointer)
@@ -157,6 +178,12 @@ func applyCopyAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func applyCombineAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyScaleAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyCombineFourAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func applyMultiplyAVX512(arguments unsafe.Pointer)
@@ -195,6 +222,9 @@ func applyPackOperandsAVX512(arguments unsafe.Pointer)
 func transposeAVX2(arguments unsafe.Pointer)
 
 //go:noescape
+func convertBytesAVX2(arguments unsafe.Pointer)
+
+//go:noescape
 func peakAVX2(arguments unsafe.Pointer)
 
 //go:noescape
@@ -208,6 +238,12 @@ func applyCopyAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func applyCombineAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyScaleAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyCombineFourAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func applyMultiplyAVX2(arguments unsafe.Pointer)

@@ -247,6 +247,30 @@ label1:
 	VZEROUPPER
 	RET
 
+// func convertBytesAVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·convertBytesAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), BX
+	MOVQ         8(AX), CX
+	MOVQ         16(AX), DX
+	VBROADCASTSS (DX), Z1
+	VBROADCASTSS 4(DX), Z2
+	MOVQ         24(AX), SI
+
+label1:
+	VPMOVZXBD (CX), Z0
+	VCVTDQ2PS Z0, Z0
+	VMULPS    Z1, Z0, Z0
+	VADDPS    Z2, Z0, Z0
+	VMOVUPS   Z0, (BX)
+	ADDQ      $+16, CX
+	ADDQ      $+64, BX
+	DECQ      SI
+	JNZ       label1
+	VZEROUPPER
+	RET
+
 // func peakAVX512(arguments *byte)
 // Requires: AVX, AVX512DQ, AVX512F
 TEXT ·peakAVX512(SB), NOSPLIT, $0-8
@@ -1996,6 +2020,96 @@ label3:
 	VZEROUPPER
 	RET
 
+// func applyScaleAVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·applyScaleAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         8(AX), BX
+	MOVQ         (AX), CX
+	VBROADCASTSS (BX), Z0
+	MOVQ         (CX), DX
+	MOVQ         24(CX), SI
+	MOVQ         16(AX), DI
+
+label1:
+	MOVQ 24(AX), R8
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), R9
+
+label3:
+	VMOVUPS (SI)(BX*1), Z2
+	VMULPS  Z0, Z2, Z2
+	VMOVUPS Z2, (DX)(BX*1)
+	ADDQ    $+64, BX
+	DECQ    R9
+	JNZ     label3
+	ADDQ    8(CX), DX
+	ADDQ    32(CX), SI
+	DECQ    R8
+	JNZ     label2
+	ADDQ    16(CX), DX
+	ADDQ    40(CX), SI
+	DECQ    DI
+	JNZ     label1
+	VZEROUPPER
+	RET
+
+// func applyCombineFourAVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·applyCombineFourAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         8(AX), BX
+	MOVQ         (AX), CX
+	VBROADCASTSS (BX), Z0
+	VBROADCASTSS 4(BX), Z1
+	VBROADCASTSS 8(BX), Z2
+	VBROADCASTSS 12(BX), Z3
+	MOVQ         (CX), DX
+	MOVQ         24(CX), SI
+	MOVQ         48(CX), DI
+	MOVQ         72(CX), R8
+	MOVQ         96(CX), R9
+	MOVQ         16(AX), R10
+
+label1:
+	MOVQ 24(AX), R11
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), R12
+
+label3:
+	VMOVUPS     (SI)(BX*1), Z5
+	VMULPS      Z0, Z5, Z6
+	VMOVUPS     (DI)(BX*1), Z5
+	VFMADD231PS Z1, Z5, Z6
+	VMOVUPS     (R8)(BX*1), Z5
+	VFMADD231PS Z2, Z5, Z6
+	VMOVUPS     (R9)(BX*1), Z5
+	VFMADD231PS Z3, Z5, Z6
+	VMOVUPS     Z6, (DX)(BX*1)
+	ADDQ        $+64, BX
+	DECQ        R12
+	JNZ         label3
+	ADDQ        8(CX), DX
+	ADDQ        32(CX), SI
+	ADDQ        56(CX), DI
+	ADDQ        80(CX), R8
+	ADDQ        104(CX), R9
+	DECQ        R11
+	JNZ         label2
+	ADDQ        16(CX), DX
+	ADDQ        40(CX), SI
+	ADDQ        64(CX), DI
+	ADDQ        88(CX), R8
+	ADDQ        112(CX), R9
+	DECQ        R10
+	JNZ         label1
+	VZEROUPPER
+	RET
+
 // func applyMultiplyAVX512(arguments *byte)
 // Requires: AVX, AVX512F
 TEXT ·applyMultiplyAVX512(SB), NOSPLIT, $0-8
@@ -2054,9 +2168,9 @@ label2:
 	MOVQ 32(AX), R10
 
 label3:
+	VMOVUPS     (DX)(BX*1), Z0
 	VMOVUPS     (SI)(BX*1), Z1
 	VMOVUPS     (DI)(BX*1), Z2
-	VMOVUPS     (DX)(BX*1), Z0
 	VFMADD231PS Z2, Z1, Z0
 	VMOVUPS     Z0, (DX)(BX*1)
 	ADDQ        $+64, BX
@@ -2137,8 +2251,6 @@ label3:
 	VXORPS  Z31, Z31, Z31
 	VCMPPS  $0x1a, Z31, Z3, K1
 	VMULPS  Z0, Z2, K1, Z2
-	VMOVUPS (DX)(BX*1), Z3
-	VADDPS  Z3, Z2, Z2
 	VMOVUPS Z2, (DX)(BX*1)
 	ADDQ    $+64, BX
 	DECQ    R10
@@ -2235,17 +2347,15 @@ label3:
 	VMOVAPS     Z1, Z4
 	VFMADD231PS Z5, Z3, Z4
 	VMOVUPS     (DI)(BX*1), Z6
-	VMOVUPS     (DX)(BX*1), Z3
-	VFMADD231PS Z4, Z6, Z3
-	VMOVUPS     Z3, (DX)(BX*1)
+	VMULPS      Z6, Z4, Z4
+	VMOVUPS     Z4, (DX)(BX*1)
 	VMOVUPS     (R8)(BX*1), Z4
 	VMULPS      Z4, Z6, Z6
 	VMULPS      Z5, Z5, Z4
 	VMULPS      Z2, Z5, Z5
 	VMULPS      Z5, Z4, Z4
-	VMOVUPS     (SI)(BX*1), Z3
-	VFMADD231PS Z4, Z6, Z3
-	VMOVUPS     Z3, (SI)(BX*1)
+	VMULPS      Z6, Z4, Z4
+	VMOVUPS     Z4, (SI)(BX*1)
 	ADDQ        $+64, BX
 	DECQ        R12
 	JNZ         label3
@@ -2589,6 +2699,30 @@ label1:
 	ADDQ    $+32, BX
 	DECQ    R8
 	JNZ     label1
+	VZEROUPPER
+	RET
+
+// func convertBytesAVX2(arguments *byte)
+// Requires: AVX, AVX2
+TEXT ·convertBytesAVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), BX
+	MOVQ         8(AX), CX
+	MOVQ         16(AX), DX
+	VBROADCASTSS (DX), Y1
+	VBROADCASTSS 4(DX), Y2
+	MOVQ         24(AX), SI
+
+label1:
+	VPMOVZXBD (CX), Y0
+	VCVTDQ2PS Y0, Y0
+	VMULPS    Y1, Y0, Y0
+	VADDPS    Y2, Y0, Y0
+	VMOVUPS   Y0, (BX)
+	ADDQ      $+8, CX
+	ADDQ      $+32, BX
+	DECQ      SI
+	JNZ       label1
 	VZEROUPPER
 	RET
 
@@ -3012,6 +3146,96 @@ label3:
 	VZEROUPPER
 	RET
 
+// func applyScaleAVX2(arguments *byte)
+// Requires: AVX
+TEXT ·applyScaleAVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         8(AX), BX
+	MOVQ         (AX), CX
+	VBROADCASTSS (BX), Y0
+	MOVQ         (CX), DX
+	MOVQ         24(CX), SI
+	MOVQ         16(AX), DI
+
+label1:
+	MOVQ 24(AX), R8
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), R9
+
+label3:
+	VMOVUPS (SI)(BX*1), Y2
+	VMULPS  Y0, Y2, Y2
+	VMOVUPS Y2, (DX)(BX*1)
+	ADDQ    $+32, BX
+	DECQ    R9
+	JNZ     label3
+	ADDQ    8(CX), DX
+	ADDQ    32(CX), SI
+	DECQ    R8
+	JNZ     label2
+	ADDQ    16(CX), DX
+	ADDQ    40(CX), SI
+	DECQ    DI
+	JNZ     label1
+	VZEROUPPER
+	RET
+
+// func applyCombineFourAVX2(arguments *byte)
+// Requires: AVX, FMA3
+TEXT ·applyCombineFourAVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         8(AX), BX
+	MOVQ         (AX), CX
+	VBROADCASTSS (BX), Y0
+	VBROADCASTSS 4(BX), Y1
+	VBROADCASTSS 8(BX), Y2
+	VBROADCASTSS 12(BX), Y3
+	MOVQ         (CX), DX
+	MOVQ         24(CX), SI
+	MOVQ         48(CX), DI
+	MOVQ         72(CX), R8
+	MOVQ         96(CX), R9
+	MOVQ         16(AX), R10
+
+label1:
+	MOVQ 24(AX), R11
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), R12
+
+label3:
+	VMOVUPS     (SI)(BX*1), Y5
+	VMULPS      Y0, Y5, Y6
+	VMOVUPS     (DI)(BX*1), Y5
+	VFMADD231PS Y1, Y5, Y6
+	VMOVUPS     (R8)(BX*1), Y5
+	VFMADD231PS Y2, Y5, Y6
+	VMOVUPS     (R9)(BX*1), Y5
+	VFMADD231PS Y3, Y5, Y6
+	VMOVUPS     Y6, (DX)(BX*1)
+	ADDQ        $+32, BX
+	DECQ        R12
+	JNZ         label3
+	ADDQ        8(CX), DX
+	ADDQ        32(CX), SI
+	ADDQ        56(CX), DI
+	ADDQ        80(CX), R8
+	ADDQ        104(CX), R9
+	DECQ        R11
+	JNZ         label2
+	ADDQ        16(CX), DX
+	ADDQ        40(CX), SI
+	ADDQ        64(CX), DI
+	ADDQ        88(CX), R8
+	ADDQ        112(CX), R9
+	DECQ        R10
+	JNZ         label1
+	VZEROUPPER
+	RET
+
 // func applyMultiplyAVX2(arguments *byte)
 // Requires: AVX
 TEXT ·applyMultiplyAVX2(SB), NOSPLIT, $0-8
@@ -3070,9 +3294,9 @@ label2:
 	MOVQ 32(AX), R10
 
 label3:
+	VMOVUPS     (DX)(BX*1), Y0
 	VMOVUPS     (SI)(BX*1), Y1
 	VMOVUPS     (DI)(BX*1), Y2
-	VMOVUPS     (DX)(BX*1), Y0
 	VFMADD231PS Y2, Y1, Y0
 	VMOVUPS     Y0, (DX)(BX*1)
 	ADDQ        $+32, BX
@@ -3154,8 +3378,6 @@ label3:
 	VCMPPS    $0x1a, Y15, Y3, Y3
 	VMULPS    Y0, Y2, Y15
 	VBLENDVPS Y3, Y15, Y2, Y2
-	VMOVUPS   (DX)(BX*1), Y3
-	VADDPS    Y3, Y2, Y2
 	VMOVUPS   Y2, (DX)(BX*1)
 	ADDQ      $+32, BX
 	DECQ      R10
@@ -3252,17 +3474,15 @@ label3:
 	VMOVAPS     Y1, Y4
 	VFMADD231PS Y5, Y3, Y4
 	VMOVUPS     (DI)(BX*1), Y6
-	VMOVUPS     (DX)(BX*1), Y3
-	VFMADD231PS Y4, Y6, Y3
-	VMOVUPS     Y3, (DX)(BX*1)
+	VMULPS      Y6, Y4, Y4
+	VMOVUPS     Y4, (DX)(BX*1)
 	VMOVUPS     (R8)(BX*1), Y4
 	VMULPS      Y4, Y6, Y6
 	VMULPS      Y5, Y5, Y4
 	VMULPS      Y2, Y5, Y5
 	VMULPS      Y5, Y4, Y4
-	VMOVUPS     (SI)(BX*1), Y3
-	VFMADD231PS Y4, Y6, Y3
-	VMOVUPS     Y3, (SI)(BX*1)
+	VMULPS      Y6, Y4, Y4
+	VMOVUPS     Y4, (SI)(BX*1)
 	ADDQ        $+32, BX
 	DECQ        R12
 	JNZ         label3

@@ -9,20 +9,23 @@ var instructionSetNEON = instructionSet{
 	laneCount:    4,
 	tileRowCount: 6,
 	transpose:    0,
-	peak:         1,
-	products:     []routine{2, 3, 4, 5},
+	convertBytes: 1,
+	peak:         2,
+	products:     []routine{3, 4, 5, 6},
 	elementwise: [functionCount]routine{
-		Copy:              6,
-		Combine:           7,
-		Multiply:          8,
-		AddProduct:        9,
-		LeakyReLU:         10,
-		LeakyReLUBackward: 11,
-		Gate:              12,
-		GateBackward:      13,
-		Clamp:             14,
-		ClampBackward:     15,
-		Adam:              16,
+		Copy:              7,
+		Combine:           8,
+		Scale:             9,
+		CombineFour:       10,
+		Multiply:          11,
+		AddProduct:        12,
+		LeakyReLU:         13,
+		LeakyReLUBackward: 14,
+		Gate:              15,
+		GateBackward:      16,
+		Clamp:             17,
+		ClampBackward:     18,
+		Adam:              19,
 	},
 }
 
@@ -31,42 +34,51 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 0:
 		transposeNEON(arguments)
 	case 1:
-		peakNEON(arguments)
+		convertBytesNEON(arguments)
 	case 2:
-		product1NEON(arguments)
+		peakNEON(arguments)
 	case 3:
-		product2NEON(arguments)
+		product1NEON(arguments)
 	case 4:
-		product3NEON(arguments)
+		product2NEON(arguments)
 	case 5:
-		product4NEON(arguments)
+		product3NEON(arguments)
 	case 6:
-		applyCopyNEON(arguments)
+		product4NEON(arguments)
 	case 7:
-		applyCombineNEON(arguments)
+		applyCopyNEON(arguments)
 	case 8:
-		applyMultiplyNEON(arguments)
+		applyCombineNEON(arguments)
 	case 9:
-		applyAddProductNEON(arguments)
+		applyScaleNEON(arguments)
 	case 10:
-		applyLeakyReLUNEON(arguments)
+		applyCombineFourNEON(arguments)
 	case 11:
-		applyLeakyReLUBackwardNEON(arguments)
+		applyMultiplyNEON(arguments)
 	case 12:
-		applyGateNEON(arguments)
+		applyAddProductNEON(arguments)
 	case 13:
-		applyGateBackwardNEON(arguments)
+		applyLeakyReLUNEON(arguments)
 	case 14:
-		applyClampNEON(arguments)
+		applyLeakyReLUBackwardNEON(arguments)
 	case 15:
-		applyClampBackwardNEON(arguments)
+		applyGateNEON(arguments)
 	case 16:
+		applyGateBackwardNEON(arguments)
+	case 17:
+		applyClampNEON(arguments)
+	case 18:
+		applyClampBackwardNEON(arguments)
+	case 19:
 		applyAdamNEON(arguments)
 	}
 }
 
 //go:noescape
 func transposeNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func convertBytesNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func peakNEON(arguments unsafe.Pointer)
@@ -88,6 +100,12 @@ func applyCopyNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func applyCombineNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyScaleNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyCombineFourNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func applyMultiplyNEON(arguments unsafe.Pointer)

@@ -55,6 +55,8 @@ type backend interface {
 	decrementAndJumpIfNonzero(counter register, label string)
 
 	load(destination vector, source address)
+	// loadBytes converts one unsigned byte per lane.
+	loadBytes(destination vector, source address)
 	broadcast(destination vector, source address)
 	store(destination address, source vector)
 	move(destination, source vector)

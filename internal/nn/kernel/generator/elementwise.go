@@ -29,12 +29,6 @@ func (e element) read(destination vector, operandIndex int) vector {
 	return destination
 }
 
-// addProduct adds left*right to an operand. It overwrites e.w.
-func (e element) addProduct(operandIndex int, left, right vector) {
-	e.multiplyAdd(e.read(e.w, operandIndex), left, right)
-	e.store(e.operands[operandIndex], e.w)
-}
-
 // computeSigmoid sets e.y to 1/(2*sqrt(1+g*g)) and e.x to 1/2 + g*e.y, for the operand g. Constants 0 and 1 are 1 and 1/2.
 func (e element) computeSigmoid(operandIndex int) {
 	e.move(e.y, e.constants[0])
@@ -53,11 +47,25 @@ var elementwiseKernels = []elementwiseKernel{
 		e.multiplyAdd(e.y, e.read(e.x, 2), e.constants[1])
 		e.store(e.operands[0], e.y)
 	}},
+	{"Scale", 2, 1, func(e element) {
+		e.apply(multiply, e.x, e.read(e.x, 1), e.constants[0])
+		e.store(e.operands[0], e.x)
+	}},
+	{"CombineFour", 5, 4, func(e element) {
+		e.apply(multiply, e.y, e.read(e.x, 1), e.constants[0])
+		for i := 1; i < 4; i++ {
+			e.multiplyAdd(e.y, e.read(e.x, i+1), e.constants[i])
+		}
+		e.store(e.operands[0], e.y)
+	}},
 	{"Multiply", 3, 0, func(e element) {
 		e.apply(multiply, e.x, e.read(e.x, 1), e.read(e.y, 2))
 		e.store(e.operands[0], e.x)
 	}},
-	{"AddProduct", 3, 0, func(e element) { e.addProduct(0, e.read(e.x, 1), e.read(e.y, 2)) }},
+	{"AddProduct", 3, 0, func(e element) {
+		e.multiplyAdd(e.read(e.w, 0), e.read(e.x, 1), e.read(e.y, 2))
+		e.store(e.operands[0], e.w)
+	}},
 	{"LeakyReLU", 2, 1, func(e element) {
 		e.apply(multiply, e.y, e.read(e.x, 1), e.constants[0])
 		e.apply(maximum, e.y, e.y, e.x)
@@ -65,7 +73,6 @@ var elementwiseKernels = []elementwiseKernel{
 	}},
 	{"LeakyReLUBackward", 3, 1, func(e element) {
 		e.scaleWhereNotPositive(e.read(e.x, 1), e.constants[0], e.read(e.y, 2))
-		e.apply(add, e.x, e.x, e.read(e.y, 0))
 		e.store(e.operands[0], e.x)
 	}},
 	{"Gate", 3, 2, func(e element) {
@@ -75,12 +82,14 @@ var elementwiseKernels = []elementwiseKernel{
 	}},
 	{"GateBackward", 5, 3, func(e element) {
 		e.computeSigmoid(4)
-		e.addProduct(0, e.read(e.z, 2), e.x)
+		e.apply(multiply, e.x, e.x, e.read(e.z, 2))
+		e.store(e.operands[0], e.x)
 		e.apply(multiply, e.z, e.z, e.read(e.x, 3))
 		e.apply(multiply, e.x, e.y, e.y)
 		e.apply(multiply, e.y, e.y, e.constants[2])
 		e.apply(multiply, e.x, e.x, e.y)
-		e.addProduct(1, e.z, e.x)
+		e.apply(multiply, e.x, e.x, e.z)
+		e.store(e.operands[1], e.x)
 	}},
 	{"Clamp", 2, 2, func(e element) {
 		e.apply(maximum, e.x, e.constants[0], e.read(e.x, 1))
@@ -140,5 +149,24 @@ func emitElementwise(r *routine, kernel elementwiseKernel) {
 			advanceOperands(8)
 		})
 		advanceOperands(16)
+	})
+}
+
+var conversionArguments = argumentsType{
+	name: "conversionArguments", pointers: []string{"result", "source", "constants"}, integers: []string{"vectorCount"},
+}
+
+func emitConvertBytes(r *routine) {
+	result, source, constants := r.loadArgument("result"), r.loadArgument("source"), r.loadArgument("constants")
+	value, scale, shift := r.allocateVector(), r.allocateVector(), r.allocateVector()
+	r.broadcast(scale, address{base: constants})
+	r.broadcast(shift, address{base: constants, displacement: 4})
+	r.emitLoop("vectorCount", func() {
+		r.loadBytes(value, address{base: source})
+		r.apply(multiply, value, value, scale)
+		r.apply(add, value, value, shift)
+		r.store(address{base: result}, value)
+		r.addImmediate(source, r.getTarget().laneCount)
+		r.addImmediate(result, r.getVectorBytes())
 	})
 }

@@ -70,7 +70,7 @@ func printAvo(context *build.Context) ([]byte, error) {
 
 func declareArguments() []byte {
 	source := []byte("package kernel\n\nimport \"unsafe\"\n")
-	for _, arguments := range []argumentsType{productArguments, elementwiseArguments, transposeArguments} {
+	for _, arguments := range []argumentsType{productArguments, elementwiseArguments, transposeArguments, conversionArguments} {
 		source = fmt.Appendf(source, "\ntype %s struct {\n", arguments.name)
 		for _, name := range arguments.pointers {
 			source = fmt.Appendf(source, "%s unsafe.Pointer\n", name)
@@ -99,6 +99,7 @@ func emitArchitecture(backends ...backend) []byte {
 		source = fmt.Appendf(source, "\nvar instructionSet%s = instructionSet{\nname: %[1]q,\nlaneCount: %d,\ntileRowCount: %d,\n",
 			target.name, target.laneCount, target.tileRowCount)
 		source = fmt.Appendf(source, "transpose: %d,\n", define("transpose", transposeArguments, emitTranspose))
+		source = fmt.Appendf(source, "convertBytes: %d,\n", define("convertBytes", conversionArguments, emitConvertBytes))
 		source = fmt.Appendf(source, "peak: %d,\n", define("peak", productArguments, emitPeak))
 		defineProducts := func(name string, accumulate accumulateFunction) {
 			source = fmt.Appendf(source, "%ss: []routine{", name)

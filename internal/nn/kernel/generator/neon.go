@@ -115,6 +115,13 @@ func (n *neon) load(destination vector, source address) {
 	n.emit("FMOVQ %s, F%d", n.resolveAddress(source), destination)
 }
 
+func (n *neon) loadBytes(destination vector, source address) {
+	n.emit("FMOVS %s, F%d", n.resolveAddress(source), destination)
+	n.emit("VUXTL V%d.B8, V%[1]d.H8", destination)
+	n.emit("VUXTL V%d.H4, V%[1]d.S4", destination)
+	n.emitEncoded(encoding{"UCVTF", 0x6e21d800}, destination, destination)
+}
+
 func (n *neon) broadcast(destination vector, source address) {
 	memory := n.resolveAddress(source)
 	if source.displacement != 0 { // LD1R takes no displacement.

@@ -94,6 +94,11 @@ func (x x86) load(destination vector, source address) {
 	x.VMOVUPS(getMemory(source), x.getVector(destination))
 }
 
+func (x x86) loadBytes(destination vector, source address) {
+	x.VPMOVZXBD(getMemory(source), x.getVector(destination))
+	x.VCVTDQ2PS(x.getVector(destination), x.getVector(destination))
+}
+
 func (x x86) broadcast(destination vector, source address) {
 	x.VBROADCASTSS(getMemory(source), x.getVector(destination))
 }
