@@ -52,6 +52,9 @@ func (s *simulation) startFaults() {
 		return !s.faults.isHealed
 	})
 	if s.drawChance(0.3) {
+		s.scheduleEvent(s.drawDuration(faultDuration/2), func() { s.degradeNode(s.pickTarget()) })
+	}
+	if s.drawChance(0.3) {
 		s.scheduleEvent(s.drawDuration(faultDuration*3/4), s.startReplacement)
 	}
 }
@@ -230,6 +233,11 @@ func (s *simulation) pauseProcess(target *node) {
 func (s *simulation) stallDisk(target *node) {
 	s.recordEvent("disk stall", target.peer.Name)
 	target.diskStalledUntil = s.now + s.drawDuration(maxFaultDuration)
+}
+
+func (s *simulation) degradeNode(target *node) {
+	s.recordEvent("slow disk or lossy network", target.peer.Name)
+	*pickValue(s, &target.diskSlowUntil, &target.lossyUntil) = s.now + s.drawDuration(faultDuration/2)
 }
 
 // disturbClock makes a node's clock jump, and then run fast or slow.

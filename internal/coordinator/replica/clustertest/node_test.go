@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -13,12 +14,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/sharing"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
 )
 
 const (
 	dataDirectory = "/data"
 	logDirectory  = dataDirectory + "/replica/log"
+	// slowSyncDuration is that of a disk that does 20 operations per second.
+	slowSyncDuration = 450 * time.Millisecond
 )
 
 // node is a machine: a disk, and a process that runs or not.
@@ -33,6 +37,7 @@ type node struct {
 	hasLostData                   bool
 	isRemoved                     bool
 	pausedUntil, diskStalledUntil time.Duration
+	lossyUntil, diskSlowUntil     time.Duration
 	diskLatency, tickInterval     time.Duration
 	// clockOffset is added to the times that the node puts in its tick commands.
 	clockOffset time.Duration
@@ -46,6 +51,8 @@ type process struct {
 	machine *checkedMachine
 	// connectedPeers are the nodes to which the transport would have connections.
 	connectedPeers []protocol.Peer
+	sharedEntries  *sharing.Cache
+	connections    map[string]*connection
 	// runningAppend has been issued and has not reached the disk.
 	runningAppend *protocol.AppendTask
 	// remainingLogWrites is the number of calls on the log that succeed before all fail, or negative for no limit.
@@ -97,7 +104,9 @@ func (n *node) startProcess() {
 	if n.process != nil {
 		return
 	}
-	p := &process{node: n, machine: &checkedMachine{simulation: s}, remainingLogWrites: -1}
+	p := &process{node: n, machine: &checkedMachine{simulation: s}, remainingLogWrites: -1, connections: map[string]*connection{}}
+	getTime := func() time.Time { return time.Unix(0, int64(s.now)) }
+	p.sharedEntries = sharing.NewCache(cmp.Or(s.minSharedBytes, sharing.MinSharedBytes), getTime)
 	p.core = protocol.NewCore(protocol.Config{
 		Name: n.peer.Name, Seeds: s.peers, Logger: s.newLogger(n.peer.Name), Retention: s.retention, SuspensionDelay: s.suspensionDelay,
 		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
@@ -136,7 +145,7 @@ func (n *node) stopProcess() {
 func (p *process) handleFailure(err error) {
 	s := p.simulation
 	switch {
-	case errors.Is(err, protocol.ErrRemoved) && p.node == s.faults.removalTarget:
+	case errors.Is(err, protocol.ErrRemoved) && (p.node == s.faults.removalTarget || p.isRemoved):
 		p.stopProcess()
 	case (errors.Is(err, storage.ErrCorrupt) || errors.Is(err, protocol.ErrSuperseded)) && p.hasLostData:
 		s.recordEvent("data moved aside", p.peer.Name, err)
@@ -205,7 +214,7 @@ func (p *process) performEffects(effects protocol.Effects) {
 		s.checkLeaderUniqueness(p, message.Raft)
 		s.interceptVote(p.node, message)
 		if slices.ContainsFunc(p.connectedPeers, func(peer protocol.Peer) bool { return peer.Name == message.To }) {
-			s.sendMessage(message)
+			p.sendMessage(message)
 		}
 	}
 	if effects.IsStatusChanged {
@@ -216,6 +225,9 @@ func (p *process) performEffects(effects protocol.Effects) {
 	}
 	if effects.Append != nil {
 		p.runningAppend = effects.Append
+		if s.now < p.diskSlowUntil {
+			p.diskStalledUntil = max(p.diskStalledUntil, s.now+slowSyncDuration)
+		}
 		p.scheduleDiskWork(func() {
 			p.runningAppend = nil
 			s.requireNoError(p.disk.AppendTask(*effects.Append))

@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"hash/fnv"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -33,24 +30,7 @@ const (
 )
 
 func TestClusterIsSafeUnderFaultsAndRecovers(t *testing.T) {
-	var mutex sync.Mutex
-	totals := map[string]int{}
-	t.Cleanup(func() {
-		for _, name := range slices.Sorted(maps.Keys(totals)) {
-			t.Logf("%9d %s", totals[name], name)
-		}
-	})
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-			t.Parallel()
-			counts := runSimulation(t, seed).counts
-			mutex.Lock()
-			defer mutex.Unlock()
-			for name, count := range counts {
-				totals[name] += count
-			}
-		})
-	}
+	runSeeds(t, runSimulation)
 }
 
 func TestSeedDeterminesTheWholeRun(t *testing.T) {
@@ -95,10 +75,12 @@ type simulation struct {
 	peers           []protocol.Peer
 	retention       protocol.Retention
 	suspensionDelay time.Duration
-	network         network
-	faults          faultState
-	history         history
-	workload        workload
+	// minSharedBytes, if nonzero, makes the workload's small proposals travel as large ones do.
+	minSharedBytes int
+	network        network
+	faults         faultState
+	history        history
+	workload       workload
 }
 
 func runSimulation(t *testing.T, seed uint64) *simulation {
@@ -119,6 +101,7 @@ func runSimulation(t *testing.T, seed uint64) *simulation {
 	}
 	// The default, 0, exceeds every fault of a run.
 	s.suspensionDelay = []time.Duration{0, 300 * time.Millisecond, 2 * time.Second}[seed%3]
+	s.minSharedBytes = []int{0, 64}[seed%2]
 	s.createNodes(pickValue(s, 1, 3, 3, 3, 3, 5, 5, 5))
 	s.startWorkload()
 	s.startFaults()

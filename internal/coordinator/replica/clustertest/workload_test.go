@@ -51,7 +51,7 @@ func (s *simulation) startWorkload() {
 		Phases: []*apiv1.Phase{{RoundCount: 3, Tensors: []string{"trunk"}}},
 	}, make([]float32, tensorLength), nil)
 	s.requireNoError(err)
-	s.workload = workload{acknowledgedDeltas: map[deltaSlot][]byte{}}
+	s.workload.acknowledgedDeltas = map[deltaSlot][]byte{}
 	s.workload.layout, err = model.NewLayout(registered)
 	s.requireNoError(err)
 	s.workload.setup = []*statepb.Command{{Operation: &statepb.Command_RegisterModel{RegisterModel: registered}}}
@@ -78,6 +78,12 @@ func (s *simulation) repeatOnRandomNode(meanInterval time.Duration, action func(
 
 // proposeCommand calls onSuccess, if set, when the proposal is acknowledged.
 func (s *simulation) proposeCommand(p *process, command *statepb.Command, onSuccess func(state.Result)) {
+	request := s.proposeUntilDone(p, command, onSuccess)
+	s.scheduleEvent(s.drawDuration(10*time.Second), func() { request.IsCancelled.Store(true) })
+}
+
+// proposeUntilDone is proposeCommand without a cancellation.
+func (s *simulation) proposeUntilDone(p *process, command *statepb.Command, onSuccess func(state.Result)) *protocol.Request {
 	s.workload.proposalCount++
 	id, requiredCount := s.workload.proposalCount, s.history.observedCount+1
 	data, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint64(nil, id), command)
@@ -98,7 +104,7 @@ func (s *simulation) proposeCommand(p *process, command *statepb.Command, onSucc
 		}
 	}}
 	p.scheduleInput(0, func() { p.core.Propose(request) })
-	s.scheduleEvent(s.drawDuration(10*time.Second), func() { request.IsCancelled.Store(true) })
+	return request
 }
 
 func (s *simulation) proposeMaintenance(p *process) {

@@ -78,7 +78,7 @@ func (c *Core) AddMember(request *Request, peer Peer, baseIndex uint64) {
 func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 	baseIndex = cmp.Or(baseIndex, c.latestMembership.Position.Index)
 	_, wasMember := c.latestMembership.FindByName(name)
-	decisionTick := c.tick + healthTicks
+	decisionTick, isRequested := c.tick+healthTicks, false
 	c.startOperation(request, func() (*Message, error) {
 		member, isMember := c.latestMembership.FindByName(name)
 		err := c.checkRemoval(c.latestMembership, name)
@@ -92,12 +92,13 @@ func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 		case c.latestMembership.Position.Index != baseIndex:
 			return nil, ErrMembershipChanged
 		case err == nil:
-			// The leader may accept the request from now on, so a refusal would no longer be definite.
-			decisionTick = request.deadlineTick + requestTimeoutTicks
+			decisionTick, isRequested = c.tick+healthTicks, true
 			return &Message{Change: &MemberChange{BaseIndex: baseIndex, Member: Member{Peer: member.Peer, IsLeaving: true}}}, nil
 		case c.tick < decisionTick:
 			// A peer's last ping can date from an election that has ended, so a refusal waits for newer ones.
 			return nil, errUndecided
+		case isRequested:
+			return nil, ErrOutcomeUnknown // The leader may have accepted the request.
 		}
 		return nil, err
 	})

@@ -38,14 +38,6 @@ func writeField(writer *bufio.Writer, field []byte) {
 	_, _ = writer.Write(field)
 }
 
-// copyHeader returns source without its entries and its snapshot.
-func copyHeader(source *raftpb.Message) *raftpb.Message {
-	return &raftpb.Message{
-		Type: source.Type, To: source.To, From: source.From, Term: source.Term, LogTerm: source.LogTerm, Index: source.Index,
-		Commit: source.Commit, Reject: source.Reject, RejectHint: source.RejectHint, Context: source.Context,
-	}
-}
-
 // writeFrame buffers message. An error of the connection surfaces at the next flush.
 func writeFrame(writer *bufio.Writer, message protocol.Message) error {
 	if message.Raft == nil {
@@ -58,7 +50,7 @@ func writeFrame(writer *bufio.Writer, message protocol.Message) error {
 		return nil
 	}
 	source := message.Raft
-	metadata := copyHeader(source)
+	metadata := protocol.CopyHeader(source)
 	for _, entry := range source.GetEntries() {
 		metadata.Entries = append(metadata.Entries, &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type})
 	}

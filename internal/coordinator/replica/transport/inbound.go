@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/sharing"
 )
 
 func (t *Transport) acceptConnections(ctx context.Context) {
@@ -72,14 +73,14 @@ func (t *Transport) receiveMessages(ctx context.Context, name string, connection
 		connection.closeConnection()
 		keepalives.Wait()
 	}()
-	decoder := referenceDecoder{cache: t.shared}
-	defer decoder.closeDecoder()
+	decoder := sharing.Decoder{Cache: t.shared}
+	defer decoder.EndConnection()
 	for {
 		message, err := readFrame(reader)
 		if err != nil {
 			return err
 		}
-		if isForProtocol, err := decoder.decodeMessage(message); err != nil {
+		if isForProtocol, err := decoder.DecodeMessage(message); err != nil {
 			t.config.Logger.Info("asking the leader for whole entries", "leader", name, "reason", err)
 			return err
 		} else if !isForProtocol {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/sharing"
 )
 
 const (
@@ -57,15 +58,15 @@ func (o *outbox) takeMessages(previous []protocol.Message) []protocol.Message {
 // refused redial is the evidence of a crash that makes failover fast.
 func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *outbox, shouldReport bool) {
 	delay, isFailing := time.Duration(0), false
-	var referenceDelay time.Duration
+	encoder := &sharing.Encoder{Cache: t.shared, PeerName: peer.Name}
 	for clock.Sleep(ctx, delay) == nil {
 		delay = min(max(2*delay, minRedialDelay), maxRedialDelay)
 		connection, err := t.connectToPeer(ctx, peer)
 		if err == nil {
 			startTime := time.Now()
-			encoder := &referenceEncoder{t.shared, peer.Name, startTime, startTime.Add(referenceDelay)}
+			encoder.StartConnection()
 			err = drainOutbox(queue, connection, encoder)
-			referenceDelay = computeWholeEntryDuration(referenceDelay, time.Since(startTime))
+			encoder.EndConnection()
 			if isFailing = false; time.Since(startTime) > maxRedialDelay {
 				delay = 0
 			}
@@ -87,7 +88,7 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 }
 
 // drainOutbox writes until the connection fails, and closes it.
-func drainOutbox(queue *outbox, connection *peerConnection, encoder *referenceEncoder) error {
+func drainOutbox(queue *outbox, connection *peerConnection, encoder *sharing.Encoder) error {
 	readFailure := make(chan error, 1)
 	go func() {
 		_, err := io.Copy(io.Discard, connection) // The peer sends only keepalives.
@@ -108,7 +109,7 @@ func drainOutbox(queue *outbox, connection *peerConnection, encoder *referenceEn
 		case <-queue.wakeup:
 			messages = queue.takeMessages(messages)
 			for i := 0; i < len(messages) && err == nil; i++ {
-				err = writeFrame(writer, encoder.encodeMessage(messages[i]))
+				err = writeFrame(writer, encoder.EncodeMessage(messages[i]))
 			}
 			clear(messages)
 		}

@@ -40,7 +40,7 @@ var errTransferLost = errors.New("the peer refused the snapshot or has lost its 
 func (t *Transport) SendSnapshot(
 	ctx context.Context, peer protocol.Peer, message protocol.Message, isResumable bool, writeStream func(io.Writer) error,
 ) error {
-	message.Raft = copyHeader(message.Raft)
+	message.Raft = protocol.CopyHeader(message.Raft)
 	if isResumable {
 		message.Raft.Context = []byte(rand.Text())
 	}

@@ -17,9 +17,8 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/sharing"
 )
 
 const (
@@ -56,7 +55,7 @@ type Config struct {
 type Transport struct {
 	config     Config
 	outboxes   map[string]*peerOutboxes
-	shared     *entryCache
+	shared     *sharing.Cache
 	goroutines sync.WaitGroup
 
 	transferMutex sync.Mutex // guards transfer
@@ -73,7 +72,9 @@ type peerOutboxes struct {
 
 // NewTransport returns a Transport without peers.
 func NewTransport(config Config) *Transport {
-	return &Transport{config: config, outboxes: map[string]*peerOutboxes{}, shared: newEntryCache()}
+	return &Transport{
+		config: config, outboxes: map[string]*peerOutboxes{}, shared: sharing.NewCache(sharing.MinSharedBytes, time.Now),
+	}
 }
 
 // Start accepts connections until ctx ends, and then closes the listener.
@@ -124,12 +125,10 @@ func (t *Transport) SendMessage(message protocol.Message) {
 	} else {
 		target.control.pushMessage(message)
 	}
-	if proposal := findSharedProposal(message); proposal != nil {
-		t.shared.addCopy(proposal.GetData())
-		message.Raft = &raftpb.Message{Entries: []*raftpb.Entry{{Type: entryCopy.Enum(), Data: proposal.GetData()}}}
+	if copied, isShared := t.shared.ShareProposal(message); isShared {
 		for _, other := range t.outboxes {
 			if other != target {
-				other.bulk.pushMessage(message)
+				other.bulk.pushMessage(copied)
 			}
 		}
 	}

@@ -1,0 +1,152 @@
+package clustertest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+)
+
+const (
+	episodeCount = 4
+	maxStepCount = 14
+)
+
+// Uniform faults almost never hit a quorum while it is being gathered. Here entries, recovery queries and votes pass only
+// when the seed says so, and a node loses its disk just after it has made a promise.
+func TestWriteSurvivesFaultsAimedAtRecovery(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
+		s := newScenario(t, seed, []int{3, 5}[seed%2], []time.Duration{0, 0, 300 * time.Millisecond}[seed%3])
+		for range episodeCount {
+			(&adversary{scenario: s}).runEpisode()
+			s.healNetwork()
+			s.requireServing(healTimeout, s.members...)
+		}
+		return s.simulation
+	})
+}
+
+// adversary tries to make the cluster forget one write.
+type adversary struct {
+	*scenario
+	leader           *node
+	term, writeIndex uint64
+	// isReleased selects the entries, queries and election requests that pass in the current step.
+	isReleased func(protocol.Message) bool
+	// promisers have sent an acknowledgement, a report or an election message in the current step.
+	promisers        []*node
+	electionMessages []protocol.Message
+}
+
+func (a *adversary) runEpisode() {
+	a.varySuspension()
+	if a.leader = a.findLeader(); a.leader == nil {
+		return
+	}
+	status := a.leader.process.core.GetStatus()
+	a.term, a.writeIndex, a.network.shouldDrop = status.Term, status.LastIndex+1, a.interceptMessage
+	if a.drawChance(0.4) {
+		a.leader.diskStalledUntil = a.now + 3*time.Second
+	}
+	a.proposeWrite(a.leader)
+	a.runStep(func(protocol.Message) bool { return false })
+	for i := 0; i < maxStepCount && !a.isWriteCommitted(); i++ {
+		a.runRandomStep()
+		if len(a.promisers) > 0 && !a.isWriteCommitted() && a.drawChance(0.5) {
+			a.rollBackNode(pickValue(a.simulation, a.promisers...))
+		}
+	}
+	if a.drawChance(0.7) && !a.rollBackNode(a.leader) {
+		a.leader.diskStalledUntil = 0
+		a.crashNode(a.leader, true, 0)
+		a.leader.startProcess()
+	}
+	a.isolateHolders()
+}
+
+// varySuspension copies the disks at one moment of a node's suspension cycle, and returns at a later one.
+func (a *adversary) varySuspension() {
+	if a.suspensionDelay != 0 {
+		a.separateNodes([]*node{a.pickTarget()}, a.drawDuration(8*a.suspensionDelay), true, true)
+		a.advanceTime(a.drawDuration(2 * a.suspensionDelay))
+	}
+	a.copyDisks()
+	a.advanceTime(a.drawDuration(4 * a.suspensionDelay))
+}
+
+func (a *adversary) isWriteCommitted() bool {
+	return a.leader.process.core.GetStatus().CommitIndex >= a.writeIndex
+}
+
+func (a *adversary) interceptMessage(message protocol.Message) (shouldDrop bool) {
+	isRequest := hasType(message, raftpb.MsgPreVote) || hasType(message, raftpb.MsgVote)
+	isVote := hasType(message, raftpb.MsgVote) || hasType(message, raftpb.MsgVoteResp)
+	if (isVote || hasType(message, raftpb.MsgPreVoteResp)) && !message.Raft.GetReject() {
+		a.electionMessages = append(a.electionMessages, message)
+	}
+	isAcknowledgement := hasType(message, raftpb.MsgAppResp) && !message.Raft.GetReject() && message.Raft.GetIndex() >= a.writeIndex
+	if isVote || isAcknowledgement || message.Report != nil {
+		a.promisers = append(a.promisers, a.findNode(message.From))
+	}
+	if message.To == a.leader.peer.Name && message.Raft.GetTerm() > a.term && a.leader.process.core.GetStatus().IsLeader {
+		return true // The leader goes on counting in its term.
+	}
+	hasEntries := hasType(message, raftpb.MsgApp) && len(message.Raft.GetEntries()) > 0
+	return (isRequest || hasEntries || message.Query != nil) && !a.isReleased(message)
+}
+
+func (a *adversary) runStep(isReleased func(protocol.Message) bool) {
+	a.isReleased, a.promisers = isReleased, nil
+	a.advanceTime(exchangeDuration)
+}
+
+func (a *adversary) runRandomStep() {
+	followers := slices.DeleteFunc(slices.Clone(a.members), func(member *node) bool { return member == a.leader })
+	follower := pickValue(a.simulation, followers...).peer.Name
+	waiting := slices.DeleteFunc(slices.Clone(a.members), func(member *node) bool {
+		return len(member.process.core.GetStatus().WaitingFor) == 0
+	})
+	switch choice := a.random.IntN(10); {
+	case choice < 5 && len(waiting) > 0:
+		sender := pickValue(a.simulation, waiting...)
+		receivers := pickValue(a.simulation, a.members, followers, followers, []*node{a.findNode(follower)}, []*node{a.pickTarget()})
+		a.runStep(func(message protocol.Message) bool {
+			return message.Query != nil && message.From == sender.peer.Name && slices.Contains(receivers, a.findNode(message.To))
+		})
+	case choice < 7 && len(waiting) > 0:
+		for range time.Second/exchangeDuration + 1 {
+			a.runStep(func(protocol.Message) bool { return false })
+		}
+	case choice%3 == 0:
+		for _, other := range followers {
+			a.blockLink(a.leader, other, exchangeDuration)
+			other.process.core.HandlePeerDown(a.leader.peer.Name)
+		}
+		isVoteReleased := a.drawChance(0.2)
+		a.runStep(func(message protocol.Message) bool {
+			return message.From == follower && (hasType(message, raftpb.MsgPreVote) || isVoteReleased && hasType(message, raftpb.MsgVote))
+		})
+	default:
+		a.runStep(func(message protocol.Message) bool { return hasType(message, raftpb.MsgApp) && message.To == follower })
+	}
+}
+
+// isolateHolders leaves the nodes that lack the write to themselves, and delivers old election messages again.
+func (a *adversary) isolateHolders() {
+	const duration, replayInterval = 3 * time.Second, 20 * time.Millisecond
+	for _, member := range a.members {
+		if member.process.core.GetStatus().LastIndex >= a.writeIndex {
+			a.separateNodes([]*node{member}, duration, true, true)
+		}
+	}
+	a.isReleased = func(protocol.Message) bool { return true }
+	for range duration / replayInterval {
+		if len(a.electionMessages) > 0 {
+			a.deliverMessage(0, pickValue(a.simulation, a.electionMessages...))
+		}
+		a.advanceTime(replayInterval)
+	}
+}
