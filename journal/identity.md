@@ -37,7 +37,7 @@ used Raft ID, which is the case that can lose a committed entry.
 `coordinator run --skip-recovery-quorum` is off by default. It gains availability in one case: a node of three restarts
 while another is lost for good. It costs promise 1 if the restarted node's disk is an older copy, which only the operator can
 know. With real processes, after SIGKILL of two nodes and a restart of one, the status named the awaited peer; with the
-override the cluster served again within the 6 s that the script waited, and `cluster replace` restored three voters.
+override the cluster served again within the 6 s that the script waited, and `cluster replace` restored three voters. `cluster recover` has since replaced the flag.
 
 ## Stolen keys of the administrator or a node
 
@@ -51,6 +51,8 @@ At first the only remedy was a new consortium. That lost the audit trail, and no
 
 A new authority alone is not enough. Renewal accepts any self-signed certificate of a registered studio key, and a thief may have
 registered one. So the restore also revokes every studio. A studio's store is bound to the ID of the first authority that it joined.
+
+Single certificates became revocable later: see [revocation-and-restore.md](revocation-and-restore.md).
 
 ## Late changes
 
@@ -75,15 +77,11 @@ would make parallel invitations conflict.
 - A repeated `studio join` with the same token ignored `--share-with` without a message, and replaced the home's consent with the
   coordinator's, which could undo a withdrawal that had not been sent yet. A join with a new token turned off `--require-approval`.
 
-## Known limits
-
-- Administrator and node certificates cannot be revoked singly. A removed node's certificate stays valid until it expires.
-- Additions and removals of nodes have no revision. A late one can remove a node that was added again under its name, or
-  list a removed one as a member. Neither loses data.
-- A restore undoes the revocations that are newer than the backup.
-- A node's count of ended mixes starts from the retained mixes when the node starts, and does not decrease while it runs.
-
 ## Testing a wrong clock
 
 The test joins from inside a `testing/synctest` bubble whose clock is 26 hours or 10 minutes off in either direction, over
 real TCP to a cluster outside the bubble. No production code needs an injected clock.
+
+That test moved only the studio's clock. A node whose clock was 30 days ahead issued certificates that were not valid yet, and
+the agent installed them, because it verified the chain at `NotAfter`. The agent now refuses those and asks the next node. It
+accepts an expired one only if every node's is expired, because then its own clock is the wrong one.

@@ -931,7 +931,10 @@ type Overview struct {
 	Manifests      []*Manifest       `protobuf:"bytes,5,rep,name=manifests,proto3" json:"manifests,omitempty"`
 	Members        []*NodeAddress    `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// The mixes that ended last, newest first.
-	EndedMixes    []*Mix `protobuf:"bytes,20,rep,name=ended_mixes,json=endedMixes,proto3" json:"ended_mixes,omitempty"`
+	EndedMixes []*Mix `protobuf:"bytes,20,rep,name=ended_mixes,json=endedMixes,proto3" json:"ended_mixes,omitempty"`
+	// 0 means level 1.
+	FeatureLevel  uint32   `protobuf:"varint,21,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	RetiredModels []string `protobuf:"bytes,22,rep,name=retired_models,json=retiredModels,proto3" json:"retired_models,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,10 +1018,25 @@ func (x *Overview) GetEndedMixes() []*Mix {
 	return nil
 }
 
+func (x *Overview) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *Overview) GetRetiredModels() []string {
+	if x != nil {
+		return x.RetiredModels
+	}
+	return nil
+}
+
 // ManifestList is the output of `sketchmix admin model list --json`.
 type ManifestList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Manifests     []*Manifest            `protobuf:"bytes,1,rep,name=manifests,proto3" json:"manifests,omitempty"`
+	RetiredModels []string               `protobuf:"bytes,2,rep,name=retired_models,json=retiredModels,proto3" json:"retired_models,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1074,13 @@ func (*ManifestList) Descriptor() ([]byte, []int) {
 func (x *ManifestList) GetManifests() []*Manifest {
 	if x != nil {
 		return x.Manifests
+	}
+	return nil
+}
+
+func (x *ManifestList) GetRetiredModels() []string {
+	if x != nil {
+		return x.RetiredModels
 	}
 	return nil
 }
@@ -2003,7 +2028,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"K\n" +
 	"\x17ListAuditEventsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.sketchmix.v1.AuditEventR\x06events\"\x14\n" +
-	"\x12GetOverviewRequest\"\xd8\x03\n" +
+	"\x12GetOverviewRequest\"\xa4\x04\n" +
 	"\bOverview\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x120\n" +
 	"\n" +
@@ -2013,12 +2038,15 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\tmanifests\x18\x05 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\x123\n" +
 	"\amembers\x18\x06 \x03(\v2\x19.sketchmix.v1.NodeAddressR\amembers\x122\n" +
 	"\vended_mixes\x18\x14 \x03(\v2\x11.sketchmix.v1.MixR\n" +
-	"endedMixes\x1aA\n" +
+	"endedMixes\x12#\n" +
+	"\rfeature_level\x18\x15 \x01(\rR\ffeatureLevel\x12%\n" +
+	"\x0eretired_models\x18\x16 \x03(\tR\rretiredModels\x1aA\n" +
 	"\x13EndedMixCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"k\n" +
 	"\fManifestList\x124\n" +
-	"\tmanifests\x18\x01 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\"I\n" +
+	"\tmanifests\x18\x01 \x03(\v2\x16.sketchmix.v1.ManifestR\tmanifests\x12%\n" +
+	"\x0eretired_models\x18\x02 \x03(\tR\rretiredModels\"I\n" +
 	"\x14ListReceiptsResponse\x121\n" +
 	"\breceipts\x18\x01 \x03(\v2\x15.sketchmix.v1.ReceiptR\breceipts\"\x16\n" +
 	"\x14GetNodeStatusRequest\"k\n" +

@@ -15,7 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
-// The defaults of a manifest file. The steps are those of the built-in model.
+// The defaults of a manifest file.
 const (
 	defaultRoundTimeout  = "5m"
 	defaultFractionBits  = 20
@@ -31,7 +31,9 @@ const (
 type manifestFile struct {
 	Name         string `json:"name"`
 	RoundTimeout string `json:"round_timeout"`
-	Phases       []struct {
+	// Momentum is the server momentum of the averaged rounds.
+	Momentum float64 `json:"momentum"`
+	Phases   []struct {
 		RoundCount  uint32   `json:"rounds"`
 		Patterns    []string `json:"tensors"`
 		IsPerMember bool     `json:"per_member"`
@@ -62,6 +64,10 @@ func BuildModel(manifestJSON []byte, tensors []model.NamedTensor) (*apiv1.Model,
 	}
 	tensors = slices.SortedFunc(slices.Values(tensors), func(left, right model.NamedTensor) int { return strings.Compare(left.Name, right.Name) })
 	manifest := &apiv1.Manifest{Name: file.Name, RoundTimeoutMs: uint64(roundTimeout.Milliseconds())}
+	if file.Momentum < 0 || file.Momentum >= 1 {
+		return nil, fmt.Errorf("momentum is %g, expected 0 to 0.95", file.Momentum)
+	}
+	manifest.MomentumPermille = uint32(math.Round(file.Momentum * 1000))
 	kinds, err := file.resolvePhases(manifest, tensors)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 
 const exampleManifest = `{
   "name": "example",
+  "momentum": 0.5,
   "phases": [{"rounds": 3, "tensors": ["trunk.*"]}, {"rounds": 1, "tensors": ["head"], "per_member": true}],
   "frozen": ["projection"],
   "options": {"trunk.*": {"max_delta_norm": 2, "quantizer_step": 0.5}, "trunk.bias": {"max_delta_norm": 1000}}
@@ -31,6 +32,7 @@ func TestBuildModelResolvesPatternsAndDefaults(t *testing.T) {
 	manifest := built.GetManifest()
 	require.Equal(t, []string{"trunk.bias", "trunk.weight"}, manifest.GetPhases()[0].GetTensors())
 	require.EqualValues(t, 300_000, manifest.GetRoundTimeoutMs())
+	require.EqualValues(t, 500, manifest.GetMomentumPermille())
 	encodings := map[string][3]uint64{}
 	for _, tensor := range manifest.GetTensors() {
 		encodings[tensor.GetName()] = [3]uint64{uint64(tensor.GetFractionBits()), tensor.GetMaxDeltaNorm(), uint64(tensor.GetQuantizerStepPermille())}
@@ -57,6 +59,7 @@ func TestBuildModelNamesTheCauseOfAnError(t *testing.T) {
 		{`["trunk.*"]`, `["trunc.*"]`, `pattern "trunc.*" matches no tensor`},
 		{`["trunk.*"]`, `["*"]`, `tensor "head" is in both`},
 		{`["projection"]`, `["projection", "head"]`, `both frozen and in a phase`},
+		{`"momentum": 0.5`, `"momentum": 9`, `momentum is 9`},
 		{`"rounds": 3`, `"round": 3`, `unknown field "round"`},
 		{`["projection"]`, `["projection",]`, `line 4`},
 		{`"max_delta_norm": 2`, `"max_delta_norm": -2`, `max_delta_norm is -2`},

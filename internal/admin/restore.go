@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -31,14 +33,11 @@ type RestoreRequest struct {
 // the present nodes, and refuses while they serve. It returns the roster that the new cluster applies on top of the backup,
 // or nil if it has found none.
 func (c *Client) RestoreCluster(ctx context.Context, request RestoreRequest) (*apiv1.Roster, error) {
-	for _, node := range c.inspectNodes(ctx, c.credentials.GetProfile().Nodes) {
-		if node.Health == "healthy" {
-			return nil, fmt.Errorf("node %q is still serving, and a restore would replace its cluster: "+
-				"pass --trial to test the backup, or stop the nodes first", node.Name)
-		}
+	if err := c.checkReplaceable(ctx, request.Nodes); err != nil {
+		return nil, err
 	}
 	authority, err := pki.OpenAuthority(c.home)
-	if err = cmp.Or(ctx.Err(), err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	plan := restorePlan{RestoreRequest: request, keyHome: c.home, authority: authority, replacedAddresses: c.credentials.GetAddresses()}
@@ -52,6 +51,29 @@ func (c *Client) RestoreCluster(ctx context.Context, request RestoreRequest) (*a
 	}
 	return plan.roster, errors.Join(c.credentials.InstallRevocationList(plan.revocations.Signed),
 		c.credentials.UpdateProfile(func(profile *pki.Profile) { *profile = pki.Profile{Nodes: sortNodes(request.Nodes)} }))
+}
+
+// checkReplaceable refuses a restore that is probably meant as a test of the backup.
+func (c *Client) checkReplaceable(ctx context.Context, replacements []pki.Node) error {
+	nodes := c.credentials.GetProfile().Nodes
+	isRemote := func(node pki.Node) bool {
+		return getHost(node) != "localhost" && !net.ParseIP(getHost(node)).IsLoopback()
+	}
+	if slices.ContainsFunc(nodes, isRemote) && !slices.ContainsFunc(replacements, isRemote) {
+		return errors.New("studios cannot reach nodes on a loopback address: pass --trial to test the backup")
+	}
+	if c.credentials.CheckOwnRevocation() != nil || time.Now().After(c.credentials.GetExpiry()) {
+		if err := c.reissueOwnCertificate(); err != nil { // Serving nodes would otherwise appear unreachable.
+			return err
+		}
+	}
+	for _, node := range c.inspectNodes(ctx, nodes) {
+		if node.Health == "healthy" {
+			return fmt.Errorf("node %q is still serving, and a restore would replace its cluster: "+
+				"pass --trial to test the backup, or stop the nodes first", node.Name)
+		}
+	}
+	return cmp.Or(ctx.Err(), c.credentials.CheckOwnRevocation())
 }
 
 // RestoreWithNewAuthority creates a cluster that is independent of the present one, for a trial or after the loss of the

@@ -1,7 +1,9 @@
 package admin_test
 
 import (
+	"context"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -217,4 +219,16 @@ func TestStatusSaysThatNoNodeHasState(t *testing.T) {
 	coordinatortest.WaitUntil(t, "the status names the cause", func() bool {
 		return strings.Contains(strings.Join(cluster.Admin.GetClusterStatus(t.Context()).Warnings, "\n"), "no node has state")
 	})
+}
+
+func TestRestoreToLoopbackDoesNotReplaceAnUnreachableCluster(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, err := admin.InitCluster(directory, parseNodes(t, "a=node.invalid"))
+	require.NoError(t, err)
+	refuseDial := func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
+	adminClient, err := admin.NewClient(filepath.Join(directory, admin.AdminHomeName), refuseDial)
+	require.NoError(t, err)
+	_, err = adminClient.RestoreCluster(t.Context(), admin.RestoreRequest{Nodes: parseNodes(t, "a=127.0.0.1")})
+	require.ErrorContains(t, err, "--trial")
 }

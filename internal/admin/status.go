@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -27,10 +28,12 @@ const (
 
 // ClusterStatus is what `cluster status` and the dashboard show.
 type ClusterStatus struct {
-	// IsAvailable reports that a majority of the nodes answers. Otherwise only Nodes and Warnings are filled.
-	IsAvailable bool           `json:"is_available"`
-	Nodes       []NodeReport   `json:"nodes"`
-	Studios     []StudioReport `json:"studios"`
+	// IsAvailable reports that a majority of the nodes answers. Otherwise only Nodes and Warnings are filled, and the
+	// first warning is the cause.
+	IsAvailable  bool           `json:"is_available"`
+	FeatureLevel uint32         `json:"feature_level"`
+	Nodes        []NodeReport   `json:"nodes"`
+	Studios      []StudioReport `json:"studios"`
 	// MixCounts has an entry for every state.
 	MixCounts map[string]uint32 `json:"mix_counts"`
 	// LiveMixes lists the waiting mixes, then the running ones, then the queue, each oldest first.
@@ -102,6 +105,9 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	status := SummarizeOverview(overview)
 	if status.IsAvailable = err == nil; status.IsAvailable {
 		err = c.storeMembers(overview.GetMembers())
+		if status.FeatureLevel = max(overview.GetFeatureLevel(), 1); status.FeatureLevel < apiv1.MaxFeatureLevel {
+			status.addWarning("the cluster stays at feature level %d until every node is upgraded and running", status.FeatureLevel)
+		}
 	}
 	if err != nil {
 		status.Warnings = append(status.Warnings, err.Error())
@@ -111,7 +117,6 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	}
 	status.Nodes = reports
 	status.describeReplicas()
-	status.checkEmptyNodes()
 	if count := len(reports); count%2 == 0 {
 		status.addWarning(
 			"%d nodes survive no more failures than %d: finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1)
@@ -133,11 +138,12 @@ func (s *ClusterStatus) addWarning(format string, arguments ...any) {
 	s.Warnings = append(s.Warnings, fmt.Sprintf(format, arguments...))
 }
 
-func (s *ClusterStatus) checkEmptyNodes() {
-	if !slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.replica == nil || node.replica.GetLastIndex() > 0 }) {
-		s.addWarning("no node has state: mount the state/ directories that `sketchmix cluster init` created, " +
+func checkAnyNodeHasState(reports []NodeReport) error {
+	if !slices.ContainsFunc(reports, func(node NodeReport) bool { return node.replica == nil || node.replica.GetLastIndex() > 0 }) {
+		return errors.New("no node has state: mount the state/ directories that `sketchmix cluster init` created, " +
 			"or run `sketchmix cluster restore`")
 	}
+	return nil
 }
 
 func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
@@ -148,12 +154,12 @@ func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
 
 // getOverviewFromHealthyNode begins with a healthy node, so that a silent one does not use up the timeout.
 func (c *Client) getOverviewFromHealthyNode(ctx context.Context, reports []NodeReport) (*apiv1.Overview, error) {
-	if err := c.credentials.CheckOwnRevocation(); err != nil {
+	if err := cmp.Or(c.credentials.CheckOwnRevocation(), checkAnyNodeHasState(reports)); err != nil {
 		return nil, err
 	}
 	index := slices.IndexFunc(reports, func(report NodeReport) bool { return report.Health == "healthy" })
 	if index < 0 {
-		return nil, errors.New("no node can serve: a majority of the nodes must run and reach each other, and a recovering node also needs the nodes that it waits for")
+		return nil, errors.New("no node can serve: start the unreachable nodes, or else run `sketchmix cluster recover`")
 	}
 	c.pool.PreferAddress(reports[index].ClientAddress)
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)

@@ -47,10 +47,25 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 	for _, mix := range overview.GetEndedMixes() {
 		status.EndedMixes = append(status.EndedMixes, newAuditRecord(mix, nil))
 	}
+	status.checkOutliers(slices.Concat(mixes, overview.GetEndedMixes()))
 	for _, id := range slices.Sorted(maps.Keys(studios)) {
 		status.Studios = append(status.Studios, *studios[id])
 	}
 	return status
+}
+
+func (s *ClusterStatus) checkOutliers(mixes []*apiv1.Mix) {
+	mixCounts := map[string]int{}
+	for _, mix := range mixes {
+		for i, member := range mix.GetStatus().GetMembers() {
+			if member.IsOutlier() {
+				mixCounts[mix.GetSpec().GetRequest().GetCohort()[i].GetStudio()]++
+			}
+		}
+	}
+	for _, studio := range slices.Sorted(maps.Keys(mixCounts)) {
+		s.addWarning("the deltas of studio %s were repeatedly clipped in %d of the recent mixes", studio, mixCounts[studio])
+	}
 }
 
 // summarizeMix also records the mix in the reports of its members.

@@ -20,7 +20,7 @@ const (
 	renameTimeout, renameRetryInterval = 2 * time.Second, 10 * time.Millisecond
 )
 
-// WriteFile durably replaces path with data. Only the owner can read the file.
+// WriteFile durably replaces path with data. Only the owner can read a new file.
 func WriteFile(path string, data []byte) error {
 	return WriteStream(path, func(writer io.Writer) error {
 		_, err := writer.Write(data)
@@ -68,6 +68,10 @@ func findStandardOutput(path string) *os.File {
 
 // resolveLinks is filepath.EvalSymlinks for a file that need not exist.
 func resolveLinks(path string) (string, error) {
+	// The kernel refuses to follow another user's link in a shared directory such as /tmp.
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrPermission) {
+		return "", err
+	}
 	for range maxLinkCount {
 		directory, name := filepath.Split(path)
 		directory, err := filepath.EvalSymlinks(directory + ".")
@@ -95,6 +99,7 @@ func replaceFile(path string, write func(io.Writer) error) error {
 		return err
 	}
 	if err = write(file); err == nil {
+		copyOwnership(path, file)
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {

@@ -1,6 +1,8 @@
 package atomicfile
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -56,4 +58,16 @@ func TestRefusedDirectorySyncIsDistinguishedFromAFailure(t *testing.T) {
 	} {
 		require.Equal(t, expected, IsSyncUnsupported(&fs.PathError{Op: "sync", Err: errno}), "%v", errno)
 	}
+}
+
+func TestReplacedFileKeepsItsOwnerAndTheAccessOfItsGroup(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Chmod(directory, 0o770))
+	path, expectedOwner := filepath.Join(directory, "profile"), cmp.Or(os.Getuid(), 65534)
+	require.NoError(t, errors.Join(WriteFile(path, nil), os.Chown(path, expectedOwner, -1), os.Chmod(path, 0o644)))
+	require.NoError(t, WriteFile(path, []byte("changed")))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, fs.FileMode(0o640), info.Mode())
+	require.EqualValues(t, expectedOwner, info.Sys().(*syscall.Stat_t).Uid)
 }

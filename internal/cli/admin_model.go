@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,8 @@ func newAdminModelRegisterCommand() *cobra.Command {
 		Short: "Register a discriminator with its initial weights and its plan of rounds",
 		Long: `Register a discriminator. A model is immutable, so a changed model needs a new name. A minimal manifest is
 
-  {"name": "my-model", "phases": [{"rounds": 10, "tensors": ["trunk.*"]}, {"rounds": 2, "tensors": ["head"], "per_member": true}]}
+  {"name": "my-model",
+   "phases": [{"rounds": 10, "tensors": ["trunk.*"]}, {"rounds": 2, "tensors": ["head"], "per_member": true}]}
 
 It must name every tensor in the weights. docs/operations.md lists the other fields.`,
 		Example: "  sketchmix admin model register manifest.json discriminator.safetensors --home consortium/admin",
@@ -78,13 +80,17 @@ func newAdminModelListCommand() *cobra.Command {
 			return err
 		}
 		if *isJSON {
-			return writeJSON(command.OutOrStdout(), &apiv1.ManifestList{Manifests: overview.GetManifests()})
+			list := &apiv1.ManifestList{Manifests: overview.GetManifests(), RetiredModels: overview.GetRetiredModels()}
+			return writeJSON(command.OutOrStdout(), list)
 		}
 		var rows [][]any
 		for _, manifest := range overview.GetManifests() {
 			roundTimeout := time.Duration(manifest.GetRoundTimeoutMs()) * time.Millisecond
-			rows = append(rows, []any{manifest.GetName(), len(manifest.GetTensors()), len(manifest.GetPhases()), admin.CountRounds(manifest), roundTimeout})
+			rows = append(rows, []any{
+				manifest.GetName(), len(manifest.GetTensors()), len(manifest.GetPhases()), admin.CountRounds(manifest), roundTimeout,
+				slices.Contains(overview.GetRetiredModels(), manifest.GetName()),
+			})
 		}
-		return writeTable(command.OutOrStdout(), "MODEL\tTENSORS\tPHASES\tROUNDS\tROUND TIMEOUT", rows)
+		return writeTable(command.OutOrStdout(), "MODEL\tTENSORS\tPHASES\tROUNDS\tROUND TIMEOUT\tRETIRED", rows)
 	})
 }

@@ -19,13 +19,20 @@ type setting struct {
 }
 
 var consortiumSettings = []setting{
-	{"offline-timeout", "time without a message after which a studio is offline", true, func(s *apiv1.Settings) *uint64 { return &s.OfflineTimeoutMs }},
-	{"absence-timeout", "time without an accepted delta after which a mix drops a member that it waits for", true, func(s *apiv1.Settings) *uint64 { return &s.AbsenceTimeoutMs }},
-	{"max-round-duration", "longest that a round waits for members that are busy with other mixes", true, func(s *apiv1.Settings) *uint64 { return &s.MaxRoundDurationMs }},
-	{"weight-retention", "how long an ended mix keeps its weights", true, func(s *apiv1.Settings) *uint64 { return &s.WeightRetentionMs }},
-	{"receipt-retention", "how long an ended mix stays in the audit trail", true, func(s *apiv1.Settings) *uint64 { return &s.ReceiptRetentionMs }},
-	{"max-concurrent-mixes", "running and waiting mixes per requester; further mixes are queued", false, func(s *apiv1.Settings) *uint64 { return &s.MaxConcurrentMixCount }},
-	{"max-queued-mixes", "queued mixes per requester; further requests are refused", false, func(s *apiv1.Settings) *uint64 { return &s.MaxQueuedMixCount }},
+	{"offline-timeout", "time without a message after which a studio is offline", true,
+		func(s *apiv1.Settings) *uint64 { return &s.OfflineTimeoutMs }},
+	{"absence-timeout", "time for which a mix waits for an absent member before it drops that member", true,
+		func(s *apiv1.Settings) *uint64 { return &s.AbsenceTimeoutMs }},
+	{"max-round-duration", "longest that a round waits for a busy member that its quorum needs", true,
+		func(s *apiv1.Settings) *uint64 { return &s.MaxRoundDurationMs }},
+	{"weight-retention", "how long an ended mix keeps its weights", true,
+		func(s *apiv1.Settings) *uint64 { return &s.WeightRetentionMs }},
+	{"receipt-retention", "how long an ended mix stays in the audit trail", true,
+		func(s *apiv1.Settings) *uint64 { return &s.ReceiptRetentionMs }},
+	{"max-concurrent-mixes", "running mixes per requester; further mixes are queued", false,
+		func(s *apiv1.Settings) *uint64 { return &s.MaxConcurrentMixCount }},
+	{"max-queued-mixes", "queued mixes per requester; further requests are refused", false,
+		func(s *apiv1.Settings) *uint64 { return &s.MaxQueuedMixCount }},
 }
 
 func newAdminSettingsCommand() *cobra.Command {

@@ -46,7 +46,7 @@ func newClusterStatusCommand() *cobra.Command {
 		}
 		switch {
 		case !status.IsAvailable:
-			return errors.New("the cluster is unavailable: start the unreachable nodes, or else run `sketchmix cluster recover`")
+			return errors.New("the cluster is unavailable: " + status.Warnings[0])
 		case *waitDuration > 0 && !status.IsHealthy():
 			return fmt.Errorf("not every node is a healthy voter after --wait %s", *waitDuration)
 		}

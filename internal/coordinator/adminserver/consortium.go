@@ -89,6 +89,12 @@ func (s *Server) GetOverview(ctx context.Context, _ *connect.Request[apiv1.GetOv
 	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
 		overview.Studios, overview.LiveMixes = machine.ListStudios(), machine.ListLiveMixes("")
 		overview.Settings, overview.Manifests = machine.GetSettings(), machine.ListManifests()
+		overview.FeatureLevel = machine.GetFeatureLevel()
+		for _, manifest := range overview.Manifests {
+			if machine.IsRetired(manifest.GetName()) {
+				overview.RetiredModels = append(overview.RetiredModels, manifest.GetName())
+			}
+		}
 		return nil
 	})
 	if err == nil {

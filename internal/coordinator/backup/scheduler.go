@@ -146,7 +146,8 @@ func (s *Scheduler) writeBackup(ctx context.Context, startTime time.Time) error 
 		return err
 	}
 	times, err := s.listBackupTimes()
-	for times = slices.DeleteFunc(times, startTime.Equal); len(times) >= max(s.schedule.RetainedCount, 1); times = times[1:] {
+	times = slices.DeleteFunc(times, func(other time.Time) bool { return !other.Before(startTime) })
+	for ; len(times) >= max(s.schedule.RetainedCount, 1); times = times[1:] {
 		err = errors.Join(err, os.Remove(filepath.Join(s.schedule.Directory, s.formatBackupName(times[0]))))
 	}
 	return err
