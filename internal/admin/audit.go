@@ -72,7 +72,9 @@ func (c *Client) VisitAuditRecords(
 	})
 }
 
-func (c *Client) visitMixPages(ctx context.Context, afterMix uint64, timeout time.Duration, visit func([]*apiv1.Mix) error) error {
+func (c *Client) visitMixPages(
+	ctx context.Context, afterMix uint64, timeout time.Duration, visit func([]*apiv1.Mix) error,
+) error {
 	for {
 		requestCtx, cancel := context.WithTimeout(ctx, timeout)
 		mixes, err := c.ListMixes(requestCtx, afterMix)
@@ -111,7 +113,8 @@ func (c *Client) readAuditRecords(ctx context.Context, mixes []*apiv1.Mix, timeo
 func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
 	spec, request, status := mix.GetSpec(), mix.GetSpec().GetRequest(), mix.GetStatus()
 	record := AuditRecord{
-		Mix: spec.GetNumber(), ID: request.GetId(), Requester: spec.GetRequester(), Designer: request.GetDesigner(), Model: request.GetModel(),
+		Mix: spec.GetNumber(), ID: request.GetId(), Requester: spec.GetRequester(), Designer: request.GetDesigner(),
+		Model: request.GetModel(),
 		State: status.GetState().GetName(), Reason: status.GetReason(), CreatedAt: time.UnixMilli(spec.GetCreatedUnixMs()).UTC(),
 		Rounds: []AuditRound{}, Stages: mix.ListStageDurations(),
 	}
@@ -119,7 +122,10 @@ func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
 		record.EndedAt = time.UnixMilli(status.GetEndedUnixMs()).UTC()
 	}
 	for i, share := range request.GetCohort() {
-		record.Cohort = append(record.Cohort, AuditMember{Studio: share.GetStudio(), Weight: float64(share.GetWeightPpm()) / 1e6, DropReason: status.GetMembers()[i].GetDropReason()})
+		record.Cohort = append(record.Cohort, AuditMember{
+			Studio: share.GetStudio(), Weight: float64(share.GetWeightPpm()) / 1e6,
+			DropReason: status.GetMembers()[i].GetDropReason(),
+		})
 	}
 	for _, receipt := range receipts {
 		round := AuditRound{Round: receipt.GetRound(), Outcome: "refused", Deltas: []AuditDelta{}}
@@ -127,7 +133,9 @@ func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
 			round.Outcome, round.Version, round.Hash = "committed", receipt.GetVersion(), formatDigest(receipt.GetHash())
 		}
 		for _, contribution := range receipt.GetContributions() {
-			round.Deltas = append(round.Deltas, AuditDelta{Studio: record.Cohort[contribution.GetMemberIndex()].Studio, Digest: formatDigest(contribution.GetDigest())})
+			round.Deltas = append(round.Deltas, AuditDelta{
+				Studio: record.Cohort[contribution.GetMemberIndex()].Studio, Digest: formatDigest(contribution.GetDigest()),
+			})
 		}
 		record.Rounds = append(record.Rounds, round)
 	}

@@ -21,13 +21,19 @@ func newTestMix(number uint64, status *apiv1.MixStatus) *apiv1.Mix {
 func TestAuditCSVKeepsUserTextAsText(t *testing.T) {
 	receipts := []*apiv1.Receipt{
 		{Round: 1},
-		{Round: 2, Version: 1, Hash: []byte{1}, Contributions: []*apiv1.Contribution{{Digest: []byte{2}}, {MemberIndex: 1, Digest: []byte{3}}}},
+		{
+			Round: 2, Version: 1, Hash: []byte{1}, Contributions: []*apiv1.Contribution{
+				{Digest: []byte{2}}, {MemberIndex: 1, Digest: []byte{3}},
+			},
+		},
 	}
 	for designer, expected := range map[string]string{
 		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@A1": "'@A1", "\t=1": "'\t=1", " =1": "' =1", "'x": "''x",
 		"a\x1b[2J\u009b\r\u202e": "a\ufffd[2J\ufffd\ufffd\ufffd", "Zoë, \"Z\"\n=1": "Zoë, \"Z\"\n=1",
 	} {
-		mix := newTestMix(9, &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, Members: []*apiv1.MemberStatus{{}, {DropReason: "vetoed"}}})
+		mix := newTestMix(9, &apiv1.MixStatus{
+			State: apiv1.MixState_MIX_STATE_RUNNING, Members: []*apiv1.MemberStatus{{}, {DropReason: "vetoed"}},
+		})
 		mix.Spec.Request.Designer = designer
 		var output bytes.Buffer
 		writeRecord, err := NewAuditWriter(&output, "csv")
@@ -41,6 +47,8 @@ func TestAuditCSVKeepsUserTextAsText(t *testing.T) {
 			require.Equal(t, []string{"9", "'1e5", "a", expected, "m", "a=0.75 007=0.25 (dropped)", "running"}, row[:7])
 			rounds = append(rounds, strings.Join(row[10:], ","))
 		}
-		require.Equal(t, []string{"1,refused,,,,", "2,committed,1,sha256:01,a,sha256:02", "2,committed,1,sha256:01,'007,sha256:03", ",,,,,"}, rounds)
+		require.Equal(t, []string{
+			"1,refused,,,,", "2,committed,1,sha256:01,a,sha256:02", "2,committed,1,sha256:01,'007,sha256:03", ",,,,,",
+		}, rounds)
 	}
 }

@@ -65,7 +65,8 @@ func formatAuditRows(record AuditRecord) [][]string {
 			strconv.FormatUint(record.Mix, 10), escapeCell(record.ID), escapeCell(record.Requester), escapeCell(record.Designer),
 			escapeCell(record.Model), escapeCell(strings.Join(cohort, " ")), record.State, escapeCell(record.Reason),
 			formatTime(record.CreatedAt), formatTime(record.EndedAt),
-			formatNonzero(round.Round), round.Outcome, formatNonzero(round.Version), round.Hash, escapeCell(delta.Studio), delta.Digest,
+			formatNonzero(round.Round), round.Outcome, formatNonzero(round.Version), round.Hash,
+			escapeCell(delta.Studio), delta.Digest,
 		})
 	}
 	for _, round := range record.Rounds {

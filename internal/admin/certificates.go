@@ -89,7 +89,8 @@ func (c *Client) ListCertificates() []CertificateReport {
 // A home that revokes its own name gets a new certificate, so only its copies lose access.
 func (c *Client) RevokeCertificate(ctx context.Context, role pki.Role, name string) error {
 	if role != pki.RoleAdmin && role != pki.RoleMonitor && role != pki.RoleNode {
-		return fmt.Errorf("the role is %q, expected admin, monitor or node; for a studio, use `sketchmix admin studio revoke`", role)
+		return fmt.Errorf("the role is %q, expected admin, monitor or node; for a studio, use `sketchmix admin studio revoke`",
+			role)
 	}
 	if err := pki.ValidateName("name", name); err != nil {
 		return err

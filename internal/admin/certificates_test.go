@@ -41,12 +41,13 @@ func TestNamedAdministratorIsAuditedAndLosesAnOpenConnectionWhenRevoked(t *testi
 	}
 	require.NoError(t, admin.IssueCertificate(adminHome, home, pki.RoleAdmin, "maria"))
 	var events []string
-	require.NoError(t, openAdministrator(t, home).VisitAuditEvents(ctx, 0, coordinatortest.Timeout, func(event admin.AuditEvent) error {
-		if event.Administrator != "" {
-			events = append(events, event.Administrator+": "+event.Action+" "+event.Subject)
-		}
-		return nil
-	}))
+	require.NoError(t,
+		openAdministrator(t, home).VisitAuditEvents(ctx, 0, coordinatortest.Timeout, func(event admin.AuditEvent) error {
+			if event.Administrator != "" {
+				events = append(events, event.Administrator+": "+event.Action+" "+event.Subject)
+			}
+			return nil
+		}))
 	require.Equal(t, []string{"maria: invite studio-a", "admin: revoke_certificate admin maria"}, events)
 }
 

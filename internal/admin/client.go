@@ -112,7 +112,8 @@ func (c *Client) RevokeStudio(ctx context.Context, studio string) error {
 // that have already received one.
 func (c *Client) RemoveStudio(ctx context.Context, studio string) (*apiv1.LeaveResponse, error) {
 	request := &apiv1.StudioReference{Studio: studio}
-	response, err := changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.RemoveStudio, request, studio, &request.BaseRevision)
+	response, err := changeAtRevision(ctx, c, apiv1connect.AdminServiceClient.RemoveStudio, request,
+		studio, &request.BaseRevision)
 	_, _ = c.refreshRoster(ctx) // A failure does not affect the removal.
 	return response, err
 }
@@ -129,7 +130,8 @@ func (c *Client) UpdateSettings(ctx context.Context, update *apiv1.Settings) (*a
 // RegisterModel makes a model available to new mixes.
 func (c *Client) RegisterModel(ctx context.Context, model *apiv1.Model) error {
 	if sizeBytes := proto.Size(model); sizeBytes > maxModelBytes {
-		return fmt.Errorf("model %q has %d bytes when encoded, and the limit is %d", model.GetManifest().GetName(), sizeBytes, maxModelBytes)
+		return fmt.Errorf("model %q has %d bytes when encoded, and the limit is %d", model.GetManifest().GetName(),
+			sizeBytes, maxModelBytes)
 	}
 	_, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.RegisterModel, model)
 	return err

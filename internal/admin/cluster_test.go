@@ -42,7 +42,9 @@ func startMix(t *testing.T, nodeCount int) *mixFixture {
 	f.layout, err = model.NewLayout(synthetic)
 	require.NoError(t, err)
 	// The test drives the rounds by hand, so a slow host must not make a studio offline.
-	_, err = f.Admin.UpdateSettings(coordinatortest.NewContext(t), &apiv1.Settings{OfflineTimeoutMs: uint64(time.Hour.Milliseconds())})
+	_, err = f.Admin.UpdateSettings(coordinatortest.NewContext(t), &apiv1.Settings{
+		OfflineTimeoutMs: uint64(time.Hour.Milliseconds()),
+	})
 	require.NoError(t, err)
 	for _, id := range []string{"studio-a", "studio-b"} {
 		studio := f.EnrollStudio(id)
@@ -69,9 +71,12 @@ func (f *mixFixture) getStatus() *apiv1.MixStatus {
 
 func (f *mixFixture) commitRound() {
 	status := f.getStatus()
-	header := &apiv1.DeltaHeader{Mix: f.mix, Round: status.GetRound(), BaseVersion: status.GetVersion(), Phase: status.GetPhase()}
+	header := &apiv1.DeltaHeader{
+		Mix: f.mix, Round: status.GetRound(), BaseVersion: status.GetVersion(), Phase: status.GetPhase(),
+	}
 	for i, studioClient := range f.clients {
-		require.NoError(f.t, studioClient.UploadDelta(coordinatortest.NewContext(f.t), header, f.layout.GenerateSyntheticDelta(header.GetPhase(), uint64(i))))
+		require.NoError(f.t, studioClient.UploadDelta(coordinatortest.NewContext(f.t), header,
+			f.layout.GenerateSyntheticDelta(header.GetPhase(), uint64(i))))
 	}
 	require.Equal(f.t, status.GetVersion()+1, f.getStatus().GetVersion())
 }
@@ -191,7 +196,8 @@ func TestMixSurvivesReplacedAddedRemovedAndWipedNodes(t *testing.T) {
 	waitForMembers := func(expected ...string) {
 		t.Helper()
 		var status *admin.ClusterStatus
-		for status = f.Admin.GetClusterStatus(ctx); !status.IsHealthy() || len(status.Nodes) != len(expected); status = f.Admin.GetClusterStatus(ctx) {
+		for status = f.Admin.GetClusterStatus(ctx); !status.IsHealthy() ||
+			len(status.Nodes) != len(expected); status = f.Admin.GetClusterStatus(ctx) {
 			require.NoError(t, ctx.Err(), "%+v", status.Nodes)
 			time.Sleep(20 * time.Millisecond)
 		}
@@ -229,12 +235,13 @@ func TestMixSurvivesReplacedAddedRemovedAndWipedNodes(t *testing.T) {
 func TestStatusReportsASilentNodeWithoutDeclaringTheClusterUnavailable(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 3)
-	adminClient, err := admin.NewClient(cluster.GetHome(admin.AdminHomeName), func(ctx context.Context, address string) (net.Conn, error) {
-		if address == cluster.Nodes[0].ClientAddress {
-			<-ctx.Done()
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	})
+	adminClient, err := admin.NewClient(cluster.GetHome(admin.AdminHomeName),
+		func(ctx context.Context, address string) (net.Conn, error) {
+			if address == cluster.Nodes[0].ClientAddress {
+				<-ctx.Done()
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		})
 	require.NoError(t, err)
 	defer adminClient.Close()
 	status := adminClient.GetClusterStatus(t.Context())
@@ -274,7 +281,8 @@ func TestEachRoleReachesOnlyItsEndpoints(t *testing.T) {
 		request, err := http.NewRequestWithContext(t.Context(), method, "https://"+f.Nodes[0].ClientAddress+path, nil)
 		require.NoError(t, err)
 		request.Header.Set("Content-Type", "application/proto")
-		response, err := (&http.Transport{TLSClientConfig: credentials.GetClientTLS(), DisableKeepAlives: true}).RoundTrip(request)
+		response, err := (&http.Transport{TLSClientConfig: credentials.GetClientTLS(),
+			DisableKeepAlives: true}).RoundTrip(request)
 		require.NoError(t, err)
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)

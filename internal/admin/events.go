@@ -26,10 +26,13 @@ type AuditEvent struct {
 }
 
 // VisitAuditEvents visits every event with a number above afterNumber, oldest first. requestTimeout bounds each request.
-func (c *Client) VisitAuditEvents(ctx context.Context, afterNumber uint64, requestTimeout time.Duration, visit func(AuditEvent) error) error {
+func (c *Client) VisitAuditEvents(
+	ctx context.Context, afterNumber uint64, requestTimeout time.Duration, visit func(AuditEvent) error,
+) error {
 	for {
 		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-		page, err := callAdmin(requestCtx, c, apiv1connect.AdminServiceClient.ListAuditEvents, &apiv1.ListAuditEventsRequest{AfterNumber: afterNumber})
+		page, err := callAdmin(requestCtx, c, apiv1connect.AdminServiceClient.ListAuditEvents,
+			&apiv1.ListAuditEventsRequest{AfterNumber: afterNumber})
 		cancel()
 		if err != nil || len(page.GetEvents()) == 0 {
 			return err

@@ -27,7 +27,9 @@ func requireRefusal(t *testing.T, expected apiv1.RefusalCode, err error) {
 	require.Equal(t, expected, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
 }
 
-func newJoinRequest(t *testing.T, cluster *coordinatortest.Cluster, studio string, lifetime time.Duration) enrollment.JoinRequest {
+func newJoinRequest(
+	t *testing.T, cluster *coordinatortest.Cluster, studio string, lifetime time.Duration,
+) enrollment.JoinRequest {
 	invitation, err := cluster.Admin.InviteAgain(coordinatortest.NewContext(t), studio, lifetime)
 	require.NoError(t, err)
 	return enrollment.JoinRequest{Token: invitation.Token, Home: t.TempDir(), Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
@@ -102,7 +104,9 @@ func TestStudioWithAWrongClockJoinsAndConnects(t *testing.T) {
 		})
 		credentials, err := pki.OpenCredentials(request.Home)
 		require.NoError(t, err)
-		studio := coordinatortest.Studio{Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()}}
+		studio := coordinatortest.Studio{
+			Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()},
+		}
 		studio.Config.TLS.Time = func() time.Time { return wrongTime }
 		_, err = studio.NewClient(t).ListPartners(coordinatortest.NewContext(t))
 		require.NoError(t, err, "offset %s", offset)
@@ -125,7 +129,9 @@ func TestStudioThatWasOfflinePastExpiryRenewsByItself(t *testing.T) {
 	defer group.Wait()
 	defer cancel()
 	group.Go(func() { enrollment.RunRenewalLoop(ctx, credentials, nil, slog.New(slog.DiscardHandler)) })
-	coordinatortest.WaitUntil(t, "the certificate is renewed", func() bool { return credentials.GetRenewalTime().After(time.Now()) })
+	coordinatortest.WaitUntil(t, "the certificate is renewed", func() bool {
+		return credentials.GetRenewalTime().After(time.Now())
+	})
 	require.NoError(t, callAsStudio(t, credentials))
 }
 

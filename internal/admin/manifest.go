@@ -62,7 +62,9 @@ func BuildModel(manifestJSON []byte, tensors []model.NamedTensor) (*apiv1.Model,
 	if err != nil || roundTimeout <= 0 {
 		return nil, fmt.Errorf("round_timeout is %q, expected a positive duration such as \"90s\" or \"5m\"", file.RoundTimeout)
 	}
-	tensors = slices.SortedFunc(slices.Values(tensors), func(left, right model.NamedTensor) int { return strings.Compare(left.Name, right.Name) })
+	tensors = slices.SortedFunc(slices.Values(tensors), func(left, right model.NamedTensor) int {
+		return strings.Compare(left.Name, right.Name)
+	})
 	manifest := &apiv1.Manifest{Name: file.Name, RoundTimeoutMs: uint64(roundTimeout.Milliseconds())}
 	if file.Momentum < 0 || file.Momentum >= 1 {
 		return nil, fmt.Errorf("momentum is %g, expected 0 to 0.95", file.Momentum)
@@ -80,7 +82,8 @@ func BuildModel(manifestJSON []byte, tensors []model.NamedTensor) (*apiv1.Model,
 	for _, tensor := range tensors {
 		kind, isNamed := kinds[tensor.Name]
 		if !isNamed {
-			return nil, fmt.Errorf("tensor %q is in no phase and not in \"frozen\": name it there if it belongs to the discriminator, or remove it from the weights", tensor.Name)
+			return nil, fmt.Errorf("tensor %q is in no phase and not in \"frozen\": "+
+				"name it there if it belongs to the discriminator, or remove it from the weights", tensor.Name)
 		}
 		entry, err := describeTensor(tensor, kind, options[tensor.Name])
 		if err != nil {
@@ -89,11 +92,14 @@ func BuildModel(manifestJSON []byte, tensors []model.NamedTensor) (*apiv1.Model,
 		manifest.Tensors = append(manifest.Tensors, entry)
 		values[kind] = append(values[kind], tensor.Values...)
 	}
-	return model.NewModel(manifest, values[apiv1.TensorKind_TENSOR_KIND_AVERAGED], values[apiv1.TensorKind_TENSOR_KIND_PER_MEMBER])
+	return model.NewModel(manifest, values[apiv1.TensorKind_TENSOR_KIND_AVERAGED],
+		values[apiv1.TensorKind_TENSOR_KIND_PER_MEMBER])
 }
 
 // resolvePhases adds the phases to manifest, and returns the kind of each tensor that the file names.
-func (f *manifestFile) resolvePhases(manifest *apiv1.Manifest, tensors []model.NamedTensor) (map[string]apiv1.TensorKind, error) {
+func (f *manifestFile) resolvePhases(
+	manifest *apiv1.Manifest, tensors []model.NamedTensor,
+) (map[string]apiv1.TensorKind, error) {
 	kinds := map[string]apiv1.TensorKind{}
 	for i, phase := range f.Phases {
 		names, err := matchTensors(tensors, phase.Patterns...)
@@ -106,7 +112,8 @@ func (f *manifestFile) resolvePhases(manifest *apiv1.Manifest, tensors []model.N
 		}
 		for _, name := range names {
 			if previous, isNamed := kinds[name]; isNamed && previous != kind {
-				return nil, fmt.Errorf("phases[%d]: tensor %q is in both an averaged and a per_member phase: narrow the patterns", i, name)
+				return nil, fmt.Errorf("phases[%d]: tensor %q is in both an averaged and a per_member phase: "+
+					"narrow the patterns", i, name)
 			}
 			kinds[name] = kind
 		}
@@ -177,7 +184,8 @@ func describeTensor(tensor model.NamedTensor, kind apiv1.TensorKind, options ten
 		}
 	}
 	if limit := math.Ldexp(model.MaxDeltaNorm, -fractionBits); norm < 0 || norm > limit {
-		return nil, fmt.Errorf("max_delta_norm is %g, expected a positive value of at most %g with %d fraction_bits", norm, limit, fractionBits)
+		return nil, fmt.Errorf("max_delta_norm is %g, expected a positive value of at most %g with %d fraction_bits",
+			norm, limit, fractionBits)
 	}
 	step := cmp.Or(options.QuantizerStep, defaultStep)
 	if step < 0.001 || step > 100 {

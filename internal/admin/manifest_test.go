@@ -35,10 +35,13 @@ func TestBuildModelResolvesPatternsAndDefaults(t *testing.T) {
 	require.EqualValues(t, 500, manifest.GetMomentumPermille())
 	encodings := map[string][3]uint64{}
 	for _, tensor := range manifest.GetTensors() {
-		encodings[tensor.GetName()] = [3]uint64{uint64(tensor.GetFractionBits()), tensor.GetMaxDeltaNorm(), uint64(tensor.GetQuantizerStepPermille())}
+		encodings[tensor.GetName()] = [3]uint64{
+			uint64(tensor.GetFractionBits()), tensor.GetMaxDeltaNorm(), uint64(tensor.GetQuantizerStepPermille()),
+		}
 	}
 	require.Equal(t, map[string][3]uint64{
-		"head": {20, 4 << 20, 100}, "projection": {20, 104857, 2000}, "trunk.bias": {17, 1000 << 17, 500}, "trunk.weight": {20, 2 << 20, 500},
+		"head": {20, 4 << 20, 100}, "projection": {20, 104857, 2000}, "trunk.bias": {17, 1000 << 17, 500},
+		"trunk.weight": {20, 2 << 20, 500},
 	}, encodings)
 	expected, err := model.NewModel(manifest, []float32{7, -1, -2, 1, 2, 3, 4}, []float32{0.5})
 	require.NoError(t, err)
@@ -61,7 +64,7 @@ func TestBuildModelNamesTheCauseOfAnError(t *testing.T) {
 		{`["projection"]`, `["projection", "head"]`, `both frozen and in a phase`},
 		{`"momentum": 0.5`, `"momentum": 9`, `momentum is 9`},
 		{`"rounds": 3`, `"round": 3`, `unknown field "round"`},
-		{`["projection"]`, `["projection",]`, `line 4`},
+		{`["projection"]`, `["projection",]`, `line 5`},
 		{`"max_delta_norm": 2`, `"max_delta_norm": -2`, `max_delta_norm is -2`},
 		{`"name": "example",`, `"name": "example", "round_timeout": "5",`, `round_timeout is "5"`},
 	} {

@@ -26,10 +26,11 @@ func (c *Client) GetNodeStatus(ctx context.Context, name string) (*apiv1.NodeSta
 		return nil, fmt.Errorf("node %q is unknown: the members are %v", name, listNames(nodes))
 	}
 	var status *apiv1.NodeStatus
-	err := c.callNode(nodes[index], c.credentials.GetNodeClientTLS(name), func(service apiv1connect.AdminServiceClient) (err error) {
-		status, err = getNodeStatus(ctx, service)
-		return err
-	})
+	err := c.callNode(nodes[index], c.credentials.GetNodeClientTLS(name),
+		func(service apiv1connect.AdminServiceClient) (err error) {
+			status, err = getNodeStatus(ctx, service)
+			return err
+		})
 	return status, err
 }
 
@@ -49,7 +50,9 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 	if oldName != "" && !isRepeated && findNode(members, oldName) < 0 {
 		return fmt.Errorf("node %q is not a member: the members are %v", oldName, listNames(members))
 	}
-	members = append(slices.DeleteFunc(members, func(member pki.Node) bool { return member.Name == oldName || isRepeated && member == node }), node)
+	members = append(slices.DeleteFunc(members, func(member pki.Node) bool {
+		return member.Name == oldName || isRepeated && member == node
+	}), node)
 	if err := validateNodes(members); err != nil {
 		return fmt.Errorf("the new node conflicts with a member or is invalid: %w", err)
 	}
@@ -60,7 +63,8 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 		}
 		profile := pki.Profile{Nodes: members, AddressChanges: c.credentials.GetProfile().AddressChanges}
 		if profile.ResolveNode(node) != node {
-			return fmt.Errorf("node %q was moved away from %s: choose another name or other ports", node.Name, node.ClientAddress)
+			return fmt.Errorf("node %q was moved away from %s: choose another name or other ports", node.Name,
+				node.ClientAddress)
 		}
 		err = createHomes(outputDirectory, []string{node.Name}, func(name, home string) error {
 			return saveNodeHome(authority, home, name, profile, c.credentials.GetRevocationList())
@@ -109,11 +113,13 @@ func (c *Client) RenewCertificates(ctx context.Context) ([]string, error) {
 	var renewedNames []string
 	var failures error
 	for _, node := range nodes {
-		err := c.callNode(node, c.credentials.GetExpiredNodeClientTLS(node.Name), func(service apiv1connect.AdminServiceClient) error {
-			return renewNodeCertificate(ctx, service, authority, node)
-		})
+		err := c.callNode(node, c.credentials.GetExpiredNodeClientTLS(node.Name),
+			func(service apiv1connect.AdminServiceClient) error {
+				return renewNodeCertificate(ctx, service, authority, node)
+			})
 		if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("node %q is not renewed; repeat the command when it is reachable: %w", node.Name, err))
+			failures = errors.Join(failures,
+				fmt.Errorf("node %q is not renewed; repeat the command when it is reachable: %w", node.Name, err))
 		} else {
 			renewedNames = append(renewedNames, node.Name)
 		}
@@ -121,7 +127,9 @@ func (c *Client) RenewCertificates(ctx context.Context) ([]string, error) {
 	return renewedNames, failures
 }
 
-func renewNodeCertificate(ctx context.Context, service apiv1connect.AdminServiceClient, authority *pki.Authority, node pki.Node) error {
+func renewNodeCertificate(
+	ctx context.Context, service apiv1connect.AdminServiceClient, authority *pki.Authority, node pki.Node,
+) error {
 	status, err := getNodeStatus(ctx, service)
 	if err != nil {
 		return err
@@ -161,7 +169,8 @@ func (c *Client) refreshMembers(ctx context.Context) ([]pki.Node, error) {
 // changeMembership sends request with the index of the current membership in its field baseIndex, and repeats both steps
 // after a conflict.
 func changeMembership[Request any](
-	ctx context.Context, c *Client, method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, apiv1.MembershipResponse],
+	ctx context.Context, c *Client,
+	method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, apiv1.MembershipResponse],
 	request *Request, baseIndex *uint64,
 ) error {
 	for {

@@ -30,7 +30,9 @@ func ParseNode(specification string) (pki.Node, error) {
 	if clientPort == "" {
 		clientPort, peerPort = defaultClientPort, defaultPeerPort
 	}
-	return pki.Node{Name: match[1], ClientAddress: net.JoinHostPort(host, clientPort), PeerAddress: net.JoinHostPort(host, peerPort)}, nil
+	return pki.Node{
+		Name: match[1], ClientAddress: net.JoinHostPort(host, clientPort), PeerAddress: net.JoinHostPort(host, peerPort),
+	}, nil
 }
 
 // validateNodes checks that the names are valid and that no name or address occurs twice.
@@ -68,7 +70,8 @@ func validateAddress(address string) error {
 		return fmt.Errorf("port %q is invalid: expected 1 to 65535", port)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return fmt.Errorf("host %q is not a destination: pass the name or address at which studios and other nodes reach this node", host)
+		return fmt.Errorf("host %q is not a destination: "+
+			"pass the name or address at which studios and other nodes reach this node", host)
 	}
 	return nil
 }
@@ -79,13 +82,17 @@ func findNode(nodes []pki.Node, name string) int {
 }
 
 func sortNodes(nodes []pki.Node) []pki.Node {
-	return slices.SortedFunc(slices.Values(nodes), func(left, right pki.Node) int { return strings.Compare(left.Name, right.Name) })
+	return slices.SortedFunc(slices.Values(nodes), func(left, right pki.Node) int {
+		return strings.Compare(left.Name, right.Name)
+	})
 }
 
 func decodeNodes(members []*apiv1.NodeAddress) []pki.Node {
 	nodes := make([]pki.Node, len(members))
 	for i, member := range members {
-		nodes[i] = pki.Node{Name: member.GetName(), ClientAddress: member.GetClientAddress(), PeerAddress: member.GetPeerAddress()}
+		nodes[i] = pki.Node{
+			Name: member.GetName(), ClientAddress: member.GetClientAddress(), PeerAddress: member.GetPeerAddress(),
+		}
 	}
 	return sortNodes(nodes)
 }

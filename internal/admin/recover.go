@@ -103,7 +103,8 @@ func buildRecoveryPlan(survivors []Survivor) (*RecoveryPlan, error) {
 			continue
 		}
 		if voterCount++; index < 0 || survivors[index].Replica.GetLastIndex() == 0 {
-			plan.RetiredNames, plan.retiredIDs = append(plan.RetiredNames, member.GetName()), append(plan.retiredIDs, member.GetRaftId())
+			plan.RetiredNames, plan.retiredIDs = append(plan.RetiredNames, member.GetName()), append(plan.retiredIDs,
+				member.GetRaftId())
 			if !member.GetIsSuspended() {
 				lostActiveCount++
 			}
@@ -134,7 +135,8 @@ func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
 			}
 		}
 		if err := clock.Sleep(ctx, recoveryPollInterval); err != nil {
-			return fmt.Errorf("no survivor serves yet; check that they reach each other's peer ports, and repeat the command: %w", err)
+			return fmt.Errorf("no survivor serves yet; check that they reach each other's peer ports, "+
+				"and repeat the command: %w", err)
 		}
 	}
 }

@@ -28,7 +28,8 @@ func (s *ClusterStatus) describeReplicas() {
 		}
 	}
 	if !s.IsAvailable && !hasLeader && hasData && len(lostNames) > 0 {
-		s.Warnings = append(s.Warnings, fmt.Sprintf("if %s cannot be started with the data intact, run `sketchmix cluster recover`",
-			strings.Join(lostNames, " and ")))
+		s.Warnings = append(s.Warnings,
+			fmt.Sprintf("if %s cannot be started with the data intact, run `sketchmix cluster recover`",
+				strings.Join(lostNames, " and ")))
 	}
 }

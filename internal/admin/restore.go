@@ -40,7 +40,9 @@ func (c *Client) RestoreCluster(ctx context.Context, request RestoreRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	plan := restorePlan{RestoreRequest: request, keyHome: c.home, authority: authority, replacedAddresses: c.credentials.GetAddresses()}
+	plan := restorePlan{
+		RestoreRequest: request, keyHome: c.home, authority: authority, replacedAddresses: c.credentials.GetAddresses(),
+	}
 	plan.roster = findNewestRoster(c.home, request.BackupPath)
 	_ = c.credentials.InstallRevocationList(plan.roster.GetRevocationList()) // A list of a replaced authority is void.
 	if plan.revocations, err = authority.SignRestore(c.credentials.GetRevocationList()); err != nil {

@@ -51,7 +51,9 @@ func TestRestoreKeepsStudiosFailsLiveMixesAndReusesNoMixNumber(t *testing.T) {
 	backupPath := f.writeBackup()
 	lostMix := f.createMix("after-the-backup")
 	f.StopNode("node-1")
-	_, err := f.Admin.RestoreCluster(ctx, admin.RestoreRequest{BackupPath: backupPath, OutputDirectory: f.Directory, Nodes: f.Nodes})
+	_, err := f.Admin.RestoreCluster(ctx, admin.RestoreRequest{
+		BackupPath: backupPath, OutputDirectory: f.Directory, Nodes: f.Nodes,
+	})
 	require.ErrorContains(t, err, "is never replaced")
 
 	contents, err := os.ReadFile(backupPath)
@@ -73,7 +75,9 @@ func TestRestoreKeepsStudiosFailsLiveMixesAndReusesNoMixNumber(t *testing.T) {
 func TestTestingABackupLeavesTheLiveClusterAndTheAdministratorsHomeUnchanged(t *testing.T) {
 	t.Parallel()
 	f, ctx := startMix(t, 1), coordinatortest.NewContext(t)
-	request := admin.RestoreRequest{BackupPath: f.writeBackup(), OutputDirectory: t.TempDir(), Nodes: []pki.Node{f.ReserveNode("a")}}
+	request := admin.RestoreRequest{
+		BackupPath: f.writeBackup(), OutputDirectory: t.TempDir(), Nodes: []pki.Node{f.ReserveNode("a")},
+	}
 	adminHome := f.GetHome(admin.AdminHomeName)
 	expected := readTree(t, adminHome)
 	_, err := f.Admin.RestoreCluster(ctx, request)
@@ -154,7 +158,8 @@ func TestOldMajorityThatResumesAfterARestoreStopsAndIsRefused(t *testing.T) {
 	studio := f.studios[0].Credentials
 	require.NoError(t, admin.ChangeAddresses(f.studios[0].Home, request.Nodes))
 	require.NoError(t, callAsStudio(t, studio))
-	require.ErrorIs(t, studio.GetRevocationList().CheckIdentity(pki.Identity{Role: pki.RoleNode, Name: "node-1"}), pki.ErrRevoked)
+	require.ErrorIs(t, studio.GetRevocationList().CheckIdentity(pki.Identity{Role: pki.RoleNode, Name: "node-1"}),
+		pki.ErrRevoked)
 
 	f.StopNode("restored")
 	f.StartNode("node-2")

@@ -46,7 +46,8 @@ type ClusterStatus struct {
 // NodeReport describes one node.
 type NodeReport struct {
 	pki.Node
-	// Health is "healthy", "degraded" (much slower than its peers), "unavailable" (the node answers but cannot serve) or "unreachable".
+	// Health is "healthy", "degraded" (much slower than its peers), "unavailable" (the node answers but cannot serve)
+	// or "unreachable".
 	Health string `json:"health"`
 	// Detail says why the node is not healthy.
 	Detail            string    `json:"detail"`
@@ -94,7 +95,9 @@ type MixReport struct {
 
 // IsHealthy reports whether the cluster is available and every node is a voter that serves.
 func (s *ClusterStatus) IsHealthy() bool {
-	return s.IsAvailable && !slices.ContainsFunc(s.Nodes, func(node NodeReport) bool { return node.Health != "healthy" || node.Role == "learner" })
+	return s.IsAvailable && !slices.ContainsFunc(s.Nodes, func(node NodeReport) bool {
+		return node.Health != "healthy" || node.Role == "learner"
+	})
 }
 
 // GetClusterStatus asks every node for its status, and any node for the replicated state. A failure is part of the result.
@@ -106,7 +109,8 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	if status.IsAvailable = err == nil; status.IsAvailable {
 		err = c.storeMembers(overview.GetMembers())
 		if status.FeatureLevel = max(overview.GetFeatureLevel(), 1); status.FeatureLevel < apiv1.MaxFeatureLevel {
-			status.addWarning("the cluster stays at feature level %d until every node is upgraded and running", status.FeatureLevel)
+			status.addWarning("the cluster stays at feature level %d until every node is upgraded and running",
+				status.FeatureLevel)
 		}
 	}
 	if err != nil {
@@ -119,7 +123,8 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 	status.describeReplicas()
 	if count := len(reports); count%2 == 0 {
 		status.addWarning(
-			"%d nodes survive no more failures than %d: finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1)
+			"%d nodes survive no more failures than %d: "+
+				"finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1)
 	}
 	status.checkExpiry("the administrator", c.credentials.GetExpiry())
 	for _, node := range status.Nodes {
@@ -139,7 +144,9 @@ func (s *ClusterStatus) addWarning(format string, arguments ...any) {
 }
 
 func checkAnyNodeHasState(reports []NodeReport) error {
-	if !slices.ContainsFunc(reports, func(node NodeReport) bool { return node.replica == nil || node.replica.GetLastIndex() > 0 }) {
+	if !slices.ContainsFunc(reports, func(node NodeReport) bool {
+		return node.replica == nil || node.replica.GetLastIndex() > 0
+	}) {
 		return errors.New("no node has state: mount the state/ directories that `sketchmix cluster init` created, " +
 			"or run `sketchmix cluster restore`")
 	}
@@ -148,7 +155,8 @@ func checkAnyNodeHasState(reports []NodeReport) error {
 
 func (s *ClusterStatus) checkExpiry(owner string, expiry time.Time) {
 	if !expiry.IsZero() && time.Until(expiry) < expiryWarningPeriod {
-		s.addWarning("the certificate of %s is valid until %s: run `sketchmix cluster renew`", owner, expiry.Format(time.DateOnly))
+		s.addWarning("the certificate of %s is valid until %s: run `sketchmix cluster renew`", owner,
+			expiry.Format(time.DateOnly))
 	}
 }
 
@@ -186,7 +194,8 @@ func (c *Client) inspectNode(ctx context.Context, node pki.Node) NodeReport {
 		return NodeReport{Node: node, Health: "unreachable", Detail: err.Error()}
 	}
 	report := NodeReport{
-		Node: node, Health: "healthy", Role: status.GetRole(), Release: status.GetRelease(), AppliedIndex: status.GetAppliedIndex(),
+		Node: node, Health: "healthy", Role: status.GetRole(), Release: status.GetRelease(),
+		AppliedIndex:  status.GetAppliedIndex(),
 		ClockOffsetMs: status.GetUnixMs() - time.Now().UnixMilli(), replica: status.GetReplica(), warnings: status.GetWarnings(),
 	}
 	if unixMs := status.GetLastBackupUnixMs(); unixMs != 0 {

@@ -9,16 +9,23 @@ import (
 )
 
 func TestStatusDistinguishesABlockedMixFromASlowOne(t *testing.T) {
-	const running, waiting, queued = apiv1.MixState_MIX_STATE_RUNNING, apiv1.MixState_MIX_STATE_WAITING, apiv1.MixState_MIX_STATE_QUEUED
+	const running, waiting = apiv1.MixState_MIX_STATE_RUNNING, apiv1.MixState_MIX_STATE_WAITING
+	const queued = apiv1.MixState_MIX_STATE_QUEUED
 	status := SummarizeOverview(&apiv1.Overview{
-		Studios:        []*apiv1.Studio{{Id: "a", KeyFingerprint: []byte{1}, IsOnline: true}, {Id: "007", KeyFingerprint: []byte{2}}},
+		Studios: []*apiv1.Studio{
+			{Id: "a", KeyFingerprint: []byte{1}, IsOnline: true}, {Id: "007", KeyFingerprint: []byte{2}},
+		},
 		EndedMixCounts: map[string]uint32{"complete": 4},
 		LiveMixes: []*apiv1.Mix{
 			newTestMix(1, &apiv1.MixStatus{State: queued, Members: []*apiv1.MemberStatus{{}, {}}}),
-			newTestMix(2, &apiv1.MixStatus{State: running, Round: 3, Members: []*apiv1.MemberStatus{{Role: apiv1.MemberRole_MEMBER_ROLE_EXPECTED}, {}}}),
+			newTestMix(2, &apiv1.MixStatus{
+				State: running, Round: 3, Members: []*apiv1.MemberStatus{{Role: apiv1.MemberRole_MEMBER_ROLE_EXPECTED}, {}},
+			}),
 			newTestMix(3, &apiv1.MixStatus{State: running, HasFinishedRounds: true, Members: []*apiv1.MemberStatus{{}, {}}}),
 			newTestMix(4, &apiv1.MixStatus{State: waiting, Members: []*apiv1.MemberStatus{{}, {IsAwaited: true}}}),
-			newTestMix(5, &apiv1.MixStatus{State: waiting, Members: []*apiv1.MemberStatus{{}, {IsAwaited: true, NeedsApproval: true}}}),
+			newTestMix(5, &apiv1.MixStatus{
+				State: waiting, Members: []*apiv1.MemberStatus{{}, {IsAwaited: true, NeedsApproval: true}},
+			}),
 		},
 	})
 	var causes []string
@@ -34,5 +41,6 @@ func TestStatusDistinguishesABlockedMixFromASlowOne(t *testing.T) {
 	}, causes)
 	require.Equal(t, []string{"4", "5"}, status.Studios[0].BlockedMixes)
 	require.Equal(t, []string{"2", "3"}, status.Studios[1].PendingMixes)
-	require.Equal(t, map[string]uint32{"queued": 1, "running": 2, "waiting": 2, "complete": 4, "partial": 0, "failed": 0, "cancelled": 0}, status.MixCounts)
+	require.Equal(t, map[string]uint32{"queued": 1, "running": 2, "waiting": 2, "complete": 4,
+		"partial": 0, "failed": 0, "cancelled": 0}, status.MixCounts)
 }

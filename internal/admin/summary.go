@@ -29,14 +29,16 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 		}
 		studios[studio.GetId()] = &StudioReport{
 			ID: studio.GetId(), State: describeStudioState(studio), Sharing: enrollment.DescribeSharing(studio.GetSharing()),
-			BacklogMs: studio.GetBacklogMs(), AcceptedDeltaBytes: studio.GetAcceptedDeltaBytes(), BlockedMixes: []string{}, PendingMixes: []string{},
+			BacklogMs: studio.GetBacklogMs(), AcceptedDeltaBytes: studio.GetAcceptedDeltaBytes(),
+			BlockedMixes: []string{}, PendingMixes: []string{},
 		}
 	}
 	for _, manifest := range overview.GetManifests() {
 		roundCounts[manifest.GetName()] = CountRounds(manifest)
 	}
 	mixes := slices.SortedFunc(slices.Values(overview.GetLiveMixes()), func(left, right *apiv1.Mix) int {
-		return cmp.Or(cmp.Compare(right.GetStatus().GetState(), left.GetStatus().GetState()), cmp.Compare(left.GetSpec().GetNumber(), right.GetSpec().GetNumber()))
+		return cmp.Or(cmp.Compare(right.GetStatus().GetState(), left.GetStatus().GetState()),
+			cmp.Compare(left.GetSpec().GetNumber(), right.GetSpec().GetNumber()))
 	})
 	for _, mix := range mixes {
 		report := summarizeMix(mix, studios)
@@ -72,7 +74,8 @@ func (s *ClusterStatus) checkOutliers(mixes []*apiv1.Mix) {
 func summarizeMix(mix *apiv1.Mix, studios map[string]*StudioReport) MixReport {
 	request, status := mix.GetSpec().GetRequest(), mix.GetStatus()
 	report := MixReport{
-		Number: mix.GetSpec().GetNumber(), ID: request.GetId(), Designer: request.GetDesigner(), State: status.GetState().GetName(),
+		Number: mix.GetSpec().GetNumber(), ID: request.GetId(), Designer: request.GetDesigner(),
+		State:   status.GetState().GetName(),
 		Version: status.GetVersion(), CreatedAt: time.UnixMilli(mix.GetSpec().GetCreatedUnixMs()).UTC(),
 	}
 	number := strconv.FormatUint(report.Number, 10)
@@ -100,7 +103,8 @@ func summarizeMix(mix *apiv1.Mix, studios map[string]*StudioReport) MixReport {
 	case status.GetHasFinishedRounds():
 		report.Cause = report.Cohort[0] + " is training the generator"
 	default:
-		report.Cause = fmt.Sprintf("round %d expects %s", status.GetRound(), cmp.Or(strings.Join(pending, ", "), "no further delta"))
+		report.Cause = fmt.Sprintf("round %d expects %s", status.GetRound(),
+			cmp.Or(strings.Join(pending, ", "), "no further delta"))
 	}
 	return report
 }

@@ -29,7 +29,8 @@ func (c *Client) SumUsage(ctx context.Context, start, end time.Time, requestTime
 	totals := map[string]StudioUsage{}
 	err := c.visitMixPages(ctx, 0, requestTimeout, func(mixes []*apiv1.Mix) error {
 		for _, mix := range mixes {
-			if created := time.UnixMilli(mix.GetSpec().GetCreatedUnixMs()); !created.Before(start) && (end.IsZero() || created.Before(end)) {
+			if created := time.UnixMilli(mix.GetSpec().GetCreatedUnixMs()); !created.Before(start) &&
+				(end.IsZero() || created.Before(end)) {
 				addUsage(totals, mix)
 			}
 		}

@@ -22,7 +22,8 @@ func TestUsageSumsTheMixesOfAPeriod(t *testing.T) {
 	for i, studioClient := range f.clients {
 		payload := f.layout.GenerateSyntheticDelta(0, uint64(i))
 		expected[i].AcceptedBytes = uint64(len(payload))
-		require.NoError(t, studioClient.UploadDelta(ctx, &apiv1.DeltaHeader{Mix: f.mix, Round: 1, ComputeMs: expected[i].ComputeMs}, payload))
+		require.NoError(t,
+			studioClient.UploadDelta(ctx, &apiv1.DeltaHeader{Mix: f.mix, Round: 1, ComputeMs: expected[i].ComputeMs}, payload))
 	}
 	f.createMix("without-uploads")
 	tomorrow := time.Now().AddDate(0, 0, 1)

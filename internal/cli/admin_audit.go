@@ -22,9 +22,11 @@ func newAdminAuditCommand() *cobra.Command {
 	format := command.Flags().String("format", "jsonl", "jsonl for one JSON line per mix, or csv for one row per delta")
 	command.Flags().Bool("json", false, "print JSON lines, which is the default format")
 	command.MarkFlagsMutuallyExclusive("format", "json")
-	outputPath := command.Flags().String("output", "", "`file` to write, only if the export is complete (default: standard output)")
+	outputPath := command.Flags().String("output", "",
+		"`file` to write, only if the export is complete (default: standard output)")
 	afterNumber := command.Flags().Uint64("after", 0, "export only the mixes or events above this `number`")
-	exportsEvents := command.Flags().Bool("events", false, "export the changes of studios, settings and models instead of the mixes")
+	exportsEvents := command.Flags().Bool("events", false,
+		"export the changes of studios, settings and models instead of the mixes")
 	return runWithAdminClient(command, 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
 		writeRecords := func(output io.Writer) error {
 			if *exportsEvents {

@@ -15,7 +15,8 @@ import (
 )
 
 func newAdminModelCommand() *cobra.Command {
-	return newGroupCommand("model", "Register and list the models that mixes can train", "  sketchmix admin model list --home consortium/admin",
+	return newGroupCommand("model", "Register and list the models that mixes can train",
+		"  sketchmix admin model list --home consortium/admin",
 		newAdminModelRegisterCommand(), newAdminModelListCommand())
 }
 
@@ -33,17 +34,18 @@ It must name every tensor in the weights. docs/operations.md lists the other fie
 		Args:    cobra.ExactArgs(2),
 	}
 	addOutcomeFlag(command)
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
-		built, err := readModelFiles(arguments[0], arguments[1])
-		if err != nil {
-			return err
-		}
-		if err := adminClient.RegisterModel(ctx, built); err != nil {
-			return err
-		}
-		name := built.GetManifest().GetName()
-		return printOutcome(command, outcome{"name": name}, "Registered "+name+".")
-	})
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+			built, err := readModelFiles(arguments[0], arguments[1])
+			if err != nil {
+				return err
+			}
+			if err := adminClient.RegisterModel(ctx, built); err != nil {
+				return err
+			}
+			name := built.GetManifest().GetName()
+			return printOutcome(command, outcome{"name": name}, "Registered "+name+".")
+		})
 }
 
 func readModelFiles(manifestPath, weightsPath string) (*apiv1.Model, error) {
@@ -74,23 +76,25 @@ func newAdminModelListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	isJSON := command.Flags().Bool("json", false, "print the whole manifests as JSON")
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
-		overview, err := adminClient.GetOverview(ctx)
-		if err != nil {
-			return err
-		}
-		if *isJSON {
-			list := &apiv1.ManifestList{Manifests: overview.GetManifests(), RetiredModels: overview.GetRetiredModels()}
-			return writeJSON(command.OutOrStdout(), list)
-		}
-		var rows [][]any
-		for _, manifest := range overview.GetManifests() {
-			roundTimeout := time.Duration(manifest.GetRoundTimeoutMs()) * time.Millisecond
-			rows = append(rows, []any{
-				manifest.GetName(), len(manifest.GetTensors()), len(manifest.GetPhases()), admin.CountRounds(manifest), roundTimeout,
-				slices.Contains(overview.GetRetiredModels(), manifest.GetName()),
-			})
-		}
-		return writeTable(command.OutOrStdout(), "MODEL\tTENSORS\tPHASES\tROUNDS\tROUND TIMEOUT\tRETIRED", rows)
-	})
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, adminClient *admin.Client, _ []string) error {
+			overview, err := adminClient.GetOverview(ctx)
+			if err != nil {
+				return err
+			}
+			if *isJSON {
+				list := &apiv1.ManifestList{Manifests: overview.GetManifests(), RetiredModels: overview.GetRetiredModels()}
+				return writeJSON(command.OutOrStdout(), list)
+			}
+			var rows [][]any
+			for _, manifest := range overview.GetManifests() {
+				roundTimeout := time.Duration(manifest.GetRoundTimeoutMs()) * time.Millisecond
+				rows = append(rows, []any{
+					manifest.GetName(), len(manifest.GetTensors()), len(manifest.GetPhases()), admin.CountRounds(manifest),
+					roundTimeout,
+					slices.Contains(overview.GetRetiredModels(), manifest.GetName()),
+				})
+			}
+			return writeTable(command.OutOrStdout(), "MODEL\tTENSORS\tPHASES\tROUNDS\tROUND TIMEOUT\tRETIRED", rows)
+		})
 }

@@ -52,29 +52,30 @@ func newAdminSettingsCommand() *cobra.Command {
 			command.Flags().Uint64Var(entry.getField(update), entry.flag, 0, entry.usage)
 		}
 	}
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
-		for i, entry := range consortiumSettings {
-			if entry.isDuration {
-				*entry.getField(update) = uint64(time.Duration(durations[i]).Milliseconds())
-			} else if command.Flags().Changed(entry.flag) && *entry.getField(update) == 0 {
-				return fmt.Errorf("--%s is 0, expected at least 1", entry.flag)
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, adminClient *admin.Client, _ []string) error {
+			for i, entry := range consortiumSettings {
+				if entry.isDuration {
+					*entry.getField(update) = uint64(time.Duration(durations[i]).Milliseconds())
+				} else if command.Flags().Changed(entry.flag) && *entry.getField(update) == 0 {
+					return fmt.Errorf("--%s is 0, expected at least 1", entry.flag)
+				}
 			}
-		}
-		settings, err := adminClient.UpdateSettings(ctx, update)
-		if err != nil {
-			return err
-		}
-		if *isJSON {
-			return writeJSON(command.OutOrStdout(), settings)
-		}
-		var rows [][]any
-		for _, entry := range consortiumSettings {
-			var value any = *entry.getField(settings)
-			if entry.isDuration {
-				value = dayDuration(time.Duration(*entry.getField(settings)) * time.Millisecond)
+			settings, err := adminClient.UpdateSettings(ctx, update)
+			if err != nil {
+				return err
 			}
-			rows = append(rows, []any{entry.flag, value, entry.usage})
-		}
-		return writeTable(command.OutOrStdout(), "SETTING\tVALUE\tMEANING", rows)
-	})
+			if *isJSON {
+				return writeJSON(command.OutOrStdout(), settings)
+			}
+			var rows [][]any
+			for _, entry := range consortiumSettings {
+				var value any = *entry.getField(settings)
+				if entry.isDuration {
+					value = dayDuration(time.Duration(*entry.getField(settings)) * time.Millisecond)
+				}
+				rows = append(rows, []any{entry.flag, value, entry.usage})
+			}
+			return writeTable(command.OutOrStdout(), "SETTING\tVALUE\tMEANING", rows)
+		})
 }

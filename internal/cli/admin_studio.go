@@ -24,17 +24,18 @@ func newAdminStudioListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
-		overview, err := adminClient.GetOverview(ctx)
-		if err != nil {
-			return err
-		}
-		studios := admin.SummarizeOverview(overview).Studios
-		if *isJSON {
-			return writeJSON(command.OutOrStdout(), studios)
-		}
-		return writeStudioTable(command.OutOrStdout(), studios)
-	})
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, adminClient *admin.Client, _ []string) error {
+			overview, err := adminClient.GetOverview(ctx)
+			if err != nil {
+				return err
+			}
+			studios := admin.SummarizeOverview(overview).Studios
+			if *isJSON {
+				return writeJSON(command.OutOrStdout(), studios)
+			}
+			return writeStudioTable(command.OutOrStdout(), studios)
+		})
 }
 
 func newAdminStudioRevokeCommand() *cobra.Command {
@@ -47,13 +48,14 @@ Its mixes wait until it joins again with a new invitation.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	addOutcomeFlag(command)
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
-		if err := adminClient.RevokeStudio(ctx, arguments[0]); err != nil {
-			return err
-		}
-		return printOutcome(command, outcome{"studio": arguments[0]},
-			fmt.Sprintf("Revoked %[1]s. `sketchmix admin invite %[1]s --replace` lets it join again.", arguments[0]))
-	})
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+			if err := adminClient.RevokeStudio(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return printOutcome(command, outcome{"studio": arguments[0]},
+				fmt.Sprintf("Revoked %[1]s. `sketchmix admin invite %[1]s --replace` lets it join again.", arguments[0]))
+		})
 }
 
 func newAdminStudioRemoveCommand() *cobra.Command {
@@ -66,16 +68,18 @@ Requesters that have received its style keep it. The command lists them.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
-		response, err := adminClient.RemoveStudio(ctx, arguments[0])
-		if err != nil {
-			return err
-		}
-		if *isJSON {
-			return writeJSON(command.OutOrStdout(), response)
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Removed %s and deleted its style heads. Studios that already hold its style: %s.\n",
-			arguments[0], cmp.Or(strings.Join(response.GetStyleHolders(), ", "), "none"))
-		return nil
-	})
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+			response, err := adminClient.RemoveStudio(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			if *isJSON {
+				return writeJSON(command.OutOrStdout(), response)
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Removed %s and deleted its style heads. "+
+				"Studios that already hold its style: %s.\n",
+				arguments[0], cmp.Or(strings.Join(response.GetStyleHolders(), ", "), "none"))
+			return nil
+		})
 }

@@ -23,14 +23,17 @@ func TestAdministratorAndOwnerCommands(t *testing.T) {
 		return output
 	}
 	token := runAsAdmin("admin", "invite", "studio-a")
-	for input, expected := range map[string]string{"": "sharing has no default", "\n": "sharing has no default", "all, studio-b\n": "combines", "Studio_B\n": "is invalid"} {
+	for input, expected := range map[string]string{
+		"": "sharing has no default", "\n": "sharing has no default", "all, studio-b\n": "combines", "Studio_B\n": "is invalid",
+	} {
 		_, _, err := executeInHome(coordinatortest.NewContext(t), studioHome, input, "studio", "join", token)
 		require.ErrorContains(t, err, expected)
 	}
 	require.Regexp(t, `studio-a +invited`, runAsAdmin("admin", "studio", "list"))
 	data := t.TempDir()
 	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(1, 16)))
-	_, prompt, err := executeInHome(coordinatortest.NewContext(t), studioHome, "Studio-C, studio-b\r\n", "studio", "join", token, "--data", data)
+	_, prompt, err := executeInHome(coordinatortest.NewContext(t), studioHome, "Studio-C, studio-b\r\n",
+		"studio", "join", token, "--data", data)
 	require.NoError(t, err)
 	require.Contains(t, prompt, "can draw new sketches in your style")
 	require.Regexp(t, `node-1 .* healthy +leader(?s:.*)studio-a .* studio-b,studio-c`, runAsAdmin("cluster", "status"))
@@ -38,20 +41,25 @@ func TestAdministratorAndOwnerCommands(t *testing.T) {
 	require.ErrorContains(t, err, `belongs to studio "studio-a"`)
 
 	runAsAdmin("admin", "settings", "--weight-retention", "30d", "--max-concurrent-mixes", "7")
-	require.Regexp(t, `absence-timeout +3d(?s:.*)weight-retention +30d(?s:.*)max-concurrent-mixes +7 `, runAsAdmin("admin", "settings"))
+	require.Regexp(t, `absence-timeout +3d(?s:.*)weight-retention +30d(?s:.*)max-concurrent-mixes +7 `,
+		runAsAdmin("admin", "settings"))
 	_, _, err = executeInHome(coordinatortest.NewContext(t), adminHome, "", "admin", "settings", "--max-queued-mixes", "0")
 	require.ErrorContains(t, err, "expected at least 1")
 
 	manifestPath, weightsPath := filepath.Join(t.TempDir(), "manifest.json"), filepath.Join(t.TempDir(), "weights.safetensors")
-	weights, err := safetensors.EncodeTensors([]model.NamedTensor{{Name: "weight", Shape: []int{2}, Values: []float32{1, 2}}}, nil)
+	weights, err := safetensors.EncodeTensors([]model.NamedTensor{
+		{Name: "weight", Shape: []int{2}, Values: []float32{1, 2}},
+	}, nil)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(weightsPath, weights, 0o600))
-	require.NoError(t, os.WriteFile(manifestPath, []byte(`{"name": "custom", "phases": [{"rounds": 6, "tensors": ["*"]}]}`), 0o600))
+	require.NoError(t,
+		os.WriteFile(manifestPath, []byte(`{"name": "custom", "phases": [{"rounds": 6, "tensors": ["*"]}]}`), 0o600))
 	runAsAdmin("admin", "model", "register", manifestPath, weightsPath)
 	require.Regexp(t, `custom +1 +1 +6 +5m`, runAsAdmin("admin", "model", "list"))
 
 	require.Contains(t, runAsAdmin("admin", "audit", "--format", "csv"), "mix,id,requester")
 	require.JSONEq(t, `{"style_holders": []}`, runAsAdmin("admin", "studio", "remove", "studio-a", "--json"))
-	require.Regexp(t, `(?s)Z,invite,studio-a,,admin\n.*Z,update_settings,,max_concurrent_mix_count=7 .*Z,register_model,custom,.*`+
-		`Z,remove,studio-a,,admin\n$`, runAsAdmin("admin", "audit", "--events", "--format", "csv"))
+	require.Regexp(t,
+		`(?s)Z,invite,studio-a,,admin\n.*Z,update_settings,,max_concurrent_mix_count=7 .*Z,register_model,custom,.*`+
+			`Z,remove,studio-a,,admin\n$`, runAsAdmin("admin", "audit", "--events", "--format", "csv"))
 }

@@ -22,26 +22,27 @@ func newClusterAddCommand() *cobra.Command {
 // runNodeAdmission makes command admit the node of --node, in place of the node that its argument names, if any.
 func runNodeAdmission(command *cobra.Command) *cobra.Command {
 	homes := addHomeFlags(command)
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
-		nodes, err := homes.parseNodes()
-		if err != nil {
-			return err
-		}
-		if len(nodes) != 1 {
-			return fmt.Errorf("--node names %d nodes, expected 1: change one node at a time", len(nodes))
-		}
-		if len(arguments) == 0 {
-			err = adminClient.AddNode(ctx, nodes[0], homes.outputDirectory)
-		} else {
-			err = adminClient.ReplaceNode(ctx, arguments[0], nodes[0], homes.outputDirectory)
-		}
-		if err != nil {
-			return err
-		}
-		result := outcome{"nodes": nodes}
-		if len(arguments) > 0 {
-			result["is_revoked"] = revokeRemovedNode(ctx, command, adminClient, arguments[0], homes.outputDirectory)
-		}
-		return printOutcome(command, result, homes.describeNodeHomes(nodes))
-	})
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
+			nodes, err := homes.parseNodes()
+			if err != nil {
+				return err
+			}
+			if len(nodes) != 1 {
+				return fmt.Errorf("--node names %d nodes, expected 1: change one node at a time", len(nodes))
+			}
+			if len(arguments) == 0 {
+				err = adminClient.AddNode(ctx, nodes[0], homes.outputDirectory)
+			} else {
+				err = adminClient.ReplaceNode(ctx, arguments[0], nodes[0], homes.outputDirectory)
+			}
+			if err != nil {
+				return err
+			}
+			result := outcome{"nodes": nodes}
+			if len(arguments) > 0 {
+				result["is_revoked"] = revokeRemovedNode(ctx, command, adminClient, arguments[0], homes.outputDirectory)
+			}
+			return printOutcome(command, result, homes.describeNodeHomes(nodes))
+		})
 }

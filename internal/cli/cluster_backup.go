@@ -22,17 +22,18 @@ Unlike the nodes' scheduled backups it is not encrypted, so keep it private. It 
 		Args: cobra.ExactArgs(1),
 	})
 	isOffline := command.Flags().Bool("offline", false, "read the --home of a stopped node, which may lack the newest writes")
-	runOnline := runWithAdminClient(command, time.Hour, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		checkCtx, cancel := context.WithTimeout(ctx, defaultAdminTimeout)
-		defer cancel()
-		if _, err := client.GetOverview(checkCtx); err != nil { // report an unavailable cluster before the long timeout
-			return err
-		}
-		if err := client.WriteBackup(ctx, arguments[0]); err != nil {
-			return err
-		}
-		return printOutcome(command, outcome{"path": arguments[0]}, "Wrote "+arguments[0]+".")
-	}).RunE
+	runOnline := runWithAdminClient(command, time.Hour,
+		func(ctx context.Context, client *admin.Client, arguments []string) error {
+			checkCtx, cancel := context.WithTimeout(ctx, defaultAdminTimeout)
+			defer cancel()
+			if _, err := client.GetOverview(checkCtx); err != nil { // report an unavailable cluster before the long timeout
+				return err
+			}
+			if err := client.WriteBackup(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return printOutcome(command, outcome{"path": arguments[0]}, "Wrote "+arguments[0]+".")
+		}).RunE
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if atomicfile.IsStream(arguments[0]) { // The backup may go to standard output.
 			command.SetOut(command.ErrOrStderr())

@@ -51,7 +51,8 @@ func issueCertificate(command *cobra.Command, role pki.Role, name, home string) 
 	}
 	text := fmt.Sprintf("Wrote the home %s of administrator %s. Hand it over privately.", home, name)
 	if role == pki.RoleMonitor {
-		text = fmt.Sprintf("Wrote %s. Use authority.pem as the CA file, and credentials.pem as both the certificate and the key file.",
+		text = fmt.Sprintf("Wrote %s. Use authority.pem as the CA file, "+
+			"and credentials.pem as both the certificate and the key file.",
 			pki.GetIdentityDirectory(home))
 	}
 	return printOutcome(command, outcome{"role": role, "name": name, "home": home}, text)
@@ -87,19 +88,22 @@ A certificate that is issued later under that name is valid. If the name is this
 		Args:    cobra.ExactArgs(2),
 	})
 	isUnlisted := command.Flags().Bool("unlisted", false, "accept a name of which this home has no record")
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		role, name := pki.Role(arguments[0]), arguments[1]
-		isSubject := func(report admin.CertificateReport) bool { return report.Subject == pki.FormatSubject(role, name) }
-		if !*isUnlisted && !slices.ContainsFunc(client.ListCertificates(), isSubject) {
-			return fmt.Errorf("this home has no record of %s %q: check `sketchmix cluster certificate list`, or pass --unlisted", role, name)
-		}
-		if err := client.RevokeCertificate(ctx, role, name); err != nil {
-			return err
-		}
-		text := fmt.Sprintf("Revoked %s %s.", role, name)
-		if role == pki.RoleAdmin {
-			text += " If a thief also has authority-key.pem, replace the authority as docs/operations.md describes."
-		}
-		return printOutcome(command, outcome{"role": role, "name": name}, text)
-	})
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, client *admin.Client, arguments []string) error {
+			role, name := pki.Role(arguments[0]), arguments[1]
+			isSubject := func(report admin.CertificateReport) bool { return report.Subject == pki.FormatSubject(role, name) }
+			if !*isUnlisted && !slices.ContainsFunc(client.ListCertificates(), isSubject) {
+				return fmt.Errorf("this home has no record of %s %q: check `sketchmix cluster certificate list`, "+
+					"or pass --unlisted",
+					role, name)
+			}
+			if err := client.RevokeCertificate(ctx, role, name); err != nil {
+				return err
+			}
+			text := fmt.Sprintf("Revoked %s %s.", role, name)
+			if role == pki.RoleAdmin {
+				text += " If a thief also has authority-key.pem, replace the authority as docs/operations.md describes."
+			}
+			return printOutcome(command, outcome{"role": role, "name": name}, text)
+		})
 }

@@ -15,8 +15,8 @@ func newClusterInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init --output DIR --node NAME=HOST ...",
 		Short: "Create the authority and the home of the administrator and of each node",
-		Long: `Create a certificate authority, the administrator's home DIR/admin, and the home DIR/NAME of each of 1, 3 or 5 nodes.
-Move each node's home to its machine. Running the command again changes nothing.`,
+		Long: `Create a certificate authority, the administrator's home DIR/admin, and the home DIR/NAME
+of each of 1, 3 or 5 nodes. Move each node's home to its machine. Running the command again changes nothing.`,
 		Example: `  sketchmix cluster init --output consortium \
     --node node-1=a.example.org --node node-2=b.example.org --node node-3=c.example.org
   sketchmix cluster init --output trial --node node-1=127.0.0.1:7400:7401`,
@@ -84,7 +84,8 @@ func (f *homeFlags) describeAdminHome() string {
 func (f *homeFlags) describeNodeHomes(nodes []pki.Node) string {
 	lines := []string{"Move each node's home to its machine, keep no copy of it, and start the node:"}
 	for _, node := range nodes {
-		lines = append(lines, fmt.Sprintf("  sketchmix coordinator run --home %s  # %s", f.getHome(node.Name), node.ClientAddress))
+		lines = append(lines,
+			fmt.Sprintf("  sketchmix coordinator run --home %s  # %s", f.getHome(node.Name), node.ClientAddress))
 	}
 	return strings.Join(lines, "\n")
 }

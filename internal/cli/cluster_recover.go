@@ -81,16 +81,19 @@ func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) error {
 	}
 	err := writeTable(output, "NODE\tSTATE\tLAST TERM\tLAST INDEX\tCOMMIT INDEX", rows)
 	fmt.Fprintln(output, "\nYou assert that:")
-	fmt.Fprintln(output, "- No survivor's disk is an older copy, such as a restored image. Otherwise acknowledged writes can be lost.")
+	fmt.Fprintln(output,
+		"- No survivor's disk is an older copy, such as a restored image. Otherwise acknowledged writes can be lost.")
 	if len(plan.MissingNames) > 0 {
-		fmt.Fprintf(output, "- The missing nodes (%s) are stopped, and not just cut off.\n", strings.Join(plan.MissingNames, ", "))
+		fmt.Fprintf(output, "- The missing nodes (%s) are stopped, and not just cut off.\n",
+			strings.Join(plan.MissingNames, ", "))
 	}
 	if len(plan.RetiredNames) > 0 {
 		fmt.Fprintf(output, "- The survivors, which are no majority, replace the data of %s. Start such a node only where it "+
 			"reaches a survivor.\n", strings.Join(plan.RetiredNames, ", "))
 	}
 	if plan.MayLoseWrites {
-		fmt.Fprintln(output, "\nWARNING: the lost nodes were a majority. Whatever they acknowledged without a survivor WILL BE LOST.")
+		fmt.Fprintln(output,
+			"\nWARNING: the lost nodes were a majority. Whatever they acknowledged without a survivor WILL BE LOST.")
 	} else {
 		fmt.Fprintln(output, "\nIf that is true, the survivors hold every acknowledged write.")
 	}

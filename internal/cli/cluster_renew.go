@@ -19,15 +19,16 @@ No node restarts. Studios renew their own certificates automatically.`,
 		Args:    cobra.NoArgs,
 	}
 	addOutcomeFlag(command)
-	return runWithAdminClient(command, defaultAdminTimeout, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
-		names, err := adminClient.RenewCertificates(ctx)
-		if len(names) == 0 {
-			return err
-		}
-		var lines []string
-		for _, name := range names {
-			lines = append(lines, "Renewed the certificate of "+name+".")
-		}
-		return errors.Join(err, printOutcome(command, outcome{"renewed_nodes": names}, lines...))
-	})
+	return runWithAdminClient(command, defaultAdminTimeout,
+		func(ctx context.Context, adminClient *admin.Client, _ []string) error {
+			names, err := adminClient.RenewCertificates(ctx)
+			if len(names) == 0 {
+				return err
+			}
+			var lines []string
+			for _, name := range names {
+				lines = append(lines, "Renewed the certificate of "+name+".")
+			}
+			return errors.Join(err, printOutcome(command, outcome{"renewed_nodes": names}, lines...))
+		})
 }

@@ -14,14 +14,16 @@ func newClusterRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE --output DIR --node NAME=HOST ...",
 		Short: "Replace the cluster with one from a backup, or test a backup",
-		Long: `Create the homes of 1, 3 or 5 new nodes that hold the state in FILE. Mixes that were unfinished in the backup fail.
+		Long: `Create the homes of 1, 3 or 5 new nodes that hold the state in FILE.
+Mixes that were unfinished in the backup fail.
 
 By default the new cluster replaces the old one, which must not be serving. The administrator's home then points at the new
 nodes, and the old nodes are revoked. Studios keep their certificates, and reconnect if one client address is unchanged.
 
 With --trial or --new-authority, the new cluster has its own authority in DIR/admin and accepts no earlier certificate.
 --home is then only read, for the key of an encrypted backup.`,
-		Example: `  sketchmix cluster restore monday.backup --output trial --node node-1=127.0.0.1:7500:7501 --trial --home consortium/admin
+		Example: `  sketchmix cluster restore monday.backup --output trial \
+    --node node-1=127.0.0.1:7500:7501 --trial --home consortium/admin
   sketchmix cluster restore monday.backup --output restored --node node-1=a.example.org --home consortium/admin`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -41,7 +43,8 @@ With --trial or --new-authority, the new cluster has its own authority in DIR/ad
 		switch {
 		case *isTrial:
 			roster, err = admin.RestoreWithNewAuthority(getHome(command), request)
-			effect = "The live cluster is unchanged. Inspect the trial with the administrator's home " + adminHome + ", and then delete it."
+			effect = "The live cluster is unchanged. " +
+				"Inspect the trial with the administrator's home " + adminHome + ", and then delete it."
 		case *hasNewAuthority:
 			roster, err = admin.RestoreWithNewAuthority(getHome(command), request)
 			effect = homes.describeAdminHome() + "\nRun `sketchmix admin invite STUDIO --replace` for each studio. " +
@@ -72,7 +75,8 @@ func replaceCluster(command *cobra.Command, request admin.RestoreRequest) (*apiv
 
 func describeRoster(roster *apiv1.Roster) string {
 	if roster == nil {
-		return "Warning: no roster is in the home or beside the backup, so studios that were removed after the backup are back. " +
+		return "Warning: no roster is in the home or beside the backup, " +
+			"so studios that were removed after the backup are back. " +
 			"Check `sketchmix admin studio list`."
 	}
 	return fmt.Sprintf("Joins, revocations, removals and consent are kept up to at least %s. Repeat any later ones.",

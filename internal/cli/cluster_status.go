@@ -30,7 +30,8 @@ func newClusterStatusCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	waitDuration := command.Flags().Duration("wait", 0, "wait up to this long for every node to be a healthy voter, and exit with 1 otherwise")
+	waitDuration := command.Flags().Duration("wait", 0,
+		"wait up to this long for every node to be a healthy voter, and exit with 1 otherwise")
 	return runWithAdminClient(command, 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
 		deadline := time.Now().Add(*waitDuration)
 		status := adminClient.GetClusterStatus(ctx)
@@ -57,7 +58,9 @@ func newClusterStatusCommand() *cobra.Command {
 func writeClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 	var nodeRows, mixRows [][]any
 	for _, node := range status.Nodes {
-		nodeRows = append(nodeRows, []any{node.Name, node.ClientAddress, node.Health, node.Role, node.AppliedIndex, node.Release, node.Detail})
+		nodeRows = append(nodeRows, []any{
+			node.Name, node.ClientAddress, node.Health, node.Role, node.AppliedIndex, node.Release, node.Detail,
+		})
 	}
 	err := writeTable(output, "NODE\tADDRESS\tHEALTH\tROLE\tLOG INDEX\tRELEASE\tDETAIL", nodeRows)
 	if status.IsAvailable {
@@ -70,7 +73,9 @@ func writeClusterStatus(output io.Writer, status *admin.ClusterStatus) error {
 		fmt.Fprintf(output, "\nMixes: %s\n", strings.Join(counts, ", "))
 	}
 	for _, mix := range status.LiveMixes[:min(len(status.LiveMixes), maxStatusMixCount)] {
-		mixRows = append(mixRows, []any{mix.Number, mix.Cohort[0], mix.ID, mix.State, fmt.Sprintf("%d of %d", mix.Version, mix.PlannedRoundCount), mix.Cause})
+		mixRows = append(mixRows, []any{
+			mix.Number, mix.Cohort[0], mix.ID, mix.State, fmt.Sprintf("%d of %d", mix.Version, mix.PlannedRoundCount), mix.Cause,
+		})
 	}
 	if len(mixRows) > 0 {
 		err = errors.Join(err, writeTable(output, "MIX\tREQUESTER\tID\tSTATE\tROUNDS\tNEXT STEP", mixRows))
@@ -89,7 +94,8 @@ func writeStudioTable(output io.Writer, studios []admin.StudioReport) error {
 	for _, studio := range studios {
 		backlog := (time.Duration(studio.BacklogMs) * time.Millisecond).Round(time.Second)
 		rows = append(rows, []any{
-			studio.ID, studio.State, studio.LiveMixCount, len(studio.PendingMixes), len(studio.BlockedMixes), backlog, humanize.Bytes(studio.AcceptedDeltaBytes), studio.Sharing,
+			studio.ID, studio.State, studio.LiveMixCount, len(studio.PendingMixes), len(studio.BlockedMixes),
+			backlog, humanize.Bytes(studio.AcceptedDeltaBytes), studio.Sharing,
 		})
 	}
 	return writeTable(output, "STUDIO\tSTATE\tLIVE MIXES\tPENDING\tBLOCKS\tBACKLOG\tUPLOADED\tSHARES WITH", rows)

@@ -35,7 +35,8 @@ func TestNodeListensBehindItsAdvertisedAddressAndItsBackupNeedsNoAdministrator(t
 	defer stopNode()
 	logs := make(chan string, 1)
 	go func() {
-		_, log, err := executeInHome(ctx, home, "", "coordinator", "run", "--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0")
+		_, log, err := executeInHome(ctx, home, "", "coordinator", "run", "--listen", "127.0.0.1:0",
+			"--peer-listen", "127.0.0.1:0")
 		assert.NoError(t, err)
 		logs <- log
 	}()
@@ -48,7 +49,8 @@ func TestNodeListensBehindItsAdvertisedAddressAndItsBackupNeedsNoAdministrator(t
 	require.Regexp(t, `client_address=127.0.0.1:\d+ peer_address=127.0.0.1:`, <-logs)
 
 	node.requireSuccess("cluster", "restore", paths[0], "--new-authority", "--output", t.TempDir(), "--node", "a=node.invalid")
-	require.Contains(t, node.requireSuccess("cluster", "backup", filepath.Join(directory, "backup"), "--offline"), "may lack the newest")
+	require.Contains(t, node.requireSuccess("cluster", "backup", filepath.Join(directory, "backup"), "--offline"),
+		"may lack the newest")
 }
 
 func TestDateRangeIncludesItsLastDay(t *testing.T) {

@@ -20,7 +20,8 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		Example: "  sketchmix coordinator run --home consortium/node-1",
 		Args:    cobra.NoArgs,
 	}
-	proxyURL := command.Flags().String("proxy", "", "`URL` of an HTTP CONNECT proxy through which to reach the other nodes; HTTPS_PROXY is not used")
+	proxyURL := command.Flags().String("proxy", "",
+		"`URL` of an HTTP CONNECT proxy through which to reach the other nodes; HTTPS_PROXY is not used")
 	flags := command.Flags()
 	clientAddress := flags.String("listen", "", "`address` of the client port (default: the advertised port on all interfaces)")
 	peerAddress := flags.String("peer-listen", "", "`address` of the peer port (default: the advertised port on all interfaces)")
@@ -28,7 +29,8 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 	backups, backupInterval := backup.Schedule{}, dayDuration(6*time.Hour)
 	flags.Var(&backupInterval, "backup-interval", "time between scheduled backups, such as 1h or 7d")
 	flags.IntVar(&backups.RetainedCount, "backup-count", 12, "number of scheduled backups to keep; 0 turns them off")
-	flags.StringVar(&backups.Directory, "backup-directory", "", "`directory` of the scheduled backups (default: backups in the home)")
+	flags.StringVar(&backups.Directory, "backup-directory", "",
+		"`directory` of the scheduled backups (default: backups in the home)")
 	command.RunE = func(*cobra.Command, []string) error {
 		if backups.RetainedCount < 0 {
 			return fmt.Errorf("--backup-count is %d, expected at least 0", backups.RetainedCount)

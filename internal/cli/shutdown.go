@@ -26,7 +26,8 @@ func runWithShutdownTimeout(ctx context.Context, run func() error) error {
 	case err := <-result:
 		return err
 	case <-time.After(shutdownTimeout):
-		return fmt.Errorf("the shutdown has not finished within %s: check for a file system that does not respond", shutdownTimeout)
+		return fmt.Errorf("the shutdown has not finished within %s: check for a file system that does not respond",
+			shutdownTimeout)
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
@@ -31,7 +31,7 @@ func newStudioJoinCommand() *cobra.Command {
 	timeout := command.Flags().Duration("timeout", time.Minute, "how long to keep trying the nodes")
 	addProxyFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		request := admin.JoinRequest{Token: strings.Join(arguments, ""), Home: getHome(command), DataDirectory: *dataDirectory, AcceptsNewAuthority: *acceptsNewAuthority}
+		request := enrollment.JoinRequest{Token: strings.Join(arguments, ""), Home: getHome(command), DataDirectory: *dataDirectory, AcceptsNewAuthority: *acceptsNewAuthority}
 		request.ReportUnknownStudio = func(studio string) {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: --share-with names %s, which is neither a member nor invited. %s\n", studio, unknownStudioAdvice)
 		}
@@ -61,7 +61,7 @@ func newStudioJoinCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
-		credentials, err := admin.Join(ctx, request)
+		credentials, err := enrollment.Join(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -70,7 +70,7 @@ func newStudioJoinCommand() *cobra.Command {
 			runArguments += " --data DIR"
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Joined as %s, sharing with %s. Start the agent with:\n  sketchmix studio run %s\n",
-			credentials.GetIdentity().Name, admin.DescribeSharing(credentials.GetProfile().Sharing), runArguments)
+			credentials.GetIdentity().Name, enrollment.DescribeSharing(credentials.GetProfile().Sharing), runArguments)
 		return nil
 	}
 	return command

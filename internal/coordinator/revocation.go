@@ -69,7 +69,8 @@ func (n *node) announceRestore(ctx context.Context) error {
 		group.Go(func() {
 			for ; ctx.Err() == nil; _ = clock.Sleep(ctx, announcementInterval) {
 				if !slices.Contains(n.credentials.GetAddresses(), address) {
-					n.recordReplacedNode(address, errors.Is(n.credentials.ExchangeRevocationList(ctx, dial, address), pki.ErrRevoked))
+					n.recordReplacedNode(address,
+						errors.Is(n.credentials.ExchangeRevocationList(ctx, dial, address), pki.ErrRevoked))
 				}
 			}
 			n.recordReplacedNode(address, false)

@@ -64,7 +64,8 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 	// The other fields survive a new enrollment.
 	if profile.Sharing.GetIsSharedWithAll() != request.Sharing.GetIsSharedWithAll() ||
 		!slices.Equal(profile.Sharing.GetStudios(), request.Sharing.GetStudios()) {
-		return nil, fmt.Errorf("%s has already joined with this token, and still shares with %s: change that with `sketchmix studio share`",
+		return nil, fmt.Errorf("%s has already joined with this token, and still shares with %s: "+
+			"change that with `sketchmix studio share`",
 			token.Studio, DescribeSharing(profile.Sharing))
 	}
 	if request.ReportUnknownStudio != nil {
@@ -83,12 +84,14 @@ func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile,
 		profile, publicKey = existing.GetProfile(), identity.PublicKey
 		switch {
 		case identity.Role != pki.RoleStudio || identity.Name != token.Studio:
-			return profile, nil, fmt.Errorf("home %q already belongs to %s %q: pass another --home", request.Home, identity.Role, identity.Name)
+			return profile, nil, fmt.Errorf("home %q already belongs to %s %q: pass another --home",
+				request.Home, identity.Role, identity.Name)
 		case token.HasAuthority(existing):
 		case request.AcceptsNewAuthority:
 			profile.ConsortiumID = existing.GetConsortiumID()
 		default:
-			return profile, nil, fmt.Errorf("the token has another authority than home %q: pass --new-authority if your administrator "+
+			return profile, nil, fmt.Errorf("the token has another authority than home %q: "+
+				"pass --new-authority if your administrator "+
 				"has replaced it, or another --home for another consortium", request.Home)
 		}
 	} else if !errors.Is(err, pki.ErrNoIdentity) {
@@ -96,7 +99,8 @@ func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile,
 	}
 	if request.DataDirectory != "" {
 		if info, err := os.Stat(request.DataDirectory); err != nil || !info.IsDir() {
-			return profile, nil, fmt.Errorf("data directory %q is not a readable directory: pass the directory that holds photos/ and sketches/", request.DataDirectory)
+			return profile, nil, fmt.Errorf("data directory %q is not a readable directory: "+
+				"pass the directory that holds photos/ and sketches/", request.DataDirectory)
 		}
 		profile.DataDirectory, err = filepath.Abs(request.DataDirectory)
 	}
@@ -104,7 +108,9 @@ func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile,
 }
 
 // enrollKey returns credentials without a home.
-func enrollKey(ctx context.Context, request JoinRequest, token *pki.Token) (*pki.Credentials, *apiv1.CertificateResponse, error) {
+func enrollKey(
+	ctx context.Context, request JoinRequest, token *pki.Token,
+) (*pki.Credentials, *apiv1.CertificateResponse, error) {
 	key, err := token.PrepareKey(request.Home)
 	if err != nil {
 		return nil, nil, err
@@ -118,7 +124,9 @@ func enrollKey(ctx context.Context, request JoinRequest, token *pki.Token) (*pki
 		return nil, nil, err
 	}
 	pool := nodepool.New(config, request.Dial, func() []string { return token.Addresses })
-	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, &apiv1.EnrollRequest{PublicKey: publicKey, Sharing: request.Sharing})
+	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.Enroll, &apiv1.EnrollRequest{
+		PublicKey: publicKey, Sharing: request.Sharing,
+	})
 	if err != nil {
 		return nil, nil, err
 	}

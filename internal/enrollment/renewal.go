@@ -33,7 +33,8 @@ func RenewStudioCertificate(ctx context.Context, credentials *pki.Credentials, d
 		return err
 	}
 	pool := nodepool.New(config, dial, credentials.GetAddresses)
-	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.RenewCertificate, &apiv1.RenewCertificateRequest{})
+	response, err := requestCertificate(ctx, pool, apiv1connect.IdentityServiceClient.RenewCertificate,
+		&apiv1.RenewCertificateRequest{})
 	if err != nil {
 		return err
 	}

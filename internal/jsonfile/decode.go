@@ -37,7 +37,8 @@ func Decode(content []byte, value any, isStrict bool) error {
 	}
 	err = decoder.Decode(value)
 	if typeErr, isTypeErr := errors.AsType[*json.UnmarshalTypeError](err); isTypeErr {
-		return fmt.Errorf("%s: got %s, expected %s", cmp.Or(typeErr.Field, "top level"), typeErr.Value, describeType(typeErr.Type))
+		return fmt.Errorf("%s: got %s, expected %s", cmp.Or(typeErr.Field, "top level"), typeErr.Value,
+			describeType(typeErr.Type))
 	}
 	return err
 }

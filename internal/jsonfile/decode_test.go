@@ -20,7 +20,9 @@ const plain = "{\n\"name\": \"1.0\",\n\"count\": 30,\n\"weights\": {\"a\": 1.05,
 func TestFilesAsUsersSaveThemGiveTheSameValue(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)
 	require.NoError(t, err)
-	for _, content := range []string{plain, "\ufeff" + plain, utf16, strings.ReplaceAll(plain, "\n", "\r\n"), strings.Replace(plain, "30", "30.00", 1)} {
+	for _, content := range []string{
+		plain, "\ufeff" + plain, utf16, strings.ReplaceAll(plain, "\n", "\r\n"), strings.Replace(plain, "30", "30.00", 1),
+	} {
 		var decoded example
 		require.NoError(t, Decode([]byte(content), &decoded, true))
 		require.Equal(t, example{"1.0", 30, map[string]float64{"a": 1.05, "b": 20}}, decoded)

@@ -22,7 +22,8 @@ func ReadFile(path string, maxFormatVersion int, value any) error {
 		FormatVersion int `json:"format_version"`
 	}
 	if json.Unmarshal(encoded, &header) == nil && header.FormatVersion > maxFormatVersion {
-		return fmt.Errorf("%s has format_version %d, and this release reads up to %d: install a newer sketchmix", path, header.FormatVersion, maxFormatVersion)
+		return fmt.Errorf("%s has format_version %d, and this release reads up to %d: install a newer sketchmix",
+			path, header.FormatVersion, maxFormatVersion)
 	}
 	if err := json.Unmarshal(encoded, value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -120,7 +120,8 @@ func (p *Pool) CallAnyNode(ctx context.Context, attempt func(url string) error) 
 			return fmt.Errorf("no coordinator node has a valid certificate:\n%w", joinFailures(addresses, failures))
 		}
 		if clock.Sleep(ctx, interval) != nil {
-			return fmt.Errorf("no coordinator node answered (%w); check that a majority of the nodes is running and reachable:\n%w",
+			return fmt.Errorf("no coordinator node answered (%w); "+
+				"check that a majority of the nodes is running and reachable:\n%w",
 				ctx.Err(), joinFailures(addresses, failures))
 		}
 	}

@@ -54,7 +54,8 @@ func NewAuthority() (*Authority, error) {
 func OpenAuthority(home string) (*Authority, error) {
 	root, err := readKeyPair(filepath.Join(GetIdentityDirectory(home), authorityKeyFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: pass the --home that holds it, or copy the file back from its backup: %w", ErrNoAuthorityKey, err)
+		return nil, fmt.Errorf("%w: pass the --home that holds it, or copy the file back from its backup: %w",
+			ErrNoAuthorityKey, err)
 	} else if err != nil {
 		return nil, err
 	}

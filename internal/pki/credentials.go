@@ -65,8 +65,9 @@ func OpenCredentials(home string) (*Credentials, error) {
 	directory := GetIdentityDirectory(home)
 	keyPair, err := readKeyPair(filepath.Join(directory, credentialsFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("home %q has %w: pass the --home that `sketchmix cluster init` or `sketchmix studio join` created",
-			home, ErrNoIdentity)
+		return nil,
+			fmt.Errorf("home %q has %w: pass the --home that `sketchmix cluster init` or `sketchmix studio join` created",
+				home, ErrNoIdentity)
 	} else if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,8 @@ func ValidatePublicKey(publicKey []byte) error {
 // ValidateName checks the name in a certificate, which has the syntax of a studio ID. parameter names the value in the error.
 func ValidateName(parameter, name string) error {
 	if apiv1.CheckStudioID(name) != nil {
-		return fmt.Errorf("%s %q is invalid: use 1 to 63 characters of a-z, 0-9 and '-', beginning with a letter or digit", parameter, name)
+		return fmt.Errorf("%s %q is invalid: use 1 to 63 characters of a-z, 0-9 and '-', beginning with a letter or digit",
+			parameter, name)
 	}
 	return nil
 }

@@ -136,5 +136,8 @@ func (w WorkerToken) GetClientTLS() (*tls.Config, error) {
 		}
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*keyPair}, InsecureSkipVerify: true, VerifyConnection: verifyPin}, nil
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*keyPair}, InsecureSkipVerify: true,
+		VerifyConnection: verifyPin,
+	}, nil
 }

@@ -64,7 +64,9 @@ func TestRoleIsAcceptedOnlyAtItsPositionInTheChain(t *testing.T) {
 		"authority": f.authority.root, "issuer": f.node.issuer, "node": f.node.keyPair, "self": nil,
 		"other authority": other.authority.root, "other issuer": other.node.issuer,
 	}
-	for role, expectedParent := range map[Role]string{RoleAdmin: "authority", RoleMonitor: "authority", RoleNode: "authority", RoleStudio: "issuer", roleIssuer: "", "": ""} {
+	for role, expectedParent := range map[Role]string{
+		RoleAdmin: "authority", RoleMonitor: "authority", RoleNode: "authority", RoleStudio: "issuer", roleIssuer: "", "": "",
+	} {
 		for parentName, parent := range parents {
 			client := f.issueWithParent(t, newTemplate(role, "subject", time.Hour), parent)
 			identity, _, err := runHandshake(t, client.GetClientTLS(), f.node.GetServerTLS())
@@ -87,7 +89,9 @@ func TestClientsAcceptOnlyNodesOfTheirAuthority(t *testing.T) {
 		"other authority":     newFixture(t).node,
 		"signed by an issuer": f.issueWithParent(t, f.authority.newNodeTemplate("node-1", "127.0.0.1"), f.node.issuer),
 	}
-	for _, config := range []*tls.Config{f.admin.GetClientTLS(), f.admin.GetNodeClientTLS("node-1"), f.admin.GetExpiredNodeClientTLS("node-1"), tokenConfig} {
+	for _, config := range []*tls.Config{
+		f.admin.GetClientTLS(), f.admin.GetNodeClientTLS("node-1"), f.admin.GetExpiredNodeClientTLS("node-1"), tokenConfig,
+	} {
 		_, clientErr, serverErr := runHandshake(t, config, f.node.GetServerTLS())
 		require.NoError(t, clientErr)
 		require.NoError(t, serverErr)
@@ -174,16 +178,21 @@ func TestCredentialsFollowTheirHome(t *testing.T) {
 	if runtime.GOOS != "windows" {
 		require.Equal(t, os.FileMode(0o600), info.Mode())
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), []byte(`{"format_version": 2, "nodes": 1}`), 0o600))
+	require.NoError(t,
+		os.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), []byte(`{"format_version": 2, "nodes": 1}`), 0o600))
 	_, err = OpenCredentials(home)
 	require.ErrorContains(t, err, "format_version 2")
 }
 
 func TestTokenSurvivesMailAndDetectsDamage(t *testing.T) {
-	token := newFixture(t).admin.NewToken("studio-07", []string{"a.example.org:7400", "b.example.org:7400", "c.example.org:7400"})
+	token := newFixture(t).admin.NewToken("studio-07", []string{
+		"a.example.org:7400", "b.example.org:7400", "c.example.org:7400",
+	})
 	text := token.Encode()
 	require.Len(t, text, 141)
-	for _, variant := range []string{text, " " + text + "\r\n", text[:72] + "\r\n " + text[72:], "“" + text + "”.", "`" + text + "`"} {
+	for _, variant := range []string{
+		text, " " + text + "\r\n", text[:72] + "\r\n " + text[72:], "“" + text + "”.", "`" + text + "`",
+	} {
 		parsed, err := ParseToken(variant)
 		require.NoError(t, err)
 		require.Equal(t, token, parsed)
@@ -210,7 +219,8 @@ func TestPrepareKeyIsStablePerToken(t *testing.T) {
 }
 
 func FuzzParseToken(f *testing.F) {
-	f.Add((&Token{Studio: "studio-07", Addresses: []string{"a:1"}, authorityHash: make([]byte, authorityHashBytes), seed: make([]byte, seedBytes)}).Encode())
+	f.Add((&Token{Studio: "studio-07", Addresses: []string{"a:1"}, authorityHash: make([]byte, authorityHashBytes),
+		seed: make([]byte, seedBytes)}).Encode())
 	f.Fuzz(func(t *testing.T, text string) {
 		if token, err := ParseToken(text); err == nil {
 			reparsed, err := ParseToken(token.Encode())

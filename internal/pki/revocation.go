@@ -25,7 +25,8 @@ var ErrRevoked = errors.New("is revoked")
 // Sequence of the list that its issuer knew. An entry covers the earlier generations of a name, so a name can be used again.
 //
 // The signed form is a certificate of the authority with the list in its URI. TLS 1.3 permits additional certificates
-// in a chain, so nodes and administrators send it in every handshake, and each side adopts a newer one before it checks its peer.
+// in a chain, so nodes and administrators send it in every handshake, and each side adopts a newer one before it
+// checks its peer.
 type RevocationList struct {
 	// RestoreSequence is the Sequence that the latest restore created. It revokes every earlier generation of nodes.
 	RestoreSequence uint64       `json:"restore_sequence,omitempty"`

@@ -12,11 +12,14 @@ import (
 // GetClientTLS returns the configuration of a connection to any node.
 func (c *Credentials) GetClientTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		RootCAs:              newPool(c.authority),
-		ServerName:           ServerName,
-		VerifyConnection:     c.checkPeerRevocation,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.loadHandshakeKeyPair(), nil },
+		MinVersion:       tls.VersionTLS13,
+		RootCAs:          newPool(c.authority),
+		ServerName:       ServerName,
+		VerifyConnection: c.checkPeerRevocation,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate,
+			error) {
+			return c.loadHandshakeKeyPair(), nil
+		},
 	}
 }
 
@@ -38,7 +41,8 @@ func (c *Credentials) GetExpiredNodeClientTLS(name string) *tls.Config {
 // of the studio's key without the old certificate, which may have expired.
 func (c *Credentials) GetRenewalTLS() (*tls.Config, error) {
 	current := c.loadKeyPair()
-	keyPair, err := certifyKey(newTemplate(RoleRenewal, current.Leaf.Subject.CommonName, MaxClockError), current.PrivateKey.(crypto.Signer), nil)
+	keyPair, err := certifyKey(newTemplate(RoleRenewal, current.Leaf.Subject.CommonName, MaxClockError),
+		current.PrivateKey.(crypto.Signer), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +87,8 @@ func verifyChain(certificates []*x509.Certificate, authority *x509.Certificate, 
 		return fmt.Errorf("certificate of %s %q: %w", identity.Role, identity.Name, err)
 	}
 	if len(chains[0]) != chainLengths[identity.Role] {
-		return fmt.Errorf("certificate %q states role %q, which %q may not certify", identity.Name, identity.Role, certificates[0].Issuer)
+		return fmt.Errorf("certificate %q states role %q, which %q may not certify", identity.Name,
+			identity.Role, certificates[0].Issuer)
 	}
 	return nil
 }

@@ -58,18 +58,23 @@ func parseToken(text, prefix, issuingCommand string) (*Token, error) {
 	text = strings.Trim(strings.Join(strings.Fields(text), ""), "\"'`<>“”‘’.\ufeff")
 	encoded, hasPrefix := strings.CutPrefix(text, prefix)
 	if !hasPrefix {
-		return nil, fmt.Errorf("the token does not begin with %q: copy the output of `sketchmix %s`, and use the same release as its issuer", prefix, issuingCommand)
+		return nil, fmt.Errorf("the token does not begin with %q: copy the output of `sketchmix %s`, "+
+			"and use the same release as its issuer", prefix, issuingCommand)
 	}
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
 	end := len(data) - checksumBytes
-	if err != nil || end < authorityHashBytes+seedBytes || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
+	if err != nil || end < authorityHashBytes+seedBytes ||
+		binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
 		return nil, errors.New("the token's checksum does not match: it is truncated or mistyped; copy the whole token again")
 	}
 	fields := strings.Fields(string(data[authorityHashBytes+seedBytes : end]))
 	if len(fields) < 2 {
 		return nil, errors.New("the token has no address: ask its issuer for a new one")
 	}
-	token := &Token{Studio: fields[0], Addresses: fields[1:], authorityHash: data[:authorityHashBytes], seed: data[authorityHashBytes:][:seedBytes]}
+	token := &Token{
+		Studio: fields[0], Addresses: fields[1:], authorityHash: data[:authorityHashBytes],
+		seed: data[authorityHashBytes:][:seedBytes],
+	}
 	return token, ValidateName("the token's studio", token.Studio)
 }
 

@@ -59,7 +59,8 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	page.WaitForText("main > :first-child li", "lagos (offline)")
 	page.CheckLayout("dashboard")
 	page.SetWidth(browsertest.PhoneWidth)
-	page.WaitUntil(`innerWidth < 500 && [...document.querySelectorAll(".table")].every((box) => box.scrollWidth <= box.clientWidth)`)
+	page.WaitUntil(`innerWidth < 500 &&
+		[...document.querySelectorAll(".table")].every((box) => box.scrollWidth <= box.clientWidth)`)
 
 	isPaused.Store(true)
 	cluster.StopNode("node-3")

@@ -27,7 +27,9 @@ var staticFiles embed.FS
 
 // Serve serves the dashboard on a loopback port, or on any for 0, until ctx ends. It first calls reportLink with the
 // link that opens the dashboard once.
-func Serve(ctx context.Context, port uint16, getStatus func(context.Context) *admin.ClusterStatus, reportLink func(string)) error {
+func Serve(
+	ctx context.Context, port uint16, getStatus func(context.Context) *admin.ClusterStatus, reportLink func(string),
+) error {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 	if err != nil {
 		return fmt.Errorf("%w; pass another --port", err)

@@ -13,7 +13,9 @@ import (
 )
 
 func TestStatusNeedsTheSessionOfASingleUseLink(t *testing.T) {
-	handler, linkPath := newHandler(func(context.Context) *admin.ClusterStatus { return &admin.ClusterStatus{Warnings: []string{"example"}} })
+	handler, linkPath := newHandler(func(context.Context) *admin.ClusterStatus {
+		return &admin.ClusterStatus{Warnings: []string{"example"}}
+	})
 	sendRequest := func(method, path, token string) *httptest.ResponseRecorder {
 		request, recorder := httptest.NewRequest(method, path, nil), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+token)

@@ -16,7 +16,9 @@ import (
 const mixPageSize, auditEventPageSize = 500, 500
 
 // GetRevision implements AdminService.
-func (s *Server) GetRevision(ctx context.Context, request *connect.Request[apiv1.GetRevisionRequest]) (*connect.Response[apiv1.GetRevisionResponse], error) {
+func (s *Server) GetRevision(
+	ctx context.Context, request *connect.Request[apiv1.GetRevisionRequest],
+) (*connect.Response[apiv1.GetRevisionResponse], error) {
 	response := &apiv1.GetRevisionResponse{}
 	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
 		response.Revision = machine.GetRevision(request.Msg.GetStudio())
@@ -26,7 +28,9 @@ func (s *Server) GetRevision(ctx context.Context, request *connect.Request[apiv1
 }
 
 // Invite implements AdminService.
-func (s *Server) Invite(ctx context.Context, request *connect.Request[apiv1.InviteRequest]) (*connect.Response[apiv1.InviteResponse], error) {
+func (s *Server) Invite(
+	ctx context.Context, request *connect.Request[apiv1.InviteRequest],
+) (*connect.Response[apiv1.InviteResponse], error) {
 	invite := &statepb.Invite{
 		InvitationFingerprint: request.Msg.GetInvitationFingerprint(),
 		ExpiresUnixMs:         time.Now().UnixMilli() + int64(request.Msg.GetLifetimeMs()),
@@ -43,29 +47,44 @@ func (s *Server) Invite(ctx context.Context, request *connect.Request[apiv1.Invi
 		}
 	}
 	operation := &statepb.Command_Invite{Invite: invite}
-	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation})
-	return buildResponse(&apiv1.InviteResponse{ExpiresUnixMs: invite.GetExpiresUnixMs(), NodeAddresses: s.listClientAddresses()}, err)
+	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{
+		Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation,
+	})
+	return buildResponse(&apiv1.InviteResponse{
+		ExpiresUnixMs: invite.GetExpiresUnixMs(), NodeAddresses: s.listClientAddresses(),
+	}, err)
 }
 
 // RevokeStudio implements AdminService.
-func (s *Server) RevokeStudio(ctx context.Context, request *connect.Request[apiv1.StudioReference]) (*connect.Response[apiv1.RevokeStudioResponse], error) {
+func (s *Server) RevokeStudio(
+	ctx context.Context, request *connect.Request[apiv1.StudioReference],
+) (*connect.Response[apiv1.RevokeStudioResponse], error) {
 	operation := &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{}}
-	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation})
+	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{
+		Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation,
+	})
 	return buildResponse(&apiv1.RevokeStudioResponse{}, err)
 }
 
 // RemoveStudio implements AdminService.
-func (s *Server) RemoveStudio(ctx context.Context, request *connect.Request[apiv1.StudioReference]) (*connect.Response[apiv1.LeaveResponse], error) {
+func (s *Server) RemoveStudio(
+	ctx context.Context, request *connect.Request[apiv1.StudioReference],
+) (*connect.Response[apiv1.LeaveResponse], error) {
 	operation := &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{}}
-	result, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation})
+	result, err := s.proposeAsAdmin(ctx, request, &statepb.Command{
+		Studio: request.Msg.GetStudio(), BaseRevision: &request.Msg.BaseRevision, Operation: operation,
+	})
 	return buildResponse(&apiv1.LeaveResponse{StyleHolders: result.StyleHolders}, err)
 }
 
 // UpdateSettings implements AdminService.
-func (s *Server) UpdateSettings(ctx context.Context, request *connect.Request[apiv1.UpdateSettingsRequest]) (*connect.Response[apiv1.Settings], error) {
+func (s *Server) UpdateSettings(
+	ctx context.Context, request *connect.Request[apiv1.UpdateSettingsRequest],
+) (*connect.Response[apiv1.Settings], error) {
 	if update := request.Msg.GetSettings(); proto.Size(update) > 0 {
 		operation := &statepb.Command_UpdateSettings{UpdateSettings: update}
-		if _, err := s.proposeAsAdmin(ctx, request, &statepb.Command{BaseRevision: &request.Msg.BaseRevision, Operation: operation}); err != nil {
+		if _, err := s.proposeAsAdmin(ctx, request,
+			&statepb.Command{BaseRevision: &request.Msg.BaseRevision, Operation: operation}); err != nil {
 			return nil, encodeError(err)
 		}
 	}
@@ -78,13 +97,19 @@ func (s *Server) UpdateSettings(ctx context.Context, request *connect.Request[ap
 }
 
 // RegisterModel implements AdminService.
-func (s *Server) RegisterModel(ctx context.Context, request *connect.Request[apiv1.Model]) (*connect.Response[apiv1.RegisterModelResponse], error) {
-	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: request.Msg}})
+func (s *Server) RegisterModel(
+	ctx context.Context, request *connect.Request[apiv1.Model],
+) (*connect.Response[apiv1.RegisterModelResponse], error) {
+	_, err := s.proposeAsAdmin(ctx, request, &statepb.Command{
+		Operation: &statepb.Command_RegisterModel{RegisterModel: request.Msg},
+	})
 	return buildResponse(&apiv1.RegisterModelResponse{}, err)
 }
 
 // GetOverview implements AdminService.
-func (s *Server) GetOverview(ctx context.Context, _ *connect.Request[apiv1.GetOverviewRequest]) (*connect.Response[apiv1.Overview], error) {
+func (s *Server) GetOverview(
+	ctx context.Context, _ *connect.Request[apiv1.GetOverviewRequest],
+) (*connect.Response[apiv1.Overview], error) {
 	overview := &apiv1.Overview{}
 	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
 		overview.Studios, overview.LiveMixes = machine.ListStudios(), machine.ListLiveMixes("")
@@ -105,7 +130,9 @@ func (s *Server) GetOverview(ctx context.Context, _ *connect.Request[apiv1.GetOv
 }
 
 // ListMixes implements AdminService.
-func (s *Server) ListMixes(ctx context.Context, request *connect.Request[apiv1.ListMixesRequest]) (*connect.Response[apiv1.ListMixesResponse], error) {
+func (s *Server) ListMixes(
+	ctx context.Context, request *connect.Request[apiv1.ListMixesRequest],
+) (*connect.Response[apiv1.ListMixesResponse], error) {
 	response := &apiv1.ListMixesResponse{}
 	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		response.Mixes, err = machine.ListMixes(store, "", request.Msg.GetAfterMix(), mixPageSize)
@@ -114,7 +141,9 @@ func (s *Server) ListMixes(ctx context.Context, request *connect.Request[apiv1.L
 }
 
 // ListReceipts implements AdminService.
-func (s *Server) ListReceipts(ctx context.Context, request *connect.Request[apiv1.MixReference]) (*connect.Response[apiv1.ListReceiptsResponse], error) {
+func (s *Server) ListReceipts(
+	ctx context.Context, request *connect.Request[apiv1.MixReference],
+) (*connect.Response[apiv1.ListReceiptsResponse], error) {
 	response := &apiv1.ListReceiptsResponse{}
 	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		response.Receipts, err = machine.ListReceipts(store, request.Msg.GetMix())
@@ -123,7 +152,9 @@ func (s *Server) ListReceipts(ctx context.Context, request *connect.Request[apiv
 }
 
 // ListAuditEvents implements AdminService.
-func (s *Server) ListAuditEvents(ctx context.Context, request *connect.Request[apiv1.ListAuditEventsRequest]) (*connect.Response[apiv1.ListAuditEventsResponse], error) {
+func (s *Server) ListAuditEvents(
+	ctx context.Context, request *connect.Request[apiv1.ListAuditEventsRequest],
+) (*connect.Response[apiv1.ListAuditEventsResponse], error) {
 	response := &apiv1.ListAuditEventsResponse{}
 	return buildResponse(response, s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		response.Events, err = machine.ListAuditEvents(store, request.Msg.GetAfterNumber(), auditEventPageSize)
@@ -132,7 +163,9 @@ func (s *Server) ListAuditEvents(ctx context.Context, request *connect.Request[a
 }
 
 // proposeAsAdmin replicates the command of an administrator's request, and logs it if it succeeds.
-func (s *Server) proposeAsAdmin(ctx context.Context, request connect.AnyRequest, command *statepb.Command) (state.Result, error) {
+func (s *Server) proposeAsAdmin(
+	ctx context.Context, request connect.AnyRequest, command *statepb.Command,
+) (state.Result, error) {
 	command.Administrator = getCaller(ctx).Name
 	result, err := s.proposeCommand(ctx, command)
 	if err == nil {

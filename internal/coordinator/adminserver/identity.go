@@ -15,11 +15,15 @@ import (
 )
 
 // Enroll implements IdentityService.
-func (s *Server) Enroll(ctx context.Context, request *connect.Request[apiv1.EnrollRequest]) (*connect.Response[apiv1.CertificateResponse], error) {
+func (s *Server) Enroll(
+	ctx context.Context, request *connect.Request[apiv1.EnrollRequest],
+) (*connect.Response[apiv1.CertificateResponse], error) {
 	return buildResponse(s.enrollStudio(ctx, getCaller(ctx), request.Msg))
 }
 
-func (s *Server) enrollStudio(ctx context.Context, caller pki.Identity, request *apiv1.EnrollRequest) (*apiv1.CertificateResponse, error) {
+func (s *Server) enrollStudio(
+	ctx context.Context, caller pki.Identity, request *apiv1.EnrollRequest,
+) (*apiv1.CertificateResponse, error) {
 	if err := pki.ValidatePublicKey(request.GetPublicKey()); err != nil {
 		return nil, refuseInvalid(err)
 	}
@@ -30,18 +34,23 @@ func (s *Server) enrollStudio(ctx context.Context, caller pki.Identity, request 
 		UnixMs:                time.Now().UnixMilli(),
 	}
 	// Anyone can present a self-signed certificate. This read keeps a caller without an invitation out of the log.
-	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error { return machine.CheckInvitation(caller.Name, enroll) })
+	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
+		return machine.CheckInvitation(caller.Name, enroll)
+	})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.proposeCommand(ctx, &statepb.Command{Studio: caller.Name, Operation: &statepb.Command_Enroll{Enroll: enroll}}); err != nil {
+	if _, err := s.proposeCommand(ctx,
+		&statepb.Command{Studio: caller.Name, Operation: &statepb.Command_Enroll{Enroll: enroll}}); err != nil {
 		return nil, err
 	}
 	return s.certifyStudio(ctx, caller.Name, request.GetPublicKey())
 }
 
 // RenewCertificate implements IdentityService.
-func (s *Server) RenewCertificate(ctx context.Context, _ *connect.Request[apiv1.RenewCertificateRequest]) (*connect.Response[apiv1.CertificateResponse], error) {
+func (s *Server) RenewCertificate(
+	ctx context.Context, _ *connect.Request[apiv1.RenewCertificateRequest],
+) (*connect.Response[apiv1.CertificateResponse], error) {
 	caller := getCaller(ctx)
 	return buildResponse(s.certifyStudio(ctx, caller.Name, caller.PublicKey))
 }
@@ -64,12 +73,15 @@ func (s *Server) certifyStudio(ctx context.Context, studioID string, publicKey [
 	}
 	if !bytes.Equal(studio.GetKeyFingerprint(), pki.HashPublicKey(publicKey)) {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
-			"this key is not the registered key of studio %.63q: it was revoked or replaced; ask the administrator for a new invitation", studioID)
+			"this key is not the registered key of studio %.63q: it was revoked or replaced; "+
+				"ask the administrator for a new invitation", studioID)
 	}
 	chain, err := s.config.Credentials.IssueStudio(studioID, publicKey, pki.StudioLifetime)
 	if err != nil {
 		return nil, err
 	}
 	s.config.Logger.Info("issued a studio certificate", "studio", studioID)
-	return &apiv1.CertificateResponse{Chain: chain, NodeAddresses: s.listClientAddresses(), Sharing: studio.GetSharing(), UnknownStudios: unknownStudios}, nil
+	return &apiv1.CertificateResponse{
+		Chain: chain, NodeAddresses: s.listClientAddresses(), Sharing: studio.GetSharing(), UnknownStudios: unknownStudios,
+	}, nil
 }

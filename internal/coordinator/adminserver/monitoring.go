@@ -34,10 +34,12 @@ var (
 	degradedMetric      = describeMetric("node_degraded", "1 if the node is much slower than its peers.")
 	liveMixesMetric     = describeMetric("live_mixes", "Mixes that have not ended.", "state")
 	studioOnlineMetric  = describeMetric("studio_online", "1 if the studio is online.", "studio")
-	studioStalledMetric = describeMetric("studio_stalled", "1 if the studio missed a deadline and has had no delta accepted since.", "studio")
+	studioStalledMetric = describeMetric("studio_stalled",
+		"1 if the studio missed a deadline and has had no delta accepted since.", "studio")
 	studioBacklogMetric = describeMetric("studio_backlog_seconds", "Queued compute and uplink work of the studio.", "studio")
 	studioAwaitedMetric = describeMetric("studio_awaiting_mixes", "Mixes that cannot proceed without the studio.", "studio")
-	studioBytesMetric   = describeMetric("studio_accepted_delta_bytes_total", "Payload bytes of the studio's accepted deltas.", "studio")
+	studioBytesMetric   = describeMetric("studio_accepted_delta_bytes_total",
+		"Payload bytes of the studio's accepted deltas.", "studio")
 )
 
 func describeMetric(name, help string, labels ...string) *prometheus.Desc {
@@ -87,7 +89,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(studioStalledMetric, convertToFloat(studio.GetIsStalled()), studio.GetId())
 		sendGauge(studioBacklogMetric, float64(studio.GetBacklogMs())/1000, studio.GetId())
 		sendGauge(studioAwaitedMetric, awaitingCounts[studio.GetId()], studio.GetId())
-		metrics <- prometheus.MustNewConstMetric(studioBytesMetric, prometheus.CounterValue, float64(studio.GetAcceptedDeltaBytes()), studio.GetId())
+		metrics <- prometheus.MustNewConstMetric(studioBytesMetric, prometheus.CounterValue,
+			float64(studio.GetAcceptedDeltaBytes()), studio.GetId())
 	}
 }
 

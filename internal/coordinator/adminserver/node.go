@@ -17,7 +17,9 @@ import (
 const backupChunkBytes = 1 << 20
 
 // GetNodeStatus implements AdminService.
-func (s *Server) GetNodeStatus(context.Context, *connect.Request[apiv1.GetNodeStatusRequest]) (*connect.Response[apiv1.NodeStatus], error) {
+func (s *Server) GetNodeStatus(
+	context.Context, *connect.Request[apiv1.GetNodeStatusRequest],
+) (*connect.Response[apiv1.NodeStatus], error) {
 	status := s.config.Node.GetStatus()
 	response := &apiv1.NodeStatus{
 		Name:         status.Name,
@@ -41,15 +43,21 @@ func (s *Server) GetNodeStatus(context.Context, *connect.Request[apiv1.GetNodeSt
 }
 
 // AddNode implements AdminService.
-func (s *Server) AddNode(ctx context.Context, request *connect.Request[apiv1.AddNodeRequest]) (*connect.Response[apiv1.MembershipResponse], error) {
-	peer := replica.Peer{Name: request.Msg.GetName(), PeerAddress: request.Msg.GetPeerAddress(), ClientAddress: request.Msg.GetClientAddress()}
+func (s *Server) AddNode(
+	ctx context.Context, request *connect.Request[apiv1.AddNodeRequest],
+) (*connect.Response[apiv1.MembershipResponse], error) {
+	peer := replica.Peer{
+		Name: request.Msg.GetName(), PeerAddress: request.Msg.GetPeerAddress(), ClientAddress: request.Msg.GetClientAddress(),
+	}
 	return s.changeMembership(ctx, request, peer.Name, func() error {
 		return s.config.Node.AddMember(ctx, peer, request.Msg.GetBaseMembershipIndex())
 	})
 }
 
 // RemoveNode implements AdminService.
-func (s *Server) RemoveNode(ctx context.Context, request *connect.Request[apiv1.RemoveNodeRequest]) (*connect.Response[apiv1.MembershipResponse], error) {
+func (s *Server) RemoveNode(
+	ctx context.Context, request *connect.Request[apiv1.RemoveNodeRequest],
+) (*connect.Response[apiv1.MembershipResponse], error) {
 	name := request.Msg.GetName()
 	if status := s.config.Node.GetStatus(); name == status.Name && len(status.Members) > 1 {
 		return nil, encodeError(fmt.Errorf("node %q would exit before it could confirm its own removal", name))
@@ -62,7 +70,9 @@ func (s *Server) RemoveNode(ctx context.Context, request *connect.Request[apiv1.
 	})
 }
 
-func (s *Server) changeMembership(ctx context.Context, request connect.AnyRequest, name string, change func() error) (*connect.Response[apiv1.MembershipResponse], error) {
+func (s *Server) changeMembership(
+	ctx context.Context, request connect.AnyRequest, name string, change func() error,
+) (*connect.Response[apiv1.MembershipResponse], error) {
 	err := s.waitLinearizable(ctx)
 	if err == nil {
 		err = change()
@@ -81,7 +91,9 @@ func (s *Server) changeMembership(ctx context.Context, request connect.AnyReques
 }
 
 // InstallCertificate implements AdminService.
-func (s *Server) InstallCertificate(ctx context.Context, request *connect.Request[apiv1.InstallCertificateRequest]) (*connect.Response[apiv1.InstallCertificateResponse], error) {
+func (s *Server) InstallCertificate(
+	ctx context.Context, request *connect.Request[apiv1.InstallCertificateRequest],
+) (*connect.Response[apiv1.InstallCertificateResponse], error) {
 	err := s.config.Credentials.InstallCertificate(request.Msg.GetChain())
 	if err == nil {
 		s.logChange(ctx, request, "expiry", s.config.Credentials.GetExpiry())
@@ -90,7 +102,9 @@ func (s *Server) InstallCertificate(ctx context.Context, request *connect.Reques
 }
 
 // GetBackup implements AdminService.
-func (s *Server) GetBackup(ctx context.Context, _ *connect.Request[apiv1.GetBackupRequest], stream *connect.ServerStream[apiv1.GetBackupResponse]) error {
+func (s *Server) GetBackup(
+	ctx context.Context, _ *connect.Request[apiv1.GetBackupRequest], stream *connect.ServerStream[apiv1.GetBackupResponse],
+) error {
 	writer := bufio.NewWriterSize(backupWriter{stream}, backupChunkBytes)
 	err := s.checkServing()
 	if err == nil {
@@ -121,7 +135,9 @@ func (w backupWriter) Write(data []byte) (int, error) {
 func (s *Server) listMembers() []*apiv1.NodeAddress {
 	var members []*apiv1.NodeAddress
 	for _, member := range s.config.Node.GetStatus().Members {
-		members = append(members, &apiv1.NodeAddress{Name: member.Name, ClientAddress: member.ClientAddress, PeerAddress: member.PeerAddress})
+		members = append(members, &apiv1.NodeAddress{
+			Name: member.Name, ClientAddress: member.ClientAddress, PeerAddress: member.PeerAddress,
+		})
 	}
 	return members
 }

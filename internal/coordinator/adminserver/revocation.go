@@ -13,7 +13,9 @@ import (
 )
 
 // GetRoster implements AdminService.
-func (s *Server) GetRoster(ctx context.Context, _ *connect.Request[apiv1.GetRosterRequest]) (*connect.Response[apiv1.Roster], error) {
+func (s *Server) GetRoster(
+	ctx context.Context, _ *connect.Request[apiv1.GetRosterRequest],
+) (*connect.Response[apiv1.Roster], error) {
 	var roster *apiv1.Roster
 	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		roster, err = machine.GetRoster(store)
@@ -36,6 +38,8 @@ func (s *Server) SetRevocationList(
 			record.Subject = pki.FormatSubject(entry.Role, entry.Name)
 		}
 	}
-	_, err = s.proposeAsAdmin(ctx, request, &statepb.Command{Operation: &statepb.Command_SetRevocationList{SetRevocationList: record}})
+	_, err = s.proposeAsAdmin(ctx, request, &statepb.Command{
+		Operation: &statepb.Command_SetRevocationList{SetRevocationList: record},
+	})
 	return buildResponse(&apiv1.SetRevocationListResponse{}, err)
 }

@@ -67,7 +67,9 @@ func (t *mixTally) recordMix(mix *apiv1.Mix) {
 	if mixState := mix.GetStatus().GetState(); mixState.IsFinal() {
 		t.counts[mixState.GetName()]++
 		endMs := mix.GetStatus().GetEndedUnixMs()
-		index := sort.Search(len(t.recentMixes), func(i int) bool { return t.recentMixes[i].GetStatus().GetEndedUnixMs() <= endMs })
+		index := sort.Search(len(t.recentMixes), func(i int) bool {
+			return t.recentMixes[i].GetStatus().GetEndedUnixMs() <= endMs
+		})
 		t.recentMixes = slices.Insert(t.recentMixes, index, mix)
 		t.recentMixes = t.recentMixes[:min(len(t.recentMixes), maxRecentMixCount)]
 		delete(t.liveNumbers, mix.GetSpec().GetNumber())

@@ -79,7 +79,8 @@ func (s *Scheduler) GetStatus() (lastBackupTime time.Time, warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("cannot write its backup: %v", err))
 	}
 	if age := time.Since(cmp.Or(s.lastBackupTime, s.startTime)); s.schedule.Interval > 0 && age > 2*s.schedule.Interval {
-		warnings = append(warnings, fmt.Sprintf("has completed no backup for %s; check %s", age.Round(time.Second), s.schedule.Directory))
+		warnings = append(warnings,
+			fmt.Sprintf("has completed no backup for %s; check %s", age.Round(time.Second), s.schedule.Directory))
 	}
 	return s.lastBackupTime, warnings
 }
@@ -101,7 +102,8 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	select {
 	case <-stopped:
 	case <-time.After(stopTimeout):
-		s.logger.Warn("stopping without waiting for the backup directory, which does not respond", "directory", s.schedule.Directory)
+		s.logger.Warn("stopping without waiting for the backup directory, which does not respond",
+			"directory", s.schedule.Directory)
 	}
 	return nil
 }
@@ -140,7 +142,9 @@ func (s *Scheduler) recordBackup(lastTime time.Time, err error) {
 // writeBackup deletes old backups only after the new one is durable.
 func (s *Scheduler) writeBackup(ctx context.Context, startTime time.Time) error {
 	err := s.writeEncrypted(ctx, s.formatBackupName(startTime), func(ctx context.Context, writer io.Writer) error {
-		return s.source.WriteBackup(ctx, &spaceLimitedWriter{writer: writer, directory: s.schedule.Directory, minFreeBytes: s.minFreeBytes})
+		return s.source.WriteBackup(ctx, &spaceLimitedWriter{
+			writer: writer, directory: s.schedule.Directory, minFreeBytes: s.minFreeBytes,
+		})
 	})
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
@@ -119,7 +119,7 @@ func (c *loadCluster) enrollStudio(id string) *pki.Credentials {
 	invitation, err := c.Admin.Invite(c.t.Context(), id, time.Hour)
 	require.NoError(c.t, err)
 	home := filepath.Join(c.t.TempDir(), id)
-	_, err = admin.Join(c.t.Context(), admin.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	_, err = enrollment.Join(c.t.Context(), enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
 	require.NoError(c.t, err)
 	credentials, err := pki.OpenCredentials(home)
 	require.NoError(c.t, err)

@@ -87,7 +87,10 @@ func LockDirectory(options Options) (io.Closer, error) {
 		return nil, fmt.Errorf("create the data directory %s: %w", options.Directory, err)
 	}
 	lock, err := options.FS.Lock(options.joinPath("LOCK"))
-	if err != nil {
+	// A lock that another process holds can also give EACCES, but not as a PathError.
+	if _, isOpenError := errors.AsType[*iofs.PathError](err); isOpenError {
+		return nil, fmt.Errorf("the data directory %s is not writable by this user or its groups: %w", options.Directory, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("lock the data directory %s, which another process may be using: %w", options.Directory, err)
 	}
 	return lock, nil

@@ -15,8 +15,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
@@ -53,8 +53,8 @@ func (c *Consortium) startStudio(ctx, networkCtx context.Context, studio *Studio
 	if err != nil {
 		return fmt.Errorf("invite %s: %w", studio.Target, err)
 	}
-	request := admin.JoinRequest{Token: invitation.Token, Home: studio.Home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
-	if _, err := admin.Join(ctx, request); err != nil {
+	request := enrollment.JoinRequest{Token: invitation.Token, Home: studio.Home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+	if _, err := enrollment.Join(ctx, request); err != nil {
 		return fmt.Errorf("enroll %s: %w", studio.Target, err)
 	}
 	description := c.config.Scenario.Studios[studioIndex]
