@@ -26,9 +26,13 @@ type AcquireTaskRequest struct {
 	// From an external trainer: the model that it trains, and the width and height of the photos that it draws.
 	Model     string `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
 	ImageSize uint32 `protobuf:"varint,2,opt,name=image_size,json=imageSize,proto3" json:"image_size,omitempty"`
-	// From a worker: the digest of each built-in model of its release, and the version of the data set that it holds.
-	ModelDigests  map[string][]byte `protobuf:"bytes,3,rep,name=model_digests,json=modelDigests,proto3" json:"model_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	DataVersion   string            `protobuf:"bytes,4,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
+	// From a worker: the digest of each built-in model of its release, and the data_version that it has followed.
+	ModelDigests map[string][]byte `protobuf:"bytes,3,rep,name=model_digests,json=modelDigests,proto3" json:"model_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	DataVersion  string            `protobuf:"bytes,4,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
+	// From an external trainer: the channels of the photos that it draws, 1 or 3. 0 means 1.
+	ChannelCount uint32 `protobuf:"varint,5,opt,name=channel_count,json=channelCount,proto3" json:"channel_count,omitempty"`
+	// From an external trainer: this slot takes only DrawTasks, so that a drawing does not wait for training.
+	IsDrawOnly    bool `protobuf:"varint,6,opt,name=is_draw_only,json=isDrawOnly,proto3" json:"is_draw_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,14 +95,28 @@ func (x *AcquireTaskRequest) GetDataVersion() string {
 	return ""
 }
 
+func (x *AcquireTaskRequest) GetChannelCount() uint32 {
+	if x != nil {
+		return x.ChannelCount
+	}
+	return 0
+}
+
+func (x *AcquireTaskRequest) GetIsDrawOnly() bool {
+	if x != nil {
+		return x.IsDrawOnly
+	}
+	return false
+}
+
 type AcquireTaskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if no task arrived, or if a worker's data set is outdated.
+	// Absent if no task arrived, or if a worker's data_version is outdated.
 	Lease *Lease `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
-	// The current version of the data set.
+	// For an external trainer, the version of the pairs of the task's style. For a worker, the version of bases.
 	DataVersion string `protobuf:"bytes,2,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
-	// For a worker: the models whose pairs it must hold.
-	Models        []string `protobuf:"bytes,3,rep,name=models,proto3" json:"models,omitempty"`
+	// For a worker: the bases that it may hold.
+	Bases         []*BaseSelector `protobuf:"bytes,4,rep,name=bases,proto3" json:"bases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,11 +165,72 @@ func (x *AcquireTaskResponse) GetDataVersion() string {
 	return ""
 }
 
-func (x *AcquireTaskResponse) GetModels() []string {
+func (x *AcquireTaskResponse) GetBases() []*BaseSelector {
 	if x != nil {
-		return x.Models
+		return x.Bases
 	}
 	return nil
+}
+
+// BaseSelector names one result of a style's one-time training.
+type BaseSelector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Model         string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	Style         string                 `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
+	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseSelector) Reset() {
+	*x = BaseSelector{}
+	mi := &file_api_v1_executor_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseSelector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseSelector) ProtoMessage() {}
+
+func (x *BaseSelector) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_executor_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseSelector.ProtoReflect.Descriptor instead.
+func (*BaseSelector) Descriptor() ([]byte, []int) {
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BaseSelector) GetModel() string {
+	if x != nil {
+		return x.Model
+	}
+	return ""
+}
+
+func (x *BaseSelector) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *BaseSelector) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // Lease holds one of task and draw.
@@ -166,13 +245,15 @@ type Lease struct {
 	Tensors []byte `protobuf:"bytes,4,opt,name=tensors,proto3" json:"tensors,omitempty"`
 	// The tensors that a round trains.
 	TrainableTensors []string `protobuf:"bytes,5,rep,name=trainable_tensors,json=trainableTensors,proto3" json:"trainable_tensors,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a worker: BaseSelector.version of the task's model and style.
+	BaseVersion   string `protobuf:"bytes,6,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_api_v1_executor_proto_msgTypes[2]
+	mi := &file_api_v1_executor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +265,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[2]
+	mi := &file_api_v1_executor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +278,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lease) GetId() string {
@@ -235,23 +316,31 @@ func (x *Lease) GetTrainableTensors() []string {
 	return nil
 }
 
+func (x *Lease) GetBaseVersion() string {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return ""
+}
+
 // DrawTask asks an external trainer to draw with a generator that it has trained.
 type DrawTask struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Generator []byte                 `protobuf:"bytes,1,opt,name=generator,proto3" json:"generator,omitempty"`
-	// Concatenated square images in row-major order. 0 is black and 255 is white.
+	// Concatenated square images in row-major order, with interleaved channels. 0 is black and 255 is white.
 	Photos    []byte `protobuf:"bytes,2,opt,name=photos,proto3" json:"photos,omitempty"`
 	ImageSize uint32 `protobuf:"varint,3,opt,name=image_size,json=imageSize,proto3" json:"image_size,omitempty"`
 	// The studio and the weight of each of GeneratorTask.members. The weights sum to 1.
 	Members       []*MemberStyle `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	Seed          uint64         `protobuf:"varint,5,opt,name=seed,proto3" json:"seed,omitempty"`
+	ChannelCount  uint32         `protobuf:"varint,6,opt,name=channel_count,json=channelCount,proto3" json:"channel_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrawTask) Reset() {
 	*x = DrawTask{}
-	mi := &file_api_v1_executor_proto_msgTypes[3]
+	mi := &file_api_v1_executor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +352,7 @@ func (x *DrawTask) String() string {
 func (*DrawTask) ProtoMessage() {}
 
 func (x *DrawTask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[3]
+	mi := &file_api_v1_executor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +365,7 @@ func (x *DrawTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawTask.ProtoReflect.Descriptor instead.
 func (*DrawTask) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DrawTask) GetGenerator() []byte {
@@ -314,6 +403,13 @@ func (x *DrawTask) GetSeed() uint64 {
 	return 0
 }
 
+func (x *DrawTask) GetChannelCount() uint32 {
+	if x != nil {
+		return x.ChannelCount
+	}
+	return 0
+}
+
 type RenewLeaseRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	LeaseId string                 `protobuf:"bytes,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
@@ -325,7 +421,7 @@ type RenewLeaseRequest struct {
 
 func (x *RenewLeaseRequest) Reset() {
 	*x = RenewLeaseRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[4]
+	mi := &file_api_v1_executor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +433,7 @@ func (x *RenewLeaseRequest) String() string {
 func (*RenewLeaseRequest) ProtoMessage() {}
 
 func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[4]
+	mi := &file_api_v1_executor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +446,7 @@ func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RenewLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewLeaseRequest) GetLeaseId() string {
@@ -379,7 +475,7 @@ type RenewLeaseResponse struct {
 
 func (x *RenewLeaseResponse) Reset() {
 	*x = RenewLeaseResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[5]
+	mi := &file_api_v1_executor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +487,7 @@ func (x *RenewLeaseResponse) String() string {
 func (*RenewLeaseResponse) ProtoMessage() {}
 
 func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[5]
+	mi := &file_api_v1_executor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +500,7 @@ func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenewLeaseResponse) GetIsCancelled() bool {
@@ -430,15 +526,17 @@ type CompleteTaskRequest struct {
 	Result     *TrainingResult `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	// From an external trainer, in place of RoundResult.weights: a safetensors file with at least the trainable tensors.
 	Tensors []byte `protobuf:"bytes,5,opt,name=tensors,proto3" json:"tensors,omitempty"`
-	// The result of a DrawTask, in the layout of its photos. 0 is paper and 255 is full ink.
-	Sketches      []byte `protobuf:"bytes,6,opt,name=sketches,proto3" json:"sketches,omitempty"`
+	// The result of a DrawTask, one value for each pixel of its photos. 0 is paper and 255 is full ink.
+	Sketches []byte `protobuf:"bytes,6,opt,name=sketches,proto3" json:"sketches,omitempty"`
+	// From an external trainer: the style whose pairs it used. A result is refused unless this is TrainingTask.style.
+	Style         string `protobuf:"bytes,7,opt,name=style,proto3" json:"style,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CompleteTaskRequest) Reset() {
 	*x = CompleteTaskRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[6]
+	mi := &file_api_v1_executor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +548,7 @@ func (x *CompleteTaskRequest) String() string {
 func (*CompleteTaskRequest) ProtoMessage() {}
 
 func (x *CompleteTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[6]
+	mi := &file_api_v1_executor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +561,7 @@ func (x *CompleteTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteTaskRequest.ProtoReflect.Descriptor instead.
 func (*CompleteTaskRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompleteTaskRequest) GetLeaseId() string {
@@ -508,6 +606,13 @@ func (x *CompleteTaskRequest) GetSketches() []byte {
 	return nil
 }
 
+func (x *CompleteTaskRequest) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
 type CompleteTaskResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -516,7 +621,7 @@ type CompleteTaskResponse struct {
 
 func (x *CompleteTaskResponse) Reset() {
 	*x = CompleteTaskResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[7]
+	mi := &file_api_v1_executor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +633,7 @@ func (x *CompleteTaskResponse) String() string {
 func (*CompleteTaskResponse) ProtoMessage() {}
 
 func (x *CompleteTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[7]
+	mi := &file_api_v1_executor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,21 +646,27 @@ func (x *CompleteTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteTaskResponse.ProtoReflect.Descriptor instead.
 func (*CompleteTaskResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{8}
 }
 
 type ReadPairsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 16, 32, 64, 128 or 256.
-	ImageSize     uint32 `protobuf:"varint,1,opt,name=image_size,json=imageSize,proto3" json:"image_size,omitempty"`
-	FirstIndex    uint32 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// 16, 32, 64, 128, 256 or 512.
+	ImageSize  uint32 `protobuf:"varint,1,opt,name=image_size,json=imageSize,proto3" json:"image_size,omitempty"`
+	FirstIndex uint32 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// 1 or 3. 0 means 1.
+	ChannelCount uint32 `protobuf:"varint,3,opt,name=channel_count,json=channelCount,proto3" json:"channel_count,omitempty"`
+	// Empty for the default style.
+	Style string `protobuf:"bytes,4,opt,name=style,proto3" json:"style,omitempty"`
+	// From a worker, in place of image_size, channel_count and style.
+	Base          *BaseSelector `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadPairsRequest) Reset() {
 	*x = ReadPairsRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[8]
+	mi := &file_api_v1_executor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +678,7 @@ func (x *ReadPairsRequest) String() string {
 func (*ReadPairsRequest) ProtoMessage() {}
 
 func (x *ReadPairsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[8]
+	mi := &file_api_v1_executor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +691,7 @@ func (x *ReadPairsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPairsRequest.ProtoReflect.Descriptor instead.
 func (*ReadPairsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadPairsRequest) GetImageSize() uint32 {
@@ -597,6 +708,27 @@ func (x *ReadPairsRequest) GetFirstIndex() uint32 {
 	return 0
 }
 
+func (x *ReadPairsRequest) GetChannelCount() uint32 {
+	if x != nil {
+		return x.ChannelCount
+	}
+	return 0
+}
+
+func (x *ReadPairsRequest) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *ReadPairsRequest) GetBase() *BaseSelector {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 type ReadPairsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A reader starts again if this differs between two pages.
@@ -604,15 +736,17 @@ type ReadPairsResponse struct {
 	// Of the whole data set.
 	PairCount uint32 `protobuf:"varint,2,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
 	// As in DrawTask.photos and CompleteTaskRequest.sketches.
-	Photos        []byte `protobuf:"bytes,3,opt,name=photos,proto3" json:"photos,omitempty"`
-	Sketches      []byte `protobuf:"bytes,4,opt,name=sketches,proto3" json:"sketches,omitempty"`
+	Photos   []byte `protobuf:"bytes,3,opt,name=photos,proto3" json:"photos,omitempty"`
+	Sketches []byte `protobuf:"bytes,4,opt,name=sketches,proto3" json:"sketches,omitempty"`
+	// In a worker's first page: PretrainResult.base.
+	Base          []byte `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadPairsResponse) Reset() {
 	*x = ReadPairsResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[9]
+	mi := &file_api_v1_executor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +758,7 @@ func (x *ReadPairsResponse) String() string {
 func (*ReadPairsResponse) ProtoMessage() {}
 
 func (x *ReadPairsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[9]
+	mi := &file_api_v1_executor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +771,7 @@ func (x *ReadPairsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPairsResponse.ProtoReflect.Descriptor instead.
 func (*ReadPairsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadPairsResponse) GetDataVersion() string {
@@ -668,6 +802,13 @@ func (x *ReadPairsResponse) GetSketches() []byte {
 	return nil
 }
 
+func (x *ReadPairsResponse) GetBase() []byte {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 type ModelSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -677,7 +818,7 @@ type ModelSelector struct {
 
 func (x *ModelSelector) Reset() {
 	*x = ModelSelector{}
-	mi := &file_api_v1_executor_proto_msgTypes[10]
+	mi := &file_api_v1_executor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +830,7 @@ func (x *ModelSelector) String() string {
 func (*ModelSelector) ProtoMessage() {}
 
 func (x *ModelSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[10]
+	mi := &file_api_v1_executor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +843,7 @@ func (x *ModelSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelSelector.ProtoReflect.Descriptor instead.
 func (*ModelSelector) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ModelSelector) GetName() string {
@@ -726,7 +867,7 @@ type LocalModel struct {
 
 func (x *LocalModel) Reset() {
 	*x = LocalModel{}
-	mi := &file_api_v1_executor_proto_msgTypes[11]
+	mi := &file_api_v1_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +879,7 @@ func (x *LocalModel) String() string {
 func (*LocalModel) ProtoMessage() {}
 
 func (x *LocalModel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[11]
+	mi := &file_api_v1_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +892,7 @@ func (x *LocalModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalModel.ProtoReflect.Descriptor instead.
 func (*LocalModel) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LocalModel) GetManifest() *Manifest {
@@ -790,7 +931,7 @@ type ListLocalModelsRequest struct {
 
 func (x *ListLocalModelsRequest) Reset() {
 	*x = ListLocalModelsRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[12]
+	mi := &file_api_v1_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +943,7 @@ func (x *ListLocalModelsRequest) String() string {
 func (*ListLocalModelsRequest) ProtoMessage() {}
 
 func (x *ListLocalModelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[12]
+	mi := &file_api_v1_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +956,7 @@ func (x *ListLocalModelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocalModelsRequest.ProtoReflect.Descriptor instead.
 func (*ListLocalModelsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{13}
 }
 
 type ListLocalModelsResponse struct {
@@ -827,7 +968,7 @@ type ListLocalModelsResponse struct {
 
 func (x *ListLocalModelsResponse) Reset() {
 	*x = ListLocalModelsResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[13]
+	mi := &file_api_v1_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +980,7 @@ func (x *ListLocalModelsResponse) String() string {
 func (*ListLocalModelsResponse) ProtoMessage() {}
 
 func (x *ListLocalModelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[13]
+	mi := &file_api_v1_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +993,7 @@ func (x *ListLocalModelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocalModelsResponse.ProtoReflect.Descriptor instead.
 func (*ListLocalModelsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLocalModelsResponse) GetModels() []*LocalModel {
@@ -875,7 +1016,7 @@ type TaskCounts struct {
 
 func (x *TaskCounts) Reset() {
 	*x = TaskCounts{}
-	mi := &file_api_v1_executor_proto_msgTypes[14]
+	mi := &file_api_v1_executor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1028,7 @@ func (x *TaskCounts) String() string {
 func (*TaskCounts) ProtoMessage() {}
 
 func (x *TaskCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[14]
+	mi := &file_api_v1_executor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1041,7 @@ func (x *TaskCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskCounts.ProtoReflect.Descriptor instead.
 func (*TaskCounts) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TaskCounts) GetCompletedCount() uint64 {
@@ -933,7 +1074,7 @@ type WorkerSelector struct {
 
 func (x *WorkerSelector) Reset() {
 	*x = WorkerSelector{}
-	mi := &file_api_v1_executor_proto_msgTypes[15]
+	mi := &file_api_v1_executor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1086,7 @@ func (x *WorkerSelector) String() string {
 func (*WorkerSelector) ProtoMessage() {}
 
 func (x *WorkerSelector) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[15]
+	mi := &file_api_v1_executor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1099,7 @@ func (x *WorkerSelector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerSelector.ProtoReflect.Descriptor instead.
 func (*WorkerSelector) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WorkerSelector) GetName() string {
@@ -978,7 +1119,7 @@ type AddWorkerResponse struct {
 
 func (x *AddWorkerResponse) Reset() {
 	*x = AddWorkerResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[16]
+	mi := &file_api_v1_executor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1131,7 @@ func (x *AddWorkerResponse) String() string {
 func (*AddWorkerResponse) ProtoMessage() {}
 
 func (x *AddWorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[16]
+	mi := &file_api_v1_executor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1144,7 @@ func (x *AddWorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddWorkerResponse.ProtoReflect.Descriptor instead.
 func (*AddWorkerResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AddWorkerResponse) GetToken() string {
@@ -1026,7 +1167,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_api_v1_executor_proto_msgTypes[17]
+	mi := &file_api_v1_executor_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1179,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[17]
+	mi := &file_api_v1_executor_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1192,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Worker) GetName() string {
@@ -1083,7 +1224,7 @@ type ListWorkersRequest struct {
 
 func (x *ListWorkersRequest) Reset() {
 	*x = ListWorkersRequest{}
-	mi := &file_api_v1_executor_proto_msgTypes[18]
+	mi := &file_api_v1_executor_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1236,7 @@ func (x *ListWorkersRequest) String() string {
 func (*ListWorkersRequest) ProtoMessage() {}
 
 func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[18]
+	mi := &file_api_v1_executor_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1249,7 @@ func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkersRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{19}
 }
 
 type ListWorkersResponse struct {
@@ -1120,7 +1261,7 @@ type ListWorkersResponse struct {
 
 func (x *ListWorkersResponse) Reset() {
 	*x = ListWorkersResponse{}
-	mi := &file_api_v1_executor_proto_msgTypes[19]
+	mi := &file_api_v1_executor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1273,7 @@ func (x *ListWorkersResponse) String() string {
 func (*ListWorkersResponse) ProtoMessage() {}
 
 func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_executor_proto_msgTypes[19]
+	mi := &file_api_v1_executor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1286,7 @@ func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkersResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_executor_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_executor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListWorkersResponse) GetWorkers() []*Worker {
@@ -1159,39 +1300,48 @@ var File_api_v1_executor_proto protoreflect.FileDescriptor
 
 const file_api_v1_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x15api/v1/executor.proto\x12\fsketchmix.v1\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\x86\x02\n" +
+	"\x15api/v1/executor.proto\x12\fsketchmix.v1\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xcd\x02\n" +
 	"\x12AcquireTaskRequest\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x1d\n" +
 	"\n" +
 	"image_size\x18\x02 \x01(\rR\timageSize\x12W\n" +
 	"\rmodel_digests\x18\x03 \x03(\v22.sketchmix.v1.AcquireTaskRequest.ModelDigestsEntryR\fmodelDigests\x12!\n" +
-	"\fdata_version\x18\x04 \x01(\tR\vdataVersion\x1a?\n" +
+	"\fdata_version\x18\x04 \x01(\tR\vdataVersion\x12#\n" +
+	"\rchannel_count\x18\x05 \x01(\rR\fchannelCount\x12 \n" +
+	"\fis_draw_only\x18\x06 \x01(\bR\n" +
+	"isDrawOnly\x1a?\n" +
 	"\x11ModelDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"{\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9b\x01\n" +
 	"\x13AcquireTaskResponse\x12)\n" +
 	"\x05lease\x18\x01 \x01(\v2\x13.sketchmix.v1.LeaseR\x05lease\x12!\n" +
-	"\fdata_version\x18\x02 \x01(\tR\vdataVersion\x12\x16\n" +
-	"\x06models\x18\x03 \x03(\tR\x06models\"\xba\x01\n" +
+	"\fdata_version\x18\x02 \x01(\tR\vdataVersion\x120\n" +
+	"\x05bases\x18\x04 \x03(\v2\x1a.sketchmix.v1.BaseSelectorR\x05basesJ\x04\b\x03\x10\x04\"T\n" +
+	"\fBaseSelector\x12\x14\n" +
+	"\x05model\x18\x01 \x01(\tR\x05model\x12\x14\n" +
+	"\x05style\x18\x02 \x01(\tR\x05style\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\"\xdd\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x04task\x18\x02 \x01(\v2\x1a.sketchmix.v1.TrainingTaskR\x04task\x12*\n" +
 	"\x04draw\x18\x03 \x01(\v2\x16.sketchmix.v1.DrawTaskR\x04draw\x12\x18\n" +
 	"\atensors\x18\x04 \x01(\fR\atensors\x12+\n" +
-	"\x11trainable_tensors\x18\x05 \x03(\tR\x10trainableTensors\"\xa8\x01\n" +
+	"\x11trainable_tensors\x18\x05 \x03(\tR\x10trainableTensors\x12!\n" +
+	"\fbase_version\x18\x06 \x01(\tR\vbaseVersion\"\xcd\x01\n" +
 	"\bDrawTask\x12\x1c\n" +
 	"\tgenerator\x18\x01 \x01(\fR\tgenerator\x12\x16\n" +
 	"\x06photos\x18\x02 \x01(\fR\x06photos\x12\x1d\n" +
 	"\n" +
 	"image_size\x18\x03 \x01(\rR\timageSize\x123\n" +
 	"\amembers\x18\x04 \x03(\v2\x19.sketchmix.v1.MemberStyleR\amembers\x12\x12\n" +
-	"\x04seed\x18\x05 \x01(\x04R\x04seed\"i\n" +
+	"\x04seed\x18\x05 \x01(\x04R\x04seed\x12#\n" +
+	"\rchannel_count\x18\x06 \x01(\rR\fchannelCount\"i\n" +
 	"\x11RenewLeaseRequest\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\tR\aleaseId\x129\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\bprogress\"T\n" +
 	"\x12RenewLeaseResponse\x12!\n" +
 	"\fis_cancelled\x18\x01 \x01(\bR\visCancelled\x12\x1b\n" +
-	"\thas_ended\x18\x02 \x01(\bR\bhasEnded\"\xd3\x01\n" +
+	"\thas_ended\x18\x02 \x01(\bR\bhasEnded\"\xe9\x01\n" +
 	"\x13CompleteTaskRequest\x12\x19\n" +
 	"\blease_id\x18\x01 \x01(\tR\aleaseId\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1f\n" +
@@ -1199,19 +1349,24 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"cpuSeconds\x124\n" +
 	"\x06result\x18\x04 \x01(\v2\x1c.sketchmix.v1.TrainingResultR\x06result\x12\x18\n" +
 	"\atensors\x18\x05 \x01(\fR\atensors\x12\x1a\n" +
-	"\bsketches\x18\x06 \x01(\fR\bsketches\"\x16\n" +
-	"\x14CompleteTaskResponse\"R\n" +
+	"\bsketches\x18\x06 \x01(\fR\bsketches\x12\x14\n" +
+	"\x05style\x18\a \x01(\tR\x05style\"\x16\n" +
+	"\x14CompleteTaskResponse\"\xbd\x01\n" +
 	"\x10ReadPairsRequest\x12\x1d\n" +
 	"\n" +
 	"image_size\x18\x01 \x01(\rR\timageSize\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\rR\n" +
-	"firstIndex\"\x89\x01\n" +
+	"firstIndex\x12#\n" +
+	"\rchannel_count\x18\x03 \x01(\rR\fchannelCount\x12\x14\n" +
+	"\x05style\x18\x04 \x01(\tR\x05style\x12.\n" +
+	"\x04base\x18\x05 \x01(\v2\x1a.sketchmix.v1.BaseSelectorR\x04base\"\x9d\x01\n" +
 	"\x11ReadPairsResponse\x12!\n" +
 	"\fdata_version\x18\x01 \x01(\tR\vdataVersion\x12\x1d\n" +
 	"\n" +
 	"pair_count\x18\x02 \x01(\rR\tpairCount\x12\x16\n" +
 	"\x06photos\x18\x03 \x01(\fR\x06photos\x12\x1a\n" +
-	"\bsketches\x18\x04 \x01(\fR\bsketches\"#\n" +
+	"\bsketches\x18\x04 \x01(\fR\bsketches\x12\x12\n" +
+	"\x04base\x18\x05 \x01(\fR\x04base\"#\n" +
 	"\rModelSelector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xcf\x01\n" +
 	"\n" +
@@ -1260,61 +1415,64 @@ func file_api_v1_executor_proto_rawDescGZIP() []byte {
 	return file_api_v1_executor_proto_rawDescData
 }
 
-var file_api_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_v1_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_v1_executor_proto_goTypes = []any{
 	(*AcquireTaskRequest)(nil),      // 0: sketchmix.v1.AcquireTaskRequest
 	(*AcquireTaskResponse)(nil),     // 1: sketchmix.v1.AcquireTaskResponse
-	(*Lease)(nil),                   // 2: sketchmix.v1.Lease
-	(*DrawTask)(nil),                // 3: sketchmix.v1.DrawTask
-	(*RenewLeaseRequest)(nil),       // 4: sketchmix.v1.RenewLeaseRequest
-	(*RenewLeaseResponse)(nil),      // 5: sketchmix.v1.RenewLeaseResponse
-	(*CompleteTaskRequest)(nil),     // 6: sketchmix.v1.CompleteTaskRequest
-	(*CompleteTaskResponse)(nil),    // 7: sketchmix.v1.CompleteTaskResponse
-	(*ReadPairsRequest)(nil),        // 8: sketchmix.v1.ReadPairsRequest
-	(*ReadPairsResponse)(nil),       // 9: sketchmix.v1.ReadPairsResponse
-	(*ModelSelector)(nil),           // 10: sketchmix.v1.ModelSelector
-	(*LocalModel)(nil),              // 11: sketchmix.v1.LocalModel
-	(*ListLocalModelsRequest)(nil),  // 12: sketchmix.v1.ListLocalModelsRequest
-	(*ListLocalModelsResponse)(nil), // 13: sketchmix.v1.ListLocalModelsResponse
-	(*TaskCounts)(nil),              // 14: sketchmix.v1.TaskCounts
-	(*WorkerSelector)(nil),          // 15: sketchmix.v1.WorkerSelector
-	(*AddWorkerResponse)(nil),       // 16: sketchmix.v1.AddWorkerResponse
-	(*Worker)(nil),                  // 17: sketchmix.v1.Worker
-	(*ListWorkersRequest)(nil),      // 18: sketchmix.v1.ListWorkersRequest
-	(*ListWorkersResponse)(nil),     // 19: sketchmix.v1.ListWorkersResponse
-	nil,                             // 20: sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
-	(*TrainingTask)(nil),            // 21: sketchmix.v1.TrainingTask
-	(*MemberStyle)(nil),             // 22: sketchmix.v1.MemberStyle
-	(*GeneratorResult)(nil),         // 23: sketchmix.v1.GeneratorResult
-	(*TrainingResult)(nil),          // 24: sketchmix.v1.TrainingResult
-	(*Manifest)(nil),                // 25: sketchmix.v1.Manifest
+	(*BaseSelector)(nil),            // 2: sketchmix.v1.BaseSelector
+	(*Lease)(nil),                   // 3: sketchmix.v1.Lease
+	(*DrawTask)(nil),                // 4: sketchmix.v1.DrawTask
+	(*RenewLeaseRequest)(nil),       // 5: sketchmix.v1.RenewLeaseRequest
+	(*RenewLeaseResponse)(nil),      // 6: sketchmix.v1.RenewLeaseResponse
+	(*CompleteTaskRequest)(nil),     // 7: sketchmix.v1.CompleteTaskRequest
+	(*CompleteTaskResponse)(nil),    // 8: sketchmix.v1.CompleteTaskResponse
+	(*ReadPairsRequest)(nil),        // 9: sketchmix.v1.ReadPairsRequest
+	(*ReadPairsResponse)(nil),       // 10: sketchmix.v1.ReadPairsResponse
+	(*ModelSelector)(nil),           // 11: sketchmix.v1.ModelSelector
+	(*LocalModel)(nil),              // 12: sketchmix.v1.LocalModel
+	(*ListLocalModelsRequest)(nil),  // 13: sketchmix.v1.ListLocalModelsRequest
+	(*ListLocalModelsResponse)(nil), // 14: sketchmix.v1.ListLocalModelsResponse
+	(*TaskCounts)(nil),              // 15: sketchmix.v1.TaskCounts
+	(*WorkerSelector)(nil),          // 16: sketchmix.v1.WorkerSelector
+	(*AddWorkerResponse)(nil),       // 17: sketchmix.v1.AddWorkerResponse
+	(*Worker)(nil),                  // 18: sketchmix.v1.Worker
+	(*ListWorkersRequest)(nil),      // 19: sketchmix.v1.ListWorkersRequest
+	(*ListWorkersResponse)(nil),     // 20: sketchmix.v1.ListWorkersResponse
+	nil,                             // 21: sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
+	(*TrainingTask)(nil),            // 22: sketchmix.v1.TrainingTask
+	(*MemberStyle)(nil),             // 23: sketchmix.v1.MemberStyle
+	(*GeneratorResult)(nil),         // 24: sketchmix.v1.GeneratorResult
+	(*TrainingResult)(nil),          // 25: sketchmix.v1.TrainingResult
+	(*Manifest)(nil),                // 26: sketchmix.v1.Manifest
 }
 var file_api_v1_executor_proto_depIdxs = []int32{
-	20, // 0: sketchmix.v1.AcquireTaskRequest.model_digests:type_name -> sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
-	2,  // 1: sketchmix.v1.AcquireTaskResponse.lease:type_name -> sketchmix.v1.Lease
-	21, // 2: sketchmix.v1.Lease.task:type_name -> sketchmix.v1.TrainingTask
-	3,  // 3: sketchmix.v1.Lease.draw:type_name -> sketchmix.v1.DrawTask
-	22, // 4: sketchmix.v1.DrawTask.members:type_name -> sketchmix.v1.MemberStyle
-	23, // 5: sketchmix.v1.RenewLeaseRequest.progress:type_name -> sketchmix.v1.GeneratorResult
-	24, // 6: sketchmix.v1.CompleteTaskRequest.result:type_name -> sketchmix.v1.TrainingResult
-	25, // 7: sketchmix.v1.LocalModel.manifest:type_name -> sketchmix.v1.Manifest
-	14, // 8: sketchmix.v1.LocalModel.trainer_tasks:type_name -> sketchmix.v1.TaskCounts
-	11, // 9: sketchmix.v1.ListLocalModelsResponse.models:type_name -> sketchmix.v1.LocalModel
-	14, // 10: sketchmix.v1.Worker.tasks:type_name -> sketchmix.v1.TaskCounts
-	17, // 11: sketchmix.v1.ListWorkersResponse.workers:type_name -> sketchmix.v1.Worker
-	0,  // 12: sketchmix.v1.ExecutorService.AcquireTask:input_type -> sketchmix.v1.AcquireTaskRequest
-	4,  // 13: sketchmix.v1.ExecutorService.RenewLease:input_type -> sketchmix.v1.RenewLeaseRequest
-	6,  // 14: sketchmix.v1.ExecutorService.CompleteTask:input_type -> sketchmix.v1.CompleteTaskRequest
-	8,  // 15: sketchmix.v1.ExecutorService.ReadPairs:input_type -> sketchmix.v1.ReadPairsRequest
-	1,  // 16: sketchmix.v1.ExecutorService.AcquireTask:output_type -> sketchmix.v1.AcquireTaskResponse
-	5,  // 17: sketchmix.v1.ExecutorService.RenewLease:output_type -> sketchmix.v1.RenewLeaseResponse
-	7,  // 18: sketchmix.v1.ExecutorService.CompleteTask:output_type -> sketchmix.v1.CompleteTaskResponse
-	9,  // 19: sketchmix.v1.ExecutorService.ReadPairs:output_type -> sketchmix.v1.ReadPairsResponse
-	16, // [16:20] is the sub-list for method output_type
-	12, // [12:16] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	21, // 0: sketchmix.v1.AcquireTaskRequest.model_digests:type_name -> sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
+	3,  // 1: sketchmix.v1.AcquireTaskResponse.lease:type_name -> sketchmix.v1.Lease
+	2,  // 2: sketchmix.v1.AcquireTaskResponse.bases:type_name -> sketchmix.v1.BaseSelector
+	22, // 3: sketchmix.v1.Lease.task:type_name -> sketchmix.v1.TrainingTask
+	4,  // 4: sketchmix.v1.Lease.draw:type_name -> sketchmix.v1.DrawTask
+	23, // 5: sketchmix.v1.DrawTask.members:type_name -> sketchmix.v1.MemberStyle
+	24, // 6: sketchmix.v1.RenewLeaseRequest.progress:type_name -> sketchmix.v1.GeneratorResult
+	25, // 7: sketchmix.v1.CompleteTaskRequest.result:type_name -> sketchmix.v1.TrainingResult
+	2,  // 8: sketchmix.v1.ReadPairsRequest.base:type_name -> sketchmix.v1.BaseSelector
+	26, // 9: sketchmix.v1.LocalModel.manifest:type_name -> sketchmix.v1.Manifest
+	15, // 10: sketchmix.v1.LocalModel.trainer_tasks:type_name -> sketchmix.v1.TaskCounts
+	12, // 11: sketchmix.v1.ListLocalModelsResponse.models:type_name -> sketchmix.v1.LocalModel
+	15, // 12: sketchmix.v1.Worker.tasks:type_name -> sketchmix.v1.TaskCounts
+	18, // 13: sketchmix.v1.ListWorkersResponse.workers:type_name -> sketchmix.v1.Worker
+	0,  // 14: sketchmix.v1.ExecutorService.AcquireTask:input_type -> sketchmix.v1.AcquireTaskRequest
+	5,  // 15: sketchmix.v1.ExecutorService.RenewLease:input_type -> sketchmix.v1.RenewLeaseRequest
+	7,  // 16: sketchmix.v1.ExecutorService.CompleteTask:input_type -> sketchmix.v1.CompleteTaskRequest
+	9,  // 17: sketchmix.v1.ExecutorService.ReadPairs:input_type -> sketchmix.v1.ReadPairsRequest
+	1,  // 18: sketchmix.v1.ExecutorService.AcquireTask:output_type -> sketchmix.v1.AcquireTaskResponse
+	6,  // 19: sketchmix.v1.ExecutorService.RenewLease:output_type -> sketchmix.v1.RenewLeaseResponse
+	8,  // 20: sketchmix.v1.ExecutorService.CompleteTask:output_type -> sketchmix.v1.CompleteTaskResponse
+	10, // 21: sketchmix.v1.ExecutorService.ReadPairs:output_type -> sketchmix.v1.ReadPairsResponse
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_executor_proto_init() }
@@ -1330,7 +1488,7 @@ func file_api_v1_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_executor_proto_rawDesc), len(file_api_v1_executor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

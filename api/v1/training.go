@@ -7,3 +7,9 @@ func (m *MemberStyle) GetLabel() string {
 	}
 	return m.GetStudio() + "/" + m.GetStyle()
 }
+
+// Further values of TaskStatistics.kind: the import of a style's files, and the reading of pairs for an external trainer.
+const (
+	TaskImport    = "import"
+	TaskReadPairs = "read_pairs"
+)

@@ -976,14 +976,13 @@ func (x *StyleResult) GetQualityProblem() string {
 	return ""
 }
 
-// TrainingTask is the unit of work of an executor. It holds one of pretrain_seed, round, head and generator.
+// TrainingTask is the unit of work of an executor. It holds one of round, head and generator.
 type TrainingTask struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Model        string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
-	PretrainSeed *uint64                `protobuf:"varint,2,opt,name=pretrain_seed,json=pretrainSeed,proto3,oneof" json:"pretrain_seed,omitempty"`
-	Round        *RoundTask             `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
-	Generator    *GeneratorTask         `protobuf:"bytes,4,opt,name=generator,proto3" json:"generator,omitempty"`
-	Head         *HeadTask              `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Model     string                 `protobuf:"bytes,1,opt,name=model,proto3" json:"model,omitempty"`
+	Round     *RoundTask             `protobuf:"bytes,3,opt,name=round,proto3" json:"round,omitempty"`
+	Generator *GeneratorTask         `protobuf:"bytes,4,opt,name=generator,proto3" json:"generator,omitempty"`
+	Head      *HeadTask              `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	// The studio's style whose pairs and base the task uses; empty for the default style.
 	Style         string `protobuf:"bytes,6,opt,name=style,proto3" json:"style,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1027,13 +1026,6 @@ func (x *TrainingTask) GetModel() string {
 	return ""
 }
 
-func (x *TrainingTask) GetPretrainSeed() uint64 {
-	if x != nil && x.PretrainSeed != nil {
-		return *x.PretrainSeed
-	}
-	return 0
-}
-
 func (x *TrainingTask) GetRound() *RoundTask {
 	if x != nil {
 		return x.Round
@@ -1065,7 +1057,6 @@ func (x *TrainingTask) GetStyle() string {
 // TrainingResult holds the field that corresponds to the task's.
 type TrainingResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Base          []byte                 `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
 	Round         *RoundResult           `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
 	Generator     *GeneratorResult       `protobuf:"bytes,3,opt,name=generator,proto3" json:"generator,omitempty"`
 	Head          *HeadResult            `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
@@ -1103,13 +1094,6 @@ func (*TrainingResult) Descriptor() ([]byte, []int) {
 	return file_api_v1_training_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *TrainingResult) GetBase() []byte {
-	if x != nil {
-		return x.Base
-	}
-	return nil
-}
-
 func (x *TrainingResult) GetRound() *RoundResult {
 	if x != nil {
 		return x.Round
@@ -1127,6 +1111,165 @@ func (x *TrainingResult) GetGenerator() *GeneratorResult {
 func (x *TrainingResult) GetHead() *HeadResult {
 	if x != nil {
 		return x.Head
+	}
+	return nil
+}
+
+// PairSource names the pairs of one revision of one of the studio's own styles.
+type PairSource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Style         string                 `protobuf:"bytes,1,opt,name=style,proto3" json:"style,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PairSource) Reset() {
+	*x = PairSource{}
+	mi := &file_api_v1_training_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PairSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PairSource) ProtoMessage() {}
+
+func (x *PairSource) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PairSource.ProtoReflect.Descriptor instead.
+func (*PairSource) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PairSource) GetStyle() string {
+	if x != nil {
+		return x.Style
+	}
+	return ""
+}
+
+func (x *PairSource) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// StoredBase is the file that holds a finished one-time training, or the checkpoint of an unfinished one.
+type StoredBase struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Every revision that shaped it. The first is that of pair_ids.
+	Sources []*PairSource `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The pairs in the order of training, each as the hash of its files.
+	PairIds []uint64 `protobuf:"fixed64,3,rep,packed,name=pair_ids,json=pairIds,proto3" json:"pair_ids,omitempty"`
+	// The version of the previous or parent base from which the training started; empty if there was none.
+	OriginVersion string `protobuf:"bytes,4,opt,name=origin_version,json=originVersion,proto3" json:"origin_version,omitempty"`
+	// Of a finished training. version is random.
+	Version string          `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	Result  *PretrainResult `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	// Of an unfinished training.
+	Seed          uint64 `protobuf:"varint,7,opt,name=seed,proto3" json:"seed,omitempty"`
+	Checkpoint    []byte `protobuf:"bytes,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredBase) Reset() {
+	*x = StoredBase{}
+	mi := &file_api_v1_training_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredBase) ProtoMessage() {}
+
+func (x *StoredBase) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_training_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredBase.ProtoReflect.Descriptor instead.
+func (*StoredBase) Descriptor() ([]byte, []int) {
+	return file_api_v1_training_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StoredBase) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *StoredBase) GetSources() []*PairSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *StoredBase) GetPairIds() []uint64 {
+	if x != nil {
+		return x.PairIds
+	}
+	return nil
+}
+
+func (x *StoredBase) GetOriginVersion() string {
+	if x != nil {
+		return x.OriginVersion
+	}
+	return ""
+}
+
+func (x *StoredBase) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *StoredBase) GetResult() *PretrainResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *StoredBase) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *StoredBase) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
 	}
 	return nil
 }
@@ -1234,20 +1377,33 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\n" +
 	"warm_start\x18\x03 \x01(\fR\twarmStart\x12\x14\n" +
 	"\x05style\x18\x04 \x01(\tR\x05style\x12'\n" +
-	"\x0fquality_problem\x18\x05 \x01(\tR\x0equalityProblem\"\x8c\x02\n" +
+	"\x0fquality_problem\x18\x05 \x01(\tR\x0equalityProblem\"\xd6\x01\n" +
 	"\fTrainingTask\x12\x14\n" +
-	"\x05model\x18\x01 \x01(\tR\x05model\x12(\n" +
-	"\rpretrain_seed\x18\x02 \x01(\x04H\x00R\fpretrainSeed\x88\x01\x01\x12-\n" +
+	"\x05model\x18\x01 \x01(\tR\x05model\x12-\n" +
 	"\x05round\x18\x03 \x01(\v2\x17.sketchmix.v1.RoundTaskR\x05round\x129\n" +
 	"\tgenerator\x18\x04 \x01(\v2\x1b.sketchmix.v1.GeneratorTaskR\tgenerator\x12*\n" +
 	"\x04head\x18\x05 \x01(\v2\x16.sketchmix.v1.HeadTaskR\x04head\x12\x14\n" +
-	"\x05style\x18\x06 \x01(\tR\x05styleB\x10\n" +
-	"\x0e_pretrain_seed\"\xc0\x01\n" +
-	"\x0eTrainingResult\x12\x12\n" +
-	"\x04base\x18\x01 \x01(\fR\x04base\x12/\n" +
+	"\x05style\x18\x06 \x01(\tR\x05styleJ\x04\b\x02\x10\x03\"\xb2\x01\n" +
+	"\x0eTrainingResult\x12/\n" +
 	"\x05round\x18\x02 \x01(\v2\x19.sketchmix.v1.RoundResultR\x05round\x12;\n" +
 	"\tgenerator\x18\x03 \x01(\v2\x1d.sketchmix.v1.GeneratorResultR\tgenerator\x12,\n" +
-	"\x04head\x18\x04 \x01(\v2\x18.sketchmix.v1.HeadResultR\x04headB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x04head\x18\x04 \x01(\v2\x18.sketchmix.v1.HeadResultR\x04headJ\x04\b\x01\x10\x02\">\n" +
+	"\n" +
+	"PairSource\x12\x14\n" +
+	"\x05style\x18\x01 \x01(\tR\x05style\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xad\x02\n" +
+	"\n" +
+	"StoredBase\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
+	"\asources\x18\x02 \x03(\v2\x18.sketchmix.v1.PairSourceR\asources\x12\x19\n" +
+	"\bpair_ids\x18\x03 \x03(\x06R\apairIds\x12%\n" +
+	"\x0eorigin_version\x18\x04 \x01(\tR\roriginVersion\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\tR\aversion\x124\n" +
+	"\x06result\x18\x06 \x01(\v2\x1c.sketchmix.v1.PretrainResultR\x06result\x12\x12\n" +
+	"\x04seed\x18\a \x01(\x04R\x04seed\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\b \x01(\fR\n" +
+	"checkpointB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_training_proto_rawDescOnce sync.Once
@@ -1261,7 +1417,7 @@ func file_api_v1_training_proto_rawDescGZIP() []byte {
 	return file_api_v1_training_proto_rawDescData
 }
 
-var file_api_v1_training_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_v1_training_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_v1_training_proto_goTypes = []any{
 	(*PretrainTask)(nil),     // 0: sketchmix.v1.PretrainTask
 	(*PretrainProgress)(nil), // 1: sketchmix.v1.PretrainProgress
@@ -1276,14 +1432,16 @@ var file_api_v1_training_proto_goTypes = []any{
 	(*StyleResult)(nil),      // 10: sketchmix.v1.StyleResult
 	(*TrainingTask)(nil),     // 11: sketchmix.v1.TrainingTask
 	(*TrainingResult)(nil),   // 12: sketchmix.v1.TrainingResult
-	nil,                      // 13: sketchmix.v1.RoundResult.LossesEntry
-	nil,                      // 14: sketchmix.v1.HeadResult.LossesEntry
+	(*PairSource)(nil),       // 13: sketchmix.v1.PairSource
+	(*StoredBase)(nil),       // 14: sketchmix.v1.StoredBase
+	nil,                      // 15: sketchmix.v1.RoundResult.LossesEntry
+	nil,                      // 16: sketchmix.v1.HeadResult.LossesEntry
 }
 var file_api_v1_training_proto_depIdxs = []int32{
 	8,  // 0: sketchmix.v1.RoundTask.cohort:type_name -> sketchmix.v1.MemberStyle
-	13, // 1: sketchmix.v1.RoundResult.losses:type_name -> sketchmix.v1.RoundResult.LossesEntry
+	15, // 1: sketchmix.v1.RoundResult.losses:type_name -> sketchmix.v1.RoundResult.LossesEntry
 	8,  // 2: sketchmix.v1.HeadTask.cohort:type_name -> sketchmix.v1.MemberStyle
-	14, // 3: sketchmix.v1.HeadResult.losses:type_name -> sketchmix.v1.HeadResult.LossesEntry
+	16, // 3: sketchmix.v1.HeadResult.losses:type_name -> sketchmix.v1.HeadResult.LossesEntry
 	8,  // 4: sketchmix.v1.GeneratorTask.members:type_name -> sketchmix.v1.MemberStyle
 	10, // 5: sketchmix.v1.GeneratorResult.styles:type_name -> sketchmix.v1.StyleResult
 	3,  // 6: sketchmix.v1.TrainingTask.round:type_name -> sketchmix.v1.RoundTask
@@ -1292,11 +1450,13 @@ var file_api_v1_training_proto_depIdxs = []int32{
 	4,  // 9: sketchmix.v1.TrainingResult.round:type_name -> sketchmix.v1.RoundResult
 	9,  // 10: sketchmix.v1.TrainingResult.generator:type_name -> sketchmix.v1.GeneratorResult
 	6,  // 11: sketchmix.v1.TrainingResult.head:type_name -> sketchmix.v1.HeadResult
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 12: sketchmix.v1.StoredBase.sources:type_name -> sketchmix.v1.PairSource
+	2,  // 13: sketchmix.v1.StoredBase.result:type_name -> sketchmix.v1.PretrainResult
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_training_proto_init() }
@@ -1304,14 +1464,13 @@ func file_api_v1_training_proto_init() {
 	if File_api_v1_training_proto != nil {
 		return
 	}
-	file_api_v1_training_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_training_proto_rawDesc), len(file_api_v1_training_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

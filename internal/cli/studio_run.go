@@ -10,12 +10,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
-	"github.com/sketchmix/sketchmix/internal/studio/compute"
 )
 
 type studioRunOptions struct {
 	config                 studio.Config
-	modelNames             []string
 	historyPath, drawnData string
 	maxCoreCount           int
 }
@@ -31,7 +29,7 @@ func newStudioRunCommand() *cobra.Command {
 	}
 	flags, config := command.Flags(), &options.config
 	flags.StringVar(&config.DataDirectory, "data", "", "`directory` with photos/ and sketches/ (default: the one given to studio join)")
-	flags.StringSliceVar(&options.modelNames, "models", nil, "built-in `models` to train; the first is the default of new mixes (default: the default model)")
+	flags.StringSliceVar(&config.PreparedModels, "models", nil, "built-in `models` to prepare at start; the first is the default of new mixes (default: the one that suits the data)")
 	flags.IntVar(&config.SlotCount, "slots", 0, "training tasks that run at once, each on one thread (default: half of the cores)")
 	flags.IntVar(&options.maxCoreCount, "max-cores", 0, "cap on the cores of all work, including image decoding and drawing (default: no cap)")
 	flags.IntVar(&config.MaxUplinkKbps, "max-uplink-kbps", 0, "cap on the uplink, in 1,000 bit/s (default: no cap)")
@@ -56,9 +54,6 @@ func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 	}
 	if options.maxCoreCount > 0 {
 		runtime.GOMAXPROCS(min(options.maxCoreCount, runtime.NumCPU()))
-	}
-	if config.Models, err = compute.FindBuiltInModels(options.modelNames...); err != nil {
-		return err
 	}
 	if options.drawnData != "" {
 		if config.DrawnData, err = parseDrawnData(options.drawnData); err != nil {

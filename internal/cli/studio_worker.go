@@ -13,12 +13,14 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/worker"
 )
 
 func newStudioWorkerCommand() *cobra.Command {
 	var config worker.Config
 	var token, address string
+	var slowdown float64
 	command := newGroupCommand("worker", "Add this workstation's cores to the studio's agent, or manage the workers",
 		"  sketchmix studio worker add desk-3            # on the agent's machine\n"+
 			"  sketchmix studio worker --worker-token TOKEN  # on the workstation",
@@ -41,13 +43,18 @@ func newStudioWorkerCommand() *cobra.Command {
 			config.Addresses = []string{address}
 		}
 		config.Models, config.Logger = compute.ListBuiltInModels(), newLogger(command)
+		if slowdown != 0 {
+			config.WrapRunner = func(run executor.Runner) executor.Runner {
+				return executor.AddSlowdown(run, slowdown, command.Context().Done())
+			}
+		}
 		return worker.Run(command.Context(), config)
 	}
 	flags := command.Flags()
 	flags.StringVar(&token, "worker-token", "", "the worker's `token`; prefer the variable SKETCHMIX_WORKER_TOKEN")
 	flags.StringVar(&address, "agent-address", "", "`HOST:PORT` of the agent's worker port (default: the addresses in the token)")
 	flags.IntVar(&config.SlotCount, "slots", max(1, runtime.GOMAXPROCS(0)/2), "training tasks that run at once, each on one thread")
-	flags.Float64Var(&config.ComputeSlowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
+	flags.Float64Var(&slowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
 	return command
 }
 

@@ -53,7 +53,7 @@ const finishedMixID, unfinishedMixID = "finished", "unfinished"
 
 // blockingTrainer computes no head while isBlocking is set.
 type blockingTrainer struct {
-	training.Trainer
+	training.StyleTrainer
 	isBlocking *atomic.Bool
 }
 
@@ -61,7 +61,7 @@ func (b blockingTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) 
 	if task.GetPhase() > 0 && b.isBlocking.Load() {
 		<-ctx.Done()
 	}
-	return b.Trainer.TrainRound(ctx, task)
+	return b.StyleTrainer.TrainRound(ctx, task)
 }
 
 func TestWriteNewFixture(t *testing.T) {
@@ -86,13 +86,12 @@ func TestWriteNewFixture(t *testing.T) {
 func writeConsortium(t *testing.T, directory string) {
 	_, err := admin.InitCluster(directory, []pki.Node{node})
 	require.NoError(t, err)
-	models, err := compute.FindBuiltInModels()
-	require.NoError(t, err)
+	models := compute.ListBuiltInModels()
 	running := startNode(t, directory, models[0].Definition)
 	var isBlocking atomic.Bool
 	blockingModel := models[0]
-	blockingModel.NewTrainer = func(pairs *dataset.Pairs) (training.Trainer, error) {
-		trainer, err := models[0].NewTrainer(pairs)
+	blockingModel.NewTrainer = func(pairs *dataset.Pairs, base []byte) (training.StyleTrainer, error) {
+		trainer, err := models[0].NewTrainer(pairs, base)
 		return blockingTrainer{trainer, &isBlocking}, err
 	}
 	var agents []*studiotest.Agent

@@ -18,6 +18,6 @@ func (l *Listing) Load(ctx context.Context, size int, _ string) (*Contents, erro
 	if err != nil {
 		return nil, err
 	}
-	pairs, _, err := index.ReadPairs(ctx, index.Entries, options)
+	pairs, _, err := l.Styles[0].ReadPairs(ctx, index.Entries, options)
 	return &Contents{pairs, index.Problems, index.Warnings}, err
 }

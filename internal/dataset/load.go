@@ -47,8 +47,6 @@ type Index struct {
 	ReadErrorCount int
 	// DecodedFileCount is the number of files that were decoded and not taken from the cache.
 	DecodedFileCount int
-
-	directory string
 }
 
 // loadedPair holds an image or a failure for each side.
@@ -96,7 +94,7 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	if err != nil {
 		return nil, err
 	}
-	index := &Index{directory: s.directory, Problems: slices.Clone(s.problems), Warnings: warnings}
+	index := &Index{Problems: slices.Clone(s.problems), Warnings: warnings}
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {
 		if index.addPair(files[position], pair); pair.isComplete() {
@@ -138,14 +136,14 @@ func (i *Index) addPair(files filePair, pair loadedPair) {
 
 // ReadPairs returns the pixels of entries, and the entries that they belong to. It omits a pair that is unusable at this
 // image size. If a file cannot be read or has changed, it fails, so that no trainer receives part of a data set.
-func (i *Index) ReadPairs(ctx context.Context, entries []Entry, options LoadOptions) (*Pairs, []Entry, error) {
+func (s *Style) ReadPairs(ctx context.Context, entries []Entry, options LoadOptions) (*Pairs, []Entry, error) {
 	if err := validateSize(options.Size); err != nil {
 		return nil, nil, err
 	}
 	pairs, isComplete := NewPairsWithChannels(len(entries), options.Size, options.ChannelCount), make([]bool, len(entries))
 	err := options.processPairs(ctx, len(entries), func(ctx context.Context, position int) error {
 		entry := entries[position]
-		pair := loadPair(ctx, i.directory, entry.files, options)
+		pair := loadPair(ctx, s.directory, entry.files, options)
 		if side := slices.IndexFunc(pair.failures[:], isReadError); side >= 0 {
 			return fmt.Errorf("read %q: %w", entry.files[side].path, pair.failures[side])
 		}
@@ -215,7 +213,7 @@ func LoadPairs(ctx context.Context, directory, styleName string, size, channelCo
 	if err != nil {
 		return nil, err
 	}
-	pairs, _, err := index.ReadPairs(ctx, index.Entries, options)
+	pairs, _, err := style.ReadPairs(ctx, index.Entries, options)
 	return pairs, err
 }
 

@@ -53,7 +53,7 @@ func loadContents(t testing.TB, directory string, size int, cacheDirectory strin
 	}
 	index, err := listing.Styles[0].Import(t.Context(), options)
 	require.NoError(t, err)
-	pairs, _, err := index.ReadPairs(t.Context(), index.Entries, options)
+	pairs, _, err := listing.Styles[0].ReadPairs(t.Context(), index.Entries, options)
 	require.NoError(t, err)
 	return loadedStyle{index, pairs, listing.Styles[0].GetFingerprint()}
 }

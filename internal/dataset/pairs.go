@@ -91,6 +91,22 @@ func (p *Pairs) SelectPairs(indexes []int) *Pairs {
 	return selected
 }
 
+// ConvertChannels returns p itself if its photos have channelCount channels, and otherwise pairs that share its sketches.
+func (p *Pairs) ConvertChannels(channelCount int) *Pairs {
+	converted := &Pairs{Size: p.Size, IsColor: channelCount == ColorChannelCount, Sketches: p.Sketches}
+	switch {
+	case converted.IsColor == p.IsColor:
+		return p
+	case p.IsColor:
+		converted.Photos = ConvertToGray(p.Photos)
+	default:
+		for _, value := range p.Photos {
+			converted.Photos = append(converted.Photos, value, value, value)
+		}
+	}
+	return converted
+}
+
 // CountDistinctSketches returns the number of sketches that differ in at least one pixel at model size.
 // Compare this number with MinPairCount: copies of one file add no privacy.
 func (p *Pairs) CountDistinctSketches() int {

@@ -53,7 +53,7 @@ func (a *audit) explainValues(values ...[]byte) {
 
 // auditedStudio is what the audit takes from a studio: a new trainer on its pairs, and the random inputs of its tasks.
 type auditedStudio struct {
-	trainer training.Trainer
+	trainer training.StyleTrainer
 	tasks   []*apiv1.RoundTask
 }
 

@@ -33,7 +33,7 @@ type tamperFunc func(pairs *dataset.Pairs, task *apiv1.RoundTask, result *apiv1.
 
 // recordingTrainer is the built-in trainer of one agent.
 type recordingTrainer struct {
-	training.Trainer
+	training.StyleTrainer
 	pairs  *dataset.Pairs
 	tamper tamperFunc
 	mutex  sync.Mutex
@@ -44,28 +44,20 @@ func (r *recordingTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask
 	r.mutex.Lock()
 	r.tasks = append(r.tasks, task)
 	r.mutex.Unlock()
-	result, err := r.Trainer.TrainRound(ctx, task)
+	result, err := r.StyleTrainer.TrainRound(ctx, task)
 	if err == nil && r.tamper != nil {
 		err = r.tamper(r.pairs, task, result)
 	}
 	return result, err
 }
 
-// bases holds a function that returns the base generator, by sketches. It saves all runs but the first the pretraining.
-var bases sync.Map
-
-func (r *recordingTrainer) Pretrain(_ context.Context, seed uint64) ([]byte, error) {
-	getBase, _ := bases.LoadOrStore(string(r.pairs.Sketches), sync.OnceValues(func() ([]byte, error) { return r.Trainer.Pretrain(context.Background(), seed) }))
-	return getBase.(func() ([]byte, error))()
-}
-
 func startRecordedAgent(t *testing.T, home string, styleIndex int, builtIn studio.Model, trainer *recordingTrainer) *studiotest.Agent {
 	directory := filepath.Join(t.TempDir(), privateText)
 	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(consortiumSeed, styleIndex).RenderPairs(dataset.MinPairCount, builtIn.ImageSize)))
 	recorded := builtIn
-	recorded.NewTrainer = func(pairs *dataset.Pairs) (_ training.Trainer, err error) {
+	recorded.NewTrainer = func(pairs *dataset.Pairs, base []byte) (_ training.StyleTrainer, err error) {
 		trainer.pairs = pairs
-		trainer.Trainer, err = builtIn.NewTrainer(pairs)
+		trainer.StyleTrainer, err = builtIn.NewTrainer(pairs, base)
 		return trainer, err
 	}
 	return studiotest.StartAgent(t, studio.Config{Home: home, DataDirectory: directory, SlotCount: 1, Models: []studio.Model{recorded}})
@@ -73,8 +65,7 @@ func startRecordedAgent(t *testing.T, home string, styleIndex int, builtIn studi
 
 // auditMix runs one mix with an agent per element of tampers, and audits what the nodes received and stored.
 func auditMix(t *testing.T, nodeCount int, expectedState apiv1.MixState, tampers ...tamperFunc) *audit {
-	models, err := compute.FindBuiltInModels()
-	require.NoError(t, err)
+	models := compute.ListBuiltInModels()
 	builtIn, recorder, ctx := models[0], &requestRecorder{}, coordinatortest.NewContext(t)
 	cluster := coordinatortest.StartConfiguredCluster(t, nodeCount, coordinator.Config{Models: []*apiv1.Model{builtIn.Definition}, WrapHandler: recorder.wrapHandler})
 	studioIDs := []string{"paris", "lagos", "milan"}[:len(tampers)]
@@ -90,8 +81,7 @@ func auditMix(t *testing.T, nodeCount int, expectedState apiv1.MixState, tampers
 	studios := map[string]auditedStudio{}
 	for i, agent := range agents {
 		agent.Stop()
-		trainer, err := builtIn.NewTrainer(trainers[i].pairs)
-		require.NoError(t, err)
+		trainer := trainers[i].StyleTrainer
 		studios[studioIDs[i]] = auditedStudio{trainer, trainers[i].tasks}
 	}
 	result := newAudit(t, builtIn.Definition, append(studioIDs, "node-1", "node-2", "node-3", "coats", "owner", "its training failed; its agent's log has the error")...)
@@ -164,8 +154,7 @@ func TestPromise5AuditDetectsPrivateDataEncodedAsADelta(t *testing.T) {
 }
 
 func TestPromise5AuditDetectsFreeTextAndUnknownFields(t *testing.T) {
-	models, err := compute.FindBuiltInModels()
-	require.NoError(t, err)
+	models := compute.ListBuiltInModels()
 	result := newAudit(t, models[0].Definition)
 	encoded, err := proto.Marshal(&apiv1.DropMembersRequest{Reason: privateText})
 	require.NoError(t, err)

@@ -99,7 +99,10 @@ func (a *Agent) openClient() (err error) {
 func (a *Agent) openConsent() (err error) {
 	a.consent, err = consent.Open(consent.Config{
 		Home: a.config.Home, Credentials: a.credentials, Client: a.client, Logger: a.logger,
-		OnChange: func() { a.mixes.ReconcileMixes() },
+		OnChange: func() {
+			a.compute.Styles.HandleSharingChange()
+			a.mixes.ReconcileMixes()
+		},
 	})
 	return err
 }
@@ -122,16 +125,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.group.StartLoop(a.runLedgerLoop)
 	a.group.StartGoroutine(func() { enrollment.RunRenewalLoop(a.group.GetContext(), a.credentials, a.dial, a.logger) })
 	a.group.StartLoop(a.consent.RunSynchronizationLoop)
-	a.group.StartLoop(a.compute.ServeWorkers)
-	a.group.StartLoop(func(ctx context.Context) error {
-		// Other studios proceed at once without an offline member, but wait for one that is online and not ready.
-		// An unreadable directory is fatal here, because the agent would otherwise leave every mix.
-		if err := a.compute.RefreshData(ctx); err != nil {
-			return err
-		}
-		a.group.StartLoop(a.compute.RunDataLoop)
-		return a.mixes.Run(ctx)
-	})
+	a.group.StartLoop(a.compute.Run)
+	a.group.StartLoop(a.mixes.Run)
 	a.localAPI.Serve()
 	a.group.Wait()
 	err := context.Cause(a.group.GetContext())

@@ -6,19 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
-	"github.com/sketchmix/sketchmix/internal/studio/executor"
-)
-
-const (
-	maxSlotCount = 1024
-	// minUplinkKbps leaves room for heartbeats and handshakes.
-	minUplinkKbps = 16
+	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // Config configures an Agent. Only Home is required.
@@ -27,9 +20,12 @@ type Config struct {
 	Home string
 	// DataDirectory overrides the directory that was given to `studio join`.
 	DataDirectory string
-	// Models are the enabled built-in models. The first is the default. Empty selects the built-in default model.
+	// Models replaces the built-in models.
 	Models []Model
-	// SlotCount is the number of tasks that train at once. 0 selects half of the machine's logical cores.
+	// PreparedModels names the built-in models whose one-time training runs at start. The first is the default of new mixes.
+	// Empty selects, for each style, the model that suits its images.
+	PreparedModels []string
+	// SlotCount is the number of tasks that train at once. 0 selects the stored limit, or half of the logical cores.
 	SlotCount int
 	// MaxUplinkKbps caps the uplink, in units of 1,000 bit/s. 0 means no cap.
 	MaxUplinkKbps int
@@ -69,7 +65,7 @@ type DrawnData struct {
 }
 
 // Model is a built-in model.
-type Model = executor.Model
+type Model = training.Model
 
 func (c *Config) isSimulated() bool {
 	return c.ComputeSlowdown != 0 || c.SharesSlots || c.DrawnData != nil || c.IsSynthetic
@@ -77,17 +73,12 @@ func (c *Config) isSimulated() bool {
 
 func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	c.DataDirectory = cmp.Or(c.DataDirectory, joinedDataDirectory)
-	c.SlotCount = cmp.Or(c.SlotCount, max(1, runtime.GOMAXPROCS(0)/2))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
 	if c.Observer == nil {
 		c.Observer = client.NopObserver{}
 	}
 	switch {
-	case c.SlotCount < 1 || c.SlotCount > maxSlotCount:
-		return fmt.Errorf("--slots is %d, expected 1 to %d", c.SlotCount, maxSlotCount)
-	case c.MaxUplinkKbps != 0 && c.MaxUplinkKbps < minUplinkKbps:
-		return fmt.Errorf("--max-uplink-kbps is %d, expected at least %d, or 0 for no cap", c.MaxUplinkKbps, minUplinkKbps)
 	case c.ComputeSlowdown != 0 && !(c.ComputeSlowdown >= 1 && !math.IsInf(c.ComputeSlowdown, 0)):
 		return fmt.Errorf("--compute-slowdown is %g, expected a finite number of at least 1", c.ComputeSlowdown)
 	case c.IsSynthetic:
@@ -95,9 +86,7 @@ func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	case c.DataDirectory == "" && c.DrawnData == nil:
 		return errors.New("the studio has no data directory; pass --data DIR, where DIR holds photos/ and sketches/")
 	case len(c.Models) == 0:
-		var err error
-		c.Models, err = compute.FindBuiltInModels()
-		return err
+		c.Models = compute.ListBuiltInModels()
 	}
 	return nil
 }

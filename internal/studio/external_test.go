@@ -17,7 +17,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
-	"github.com/sketchmix/sketchmix/internal/studio/compute"
 )
 
 const externalModelName = "external-model"
@@ -103,13 +102,21 @@ func TestDisablingAModelLeavesItsMixes(t *testing.T) {
 	require.Equal(t, []string{testModelName}, member.getStatus().GetModels())
 }
 
-func TestTrainerErrorTextStaysInTheStudio(t *testing.T) {
+func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 	requester, member := startExternalMix(t)
-	for range compute.MaxAttemptCount {
+	for range 4 {
 		member.completeExternalTask("cannot read unreleased-collection.png")
 	}
-	reason := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus().GetMembers()[1].GetDropReason()
-	require.EqualValues(t, "its training failed; its agent's log has the error", reason)
+	require.Contains(t, member.getStatus().GetProblem(), "unreleased-collection.png")
+	mix := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})
+	require.NotContains(t, mix.String(), "unreleased-collection")
+	for range testRoundCount {
+		requester.completeExternalTask("")
+		member.completeExternalTask("")
+	}
+	requester.completeExternalTask("")
+	requester.requireFinalState("coats", stateComplete)
+	require.Empty(t, member.getStatus().GetProblem())
 }
 
 func TestDesignerCannotActAsATrainer(t *testing.T) {

@@ -61,11 +61,15 @@ type fakeTrainer struct {
 	generatorTasks []*apiv1.GeneratorTask
 }
 
-func (f *fakeTrainer) Pretrain(context.Context, uint64) ([]byte, error) {
+func (f *fakeTrainer) Pretrain(context.Context, *dataset.Pairs, *apiv1.PretrainTask, func(*apiv1.PretrainProgress)) (*apiv1.PretrainResult, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.pretrainCount++
-	return []byte("base"), nil
+	return &apiv1.PretrainResult{Base: []byte("base")}, nil
+}
+
+func (f *fakeTrainer) TrainHead(context.Context, *apiv1.HeadTask) (*apiv1.HeadResult, error) {
+	return &apiv1.HeadResult{Weights: slices.Repeat([]float32{f.rowValue}, 8)}, nil
 }
 
 func (f *fakeTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {
@@ -173,7 +177,7 @@ func newTestStudio(t *testing.T, home string, rowValue float32, definition *apiv
 	return &testStudio{t: t, ctx: coordinatortest.NewContext(t), trainer: trainer, config: Config{
 		Home: home, SlotCount: 1, DrawnData: &DrawnData{PairCount: dataset.MinPairCount},
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-		Models: []Model{{Definition: definition, ImageSize: testImageSize, NewTrainer: func(*dataset.Pairs) (training.Trainer, error) { return trainer, nil }}},
+		Models: []Model{{Definition: definition, ImageSize: testImageSize, Pretrain: trainer.Pretrain, NewTrainer: func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return trainer, nil }}},
 	}}
 }
 
@@ -257,7 +261,6 @@ func (s *testStudio) requireGenerator(selector string, studios ...string) *apiv1
 	require.NoError(s.t, err)
 	task := &apiv1.GeneratorTask{}
 	require.NoError(s.t, proto.Unmarshal(stored.GetGenerator(), task))
-	require.Equal(s.t, "base", string(task.GetBase()))
 	require.InDelta(s.t, averagedRoundCount, task.GetShared()[0], 0.1)
 	require.Len(s.t, task.GetMembers(), len(studios))
 	for i, member := range task.GetMembers() {

@@ -2,7 +2,6 @@ package studio
 
 import (
 	"context"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -11,8 +10,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
+	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // dataScanInterval is the time between two checks of the data directory for changed files.
@@ -20,36 +21,59 @@ var dataScanInterval = 30 * time.Second
 
 func (a *Agent) openCompute() (err error) {
 	config := compute.Config{
-		Home: a.config.Home, Studio: a.studio, Models: a.config.Models, SlotCount: a.config.SlotCount,
-		Data: compute.DirectorySource{
-			Directory: a.config.DataDirectory, CacheDirectory: filepath.Join(pki.GetStateDirectory(a.config.Home), "images"), Logger: a.logger,
-		},
-		DataScanInterval: dataScanInterval, WorkerListenAddress: a.config.WorkerListenAddress,
-		ComputeSlowdown: a.config.ComputeSlowdown, SharesSlots: a.config.SharesSlots,
-		Group: a.group, Store: a.store, Client: a.client, Observer: a.config.Observer, Logger: a.logger,
-		OnReady:         func() { a.mixes.RequestRecovery() },
+		Home: a.config.Home, Studio: a.studio, Models: a.config.Models, PreparedModels: a.config.PreparedModels,
+		Data: styles.DirectorySource(a.config.DataDirectory), MaxScanInterval: dataScanInterval, Limits: &apiv1.ComputeLimits{},
+		WorkerListenAddress: a.config.WorkerListenAddress, SharesSlots: a.config.SharesSlots,
+		Group: a.group, Observer: a.config.Observer, Logger: a.logger,
+		GetSharing:    func() *apiv1.Sharing { return a.consent.GetState().Sharing },
+		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
+		OnChange:        func() { a.mixes.RequestRecovery() },
 		OnModelDisabled: func(name string) { a.mixes.LeaveModelMixes(name) },
 	}
-	if a.config.IsSynthetic {
-		config.Data, config.FindExtraModel = &DrawnData{}, findSyntheticModel
-	} else if a.config.DrawnData != nil {
-		config.Data = a.config.DrawnData
+	if a.config.SlotCount != 0 {
+		config.Limits.SlotCount = new(uint32(a.config.SlotCount))
+	}
+	if a.config.MaxUplinkKbps != 0 {
+		config.Limits.MaxUplinkKbps = new(uint32(a.config.MaxUplinkKbps))
+	}
+	if a.config.ComputeSlowdown != 0 {
+		config.WrapRunner = func(run executor.Runner) executor.Runner {
+			return executor.AddSlowdown(run, a.config.ComputeSlowdown, a.group.GetContext().Done())
+		}
+	}
+	if drawn := a.config.DrawnData; a.config.IsSynthetic {
+		config.Data, config.FindExtraModel = nil, findSyntheticModel
+	} else if drawn != nil {
+		config.Data = styles.RenderedSource{dataset.DefaultStyle: {PairCount: drawn.PairCount, RenderPairs: func(size int) *dataset.Pairs {
+			return synthetic.NewStudio(drawn.Seed, drawn.StudioIndex).RenderPairs(drawn.PairCount, size)
+		}}}
 	}
 	a.compute, err = compute.Open(config)
 	return err
 }
 
-// ScanPairs implements compute.DataSource.
-func (d *DrawnData) ScanPairs(context.Context) (compute.DataSnapshot, error) {
-	return compute.DataSnapshot{Fingerprint: "drawn", LoadPairs: func(imageSize int) (*dataset.Pairs, error) {
-		return synthetic.NewStudio(d.Seed, d.StudioIndex).RenderPairs(d.PairCount, imageSize), nil
-	}}, nil
+func findSyntheticModel(name string) (training.Model, bool) {
+	suffix, hasPrefix := strings.CutPrefix(name, "synthetic-")
+	deltaBytes, err := strconv.Atoi(suffix)
+	if !hasPrefix || err != nil || strconv.Itoa(deltaBytes) != suffix {
+		return training.Model{}, false
+	}
+	definition, err := model.NewSyntheticModel(deltaBytes)
+	newTrainer := func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return emptyTrainer{}, nil }
+	return training.Model{Definition: definition, NewTrainer: newTrainer}, err == nil
 }
 
-func findSyntheticModel(name string) (*apiv1.Model, error) {
-	suffix, hasPrefix := strings.CutPrefix(name, "synthetic-")
-	if deltaBytes, err := strconv.Atoi(suffix); hasPrefix && err == nil && strconv.Itoa(deltaBytes) == suffix {
-		return model.NewSyntheticModel(deltaBytes)
-	}
+// emptyTrainer returns empty results.
+type emptyTrainer struct{}
+
+func (emptyTrainer) TrainRound(context.Context, *apiv1.RoundTask) (*apiv1.RoundResult, error) {
+	return nil, nil
+}
+
+func (emptyTrainer) TrainHead(context.Context, *apiv1.HeadTask) (*apiv1.HeadResult, error) {
+	return nil, nil
+}
+
+func (emptyTrainer) TrainGenerator(context.Context, *apiv1.GeneratorTask, func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error) {
 	return nil, nil
 }

@@ -47,6 +47,7 @@ func startStudiosWithWorkerPort(t *testing.T, configure func(*testStudio), defin
 		configure(studios[0])
 	}
 	startAgents(studios...)
+	coordinatortest.WaitUntil(t, "the one-time training has ended", studios[0].agent.compute.IsReady)
 	return studios[0]
 }
 
@@ -55,7 +56,7 @@ func (s *testStudio) addWorker(name string) *testWorker {
 	require.NoError(s.t, err)
 	added := &testWorker{name: name, studio: s, trainer: &fakeTrainer{rowValue: s.trainer.rowValue}}
 	trained := s.config.Models[0]
-	trained.NewTrainer = func(pairs *dataset.Pairs) (training.Trainer, error) {
+	trained.NewTrainer = func(pairs *dataset.Pairs, _ []byte) (training.StyleTrainer, error) {
 		added.pairs.Store(pairs)
 		return added.trainer, nil
 	}
@@ -198,18 +199,21 @@ func TestWorkerFollowsTheDataSet(t *testing.T) {
 		require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(pairCount, testImageSize)))
 	}
 	writePairs(dataset.MinPairCount)
-	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) { studio.config.DrawnData, studio.config.DataDirectory = nil, directory })
+	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) {
+		studio.config.DrawnData, studio.config.DataDirectory = nil, directory
+		studio.config.Models[0].ImageSize = 256 // The data set then takes three pages.
+	})
 	desk := studio.addWorker("desk")
-	desk.config.Models[0].ImageSize = 128 // The data set then takes two pages.
 	desk.startWorker()
 	desk.waitUntilOnline()
 	writePairs(dataset.MinPairCount + 1)
-	coordinatortest.WaitUntil(t, "the worker has the new pair", func() bool { return desk.pairs.Load().GetCount() == dataset.MinPairCount+1 })
-	listing, err := dataset.Scan(studio.ctx, directory)
+	coordinatortest.WaitUntil(t, "the worker has the new pair", func() bool {
+		pairs := desk.pairs.Load()
+		return pairs != nil && pairs.GetCount() == dataset.MinPairCount+1
+	})
+	expected, err := dataset.LoadPairs(studio.ctx, directory, dataset.DefaultStyle, 256, dataset.ColorChannelCount)
 	require.NoError(t, err)
-	expected, err := listing.Load(studio.ctx, 128, "")
-	require.NoError(t, err)
-	require.Equal(t, expected.Pairs, desk.pairs.Load())
+	require.Equal(t, expected, desk.pairs.Load())
 }
 
 func TestWorkerOfAnotherReleaseIsRefused(t *testing.T) {

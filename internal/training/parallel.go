@@ -8,8 +8,8 @@ import (
 )
 
 // SlotLender runs work on another goroutine in an idle slot, with a context derived from ctx, and then calls finish.
-// It returns false, and calls neither, if no slot is idle.
-type SlotLender func(ctx context.Context, work func(context.Context), finish func()) (isStarted bool)
+// It returns false, and calls neither, if no slot is idle. work returns soon after isSlotNeeded has become true.
+type SlotLender func(ctx context.Context, work func(ctx context.Context, isSlotNeeded func() bool), finish func()) (isStarted bool)
 
 type slotLenderKey struct{}
 
@@ -21,11 +21,11 @@ func WithSlotLender(ctx context.Context, lendSlot SlotLender) context.Context {
 // WithThreadCount returns a context in which RunParallel uses up to threadCount threads. It is for use outside an agent.
 func WithThreadCount(ctx context.Context, threadCount int) context.Context {
 	borrowed := make(chan struct{}, max(0, threadCount-1))
-	return WithSlotLender(ctx, func(ctx context.Context, work func(context.Context), finish func()) bool {
+	return WithSlotLender(ctx, func(ctx context.Context, work func(context.Context, func() bool), finish func()) bool {
 		select {
 		case borrowed <- struct{}{}:
 			go func() {
-				work(ctx)
+				work(ctx, func() bool { return false })
 				<-borrowed
 				finish()
 			}()
@@ -45,14 +45,14 @@ func RunParallel(ctx context.Context, count int, process func(ctx context.Contex
 	lendSlot, _ := ctx.Value(slotLenderKey{}).(SlotLender)
 	var nextIndex atomic.Int64
 	var borrowers sync.WaitGroup
-	var processIndexes func(ctx context.Context)
-	processIndexes = func(ctx context.Context) {
+	var processIndexes func(context.Context, func() bool)
+	processIndexes = func(ctx context.Context, isSlotNeeded func() bool) {
 		defer func() {
 			if value := recover(); value != nil {
 				cancel(fmt.Errorf("the trainer panicked: %v", value))
 			}
 		}()
-		for ctx.Err() == nil {
+		for ctx.Err() == nil && !isSlotNeeded() {
 			index := int(nextIndex.Add(1)) - 1
 			if index >= count {
 				return
@@ -68,7 +68,7 @@ func RunParallel(ctx context.Context, count int, process func(ctx context.Contex
 			}
 		}
 	}
-	processIndexes(ctx)
+	processIndexes(ctx, func() bool { return false })
 	borrowers.Wait()
 	return context.Cause(ctx)
 }

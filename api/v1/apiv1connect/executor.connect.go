@@ -5,12 +5,14 @@
 package apiv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "github.com/sketchmix/sketchmix/api/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -51,8 +53,8 @@ const (
 type ExecutorServiceClient interface {
 	// AcquireTask waits up to 10 seconds for a task.
 	AcquireTask(context.Context, *connect.Request[v1.AcquireTaskRequest]) (*connect.Response[v1.AcquireTaskResponse], error)
-	// RenewLease returns after 1 second, or as soon as the task has ended. The lease is lost after 10 seconds without a
-	// call, and at once if the caller disconnects during one.
+	// RenewLease returns after 1 second, or as soon as the task has ended. The lease is lost at once if the caller
+	// disconnects during a call. After 10 seconds without a call, it is lost if another executor can take the task.
 	RenewLease(context.Context, *connect.Request[v1.RenewLeaseRequest]) (*connect.Response[v1.RenewLeaseResponse], error)
 	// CompleteTask ends a lease, also that of a cancelled task. It is refused if the result is invalid. The result of a
 	// lost lease is ignored.
@@ -131,8 +133,8 @@ func (c *executorServiceClient) ReadPairs(ctx context.Context, req *connect.Requ
 type ExecutorServiceHandler interface {
 	// AcquireTask waits up to 10 seconds for a task.
 	AcquireTask(context.Context, *connect.Request[v1.AcquireTaskRequest]) (*connect.Response[v1.AcquireTaskResponse], error)
-	// RenewLease returns after 1 second, or as soon as the task has ended. The lease is lost after 10 seconds without a
-	// call, and at once if the caller disconnects during one.
+	// RenewLease returns after 1 second, or as soon as the task has ended. The lease is lost at once if the caller
+	// disconnects during a call. After 10 seconds without a call, it is lost if another executor can take the task.
 	RenewLease(context.Context, *connect.Request[v1.RenewLeaseRequest]) (*connect.Response[v1.RenewLeaseResponse], error)
 	// CompleteTask ends a lease, also that of a cancelled task. It is refused if the result is invalid. The result of a
 	// lost lease is ignored.

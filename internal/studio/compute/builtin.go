@@ -1,49 +1,76 @@
 package compute
 
 import (
-	"fmt"
-	"slices"
-	"strings"
+	"context"
 
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/retired"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
+// OpenDrawer loads a built-in model's generator, or passes an external model's to its trainer.
+func (e *Engine) OpenDrawer(ctx context.Context, modelName string, stored *storepb.Generator) (drawing.Drawer, error) {
+	if _, isBuiltIn := retired.GetImageSize(modelName); isBuiltIn {
+		return retired.LoadGenerator(stored.GetGenerator())
+	}
+	trainer, err := e.findExternalTrainer(modelName)
+	if err != nil {
+		return nil, err
+	}
+	return trainer.OpenGenerator(ctx, stored.GetGenerator(), stored.GetInfo().GetStyles())
+}
+
 // ListBuiltInModels returns all built-in models.
-func ListBuiltInModels() (models []Model) {
+func ListBuiltInModels() (models []training.Model) {
 	for _, definition := range retired.GetModels() {
 		name := definition.GetManifest().GetName()
 		imageSize, _ := retired.GetImageSize(name)
-		models = append(models, Model{
+		models = append(models, training.Model{
 			Definition: definition, ImageSize: imageSize,
-			NewTrainer: func(pairs *dataset.Pairs) (training.Trainer, error) { return retired.NewTrainer(name, pairs) },
+			Pretrain: func(ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask, _ func(*apiv1.PretrainProgress)) (*apiv1.PretrainResult, error) {
+				trainer, err := retired.NewTrainer(name, pairs.ConvertChannels(1))
+				if err != nil {
+					return nil, err
+				}
+				base, err := trainer.Pretrain(ctx, task.GetSeed())
+				return &apiv1.PretrainResult{Base: base}, err
+			},
+			NewTrainer: func(pairs *dataset.Pairs, base []byte) (training.StyleTrainer, error) {
+				layout, _ := model.NewLayout(definition)
+				trainer, err := retired.NewTrainer(name, pairs.ConvertChannels(1))
+				return releasedTrainer{trainer, layout, base}, err
+			},
 		})
 	}
 	return models
 }
 
-// FindBuiltInModels returns the named built-in models, or the default one if names is empty.
-func FindBuiltInModels(names ...string) ([]Model, error) {
-	if len(names) == 0 {
-		names = []string{retired.DefaultModelName}
-	}
-	known := ListBuiltInModels()
-	knownNames := listModelNames(known)
-	var models []Model
-	for _, name := range names {
-		index := slices.Index(knownNames, name)
-		if index < 0 {
-			return nil, fmt.Errorf("model %q is not built in; the built-in models are %s, and `sketchmix studio model enable` adds others", name, strings.Join(knownNames, ", "))
-		}
-		models = append(models, known[index])
-	}
-	return models, nil
+// releasedTrainer adapts the released models to training.StyleTrainer.
+type releasedTrainer struct {
+	trainer training.Trainer
+	layout  *model.Layout
+	base    []byte
 }
 
-func listModelNames(models []Model) (names []string) {
-	for _, entry := range models {
-		names = append(names, entry.Definition.GetManifest().GetName())
-	}
-	return names
+func (r releasedTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {
+	task = proto.CloneOf(task)
+	task.Base = r.base
+	return r.trainer.TrainRound(ctx, task)
+}
+
+func (r releasedTrainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) (*apiv1.HeadResult, error) {
+	return external.TrainHeadInRounds(r.layout, task, func(round *apiv1.RoundTask) (*apiv1.RoundResult, error) { return r.TrainRound(ctx, round) })
+}
+
+func (r releasedTrainer) TrainGenerator(ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error) {
+	task = proto.CloneOf(task)
+	task.Base = r.base
+	return r.trainer.TrainGenerator(ctx, task, reportProgress)
 }

@@ -2,7 +2,6 @@ package compute
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,19 +10,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
-
-// MaxAttemptCount bounds the executions of a task that fails or diverges.
-const MaxAttemptCount = 3
 
 // suspension is a bit set of reasons not to start training tasks.
 type suspension uint8
 
 const (
-	suspendedForData suspension = 1 << iota
-	suspendedForSimulation
+	suspendedByLimits suspension = 1 << iota
+	suspendedByCaller
 )
 
 // dispatcher connects the scheduler to goroutines and the clock.
@@ -39,33 +34,19 @@ type dispatcher struct {
 	grantedSkipCount uint64
 }
 
-func newDispatcher(slotCount int, reportBacklog func(time.Duration)) *dispatcher {
+func newDispatcher(reportBacklog func(time.Duration)) *dispatcher {
 	return &dispatcher{
-		reportBacklog: reportBacklog, scheduler: scheduler.New(slotCount),
+		reportBacklog: reportBacklog, scheduler: scheduler.New(0),
 		grants: map[*scheduler.Job]chan struct{}{}, statistics: map[string]*apiv1.TaskStatistics{},
 	}
 }
 
-// TrainWithRetry calls train in a slot until it succeeds, at most MaxAttemptCount times. The caller removes job.
-func (e *Engine) TrainWithRetry(ctx context.Context, job *scheduler.Job, kind string, train func(slot executor.Executor, attempt int) (time.Duration, error)) error {
-	for attempt := 1; ; attempt++ {
-		err := e.runInSlot(ctx, job, kind, func() (time.Duration, error) { return train(e.selectExecutor(job, attempt), attempt) })
-		if err == nil || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		e.logger.Warn("training failed", "mix", job.Mix, "task", kind, "attempt", attempt, "error", err)
-		if attempt == MaxAttemptCount {
-			return fmt.Errorf("training failed %d times: %w", attempt, err)
-		}
-	}
-}
-
-// runInSlot waits for a slot and calls run, which returns its CPU time.
-func (d *dispatcher) runInSlot(ctx context.Context, job *scheduler.Job, kind string, run func() (time.Duration, error)) error {
+// runWithGrant waits until the scheduler grants job a slot, and calls run, which returns the task's kind and CPU time.
+func (d *dispatcher) runWithGrant(ctx context.Context, job *scheduler.Job, run func() (string, time.Duration, error)) error {
 	if err := d.queueAndWait(ctx, job, func(now time.Time) { d.scheduler.QueueCompute(job, now) }); err != nil {
 		return err
 	}
-	cpuTime, err := run()
+	kind, cpuTime, err := run()
 	d.updateScheduler(func(now time.Time) {
 		d.scheduler.FinishCompute(job, err == nil, now)
 		d.recordTask(kind, cpuTime, err == nil)
@@ -104,27 +85,47 @@ func (d *dispatcher) waitForGrant(ctx context.Context, job *scheduler.Job, grant
 	return nil
 }
 
-// AllowPreemption returns the context for the task of job, which holds a slot.
-func (d *dispatcher) AllowPreemption(ctx context.Context, job *scheduler.Job) context.Context {
-	var grant chan struct{}
-	return executor.WithPreemption(ctx, executor.Preemption{
-		Release: func() bool {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			now := time.Now()
-			if !d.scheduler.Preempt(job, now) {
-				return false
-			}
-			grant = make(chan struct{})
-			d.grants[job] = grant
-			d.dispatchJobs(now)
-			return true
-		},
-		Resume: func() error { return d.waitForGrant(ctx, job, grant) },
-	})
+// preemptJob returns nil if job keeps its slot. Otherwise it calls releaseSlot, and returns the channel of job's next grant.
+func (d *dispatcher) preemptJob(job *scheduler.Job, releaseSlot func()) <-chan struct{} {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := time.Now()
+	if !d.scheduler.Preempt(job, now) {
+		return nil
+	}
+	releaseSlot()
+	grant := make(chan struct{})
+	d.grants[job] = grant
+	d.dispatchJobs(now)
+	return grant
 }
 
-// SetSpeculative marks a job whose result is probably not needed.
+// borrowSlot returns nil unless the scheduler has an idle slot and acquireSlot succeeds.
+func (d *dispatcher) borrowSlot(job *scheduler.Job, acquireSlot func() bool) *scheduler.Job {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	borrowed := d.scheduler.BorrowSlot(job, time.Now())
+	if borrowed != nil && !acquireSlot() {
+		d.scheduler.Remove(borrowed)
+		return nil
+	}
+	return borrowed
+}
+
+func (d *dispatcher) isSlotNeeded(borrowed *scheduler.Job) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.scheduler.IsSlotNeeded(borrowed)
+}
+
+func (d *dispatcher) addSlots(pool string, count int) {
+	d.updateScheduler(func(time.Time) { d.scheduler.AddSlots(pool, count) })
+}
+
+func (d *dispatcher) addLocalSlots(count int) {
+	d.updateScheduler(func(time.Time) { d.scheduler.AddLocalSlots(count) })
+}
+
 func (d *dispatcher) SetSpeculative(job *scheduler.Job, isSpeculative bool) {
 	d.updateScheduler(func(time.Time) { d.scheduler.SetSpeculative(job, isSpeculative) })
 }

@@ -1,110 +1,202 @@
-// Package compute trains for a studio's mixes. It follows the data set, holds the enabled models, schedules tasks and
-// uploads, and runs the tasks on the agent's slots, on workers and on external trainers.
+// Package compute trains for a studio's mixes. It holds the enabled models, schedules tasks and uploads, and runs the tasks
+// in the agent's slots, on workers and on external trainers. Package styles supplies the pairs and the one-time training.
 package compute
 
 import (
+	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
+	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
+	"github.com/sketchmix/sketchmix/internal/studio/workerport"
+	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// Model is a built-in model.
-type Model = executor.Model
+// builtInPool is the lease queue and the scheduler pool of all built-in models. An external model's is its name.
+const builtInPool = ""
 
 // Config holds the settings and dependencies of an Engine.
 type Config struct {
 	Home, Studio string
-	// Models are the enabled built-in models. The first is the default.
-	Models []Model
-	// FindExtraModel, if set, returns a model that is enabled without being listed, or nil.
-	FindExtraModel func(name string) (*apiv1.Model, error)
-	Data           DataSource
-	// DataScanInterval is the time between two checks of Data for changes.
-	DataScanInterval time.Duration
-	SlotCount        int
+	// Models are the built-in models.
+	Models []training.Model
+	// PreparedModels is as in styles.Config.
+	PreparedModels []string
+	// FindExtraModel, if set, returns a model that is enabled without being listed. It needs no pairs and no one-time training,
+	// so its NewTrainer receives nil for both.
+	FindExtraModel func(name string) (training.Model, bool)
+	// Data is nil for a studio that trains only extra models.
+	Data styles.DataSource
+	// MaxScanInterval is the longest time between two checks of Data for changes.
+	MaxScanInterval time.Duration
+	// Limits are those of the command line. A field that is set replaces the stored value.
+	Limits *apiv1.ComputeLimits
 	// WorkerListenAddress is the address of the TLS port for workers. Empty opens none.
 	WorkerListenAddress string
-	// ComputeSlowdown makes a task hold its slot for this multiple of its CPU time.
-	ComputeSlowdown float64
+	// WrapRunner, if set, wraps all work in the agent's own slots.
+	WrapRunner func(executor.Runner) executor.Runner
 	// SharesSlots makes workers run the tasks of the agent's slots instead of adding their own.
 	SharesSlots bool
 
 	Group    *lifecycle.Group
-	Store    *store.Store
-	Client   *client.Client
 	Observer client.Observer
 	Logger   *slog.Logger
-	// OnReady is called when the engine can train something that it could not train before.
-	OnReady func()
+	// GetSharing returns the owner's current consent. It must not block.
+	GetSharing func() *apiv1.Sharing
+	// ReportBacklog and SetUplinkLimit configure the connection to the coordinator. They must not block.
+	ReportBacklog  func(time.Duration)
+	SetUplinkLimit func(bytesPerSecond int) error
+	// OnChange is called on a goroutine of the engine when a style, a model or a result of ExplainDelay may have changed.
+	OnChange func()
 	// OnModelDisabled aborts the model's training and uploads before it returns.
 	OnModelDisabled func(name string)
 }
 
 // Engine is a studio's compute. It is safe for concurrent use, and holds no lock that its methods for mixes take while it
-// calls a function of Config.
+// calls OnChange or OnModelDisabled.
 type Engine struct {
 	*catalog
 	*dispatcher
-	executors
-	config Config
-	store  *store.Store
-	logger *slog.Logger
+	// Styles holds the studio's styles.
+	Styles *styles.Library
+
+	config        Config
+	logger        *slog.Logger
+	changeTrigger chan struct{}
+	ownSlots      *executor.Slots
+	runOnThread   executor.Runner
+	broker        *lease.Broker
+	workers       *workerport.Registry
+	// workerListener is nil unless Config.WorkerListenAddress is set.
+	workerListener *workerport.Listener
+	limits         limitsState
+	failures       failureSet
 	// modelMutex orders the changes of the enabled models.
 	modelMutex sync.Mutex
 }
 
-// Open reads the enabled models and opens the worker port. The caller must call Close.
+// Open reads the enabled models and opens the worker port. The caller must call Close, also after an error.
 func Open(config Config) (*Engine, error) {
 	models, err := newCatalog(config)
 	if err != nil {
 		return nil, err
 	}
+	shutdown := config.Group.GetContext().Done()
 	engine := &Engine{
-		catalog: models, dispatcher: newDispatcher(config.SlotCount, config.Client.SetBacklog),
-		config: config, store: config.Store, logger: config.Logger,
+		catalog: models, dispatcher: newDispatcher(config.ReportBacklog), config: config, logger: config.Logger,
+		changeTrigger: make(chan struct{}, 1), ownSlots: executor.NewSlots(), runOnThread: executor.NewThreadRunner(shutdown),
+		failures: failureSet{messages: map[*scheduler.Job]string{}},
 	}
-	return engine, engine.openExecutors()
+	if config.WrapRunner != nil {
+		engine.runOnThread = config.WrapRunner(engine.runOnThread)
+	}
+	engine.broker = lease.NewBroker(func(queue string, count int) {
+		if queue != builtInPool || !config.SharesSlots {
+			engine.addSlots(queue, count)
+		}
+	}, shutdown)
+	for _, open := range []func() error{engine.openStyles, engine.openLimits, engine.openExternalModels, engine.openWorkerPort} {
+		if err := open(); err != nil {
+			return engine, err
+		}
+	}
+	return engine, nil
 }
 
-// Close closes the worker port.
+func (e *Engine) openStyles() (err error) {
+	data := e.config.Data
+	if data == nil {
+		data = styles.RenderedSource{}
+	}
+	e.Styles, err = styles.Open(styles.Config{
+		Home: e.config.Home, Data: data, MaxScanInterval: e.config.MaxScanInterval,
+		Models: e.config.Models, PreparedModels: e.config.PreparedModels, GetSharing: e.config.GetSharing,
+		RunInSlot: e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,
+	})
+	return err
+}
+
+func (e *Engine) openExternalModels() error {
+	definitions, err := external.ReadModels(e.config.Home)
+	for _, definition := range definitions {
+		if _, err := e.addExternalModel(definition, e.broker); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (e *Engine) notifyChange() { lifecycle.SendTrigger(e.changeTrigger) }
+
+// Run follows the data set, serves the workers and applies the active hours until ctx ends.
+func (e *Engine) Run(ctx context.Context) error {
+	e.config.Group.StartLoop(e.Styles.Run)
+	e.config.Group.StartLoop(e.serveWorkers)
+	// The wall clock can jump and a trainer detaches by a timeout, so both are polled.
+	ticker := time.NewTicker(lease.HeartbeatInterval)
+	defer ticker.Stop()
+	var previousAttached []string
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-e.changeTrigger:
+			e.config.OnChange()
+		case now := <-ticker.C:
+			e.applyActiveHours(now)
+			if attached := e.listAttachedModels(); !slices.Equal(attached, previousAttached) {
+				previousAttached = attached
+				e.notifyChange()
+			}
+		}
+	}
+}
+
+// Close closes the worker port and the image cache.
 func (e *Engine) Close() {
 	if e.workerListener != nil {
 		e.workerListener.Close()
 	}
+	if e.Styles != nil {
+		e.Styles.Close()
+	}
 }
 
-// DataStatus describes the latest load of the data set.
-type DataStatus struct {
-	PairCount int
-	// Samples holds a few pairs at the default model's image size. It may be nil.
-	Samples *dataset.Pairs
-	// Problem says why the latest load gave no usable data set.
-	Problem string
-	// IsPretrained is set once every model's base generator is stored.
-	IsPretrained bool
-}
+// IsReady reports whether the imports and the one-time training that precede any mix have ended.
+func (e *Engine) IsReady() bool { return e.config.Data == nil || e.Styles.IsReady() }
 
-// GetDataStatus returns the state of the data set.
-func (e *Engine) GetDataStatus() DataStatus {
-	data := e.getData()
-	return DataStatus{PairCount: data.pairCount, Samples: data.samples, Problem: data.problem, IsPretrained: data.isPretrained}
+// FindProblem returns why the studio cannot train some style or model, for its owner, or "".
+func (e *Engine) FindProblem() string {
+	if e.config.Data != nil {
+		for _, status := range e.Styles.ListStyles() {
+			if status.Problem != "" && status.Name != "" {
+				return "style " + status.Name + ": " + status.Problem
+			} else if status.Problem != "" {
+				return status.Problem
+			}
+		}
+	}
+	return e.failures.findAny()
 }
 
 // FillStatus sets the fields of status that describe the data set, the models and the scheduled work.
 func (e *Engine) FillStatus(status *apiv1.AgentStatus) {
-	status.PairCount, status.SlotCount = uint32(e.getData().pairCount), uint32(e.config.SlotCount)
+	status.Limits = e.GetLimits()
+	status.SlotCount = status.GetLimits().GetSlotCount()
+	for _, style := range e.Styles.ListStyles() {
+		status.PairCount += uint32(style.PairCount)
+	}
 	for _, enabled := range e.ListModels() {
 		status.Models = append(status.Models, enabled.GetManifest().GetName())
 	}
 	e.fillStatus(status)
 }
-
-// SetStalled stops or resumes the start of training tasks.
-func (e *Engine) SetStalled(isStalled bool) { e.setSuspended(suspendedForSimulation, isStalled) }

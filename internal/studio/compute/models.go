@@ -9,18 +9,33 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 )
 
-// GetDefaultModel returns the name of the model of a mix whose request names none.
-func (e *Engine) GetDefaultModel() string {
-	if len(e.config.Models) == 0 {
-		return ""
+// GetPool returns the scheduler pool whose slots can run a model's tasks.
+func (e *Engine) GetPool(modelName string) string {
+	if e.findEntry(modelName).external != nil {
+		return modelName
 	}
-	return e.config.Models[0].Definition.GetManifest().GetName()
+	return builtInPool
 }
 
-// ListModels returns the built-in models, the default one first, and then the external models by name.
+// GetImageSize returns the image size of a built-in model, or 0 for any other.
+func (e *Engine) GetImageSize(modelName string) int {
+	for _, builtIn := range e.config.Models {
+		if builtIn.GetName() == modelName {
+			return builtIn.ImageSize
+		}
+	}
+	return 0
+}
+
+// ListModels returns the built-in models, starting with the first style's default, and then the external models by name.
 func (e *Engine) ListModels() (models []*apiv1.LocalModel) {
+	defaultName := e.Styles.ListStyles()[0].DefaultModel
 	for _, enabled := range e.config.Models {
-		models = append(models, &apiv1.LocalModel{Manifest: enabled.Definition.GetManifest(), IsBuiltIn: true})
+		position := len(models)
+		if enabled.GetName() == defaultName {
+			position = 0
+		}
+		models = slices.Insert(models, position, &apiv1.LocalModel{Manifest: enabled.Definition.GetManifest(), IsBuiltIn: true})
 	}
 	for _, trainer := range e.listExternalTrainers() {
 		models = append(models, trainer.DescribeModel())
@@ -29,8 +44,8 @@ func (e *Engine) ListModels() (models []*apiv1.LocalModel) {
 }
 
 func (e *Engine) refuseBuiltInModel(name string) error {
-	if _, err := FindBuiltInModels(name); err == nil || slices.Contains(listModelNames(e.config.Models), name) {
-		return apiv1.NewInvalidRequest("model %q is built in; select the built-in models with `sketchmix studio run --models`", name)
+	if e.findEntry(name).isBuiltIn {
+		return apiv1.NewInvalidRequest("model %q is built in, so it is always enabled", name)
 	}
 	return nil
 }
@@ -59,11 +74,11 @@ func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, er
 	if err := external.WriteModel(e.config.Home, definition); err != nil {
 		return nil, err
 	}
-	trainer, err := e.addExternalModel(definition, e.broker, e.logger)
+	trainer, err := e.addExternalModel(definition, e.broker)
 	if err != nil {
 		return nil, err
 	}
-	e.config.OnReady()
+	e.notifyChange()
 	return trainer.DescribeModel(), nil
 }
 

@@ -3,16 +3,19 @@ package compute
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/rpc"
-	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
@@ -25,8 +28,8 @@ const (
 	pagePixelCount = 2 << 20
 )
 
-// remoteImageSizes bounds the copies of the data set that executors can make the agent hold.
-var remoteImageSizes = []uint32{16, 32, 64, 128, 256}
+// remoteImageSizes bounds the copies of the data set that external trainers can make the agent cache.
+var remoteImageSizes = []uint32{16, 32, 64, 128, 256, 512}
 
 // executorService is the agent as an apiv1connect.ExecutorServiceHandler. It does not use the store.
 type executorService struct{ *Engine }
@@ -39,7 +42,7 @@ func (e *Engine) NewExecutorHandler() (path string, handler http.Handler) {
 }
 
 func getWorkerHolder(name string) lease.Holder {
-	return lease.Holder{Queue: executor.BuiltInQueue, Name: "worker " + name}
+	return lease.Holder{Queue: builtInPool, Name: "worker " + name}
 }
 
 func getHolder(ctx context.Context) lease.Holder {
@@ -59,27 +62,34 @@ func (s executorService) AcquireTask(ctx context.Context, request *connect.Reque
 	}
 	trainer, err := s.findExternalTrainer(request.Msg.GetModel())
 	if err == nil {
-		err = validateImageSize(request.Msg.GetImageSize())
+		err = validateImageFormat(request.Msg.GetImageSize(), request.Msg.GetChannelCount())
 	}
 	if err != nil {
 		return nil, err
 	}
-	granted := trainer.AcquireLease(ctx, request.Msg.GetImageSize())
-	return connect.NewResponse(&apiv1.AcquireTaskResponse{Lease: granted, DataVersion: s.getData().source.getVersion()}), nil
+	granted := trainer.AcquireLease(ctx, request.Msg)
+	version := formatDataVersion(s.Styles.GetRevision(granted.GetTask().GetStyle()))
+	return connect.NewResponse(&apiv1.AcquireTaskResponse{Lease: granted, DataVersion: version}), nil
 }
 
-// acquireWorkerTask gives a task only to a worker that has the agent's models and its current data set.
+func formatDataVersion(revision uint64) string { return strconv.FormatUint(revision, 10) }
+
+// acquireWorkerTask gives a task only to a worker that has the agent's models and has dropped its outdated pairs.
 func (s executorService) acquireWorkerTask(ctx context.Context, request *apiv1.AcquireTaskRequest) (*apiv1.AcquireTaskResponse, error) {
-	response := &apiv1.AcquireTaskResponse{Models: listModelNames(s.config.Models)}
-	for _, name := range response.GetModels() {
-		if layout, _ := s.FindLayout(name); !bytes.Equal(request.GetModelDigests()[name], layout.GetDigest()) {
+	for _, builtIn := range s.config.Models {
+		if name := builtIn.GetName(); !bytes.Equal(request.GetModelDigests()[name], s.findEntry(name).layout.GetDigest()) {
 			return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
 				"the worker lacks the agent's model %q; install the agent's release of sketchmix on this workstation", name)
 		}
 	}
-	var dataChanged <-chan struct{}
-	if response.DataVersion, dataChanged = s.watchDataVersion(); response.GetDataVersion() == request.GetDataVersion() {
-		response.Lease = s.broker.AcquireLease(ctx, getHolder(ctx), dataChanged, workerport.GetDisconnectSignal(ctx))
+	response, digest := &apiv1.AcquireTaskResponse{}, sha256.New()
+	bases, changed := s.Styles.ListBases()
+	for _, base := range bases {
+		response.Bases = append(response.Bases, &apiv1.BaseSelector{Model: base.Model, Style: base.Style, Version: base.Version})
+		digest.Write([]byte(base.Version))
+	}
+	if response.DataVersion = hex.EncodeToString(digest.Sum(nil)); response.GetDataVersion() == request.GetDataVersion() {
+		response.Lease, response.Bases = s.broker.AcquireLease(ctx, getHolder(ctx), changed, workerport.GetDisconnectSignal(ctx)), nil
 	}
 	return response, nil
 }
@@ -95,28 +105,51 @@ func (s executorService) CompleteTask(ctx context.Context, request *connect.Requ
 	return connect.NewResponse(&apiv1.CompleteTaskResponse{}), nil
 }
 
-func (s executorService) ReadPairs(_ context.Context, request *connect.Request[apiv1.ReadPairsRequest]) (*connect.Response[apiv1.ReadPairsResponse], error) {
-	if err := validateImageSize(request.Msg.GetImageSize()); err != nil {
+func (s executorService) ReadPairs(
+	ctx context.Context, request *connect.Request[apiv1.ReadPairsRequest],
+) (*connect.Response[apiv1.ReadPairsResponse], error) {
+	if request.Msg.GetBase() != nil {
+		return s.readBasePage(request.Msg.GetBase(), int(request.Msg.GetFirstIndex()))
+	}
+	if err := validateImageFormat(request.Msg.GetImageSize(), request.Msg.GetChannelCount()); err != nil {
 		return nil, err
 	}
-	source := s.getData().source
-	if source == nil {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the agent has no usable data set; see `sketchmix studio status`"))
-	}
-	pairs, err := source.getPairs(int(request.Msg.GetImageSize()))
+	size, channelCount := int(request.Msg.GetImageSize()), max(1, int(request.Msg.GetChannelCount()))
+	firstIndex, count := int(request.Msg.GetFirstIndex()), pagePixelCount/(size*size)
+	page, err := s.Styles.ReadPage(ctx, request.Msg.GetStyle(), size, channelCount, firstIndex, count)
 	if err != nil {
-		return nil, err
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	start := min(int(request.Msg.GetFirstIndex()), pairs.GetCount()) * pairs.Size * pairs.Size
-	end := min(start+pagePixelCount, len(pairs.Photos))
 	return connect.NewResponse(&apiv1.ReadPairsResponse{
-		DataVersion: source.version, PairCount: uint32(pairs.GetCount()), Photos: pairs.Photos[start:end], Sketches: pairs.Sketches[start:end],
+		DataVersion: formatDataVersion(page.Revision), PairCount: uint32(page.TotalCount),
+		Photos: page.Pairs.Photos, Sketches: page.Pairs.Sketches,
 	}), nil
 }
 
-func validateImageSize(size uint32) error {
+func (s executorService) readBasePage(selector *apiv1.BaseSelector, firstIndex int) (*connect.Response[apiv1.ReadPairsResponse], error) {
+	base := s.Styles.FindBase(selector.GetModel(), selector.GetStyle())
+	if base == nil || base.Version != selector.GetVersion() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the data set changed during its download"))
+	}
+	pairs := base.Pairs
+	start := min(firstIndex, pairs.GetCount()) * pairs.Size * pairs.Size
+	end := min(start+pagePixelCount, len(pairs.Sketches))
+	response := &apiv1.ReadPairsResponse{
+		DataVersion: base.Version, PairCount: uint32(pairs.GetCount()),
+		Photos: pairs.Photos[start*pairs.GetChannelCount() : end*pairs.GetChannelCount()], Sketches: pairs.Sketches[start:end],
+	}
+	if firstIndex == 0 {
+		response.Base = base.Result.GetBase()
+	}
+	return connect.NewResponse(response), nil
+}
+
+func validateImageFormat(size, channelCount uint32) error {
 	if !slices.Contains(remoteImageSizes, size) {
 		return apiv1.NewInvalidRequest("image_size is %d, expected one of %v", size, remoteImageSizes)
+	}
+	if channelCount > 1 && channelCount != dataset.ColorChannelCount {
+		return apiv1.NewInvalidRequest("channel_count is %d, expected 1 or 3", channelCount)
 	}
 	return nil
 }

@@ -1,6 +1,27 @@
 package compute
 
-import apiv1 "github.com/sketchmix/sketchmix/api/v1"
+import (
+	"context"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/workerport"
+)
+
+func (e *Engine) openWorkerPort() (err error) {
+	if e.workers, err = workerport.OpenRegistry(e.config.Home); err == nil && e.config.WorkerListenAddress != "" {
+		e.workerListener, err = workerport.Listen(e.config.Home, e.config.WorkerListenAddress)
+	}
+	return err
+}
+
+// serveWorkers serves the worker port, if there is one, until ctx ends.
+func (e *Engine) serveWorkers(ctx context.Context) error {
+	if e.workerListener == nil {
+		return nil
+	}
+	_, handler := e.NewExecutorHandler()
+	return e.workerListener.Serve(ctx, e.workers, handler, e.logger)
+}
 
 // AddWorker registers a worker and returns its token.
 func (e *Engine) AddWorker(name string) (*apiv1.AddWorkerResponse, error) {

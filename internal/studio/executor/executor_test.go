@@ -2,82 +2,85 @@ package executor
 
 import (
 	"context"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+	"pgregory.net/rapid"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-const pretrainCPUTime = 10 * time.Millisecond
+const workCPUTime = 10 * time.Millisecond
 
-// spinningTrainer panics in every method but Pretrain.
-type spinningTrainer struct{ training.Trainer }
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func (spinningTrainer) Pretrain(context.Context, uint64) ([]byte, error) {
-	for start := readThreadCPUTime(); readThreadCPUTime()-start < pretrainCPUTime; {
+func consumeCPUTime(ctx context.Context) error {
+	for start := readThreadCPUTime(); readThreadCPUTime()-start < workCPUTime; {
 		continue
 	}
-	return []byte("base"), nil
+	return training.Yield(ctx)
 }
 
-func newLocal(slowdown float64) *Local {
-	return &Local{Slowdown: slowdown, FindTrainer: func(string) (training.Trainer, error) { return spinningTrainer{}, nil }}
-}
-
-func TestSlowdownHoldsSlotForMultipleOfCPUTime(t *testing.T) {
+func TestSlowdownHoldsSlotForMultipleOfCPUTimeWithoutThePreemptedTime(t *testing.T) {
+	const factor = 3
+	run := AddSlowdown(NewThreadRunner(t.Context().Done()), factor, nil)
+	var urgentCPUTime time.Duration
+	ctx := training.WithYield(t.Context(), func() (err error) {
+		if urgentCPUTime == 0 {
+			urgentCPUTime, err = run(t.Context(), consumeCPUTime)
+		}
+		return err
+	})
 	start := time.Now()
-	result, cpuTime, err := newLocal(5).Execute(t.Context(), &apiv1.TrainingTask{}, nil)
+	cpuTime, err := run(ctx, consumeCPUTime)
 	require.NoError(t, err)
-	require.Equal(t, "base", string(result.GetBase()))
-	require.GreaterOrEqual(t, cpuTime, pretrainCPUTime)
-	require.GreaterOrEqual(t, time.Since(start), 5*cpuTime)
+	require.GreaterOrEqual(t, min(cpuTime, urgentCPUTime), workCPUTime)
+	require.GreaterOrEqual(t, time.Since(start), factor*(cpuTime+urgentCPUTime))
 }
 
 func TestTrainerPanicBecomesError(t *testing.T) {
-	_, _, err := newLocal(0).Execute(t.Context(), &apiv1.TrainingTask{Model: "m", Round: &apiv1.RoundTask{}}, nil)
-	require.ErrorContains(t, err, `trainer of model "m" panicked`)
+	_, err := NewThreadRunner(t.Context().Done())(t.Context(), func(context.Context) error { panic("index out of range") })
+	require.ErrorContains(t, err, "panicked: index out of range")
 }
 
-// yieldingTrainer yields once, and then acts as spinningTrainer.
-type yieldingTrainer struct{ spinningTrainer }
-
-func (y yieldingTrainer) Pretrain(ctx context.Context, seed uint64) ([]byte, error) {
-	if err := training.Yield(ctx); err != nil {
-		return nil, err
-	}
-	return y.spinningTrainer.Pretrain(ctx, seed)
-}
-
-func TestPreemptedTaskLendsItsSlotAndIsNotCreditedThatTime(t *testing.T) {
-	const slowdown = 3
-	slots := NewSlots(&Local{Slowdown: slowdown, FindTrainer: func(string) (training.Trainer, error) { return yieldingTrainer{}, nil }}, 1)
-	var urgentCPUTime time.Duration
-	ctx := WithPreemption(t.Context(), Preemption{
-		Release: func() bool { return urgentCPUTime == 0 },
-		Resume: func() (err error) {
-			var urgent sync.WaitGroup
-			urgent.Go(func() { _, urgentCPUTime, err = slots.Execute(t.Context(), &apiv1.TrainingTask{}, nil) })
-			urgent.Wait()
-			return err
-		},
+func TestSlotIsFreeExactlyWhileFewerThanTheCountAreHeld(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		slots, count, heldCount := NewSlots(), 0, 0
+		t.Repeat(map[string]func(*rapid.T){
+			"resize": func(t *rapid.T) {
+				count = rapid.IntRange(1, 4).Draw(t, "count")
+				slots.SetCount(count)
+			},
+			"acquire": func(t *rapid.T) {
+				require.Equal(t, heldCount < count, slots.TryAcquire())
+				heldCount = max(heldCount, min(heldCount+1, count))
+			},
+			"release": func(*rapid.T) {
+				if heldCount > 0 {
+					heldCount--
+					slots.Release()
+				}
+			},
+		})
 	})
-	start := time.Now()
-	_, cpuTime, err := slots.Execute(ctx, &apiv1.TrainingTask{}, nil)
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, urgentCPUTime, pretrainCPUTime)
-	require.GreaterOrEqual(t, time.Since(start), slowdown*(cpuTime+urgentCPUTime))
-	require.Len(t, slots.free, 1)
 }
 
-func TestTaskCancelledWhilePreemptedReleasesItsSlotOnce(t *testing.T) {
-	slots := NewSlots(&Local{FindTrainer: func(string) (training.Trainer, error) { return yieldingTrainer{}, nil }}, 2)
-	<-slots.free
-	ctx := WithPreemption(t.Context(), Preemption{Release: func() bool { return true }, Resume: func() error { return context.Canceled }})
-	_, _, err := slots.Execute(ctx, &apiv1.TrainingTask{}, nil)
-	require.ErrorIs(t, err, context.Canceled)
-	require.Len(t, slots.free, 1)
+func TestActiveHours(t *testing.T) {
+	for text, expectedHours := range map[string][]int{
+		"": {0, 7, 12, 19}, "19:00-07:00": {0, 19}, "7:00 – 19:00": {7, 12}, "12:00-24:00": {12, 19}, "00:00-24:00": {0, 7, 12, 19},
+	} {
+		hours, err := ParseActiveHours(text)
+		require.NoError(t, err)
+		var actualHours []int
+		for _, hour := range []int{0, 7, 12, 19} {
+			if hours.Contains(time.Date(2027, 1, 1, hour, 0, 0, 0, time.UTC)) {
+				actualHours = append(actualHours, hour)
+			}
+		}
+		require.Equal(t, expectedHours, actualHours, text)
+	}
+	_, err := ParseActiveHours("7pm-7am")
+	require.ErrorContains(t, err, "19:00-07:00")
 }

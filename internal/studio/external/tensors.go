@@ -97,7 +97,10 @@ func decodeRoundResult(layout *model.Layout, task *apiv1.RoundTask, report *apiv
 	if layout.IsPerMember(task.GetPhase()) {
 		base, trained = task.GetRow(), row
 	}
-	report.Result = &apiv1.TrainingResult{Round: &apiv1.RoundResult{Weights: trained, LocalState: report.GetResult().GetRound().GetLocalState()}}
+	round := report.GetResult().GetRound()
+	report.Result = &apiv1.TrainingResult{
+		Round: &apiv1.RoundResult{Weights: trained, LocalState: round.GetLocalState(), Losses: round.GetLosses()},
+	}
 	return layout.CheckTrainedWeights(task.GetPhase(), base, trained)
 }
 

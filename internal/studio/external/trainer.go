@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -17,21 +16,20 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 )
 
-// maxLeaseCount bounds the leases of one attempt, because the task itself may be what ends the trainers.
-const maxLeaseCount = 3
-
-// Trainer stands for all trainer processes of one model. It implements executor.Executor.
+// Trainer stands for all trainer processes of one model.
 type Trainer struct {
 	layout *model.Layout
 	broker *lease.Broker
-	logger *slog.Logger
-	// imageSize is that of the process that asked for a task last.
-	imageSize atomic.Uint32
+	// latestRequest holds the image format of the process that asked for a task last.
+	latestRequest atomic.Pointer[apiv1.AcquireTaskRequest]
+	// lossCount is the number of lost leases. Each doubles the allowed silence, so that trainers that block their heartbeats
+	// do not take one task from each other forever.
+	lossCount atomic.Int64
 }
 
 // NewTrainer returns the trainer of a model. Its tasks wait until a process attaches.
-func NewTrainer(layout *model.Layout, broker *lease.Broker, logger *slog.Logger) *Trainer {
-	return &Trainer{layout: layout, broker: broker, logger: logger}
+func NewTrainer(layout *model.Layout, broker *lease.Broker) *Trainer {
+	return &Trainer{layout: layout, broker: broker}
 }
 
 // HolderName is the lease holder's name of every external trainer.
@@ -41,9 +39,17 @@ func (t *Trainer) getHolder() lease.Holder {
 	return lease.Holder{Queue: t.layout.GetManifest().GetName(), Name: HolderName}
 }
 
-// AcquireLease waits for a task on behalf of a process that draws photos of imageSize×imageSize pixels.
-func (t *Trainer) AcquireLease(ctx context.Context, imageSize uint32) *apiv1.Lease {
-	t.imageSize.Store(imageSize)
+// getDrawHolder returns the holder of the slots that only draw. No model's name has a space.
+func (t *Trainer) getDrawHolder() lease.Holder {
+	return lease.Holder{Queue: t.getHolder().Queue + " draw", Name: HolderName}
+}
+
+// AcquireLease waits for a task on behalf of a trainer process.
+func (t *Trainer) AcquireLease(ctx context.Context, request *apiv1.AcquireTaskRequest) *apiv1.Lease {
+	t.latestRequest.Store(request)
+	if request.GetIsDrawOnly() {
+		return t.broker.AcquireLease(ctx, t.getDrawHolder(), nil, nil)
+	}
 	return t.broker.AcquireLease(ctx, t.getHolder(), nil, nil)
 }
 
@@ -53,74 +59,97 @@ func (t *Trainer) DescribeModel() *apiv1.LocalModel {
 	return &apiv1.LocalModel{Manifest: t.layout.GetManifest(), IsTrainerAttached: activity.IsAttached, TrainerTasks: activity.Tasks}
 }
 
-// Execute runs a round or a generator task.
-func (t *Trainer) Execute(ctx context.Context, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.TrainingResult, time.Duration, error) {
+// Execute runs a round, head or generator task, and returns its CPU time also when it fails. reportProgress may be nil.
+func (t *Trainer) Execute(
+	ctx context.Context, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult),
+) (_ *apiv1.TrainingResult, cpuTime time.Duration, _ error) {
+	if task.GetHead() != nil {
+		head, err := TrainHeadInRounds(t.layout, task.GetHead(), func(round *apiv1.RoundTask) (*apiv1.RoundResult, error) {
+			result, roundCPUTime, err := t.Execute(ctx, &apiv1.TrainingTask{Model: task.GetModel(), Style: task.GetStyle(), Round: round}, nil)
+			cpuTime += roundCPUTime
+			return result.GetRound(), err
+		})
+		return &apiv1.TrainingResult{Head: head}, cpuTime, err
+	}
 	encoded, err := encodeTask(t.layout.GetManifest(), task)
 	if err != nil {
 		return nil, 0, err
 	}
-	report, err := t.runTask(ctx, encoded, reportProgress, func(report *apiv1.CompleteTaskRequest) error {
+	checkReport := func(report *apiv1.CompleteTaskRequest) error {
+		// A trainer that predates named styles has used the default style's pairs, which may be shared less widely.
+		if report.GetStyle() != task.GetStyle() {
+			return fmt.Errorf("style is %.80q, expected %q; update the trainer's sketchmix package", report.GetStyle(), task.GetStyle())
+		}
 		if task.GetRound() != nil {
 			return decodeRoundResult(t.layout, task.GetRound(), report)
 		}
-		if _, err := safetensors.AddMetadata(report.GetResult().GetGenerator().GetGenerator(), nil); err != nil {
+		if err := safetensors.CheckFiniteValues(report.GetResult().GetGenerator().GetGenerator()); err != nil {
 			return fmt.Errorf("generator: %w", err)
 		}
 		return nil
-	})
+	}
+	report, err := t.runTask(ctx, lease.Task{Queue: t.getHolder().Queue, Lease: encoded, ReportProgress: reportProgress, CheckReport: checkReport})
 	return report.GetResult(), lease.GetCPUTime(report), err
 }
 
-func (t *Trainer) runTask(ctx context.Context, encoded *apiv1.Lease, reportProgress func(*apiv1.GeneratorResult), checkReport func(*apiv1.CompleteTaskRequest) error) (*apiv1.CompleteTaskRequest, error) {
-	task := lease.Task{
-		Queue: t.getHolder().Queue, Lease: encoded, ReportProgress: reportProgress, CheckReport: checkReport,
-		ProgressTimeout: time.Duration(t.layout.GetManifest().GetRoundTimeoutMs()) * time.Millisecond,
+func (t *Trainer) runTask(ctx context.Context, task lease.Task) (*apiv1.CompleteTaskRequest, error) {
+	const maxDoublingCount = 10
+	task.ProgressTimeout = time.Duration(t.layout.GetManifest().GetRoundTimeoutMs()) * time.Millisecond
+	task.MaxSilence = lease.HeartbeatTimeout << min(t.lossCount.Load(), maxDoublingCount)
+	report, err := t.broker.RunTask(ctx, task)
+	if errors.Is(err, lease.ErrLost) {
+		t.lossCount.Add(1)
 	}
-	for leaseCount := 1; ; leaseCount++ {
-		report, err := t.broker.RunTask(ctx, task)
-		// A designer waits for a drawing, and no other trainer may come.
-		if !errors.Is(err, lease.ErrLost) || leaseCount == maxLeaseCount || encoded.GetDraw() != nil {
-			return report, err
-		}
-		t.logger.Warn("a task waits for the next trainer", "model", task.Queue, "error", err)
-	}
+	return report, err
 }
 
 // Generator is a stored generator that draws through the trainer.
 type Generator struct {
-	ctx       context.Context
-	trainer   *Trainer
-	encoded   []byte
-	styles    []*apiv1.GeneratorStyle
-	imageSize uint32
+	ctx     context.Context
+	trainer *Trainer
+	encoded []byte
+	styles  []*apiv1.GeneratorStyle
+	format  *apiv1.AcquireTaskRequest
 }
 
 // OpenGenerator returns a refusal unless a trainer is attached. ctx bounds the calls of Draw.
 func (t *Trainer) OpenGenerator(ctx context.Context, encoded []byte, styles []*apiv1.GeneratorStyle) (*Generator, error) {
 	if !t.DescribeModel().GetIsTrainerAttached() {
-		return nil, apiv1.NewInvalidRequest("model %q draws through its external trainer, and none is attached; start it, or use `sketchmix mix export`", t.getHolder().Queue)
+		return nil, apiv1.NewInvalidRequest(
+			"model %q draws through its external trainer, and none is attached; start it, or use `sketchmix mix export`", t.getHolder().Queue)
 	}
-	return &Generator{ctx: ctx, trainer: t, encoded: encoded, styles: styles, imageSize: t.imageSize.Load()}, nil
+	return &Generator{ctx: ctx, trainer: t, encoded: encoded, styles: styles, format: t.latestRequest.Load()}, nil
 }
 
 // GetImageSize returns the width and height of photos and sketches in pixels.
-func (g *Generator) GetImageSize() int { return int(g.imageSize) }
+func (g *Generator) GetImageSize() int { return int(g.format.GetImageSize()) }
 
-// Draw has the contract of gan.Generator.Draw. It takes the trainer's next free slot, ahead of the scheduled tasks.
+// GetChannelCount returns the number of values per pixel of a photo.
+func (g *Generator) GetChannelCount() int { return max(1, int(g.format.GetChannelCount())) }
+
+// Draw has the contract of gan.Generator.Draw. It takes a slot that only draws if the trainer has one, and otherwise the
+// next free slot, ahead of the scheduled tasks.
 func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64) ([]uint8, error) {
-	task := &apiv1.DrawTask{Generator: g.encoded, Photos: photos, ImageSize: g.imageSize, Seed: seed}
-	for _, style := range g.styles {
-		member := &apiv1.MemberStyle{Studio: style.GetStudio(), Weight: style.GetWeight()}
-		if weights != nil {
-			member.Weight = weights[style.GetStudio()]
-		}
-		task.Members = append(task.Members, member)
+	draw := &apiv1.DrawTask{
+		Generator: g.encoded, Photos: photos, ImageSize: g.format.GetImageSize(), ChannelCount: uint32(g.GetChannelCount()), Seed: seed,
 	}
-	report, err := g.trainer.runTask(g.ctx, &apiv1.Lease{Draw: task}, nil, func(report *apiv1.CompleteTaskRequest) error {
-		if len(report.GetSketches()) != len(photos) {
-			return fmt.Errorf("sketches has %d pixels, expected %d as in photos", len(report.GetSketches()), len(photos))
+	for _, style := range g.styles {
+		member := &apiv1.MemberStyle{Studio: style.GetStudio(), Style: style.GetStyle(), Weight: style.GetWeight()}
+		if weights != nil {
+			member.Weight = weights[member.GetLabel()]
+		}
+		draw.Members = append(draw.Members, member)
+	}
+	task := lease.Task{Queue: g.trainer.getHolder().Queue, Lease: &apiv1.Lease{Draw: draw}}
+	if holder := g.trainer.getDrawHolder(); g.trainer.broker.GetActivity(holder).IsAttached {
+		task.Queue = holder.Queue
+	}
+	task.CheckReport = func(report *apiv1.CompleteTaskRequest) error {
+		if expected := len(photos) / g.GetChannelCount(); len(report.GetSketches()) != expected {
+			return fmt.Errorf("sketches has %d pixels, expected %d as in photos", len(report.GetSketches()), expected)
 		}
 		return nil
-	})
+	}
+	report, err := g.trainer.runTask(g.ctx, task)
 	return report.GetSketches(), err
 }

@@ -8,6 +8,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -56,12 +57,14 @@ type Broker struct {
 	offers  map[string]chan *lease
 	leases  map[string]*lease
 	holders map[Holder]*holderState
+	// waitingCounts holds the number of calls of AcquireLease in progress, by queue.
+	waitingCounts map[string]int
 }
 
 // NewBroker returns a broker that reports each change of a queue's slot count to addSlots. Closing shutdown ends all leases.
 func NewBroker(addSlots func(queue string, count int), shutdown <-chan struct{}) *Broker {
 	return &Broker{
-		addSlots: addSlots, shutdown: shutdown,
+		addSlots: addSlots, shutdown: shutdown, waitingCounts: map[string]int{},
 		offers: map[string]chan *lease{}, leases: map[string]*lease{}, holders: map[Holder]*holderState{},
 	}
 }
@@ -69,6 +72,8 @@ func NewBroker(addSlots func(queue string, count int), shutdown <-chan struct{})
 // AcquireLease waits for a task of the holder's queue. It returns nil after PollTimeout, or once ctx or interrupt ends.
 // If disconnected is not nil, closing it loses the lease, also before the first heartbeat.
 func (b *Broker) AcquireLease(ctx context.Context, holder Holder, interrupt, disconnected <-chan struct{}) *apiv1.Lease {
+	b.changeWaitingCount(holder.Queue, 1)
+	defer b.changeWaitingCount(holder.Queue, -1)
 	b.changeSlotCount(holder, 1)
 	select {
 	case granted := <-b.getOffers(holder.Queue):
@@ -118,7 +123,7 @@ func (b *Broker) CompleteLease(holder Holder, report *apiv1.CompleteTaskRequest)
 		result.err = newFailureError(holder, report.GetError())
 	} else if held.task.CheckReport != nil {
 		if err = held.task.CheckReport(report); err != nil {
-			result.err = newFailureError(holder, err.Error())
+			result.err = fmt.Errorf("%w from %w", ErrRejected, newFailureError(holder, err.Error()))
 		}
 	}
 	sendUnlessEnded(held, held.outcomes, result)
@@ -152,6 +157,18 @@ func (b *Broker) changeSlotCount(holder Holder, change int) {
 	}
 	b.mutex.Unlock()
 	b.addSlots(holder.Queue, change)
+}
+
+func (b *Broker) changeWaitingCount(queue string, change int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waitingCounts[queue] += change
+}
+
+func (b *Broker) hasWaitingSlot(queue string) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.waitingCounts[queue] > 0
 }
 
 func (b *Broker) getOffers(queue string) chan *lease {

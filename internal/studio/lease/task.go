@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,6 +15,9 @@ import (
 // ErrNotLeased is the result of RunTask when Task.Alternative became available first.
 var ErrNotLeased = errors.New("the task was not leased")
 
+// ErrRejected marks a report that Task.CheckReport refused.
+var ErrRejected = errors.New("invalid result")
+
 // Task is one execution of a task by a remote executor.
 type Task struct {
 	Queue string
@@ -21,6 +25,9 @@ type Task struct {
 	Lease *apiv1.Lease
 	// ProgressTimeout is how long the task may run without a growing completed_fraction.
 	ProgressTimeout time.Duration
+	// MaxSilence replaces HeartbeatTimeout if it is set. A lease is then lost to silence only while another executor waits,
+	// because a healthy trainer can block its heartbeat thread, and losing its task gains nothing otherwise.
+	MaxSilence time.Duration
 	// Alternative, if not nil, ends the wait for an executor with one receive. An executor that is waiting goes first.
 	Alternative <-chan struct{}
 	// ReportProgress, if not nil, receives the executor's progress reports.
@@ -53,7 +60,7 @@ func (b *Broker) RunTask(ctx context.Context, task Task) (*apiv1.CompleteTaskReq
 	// An earlier lease of the same task may still be being sent, so its message is not changed.
 	task.Lease = &apiv1.Lease{
 		Id: rand.Text(), Task: task.Lease.GetTask(), Draw: task.Lease.GetDraw(),
-		Tensors: task.Lease.GetTensors(), TrainableTensors: task.Lease.GetTrainableTensors(),
+		Tensors: task.Lease.GetTensors(), TrainableTensors: task.Lease.GetTrainableTensors(), BaseVersion: task.Lease.GetBaseVersion(),
 	}
 	offered := &lease{
 		ctx: ctx, task: task, started: make(chan struct{}), ended: make(chan struct{}),
@@ -63,7 +70,7 @@ func (b *Broker) RunTask(ctx context.Context, task Task) (*apiv1.CompleteTaskReq
 		return nil, err
 	}
 	<-offered.started
-	result := offered.waitForOutcome(b.shutdown)
+	result := offered.waitForOutcome(b)
 	b.endLease(offered, result.err)
 	if ctx.Err() != nil {
 		result.err = ctx.Err()
@@ -88,13 +95,14 @@ func (b *Broker) offerLease(offered *lease) error {
 	}
 }
 
-func (l *lease) waitForOutcome(shutdown <-chan struct{}) outcome {
-	heartbeatTimer, progressTimer := time.NewTimer(HeartbeatTimeout), time.NewTimer(l.task.ProgressTimeout)
+func (l *lease) waitForOutcome(broker *Broker) outcome {
+	maxSilence := cmp.Or(l.task.MaxSilence, HeartbeatTimeout)
+	heartbeatTimer, progressTimer := time.NewTimer(maxSilence), time.NewTimer(l.task.ProgressTimeout)
 	completedFraction := 0.0
 	for {
 		select {
 		case progress := <-l.heartbeats:
-			heartbeatTimer.Reset(HeartbeatTimeout)
+			heartbeatTimer.Reset(maxSilence)
 			if fraction := progress.GetCompletedFraction(); fraction > completedFraction && fraction <= 1 {
 				completedFraction = fraction
 				progressTimer.Reset(l.task.ProgressTimeout)
@@ -107,10 +115,14 @@ func (l *lease) waitForOutcome(shutdown <-chan struct{}) outcome {
 		case <-l.disconnected:
 			return outcome{err: newLossError(l.holder, "disconnected")}
 		case <-heartbeatTimer.C:
-			return outcome{err: newLossError(l.holder, fmt.Sprintf("sent no heartbeat for %s", HeartbeatTimeout))}
+			if l.task.MaxSilence != 0 && !broker.hasWaitingSlot(l.task.Queue) {
+				heartbeatTimer.Reset(HeartbeatInterval)
+				continue
+			}
+			return outcome{err: newLossError(l.holder, fmt.Sprintf("sent no heartbeat for %s", maxSilence))}
 		case <-progressTimer.C:
 			return outcome{err: newLossError(l.holder, fmt.Sprintf("reported no progress for %s", l.task.ProgressTimeout))}
-		case <-shutdown:
+		case <-broker.shutdown:
 			return outcome{err: context.Canceled}
 		}
 	}

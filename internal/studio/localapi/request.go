@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"strings"
@@ -15,12 +16,15 @@ const maxNameBytes = 128
 
 // buildMixRequest completes a designer's request. The coordinator checks the cohort and the ID.
 func (s *Server) buildMixRequest(request *apiv1.CreateLocalMixRequest, designer string) (*apiv1.MixRequest, error) {
-	name := cmp.Or(request.GetModel(), s.compute.GetDefaultModel())
+	name := request.GetModel()
+	if name == "" {
+		var err error
+		if name, err = s.compute.Styles.SelectModel(context.TODO(), ""); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := s.compute.FindLayout(name); err != nil {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_UNKNOWN, "%v", err)
-	}
-	if data := s.compute.GetDataStatus(); !data.IsPretrained && data.Problem != "" {
-		return nil, apiv1.NewInvalidRequest("this studio cannot train: %s; see `sketchmix dataset check`", data.Problem)
 	}
 	if err := validateMixName(request.GetName()); err != nil {
 		return nil, err

@@ -90,11 +90,11 @@ func (s *Server) findOwnMix(ctx context.Context, selector string) (uint64, error
 }
 
 func (s *agentService) GetStatus(ctx context.Context, _ *connect.Request[apiv1.GetAgentStatusRequest]) (*connect.Response[apiv1.AgentStatus], error) {
-	data, session := s.compute.GetDataStatus(), s.mixes.GetSessionStatus()
+	session := s.mixes.GetSessionStatus()
 	status := &apiv1.AgentStatus{
 		Studio: s.studio, Account: getAccount(ctx), Sharing: s.consent.GetState().Sharing,
-		IsReady: data.IsPretrained && session.HasSynchronized, IsConnected: session.IsConnected,
-		Problem: cmp.Or(data.Problem, session.Problem), LiveMixCount: uint32(session.LiveMixCount),
+		IsReady: s.compute.IsReady() && session.HasSynchronized, IsConnected: session.IsConnected,
+		Problem: cmp.Or(s.compute.FindProblem(), session.Problem), LiveMixCount: uint32(session.LiveMixCount),
 		SentBytes: s.config.ByteCounts.Sent.Load(), ReceivedBytes: s.config.ByteCounts.Received.Load(),
 		PageUrls: append(slices.Clone(s.lan.urls), s.GetURL()), PageCertificateFingerprint: s.lan.fingerprint,
 	}

@@ -150,6 +150,6 @@ func (s *agentService) SetStalled(_ context.Context, request *connect.Request[ap
 	if !s.config.IsSimulated {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "SetStalled requires --compute-slowdown, --drawn-data or --synthetic")
 	}
-	s.compute.SetStalled(request.Msg.GetIsStalled())
+	s.compute.SetSuspended(request.Msg.GetIsStalled())
 	return connect.NewResponse(&apiv1.EmptyResponse{}), nil
 }

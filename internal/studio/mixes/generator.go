@@ -12,7 +12,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -116,22 +116,21 @@ func (r *Runner) trainGenerator(ctx context.Context, kind scheduler.Kind, mix *a
 	job.Kind = kind
 	defer r.compute.RemoveJob(job)
 	result := &apiv1.GeneratorResult{}
-	err := r.compute.TrainWithRetry(ctx, job, apiv1.TaskGenerator, func(slot executor.Executor, attempt int) (time.Duration, error) {
-		if r.config.IsSynthetic {
-			return 0, nil
-		}
-		if err := r.group.CheckStoreError(r.prepareGeneratorAttempt(task, attempt)); err != nil {
-			return 0, err
-		}
-		output, cpuTime, err := slot.Execute(r.compute.AllowPreemption(ctx, job), &apiv1.TrainingTask{Model: task.GetModel(), Generator: task}, reportProgress)
-		if result = output.GetGenerator(); err == nil {
-			err = validateGeneratorResult(task, result)
-		}
-		if err == nil {
+	_, err := r.compute.Train(ctx, compute.Request{
+		Job: job, ReportProgress: reportProgress,
+		BuildTask: func(isClean bool) (*apiv1.TrainingTask, error) {
+			return &apiv1.TrainingTask{Generator: task}, r.group.CheckStoreError(r.prepareGeneratorAttempt(task, isClean))
+		},
+		CheckResult: func(trained *compute.Result) error {
+			if result = trained.Output.GetGenerator(); r.config.IsSynthetic {
+				return nil
+			}
+			if err := validateGeneratorResult(task, result); err != nil {
+				return err
+			}
 			// Stored before the slot is released, so that the next task can start from them.
-			err = r.group.CheckStoreError(r.storeWarmStarts(task, result))
-		}
-		return cpuTime, err
+			return r.group.CheckStoreError(r.storeWarmStarts(task, result))
+		},
 	})
 	if err != nil {
 		return err
@@ -151,17 +150,16 @@ func (r *Runner) trainGenerator(ctx context.Context, kind scheduler.Kind, mix *a
 }
 
 // prepareGeneratorAttempt gives each attempt a new seed. A retry has no warm starts, which may be what diverged.
-func (r *Runner) prepareGeneratorAttempt(task *apiv1.GeneratorTask, attempt int) (err error) {
+func (r *Runner) prepareGeneratorAttempt(task *apiv1.GeneratorTask, isClean bool) (err error) {
 	task.Seed = rand.Uint64()
 	for _, member := range task.GetMembers() {
-		if member.WarmStart = nil; attempt == 1 {
+		if member.WarmStart = nil; !isClean {
 			if member.WarmStart, err = r.store.GetWarmStart(task.GetModel(), member.GetStudio()); err != nil {
 				return err
 			}
 		}
 	}
-	task.Base, err = r.store.GetBase(task.GetModel())
-	return err
+	return nil
 }
 
 func (r *Runner) storeWarmStarts(task *apiv1.GeneratorTask, result *apiv1.GeneratorResult) (err error) {

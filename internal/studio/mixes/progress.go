@@ -75,7 +75,7 @@ func (m *liveMix) estimateRemainingMs() *uint64 {
 
 // findProblem returns why the agent's mixes do not advance, or "". The caller holds the mutex.
 func (r *Runner) findProblem() string {
-	switch problem := r.compute.GetDataStatus().Problem; {
+	switch problem := r.compute.FindProblem(); {
 	case problem != "":
 		return problem
 	case r.sessionProblem != "":

@@ -45,7 +45,7 @@ func (r *Runner) runRecoveryLoop(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(mixes) == 0 || !r.compute.GetDataStatus().IsPretrained {
+		if len(mixes) == 0 {
 			if err := lifecycle.WaitForTrigger(ctx, r.recoveryTrigger); err != nil {
 				return err
 			}

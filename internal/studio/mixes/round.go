@@ -7,7 +7,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -80,27 +80,26 @@ func (m *liveMix) computeDelta(ctx context.Context, key workKey, job *scheduler.
 	if err := m.waitForWeights(ctx); err != nil {
 		return nil, err
 	}
-	kind := apiv1.TaskAveragedRound
-	if m.layout.IsPerMember(key.phase) {
-		kind = apiv1.TaskPerMemberRound
-	}
 	delta := &storepb.Delta{Phase: key.phase, Base: key.base}
 	var localState []byte
-	err := m.runner.compute.TrainWithRetry(ctx, job, kind, func(slot executor.Executor, attempt int) (time.Duration, error) {
-		if m.runner.config.IsSynthetic {
-			delta.Payload = m.layout.GenerateSyntheticDelta(key.phase, rand.Uint64())
-			return 0, nil
-		}
-		task, err := m.buildRoundTask(ctx, key.phase, attempt)
-		if err != nil {
-			return 0, err
-		}
-		result, cpuTime, err := slot.Execute(ctx, &apiv1.TrainingTask{Model: task.GetModel(), Round: task}, nil)
-		if err == nil {
-			localState = result.GetRound().GetLocalState()
-			delta.Payload, err = m.encodeDelta(task, result.GetRound())
-		}
-		return cpuTime, err
+	_, err := m.runner.compute.Train(ctx, compute.Request{
+		Job: job,
+		BuildTask: func(isClean bool) (*apiv1.TrainingTask, error) {
+			if m.runner.config.IsSynthetic {
+				return &apiv1.TrainingTask{Round: &apiv1.RoundTask{Phase: key.phase}}, nil
+			}
+			task, err := m.buildRoundTask(ctx, key.phase, isClean)
+			return &apiv1.TrainingTask{Round: task}, err
+		},
+		CheckResult: func(result *compute.Result) (err error) {
+			if m.runner.config.IsSynthetic {
+				delta.Payload = m.layout.GenerateSyntheticDelta(key.phase, rand.Uint64())
+				return nil
+			}
+			localState = result.Output.GetRound().GetLocalState()
+			delta.Payload, err = m.encodeDelta(result.Task.GetRound(), result.Output.GetRound())
+			return err
+		},
 	})
 	if err != nil {
 		return nil, err
@@ -112,16 +111,15 @@ func (m *liveMix) computeDelta(ctx context.Context, key workKey, job *scheduler.
 }
 
 // buildRoundTask gives each attempt a new seed. A retry starts without the local state, which may be what diverged.
-func (m *liveMix) buildRoundTask(ctx context.Context, phase uint32, attempt int) (*apiv1.RoundTask, error) {
+func (m *liveMix) buildRoundTask(ctx context.Context, phase uint32, isClean bool) (*apiv1.RoundTask, error) {
 	task := &apiv1.RoundTask{Model: m.spec.GetRequest().GetModel(), MixSeed: m.spec.GetSeed(), Seed: rand.Uint64(), Phase: phase}
 	return task, m.runner.runLocked(ctx, func() (err error) {
 		task.Version, task.RowCount = m.chain.version, m.getMember().GetRowCount()
 		task.Shared, task.Row = m.chain.weights.GetShared(), m.chain.weights.GetRow(m.memberIndex)
-		if attempt == 1 {
+		if !isClean {
 			task.LocalState = m.localState
 		}
-		task.Base, err = m.runner.store.GetBase(task.GetModel())
-		return err
+		return nil
 	})
 }
 

@@ -38,14 +38,7 @@ func (m *liveMix) findWithdrawal() withdrawal {
 	if m.getStatus().GetHasFinishedRounds() && m.memberIndex != 0 {
 		return withdrawal{} // The mix needs no more training from this studio.
 	}
-	switch data := m.runner.compute.GetDataStatus(); {
-	case data.IsPretrained || m.failure.reason != "":
-		return m.failure
-	case data.Problem != "":
-		return withdrawal{reasonUnusableData, data.Problem}
-	default:
-		return withdrawal{reason: reasonNotPretrained}
-	}
+	return m.failure
 }
 
 func (m *liveMix) withdrawFromMix(ctx context.Context, cause withdrawal) {

@@ -39,17 +39,24 @@ func (s *Scheduler) compareJobs(first, second *Job) int {
 	)
 }
 
+// getRank puts an import first, because the mixes of a style with changed files wait for it.
 func getRank(job *Job) int {
 	switch {
-	case job.Kind == KindPretrain:
+	case job.Kind == KindImport:
 		return 0
 	case job.Kind == KindRecovery:
+		return 4
+	case job.Kind == KindPretrain:
 		return 3
 	case job.isSpeculative:
 		return 2
 	default:
 		return 1
 	}
+}
+
+func canPreempt(queued, running *Job) bool {
+	return running.Kind != KindRound && (queued.Kind == KindRound || getRank(queued) < getRank(running))
 }
 
 // computeDeadline aims at the same duration for every mix. Only differences between deadlines matter, so that duration

@@ -25,6 +25,8 @@ const (
 	KindGenerator
 	// KindRecovery trains the lost generator of a mix that has ended.
 	KindRecovery
+	// KindImport decodes image files.
+	KindImport
 )
 
 type stage int
@@ -66,10 +68,15 @@ type Job struct {
 	heldDuration     time.Duration
 	hasBeenPreempted bool
 	isSpeculative    bool
+	// isBorrowed marks a further slot of another job.
+	isBorrowed bool
 }
 
 // countUnits returns the size of the job, relative to the others of its cost class.
 func (j *Job) countUnits() int { return max(1, j.PartnerCount) }
+
+// isPreparation reports whether the job belongs to no mix.
+func (j *Job) isPreparation() bool { return j.Kind == KindPretrain || j.Kind == KindImport }
 
 // isLarge reports whether the job's upload occupies the uplink for long enough to need ordering.
 func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
@@ -77,8 +84,10 @@ func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
 // Scheduler is not safe for concurrent use.
 type Scheduler struct {
 	// slotCounts is by pool. A pool with fewer slots than running jobs starts no job.
-	slotCounts  map[string]int
-	isSuspended bool
+	slotCounts map[string]int
+	// localSlotCount is the part of the pool "" that is in the agent's process.
+	localSlotCount int
+	isSuspended    bool
 	// jobs holds every job whose stage is not stageIdle, in order of arrival.
 	jobs      []*Job
 	estimates estimates
@@ -92,13 +101,19 @@ type Scheduler struct {
 // New returns a scheduler with slotCount compute slots.
 func New(slotCount int) *Scheduler {
 	return &Scheduler{
-		slotCounts: map[string]int{"": slotCount}, estimates: newEstimates(),
+		slotCounts: map[string]int{"": slotCount}, localSlotCount: slotCount, estimates: newEstimates(),
 		forecasts: map[uint64]Forecast{}, futureTotals: map[futureClass]futureTotals{},
 	}
 }
 
 // AddSlots changes the number of a pool's slots by count, which may be negative.
 func (s *Scheduler) AddSlots(pool string, count int) { s.slotCounts[pool] += count }
+
+// AddLocalSlots is AddSlots for the agent's own slots.
+func (s *Scheduler) AddLocalSlots(count int) {
+	s.AddSlots("", count)
+	s.localSlotCount += count
+}
 
 // SetSuspended stops or resumes the dispatch of compute work. Uploads continue.
 func (s *Scheduler) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended }
@@ -112,18 +127,45 @@ func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
 // SetSpeculative marks a job whose skip request is unanswered. It gets only a slot and an uplink that no live mix needs.
 func (s *Scheduler) SetSpeculative(job *Job, isSpeculative bool) { job.isSpeculative = isSpeculative }
 
-// Preempt moves a computing job back to the queue if a more urgent round waits for its slot, and reports whether it did.
+// Preempt moves a computing job back to the queue if a more urgent job waits for its slot or the slot has been removed, and
+// reports whether it did.
 func (s *Scheduler) Preempt(job *Job, now time.Time) bool {
 	isMoreUrgent := func(other *Job) bool {
-		return other.stage == stageComputeQueued && other.Kind == KindRound && other.Pool == job.Pool && s.compareJobs(other, job) < 0
+		return other.stage == stageComputeQueued && other.Pool == job.Pool && canPreempt(other, job) && s.compareJobs(other, job) < 0
 	}
-	isPreempted := func(other *Job) bool { return other.stage == stageComputeQueued && other.hasBeenPreempted }
-	if !slices.ContainsFunc(s.jobs, isMoreUrgent) || s.countJobs(isPreempted) >= maxPreemptedCount {
+	isPreempted := func(other *Job) bool {
+		return other.stage == stageComputeQueued && other.hasBeenPreempted && !other.isPreparation()
+	}
+	if job.stage != stageComputing {
+		return false
+	}
+	mustYield := s.isSuspended || s.countIdleSlots(job.Pool) < 0
+	if !mustYield && (!slices.ContainsFunc(s.jobs, isMoreUrgent) || (!job.isPreparation() && s.countJobs(isPreempted) >= maxPreemptedCount)) {
 		return false
 	}
 	job.heldDuration, job.hasBeenPreempted = job.heldDuration+now.Sub(job.stageStart), true
 	s.setStage(job, stageComputeQueued, now)
 	return true
+}
+
+// BorrowSlot returns a computing job that holds an idle slot for the task of job, or nil. Remove returns the slot.
+func (s *Scheduler) BorrowSlot(job *Job, now time.Time) *Job {
+	borrowed := &Job{Kind: job.Kind, Pool: job.Pool, isBorrowed: true}
+	if s.countIdleSlots(job.Pool) < 1 || s.IsSlotNeeded(borrowed) {
+		return nil
+	}
+	s.setStage(borrowed, stageComputing, now)
+	return borrowed
+}
+
+// IsSlotNeeded reports whether a borrowed slot should be returned.
+func (s *Scheduler) IsSlotNeeded(borrowed *Job) bool {
+	isQueued := func(job *Job) bool { return job.stage == stageComputeQueued && job.Pool == borrowed.Pool }
+	return s.isSuspended || s.countIdleSlots(borrowed.Pool) < 0 || slices.ContainsFunc(s.jobs, isQueued)
+}
+
+func (s *Scheduler) countIdleSlots(pool string) int {
+	return s.slotCounts[pool] - s.countJobs(func(job *Job) bool { return job.stage == stageComputing && job.Pool == pool })
 }
 
 // FinishCompute releases job's slot. The time for which a completed task held it updates the estimates.
@@ -187,7 +229,7 @@ func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duratio
 		switch {
 		case job.stage == stageComputeQueued && s.slotCounts[job.Pool] == 0:
 			continue
-		case job.Pool != pool:
+		case job.Pool != pool || job.isBorrowed || job.isPreparation():
 		case job.stage == stageComputeQueued:
 			computeTime += max(0, s.EstimateCompute(job)-job.heldDuration)
 		case job.stage == stageComputing:
@@ -232,8 +274,10 @@ func (s *Scheduler) selectCompute() *Job {
 		}
 	}
 	largeDeltaCount := s.countJobs(func(job *Job) bool { return job.stage >= stageComputing && job.isLarge() })
+	preparationCount := s.countJobs(func(job *Job) bool { return job.stage == stageComputing && job.isPreparation() })
 	return s.selectFirst(func(job *Job) bool {
 		return job.stage == stageComputeQueued && busyCounts[job.Pool] < s.slotCounts[job.Pool] &&
+			(!job.isPreparation() || preparationCount < s.localSlotCount) &&
 			(!job.isLarge() || largeDeltaCount < s.getLargeDeltaLimit(job))
 	})
 }

@@ -33,13 +33,14 @@ func runNextJob(t *testing.T, scheduler *Scheduler, now time.Time, duration time
 
 func TestJobsRunByRankAndThenEarliestDeadline(t *testing.T) {
 	expected := []*Job{
-		{Kind: KindPretrain, RequestTime: startTime.Add(time.Hour)},
+		{Kind: KindImport, RequestTime: startTime.Add(time.Hour)},
 		{Kind: KindRound, RequestTime: startTime.Add(roundLatency), LaterRoundCount: 3},
 		{Kind: KindRound, RequestTime: startTime, Mix: 5},
 		{Kind: KindRound, RequestTime: startTime, Mix: 9},
 		{Kind: KindGenerator, RequestTime: startTime.Add(time.Second)},
 		{Kind: KindRound, RequestTime: startTime.Add(time.Minute)},
 		{Kind: KindRound, RequestTime: startTime, isSpeculative: true},
+		{Kind: KindPretrain, RequestTime: startTime},
 		{Kind: KindRecovery, RequestTime: startTime.Add(-time.Hour)},
 	}
 	rapid.Check(t, func(property *rapid.T) {

@@ -31,12 +31,12 @@ import (
 
 // pausingTrainer stops at its first preview until resumed is closed.
 type pausingTrainer struct {
-	training.Trainer
+	training.StyleTrainer
 	resumed chan struct{}
 }
 
 func (p pausingTrainer) TrainGenerator(ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error) {
-	return p.Trainer.TrainGenerator(ctx, task, func(progress *apiv1.GeneratorResult) {
+	return p.StyleTrainer.TrainGenerator(ctx, task, func(progress *apiv1.GeneratorResult) {
 		if reportProgress(progress); len(progress.GetGenerator()) > 0 {
 			select {
 			case <-p.resumed:
@@ -65,11 +65,10 @@ func formatSketchCheck(index int, png []byte) string {
 func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
 	t.Parallel()
 	page := browsertest.OpenPage(t)
-	models, err := compute.FindBuiltInModels()
-	require.NoError(t, err)
+	models := compute.ListBuiltInModels()
 	model, resumed := models[0], make(chan struct{})
-	model.NewTrainer = func(pairs *dataset.Pairs) (training.Trainer, error) {
-		trainer, err := models[0].NewTrainer(pairs)
+	model.NewTrainer = func(pairs *dataset.Pairs, base []byte) (training.StyleTrainer, error) {
+		trainer, err := models[0].NewTrainer(pairs, base)
 		return pausingTrainer{trainer, resumed}, err
 	}
 	cluster := coordinatortest.StartCluster(t, 1, model.Definition)

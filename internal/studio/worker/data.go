@@ -3,10 +3,10 @@ package worker
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -14,90 +14,110 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// loadedData is one version of the data set, in the trainers that use it. It is immutable.
-type loadedData struct {
-	version  string
-	trainers map[string]training.Trainer
-}
-
-// dataCache follows the agent's data set for all slots.
-type dataCache struct {
+// trainerCache holds the trainers of the agent's current bases, for all slots. It downloads a style when a task needs it.
+type trainerCache struct {
 	agent   apiv1connect.ExecutorServiceClient
 	logger  *slog.Logger
-	models  map[string]executor.Model
+	models  map[string]training.Model
 	digests map[string][]byte
 	// loadMutex lets one slot download while the others wait.
 	loadMutex sync.Mutex
-	current   atomic.Pointer[loadedData]
+
+	mutex       sync.Mutex // guards the fields below
+	dataVersion string
+	// trainers is by base version.
+	trainers map[string]training.StyleTrainer
 }
 
-func newDataCache(agent apiv1connect.ExecutorServiceClient, models []executor.Model, logger *slog.Logger) (*dataCache, error) {
-	cache := &dataCache{agent: agent, logger: logger, models: map[string]executor.Model{}, digests: map[string][]byte{}}
-	cache.current.Store(&loadedData{})
+func newTrainerCache(agent apiv1connect.ExecutorServiceClient, models []training.Model, logger *slog.Logger) (*trainerCache, error) {
+	cache := &trainerCache{
+		agent: agent, logger: logger,
+		models: map[string]training.Model{}, digests: map[string][]byte{}, trainers: map[string]training.StyleTrainer{},
+	}
 	for _, known := range models {
 		layout, err := model.NewLayout(known.Definition)
 		if err != nil {
 			return nil, err
 		}
-		name := layout.GetManifest().GetName()
-		cache.models[name], cache.digests[name] = known, layout.GetDigest()
+		cache.models[known.GetName()], cache.digests[known.GetName()] = known, layout.GetDigest()
 	}
 	return cache, nil
 }
 
-func (d *dataCache) buildRequest() *apiv1.AcquireTaskRequest {
-	return &apiv1.AcquireTaskRequest{ModelDigests: d.digests, DataVersion: d.current.Load().version}
+func (c *trainerCache) buildRequest() *apiv1.AcquireTaskRequest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &apiv1.AcquireTaskRequest{ModelDigests: c.digests, DataVersion: c.dataVersion}
 }
 
-func (d *dataCache) findTrainer(name string) (training.Trainer, error) {
-	if trainer := d.current.Load().trainers[name]; trainer != nil {
-		return trainer, nil
-	}
-	return nil, fmt.Errorf("the worker has no data set for model %q", name)
-}
-
-// replaceData downloads the version that response names, unless another slot has replaced outdatedVersion.
-func (d *dataCache) replaceData(ctx context.Context, outdatedVersion string, response *apiv1.AcquireTaskResponse) error {
-	d.loadMutex.Lock()
-	defer d.loadMutex.Unlock()
-	if d.current.Load().version != outdatedVersion {
-		return nil
-	}
-	next := &loadedData{version: response.GetDataVersion(), trainers: map[string]training.Trainer{}}
-	for _, name := range response.GetModels() {
-		pairs, err := d.readPairs(ctx, next.version, d.models[name].ImageSize)
-		if err != nil {
+// replaceBases drops the trainers that response does not list, with their pairs, and downloads the first listed one.
+func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.AcquireTaskResponse) error {
+	c.mutex.Lock()
+	maps.DeleteFunc(c.trainers, func(version string, _ training.StyleTrainer) bool {
+		return !slices.ContainsFunc(response.GetBases(), func(base *apiv1.BaseSelector) bool { return base.GetVersion() == version })
+	})
+	c.mutex.Unlock()
+	if bases := response.GetBases(); len(bases) > 0 {
+		if _, err := c.loadTrainer(ctx, bases[0]); err != nil {
 			return err
 		}
-		if next.trainers[name], err = d.models[name].NewTrainer(pairs); err != nil {
-			return err
-		}
-		d.logger.Info("data set loaded into memory", "model", name, "pair_count", pairs.GetCount())
 	}
-	d.current.Store(next)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.dataVersion = response.GetDataVersion()
 	return nil
 }
 
-func (d *dataCache) readPairs(ctx context.Context, version string, size int) (*dataset.Pairs, error) {
-	var pairs *dataset.Pairs
-	for offset := 0; pairs == nil || offset < len(pairs.Photos); {
-		response, err := d.agent.ReadPairs(ctx, connect.NewRequest(&apiv1.ReadPairsRequest{ImageSize: uint32(size), FirstIndex: uint32(offset / (size * size))}))
+func (c *trainerCache) findTrainer(version string) training.StyleTrainer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.trainers[version]
+}
+
+func (c *trainerCache) loadTrainer(ctx context.Context, selector *apiv1.BaseSelector) (training.StyleTrainer, error) {
+	if trainer := c.findTrainer(selector.GetVersion()); trainer != nil {
+		return trainer, nil
+	}
+	c.loadMutex.Lock()
+	defer c.loadMutex.Unlock()
+	if trainer := c.findTrainer(selector.GetVersion()); trainer != nil {
+		return trainer, nil
+	}
+	selected := c.models[selector.GetModel()] // The agent has checked that the worker has all its models.
+	pairs, base, err := c.downloadBase(ctx, selector, selected.ImageSize)
+	if err != nil {
+		return nil, err
+	}
+	trainer, err := selected.NewTrainer(pairs, base)
+	if err != nil {
+		return nil, err
+	}
+	c.logger.Info("data set loaded into memory", "model", selector.GetModel(), "style", selector.GetStyle(), "pair_count", pairs.GetCount())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.trainers[selector.GetVersion()] = trainer
+	return trainer, nil
+}
+
+func (c *trainerCache) downloadBase(ctx context.Context, selector *apiv1.BaseSelector, size int) (*dataset.Pairs, []byte, error) {
+	pairs := dataset.NewPairsWithChannels(0, size, dataset.GetModelChannelCount(size))
+	var base []byte
+	for {
+		request := &apiv1.ReadPairsRequest{Base: selector, FirstIndex: uint32(pairs.GetCount())}
+		response, err := c.agent.ReadPairs(ctx, connect.NewRequest(request))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		page := response.Msg
-		if page.GetDataVersion() != version || len(page.GetPhotos()) == 0 {
-			return nil, errors.New("the data set changed during its download")
+		if len(page.GetPhotos()) == 0 {
+			return nil, nil, errors.New("the agent sent a page without pairs")
 		}
-		if pairs == nil {
-			pairs = dataset.NewPairs(int(page.GetPairCount()), size)
+		pairs.Photos, pairs.Sketches = append(pairs.Photos, page.GetPhotos()...), append(pairs.Sketches, page.GetSketches()...)
+		if base = append(base, page.GetBase()...); pairs.GetCount() >= int(page.GetPairCount()) {
+			return pairs, base, nil
 		}
-		copy(pairs.Sketches[offset:], page.GetSketches())
-		offset += copy(pairs.Photos[offset:], page.GetPhotos())
 	}
-	return pairs, nil
 }

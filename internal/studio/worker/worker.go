@@ -23,10 +23,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 const (
-	maxSlotCount = 1024
 	// retryInterval follows a failed call, and a failed task, so that a faulty worker does not take every task.
 	retryInterval = time.Second
 	dialTimeout   = 3 * time.Second
@@ -40,26 +40,26 @@ type Config struct {
 	// Addresses are those of the agent's worker port, in the order in which they are tried.
 	Addresses []string
 	// Models are all models that the worker can train. The agent selects among them.
-	Models    []executor.Model
+	Models    []training.Model
 	SlotCount int
-	// ComputeSlowdown makes a task hold its slot for this multiple of its CPU time, in a simulation.
-	ComputeSlowdown float64
-	Logger          *slog.Logger
+	// WrapRunner, if set, wraps every task.
+	WrapRunner func(executor.Runner) executor.Runner
+	Logger     *slog.Logger
 }
 
 type worker struct {
-	config Config
-	agent  apiv1connect.ExecutorServiceClient
-	data   *dataCache
-	local  *executor.Local
+	config      Config
+	agent       apiv1connect.ExecutorServiceClient
+	data        *trainerCache
+	runOnThread executor.Runner
 	// isFailing suppresses repeated warnings while the agent is unreachable.
 	isFailing atomic.Bool
 }
 
 // Run trains until ctx ends, and then returns nil, or until the agent refuses the worker. It reconnects by itself.
 func Run(ctx context.Context, config Config) error {
-	if config.SlotCount < 1 || config.SlotCount > maxSlotCount {
-		return fmt.Errorf("--slots is %d, expected 1 to %d", config.SlotCount, maxSlotCount)
+	if config.SlotCount < 1 || config.SlotCount > executor.MaxSlotCount {
+		return fmt.Errorf("--slots is %d, expected 1 to %d", config.SlotCount, executor.MaxSlotCount)
 	}
 	transport, err := newTransport(config)
 	if err != nil {
@@ -67,11 +67,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer transport.CloseIdleConnections()
 	w := &worker{config: config, agent: apiv1connect.NewExecutorServiceClient(&http.Client{Transport: transport}, "https://agent")}
-	if w.data, err = newDataCache(w.agent, config.Models, config.Logger); err != nil {
+	if w.data, err = newTrainerCache(w.agent, config.Models, config.Logger); err != nil {
 		return err
 	}
-	w.local = &executor.Local{FindTrainer: w.data.findTrainer, Slowdown: config.ComputeSlowdown, Shutdown: ctx.Done()}
 	group, ctx := errgroup.WithContext(ctx)
+	if w.runOnThread = executor.NewThreadRunner(ctx.Done()); config.WrapRunner != nil {
+		w.runOnThread = config.WrapRunner(w.runOnThread)
+	}
 	for range config.SlotCount {
 		group.Go(func() error { return w.runSlot(ctx) })
 	}
@@ -129,7 +131,7 @@ func (w *worker) runNextTask(ctx context.Context) error {
 	case response.Msg.GetLease() != nil:
 		return w.runTask(ctx, response.Msg.GetLease())
 	case response.Msg.GetDataVersion() != request.GetDataVersion():
-		return w.data.replaceData(ctx, request.GetDataVersion(), response.Msg)
+		return w.data.replaceBases(ctx, response.Msg)
 	}
 	return nil
 }
@@ -154,7 +156,15 @@ func (w *worker) runTask(ctx context.Context, granted *apiv1.Lease) error {
 			}
 		}
 	}()
-	result, cpuTime, taskErr := w.local.Execute(taskCtx, granted.GetTask(), progress.Store)
+	var result *apiv1.TrainingResult
+	cpuTime, taskErr := w.runOnThread(taskCtx, func(ctx context.Context) error {
+		task := granted.GetTask()
+		trainer, err := w.data.loadTrainer(ctx, &apiv1.BaseSelector{Model: task.GetModel(), Style: task.GetStyle(), Version: granted.GetBaseVersion()})
+		if err == nil {
+			result, err = executor.RunTask(ctx, trainer, task, progress.Store)
+		}
+		return err
+	})
 	report := &apiv1.CompleteTaskRequest{LeaseId: granted.GetId(), CpuSeconds: cpuTime.Seconds(), Result: result}
 	if taskErr != nil {
 		report.Error = strings.ToValidUTF8(taskErr.Error(), "?")

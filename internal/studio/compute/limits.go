@@ -1,0 +1,140 @@
+package compute
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
+)
+
+const (
+	limitsFormatVersion = 1
+	bytesPerKilobit     = 125
+	minUplinkKbps       = (client.MinUplinkBytesPerSecond + bytesPerKilobit - 1) / bytesPerKilobit
+)
+
+type limitsFile struct {
+	FormatVersion int                  `json:"format_version"`
+	Limits        *apiv1.ComputeLimits `json:"limits"`
+}
+
+type limitsState struct {
+	mutex sync.Mutex // guards the fields below
+	// stored holds the fields that the owner has set with SetLimits, and effective holds every field.
+	stored, effective *apiv1.ComputeLimits
+	activeHours       executor.ActiveHours
+	// pauseReason is empty while the limits allow training.
+	pauseReason string
+}
+
+func (e *Engine) getLimitsPath() string {
+	return filepath.Join(pki.GetIdentityDirectory(e.config.Home), "limits.json")
+}
+
+func (e *Engine) openLimits() error {
+	file := limitsFile{Limits: &apiv1.ComputeLimits{}}
+	if err := jsonfile.ReadFile(e.getLimitsPath(), limitsFormatVersion, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	defaults := &apiv1.ComputeLimits{
+		IsPaused: new(false), SlotCount: new(uint32(max(1, runtime.GOMAXPROCS(0)/2))), MaxUplinkKbps: new(uint32(0)), ActiveHours: new(""),
+	}
+	effective := mergeLimits(defaults, file.Limits, e.config.Limits)
+	if err := validateLimits(effective); err != nil {
+		return err
+	}
+	e.applyLimits(file.Limits, effective)
+	return nil
+}
+
+func mergeLimits(layers ...*apiv1.ComputeLimits) *apiv1.ComputeLimits {
+	merged := &apiv1.ComputeLimits{}
+	for _, layer := range layers {
+		proto.Merge(merged, layer)
+	}
+	return merged
+}
+
+func validateLimits(limits *apiv1.ComputeLimits) error {
+	if count := limits.GetSlotCount(); count < 1 || count > executor.MaxSlotCount {
+		return fmt.Errorf("--slots is %d, expected 1 to %d", int32(count), executor.MaxSlotCount)
+	}
+	if kbps := int32(limits.GetMaxUplinkKbps()); kbps != 0 && kbps < minUplinkKbps {
+		return fmt.Errorf("--max-uplink-kbps is %d, expected at least %d, or 0 for no cap", kbps, minUplinkKbps)
+	}
+	_, err := executor.ParseActiveHours(limits.GetActiveHours())
+	return err
+}
+
+// GetLimits returns the limits in effect, with every field set.
+func (e *Engine) GetLimits() *apiv1.ComputeLimits {
+	e.limits.mutex.Lock()
+	defer e.limits.mutex.Unlock()
+	return proto.CloneOf(e.limits.effective)
+}
+
+// SetLimits durably changes the fields that are set in change. Running work obeys them at its next step.
+func (e *Engine) SetLimits(change *apiv1.ComputeLimits) (*apiv1.ComputeLimits, error) {
+	e.limits.mutex.Lock()
+	defer e.limits.mutex.Unlock()
+	stored, effective := mergeLimits(e.limits.stored, change), mergeLimits(e.limits.effective, change)
+	if err := validateLimits(effective); err != nil {
+		return nil, apiv1.NewInvalidRequest("%v", err)
+	}
+	if err := jsonfile.WriteFile(e.getLimitsPath(), limitsFile{limitsFormatVersion, stored}); err != nil {
+		return nil, err
+	}
+	e.applyLimits(stored, effective)
+	return proto.CloneOf(effective), nil
+}
+
+// applyLimits takes validated limits. It requires the mutex of e.limits, except during Open.
+func (e *Engine) applyLimits(stored, effective *apiv1.ComputeLimits) {
+	e.limits.stored, e.limits.effective = stored, effective
+	e.limits.activeHours, _ = executor.ParseActiveHours(effective.GetActiveHours())
+	e.updatePause(time.Now())
+	e.addLocalSlots(e.ownSlots.SetCount(int(effective.GetSlotCount())))
+	_ = e.config.SetUplinkLimit(int(effective.GetMaxUplinkKbps()) * bytesPerKilobit) // It fails only below minUplinkKbps.
+}
+
+func (e *Engine) applyActiveHours(now time.Time) {
+	e.limits.mutex.Lock()
+	defer e.limits.mutex.Unlock()
+	e.updatePause(now)
+}
+
+// updatePause requires the mutex of e.limits.
+func (e *Engine) updatePause(now time.Time) {
+	reason := ""
+	if e.limits.effective.GetIsPaused() {
+		reason = "its owner has paused training"
+	} else if !e.limits.activeHours.Contains(now) {
+		reason = "it is outside its active hours"
+	}
+	if reason != e.limits.pauseReason {
+		e.logger.Info("the compute limits have paused or resumed training", "is_paused", reason != "", "reason", reason)
+		e.limits.pauseReason = reason
+		e.setSuspended(suspendedByLimits, reason != "")
+		e.notifyChange()
+	}
+}
+
+func (e *Engine) getPauseReason() string {
+	e.limits.mutex.Lock()
+	defer e.limits.mutex.Unlock()
+	return e.limits.pauseReason
+}
+
+// SetSuspended stops or resumes all training, and tells nobody.
+func (e *Engine) SetSuspended(isSuspended bool) { e.setSuspended(suspendedByCaller, isSuspended) }

@@ -1,0 +1,233 @@
+package compute
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/studio/executor"
+	"github.com/sketchmix/sketchmix/internal/studio/lease"
+	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
+)
+
+const (
+	// The delay between two attempts doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 15 * time.Second
+	// reportedFailureCount is the number of consecutive failures at which the owner and the partners are told.
+	reportedFailureCount = 3
+	// maxStatefulFailureCount is the number of a trainer's consecutive errors, about 13 s of them, after which the task's
+	// reused state counts as a possible cause.
+	maxStatefulFailureCount = 7
+)
+
+// errDataChanged ends an attempt whose style changed while it waited for a slot. It is not a failure.
+var errDataChanged = errors.New("the style's pairs have changed")
+
+// Request is one task of a mix.
+type Request struct {
+	// Job orders the task. The caller removes it with RemoveJob.
+	Job *scheduler.Job
+	// Style is the studio's style in the mix. ExtraStyles are the further own styles among a GeneratorTask's members.
+	Style       string
+	ExtraStyles []string
+	// StateSources are the Result.Sources of the local state that the task reuses.
+	StateSources []*apiv1.PairSource
+	// BuildTask returns a task with a new seed for each attempt, once it has a slot. If isClean is set, the task must have no
+	// local state and no warm starts. The engine sets TrainingTask.model and style, and the bases of ExtraStyles.
+	BuildTask func(isClean bool) (*apiv1.TrainingTask, error)
+	// CheckResult, if set, is called in the slot. An error rejects the result, and the next attempt is clean.
+	CheckResult func(*Result) error
+	// ReportProgress may be nil.
+	ReportProgress func(*apiv1.GeneratorResult)
+}
+
+// Result is the outcome of a Request.
+type Result struct {
+	Task   *apiv1.TrainingTask
+	Output *apiv1.TrainingResult
+	// Revisions holds the revision of Style and of each of ExtraStyles.
+	Revisions map[string]uint64
+	// Sources are the revisions that shaped what Style learned. They must pass Styles.CheckSources before every upload.
+	Sources []*apiv1.PairSource
+	// IsClean is the argument that BuildTask received.
+	IsClean bool
+}
+
+// Train runs a task. It waits for the pairs, the one-time training, a trainer and a slot, and repeats a failed task with a
+// growing delay. It fails only when ctx ends or BuildTask fails.
+func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
+	defer e.setFailure(request.Job, nil)
+	failureCount, isStateSuspect := 0, false
+	for {
+		if err := e.waitForInputs(ctx, request); err != nil {
+			return nil, err
+		}
+		current := &attempt{engine: e, request: request, allowsWorkers: failureCount == 0}
+		current.result.IsClean = isStateSuspect || e.Styles.CheckSources(ctx, request.Style, request.StateSources) != nil
+		err := e.runWithGrant(ctx, request.Job, func() (string, time.Duration, error) {
+			cpuTime, err := current.runTask(ctx)
+			return e.getTaskKind(current.result.Task), cpuTime, err
+		})
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err == nil:
+			return &current.result, nil
+		case current.buildErr != nil:
+			return nil, current.buildErr
+		case errors.Is(err, errDataChanged):
+			continue
+		}
+		e.RemoveJob(request.Job)
+		failureCount++
+		isStateSuspect = isStateSuspect || current.isRejected || failureCount >= maxStatefulFailureCount
+		e.logger.Warn("training failed and will be retried", "mix", request.Job.Mix, "failure_count", failureCount, "error", err)
+		if failureCount >= reportedFailureCount {
+			e.setFailure(request.Job, err)
+		}
+		const maxDoublingCount = 10
+		if err := clock.Sleep(ctx, min(maxRetryDelay, minRetryDelay<<min(failureCount-1, maxDoublingCount))); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (e *Engine) getTaskKind(task *apiv1.TrainingTask) string {
+	layout, err := e.FindLayout(task.GetModel())
+	switch {
+	case task.GetGenerator() != nil:
+		return apiv1.TaskGenerator
+	case task.GetHead() != nil || (err == nil && layout.IsPerMember(task.GetRound().GetPhase())):
+		return apiv1.TaskPerMemberRound
+	}
+	return apiv1.TaskAveragedRound
+}
+
+func (r Request) listStyles() []string { return append([]string{r.Style}, r.ExtraStyles...) }
+
+func (e *Engine) waitForInputs(ctx context.Context, request Request) (err error) {
+	for _, style := range request.listStyles() {
+		switch entry := e.findEntry(request.Job.Model); {
+		case err != nil:
+		case entry.isBuiltIn:
+			_, err = e.Styles.WaitForBase(ctx, request.Job.Model, style)
+		case entry.external != nil:
+			err = e.Styles.WaitUntilUsable(ctx, style)
+		}
+	}
+	return err
+}
+
+// attempt is one execution of a Request.
+type attempt struct {
+	engine  *Engine
+	request Request
+	// allowsWorkers is false in a retry, because a worker's result may be what failed.
+	allowsWorkers bool
+	result        Result
+	// bases is by style. It is empty unless the model is built in.
+	bases      map[string]*styles.Base
+	buildErr   error
+	isRejected bool
+}
+
+func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error) {
+	entry := a.engine.findEntry(a.request.Job.Model)
+	if err := a.prepareTask(entry); err != nil {
+		return 0, err
+	}
+	switch {
+	case entry.external != nil:
+		a.result.Output, cpuTime, err = entry.external.Execute(ctx, a.result.Task, a.request.ReportProgress)
+		a.isRejected = errors.Is(err, lease.ErrRejected)
+		// The trainer reads the pairs during the task, so it may have used a later revision.
+		if revision := a.engine.Styles.GetRevision(a.request.Style); revision != 0 {
+			a.result.Sources = styles.MergeSources(a.result.Sources, []*apiv1.PairSource{{Style: a.request.Style, Revision: revision}})
+		} else if err == nil {
+			err = errDataChanged
+		}
+	case entry.layout == nil:
+		_, err = a.engine.FindLayout(a.request.Job.Model)
+	default:
+		cpuTime, err = a.runBuiltInTask(ctx, entry)
+	}
+	if err == nil && a.request.CheckResult != nil {
+		err = a.request.CheckResult(&a.result)
+		a.isRejected = err != nil
+	}
+	return cpuTime, err
+}
+
+// prepareTask takes the bases only now, because pairs may have been deleted during the wait for the slot.
+func (a *attempt) prepareTask(entry catalogEntry) error {
+	request, result := a.request, &a.result
+	a.bases, result.Revisions = map[string]*styles.Base{}, map[string]uint64{}
+	for _, style := range request.listStyles() {
+		if entry.external != nil {
+			result.Revisions[style] = a.engine.Styles.GetRevision(style)
+		} else if a.bases[style] = a.engine.Styles.FindBase(request.Job.Model, style); a.bases[style] != nil {
+			result.Revisions[style] = a.bases[style].GetRevision()
+		}
+		if result.Revisions[style] == 0 && (entry.isBuiltIn || entry.external != nil) {
+			return errDataChanged
+		}
+	}
+	if entry.isBuiltIn {
+		result.Sources = a.bases[request.Style].Sources
+	} else if entry.external != nil {
+		result.Sources = []*apiv1.PairSource{{Style: request.Style, Revision: result.Revisions[request.Style]}}
+	}
+	if !result.IsClean {
+		result.Sources = styles.MergeSources(result.Sources, request.StateSources)
+	}
+	if result.Task, a.buildErr = request.BuildTask(result.IsClean); a.buildErr != nil {
+		return a.buildErr
+	}
+	result.Task.Model, result.Task.Style = request.Job.Model, request.Style
+	for index, member := range result.Task.GetGenerator().GetMembers() {
+		if base := a.bases[member.GetStyle()]; base != nil && index > 0 && member.GetStudio() == a.engine.config.Studio {
+			member.Base = base.Result.GetBase()
+		}
+	}
+	return nil
+}
+
+// runBuiltInTask uses a worker only while no own slot is free, unless Config.SharesSlots prefers the workers. A task that a
+// worker loses or fails runs again in an own slot, so no number of faulty workers can fail it or delay it twice.
+func (a *attempt) runBuiltInTask(ctx context.Context, entry catalogEntry) (workerCPUTime time.Duration, err error) {
+	engine, trainer := a.engine, entry.extraTrainer
+	if entry.isBuiltIn {
+		trainer = a.bases[a.request.Style].Trainer
+	}
+	hasSlot := !engine.config.SharesSlots && engine.ownSlots.TryAcquire()
+	if !hasSlot && a.allowsWorkers && entry.isBuiltIn {
+		report, err := engine.broker.RunTask(ctx, lease.Task{
+			Queue: builtInPool, Alternative: engine.ownSlots.GetFreeChannel(), ReportProgress: a.request.ReportProgress,
+			// The caller may change the task for its next attempt while a lost lease is still being sent.
+			Lease: &apiv1.Lease{Task: proto.CloneOf(a.result.Task), BaseVersion: a.bases[a.request.Style].Version},
+			// Half of the round timeout remains for the task to run again.
+			ProgressTimeout: time.Duration(entry.layout.GetManifest().GetRoundTimeoutMs()) * time.Millisecond / 2,
+		})
+		a.result.Output, workerCPUTime, hasSlot = report.GetResult(), lease.GetCPUTime(report), errors.Is(err, lease.ErrNotLeased)
+		if !hasSlot && (err == nil || ctx.Err() != nil) {
+			return workerCPUTime, err
+		} else if !hasSlot {
+			engine.logger.Warn("a worker's task runs again in the agent", "error", err)
+		}
+	}
+	if !hasSlot {
+		if err := engine.ownSlots.Acquire(ctx); err != nil {
+			return workerCPUTime, err
+		}
+	}
+	cpuTime, err := engine.runInOwnSlot(ctx, a.request.Job, func(ctx context.Context) (err error) {
+		a.result.Output, err = executor.RunTask(ctx, trainer, a.result.Task, a.request.ReportProgress)
+		return err
+	})
+	return workerCPUTime + cpuTime, err
+}

@@ -1,0 +1,106 @@
+package styles
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+const historyFormatVersion = 1
+
+// history records which pairs each revision of one style had. It is immutable.
+type history struct {
+	FormatVersion int `json:"format_version"`
+	// Changes is in chronological order. A revision recurs if its pairs do.
+	Changes []change `json:"changes"`
+}
+
+type change struct {
+	Revision uint64 `json:"revision"`
+	// Added holds the photos' paths by pair ID, for the new and the renamed pairs. Copies of one pair share an ID.
+	Added   map[uint64][]string `json:"added,omitempty"`
+	Removed []uint64            `json:"removed,omitempty"`
+}
+
+// computeRevision returns a hash of the set of pairs, so that a studio that has lost its history still gives different pairs
+// different revisions. 32 bits keep the number readable, and it is never 0.
+func computeRevision(ids []uint64) uint64 {
+	encoded, _ := binary.Append(nil, binary.LittleEndian, slices.Compact(slices.Sorted(slices.Values(ids)))) // It cannot fail.
+	digest := sha256.Sum256(encoded)
+	return max(1, uint64(binary.LittleEndian.Uint32(digest[:])))
+}
+
+// addRevision returns a history whose latest revision has entries. It returns h itself if that is so already.
+func (h *history) addRevision(entries []dataset.Entry) *history {
+	previous, current := h.listLatestPairs(), map[uint64][]string{}
+	for _, entry := range entries {
+		current[entry.ID] = append(current[entry.ID], entry.Path)
+	}
+	next := change{Revision: computeRevision(dataset.ListIDs(entries)), Added: current}
+	for id, paths := range previous {
+		if current[id] == nil {
+			next.Removed = append(next.Removed, id)
+		} else if slices.Equal(paths, current[id]) {
+			delete(next.Added, id)
+		}
+	}
+	if len(next.Added)+len(next.Removed) == 0 {
+		return h
+	}
+	return &history{FormatVersion: historyFormatVersion, Changes: append(slices.Clip(h.Changes), next)}
+}
+
+func (h *history) listLatestPairs() map[uint64][]string {
+	pairs := map[uint64][]string{}
+	for _, step := range h.Changes {
+		maps.Copy(pairs, step.Added)
+		for _, id := range step.Removed {
+			delete(pairs, id)
+		}
+	}
+	return pairs
+}
+
+// findRevisions returns, for each revision, whether it has a pair for which isSelected is true.
+func (h *history) findRevisions(isSelected func(id uint64) bool) map[uint64]bool {
+	hasSelected, present := map[uint64]bool{}, map[uint64]bool{}
+	for _, step := range h.Changes {
+		for id := range step.Added {
+			if isSelected(id) {
+				present[id] = true
+			}
+		}
+		for _, id := range step.Removed {
+			delete(present, id)
+		}
+		hasSelected[step.Revision] = len(present) > 0
+	}
+	return hasSelected
+}
+
+// listIntactRevisions returns the set of revisions all of whose pairs are in the latest one.
+func (h *history) listIntactRevisions() map[uint64]bool {
+	latest, isIntact := h.listLatestPairs(), map[uint64]bool{}
+	for revision, hasDeletedPair := range h.findRevisions(func(id uint64) bool { return latest[id] == nil }) {
+		isIntact[revision] = !hasDeletedPair
+	}
+	return isIntact
+}
+
+// listRevisionsWithPaths returns the revisions that have a pair whose photo was ever at or below one of paths.
+func (h *history) listRevisionsWithPaths(paths dataset.PathSet) []uint64 {
+	isSelected := map[uint64]bool{}
+	for _, step := range h.Changes {
+		for id, names := range step.Added {
+			if slices.ContainsFunc(names, func(name string) bool { return len(paths.FindContaining(name)) > 0 }) {
+				isSelected[id] = true
+			}
+		}
+	}
+	revisions := h.findRevisions(func(id uint64) bool { return isSelected[id] })
+	maps.DeleteFunc(revisions, func(_ uint64, hasSelected bool) bool { return !hasSelected })
+	return slices.Sorted(maps.Keys(revisions))
+}

@@ -1,0 +1,170 @@
+// Package styles keeps a studio's styles ready to train. It follows the data set, gives each state of a style's pairs a
+// revision, and runs and stores the one-time training of each style and model, whose result is called a base.
+//
+// Whatever was learned carries its sources: the revisions that shaped it. A source is valid while none of its pairs has been
+// deleted and, if it is another style's, while that style is shared at least as widely. The library hands out only bases
+// with valid sources, and CheckSources answers the same question before every upload.
+package styles
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// Config holds the settings and dependencies of a Library.
+type Config struct {
+	Home string
+	Data DataSource
+	// MaxScanInterval is the longest time between two scans of Data.
+	MaxScanInterval time.Duration
+	// Models are the built-in models. It must not be empty.
+	Models []training.Model
+	// PreparedModels are trained for every style before a mix needs them, and the first is each style's default. If it is
+	// empty, that is the model that suits the style's image size.
+	PreparedModels []string
+	// GetSharing returns the owner's current consent. It must not call the library.
+	GetSharing func() *apiv1.Sharing
+	// RunInSlot runs an import or a one-time training within the studio's compute limits.
+	RunInSlot func(ctx context.Context, kind string, work func(context.Context) error) error
+	// OnChange is called without a lock after any change of state other than progress.
+	OnChange func()
+	Group    *lifecycle.Group
+	Logger   *slog.Logger
+}
+
+// Library is safe for concurrent use.
+type Library struct {
+	config                     Config
+	cache                      *dataset.Cache
+	scanTrigger, changeTrigger chan struct{}
+
+	mutex sync.Mutex // guards the fields below, and those of every style and preparation
+	// changed is closed and replaced by every update.
+	changed chan struct{}
+	styles  map[string]*style
+	// snapshot is nil before the first scan and while scanProblem is set.
+	snapshot    *Snapshot
+	scanProblem string
+}
+
+// style is the state of one style. It stays in the library when its files are gone, because its history does.
+type style struct {
+	name    string
+	history *history
+	// snapshot and its fingerprint are from the latest scan. snapshot is nil if that scan did not find the style.
+	snapshot    StyleSnapshot
+	fingerprint string
+	// revision is the result of the latest import, or nil.
+	revision *revision
+	// isVerified is set while the latest scan shows every file of revision unchanged.
+	isVerified bool
+	importing  activity
+	// preparations is by model name.
+	preparations map[string]*preparation
+}
+
+// Open reads the styles' histories. The caller then calls Run.
+func Open(config Config) (*Library, error) {
+	library := &Library{
+		config: config, cache: dataset.NewCache(filepath.Join(pki.GetStateDirectory(config.Home), "images")),
+		scanTrigger: make(chan struct{}, 1), changeTrigger: make(chan struct{}, 1),
+		changed: make(chan struct{}), styles: map[string]*style{},
+	}
+	histories, err := readHistories(config.Home, config.Logger)
+	for name, stored := range histories {
+		library.getStyle(name).history = stored
+	}
+	return library, err
+}
+
+// Close closes the image cache. The group must have stopped.
+func (l *Library) Close() { l.cache.Close() }
+
+// Run follows the data set until ctx ends.
+func (l *Library) Run(ctx context.Context) error {
+	l.config.Group.StartGoroutine(func() {
+		for lifecycle.WaitForTrigger(ctx, l.changeTrigger) == nil {
+			l.config.OnChange()
+		}
+	})
+	l.runScanLoop(ctx)
+	return nil
+}
+
+// HandleSharingChange replaces the bases whose parent is no longer shared as widely.
+func (l *Library) HandleSharingChange() { l.applyUpdate(func() {}) }
+
+// getStyle requires the mutex.
+func (l *Library) getStyle(name string) *style {
+	if l.styles[name] == nil {
+		l.styles[name] = &style{name: name, history: &history{}, preparations: map[string]*preparation{}}
+	}
+	return l.styles[name]
+}
+
+// listStyles returns the styles by name. It requires the mutex.
+func (l *Library) listStyles() (styles []*style) {
+	for _, name := range slices.Sorted(maps.Keys(l.styles)) {
+		styles = append(styles, l.styles[name])
+	}
+	return styles
+}
+
+// applyUpdate calls update with the mutex held, and then reconcileWork.
+func (l *Library) applyUpdate(update func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update()
+	l.reconcileWork()
+}
+
+// reconcileWork starts and cancels work to match the state, and wakes all that wait for a change. It requires the mutex.
+func (l *Library) reconcileWork() {
+	styles := l.listStyles()
+	for _, target := range styles {
+		l.reconcileImport(target)
+	}
+	for _, target := range styles {
+		for _, name := range l.listPreparedModels(target) {
+			l.getPreparation(target, name)
+		}
+		for _, prepared := range target.preparations {
+			l.reconcilePreparation(prepared)
+		}
+	}
+	close(l.changed)
+	l.changed = make(chan struct{})
+	lifecycle.SendTrigger(l.changeTrigger)
+}
+
+// waitUntil returns once condition, which is called with the mutex held, is true.
+func (l *Library) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		l.mutex.Lock()
+		isTrue := condition()
+		changed := l.changed
+		l.mutex.Unlock()
+		if isTrue {
+			return nil
+		}
+		if err := lifecycle.WaitForTrigger(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+// isUsable reports whether the style has a current revision with enough pairs.
+func (s *style) isUsable() bool {
+	return s.isVerified && s.revision.index.DistinctSketchCount >= dataset.MinPairCount
+}

@@ -1,0 +1,184 @@
+package styles
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+const (
+	// minScanInterval is the time within which a change of a small data set is seen.
+	minScanInterval = time.Second
+	// scanIntervalFactor keeps the scans of a large data set below 0.5% of the time.
+	scanIntervalFactor = 200
+	// emptyDataRetention is how long images and bases outlive a data set with no pairs at all, which is usually an unmounted
+	// share. Nothing is trained from them in that time.
+	emptyDataRetention = time.Hour
+)
+
+// revision is one import of a style. It is immutable, except for indexesBySize, which the library's mutex guards.
+type revision struct {
+	number      uint64
+	snapshot    StyleSnapshot
+	fingerprint string
+	index       *dataset.Index
+	// defaultModel is the model at whose image size index was made.
+	defaultModel string
+	// isIntact is the set of this style's revisions whose pairs are all in this one.
+	isIntact map[uint64]bool
+	// indexesBySize holds the imports for external trainers.
+	indexesBySize map[int]*dataset.Index
+	importTime    time.Time
+}
+
+// RequestScan makes the library scan the data set soon.
+func (l *Library) RequestScan() { lifecycle.SendTrigger(l.scanTrigger) }
+
+func (l *Library) getMinScanInterval() time.Duration {
+	return min(minScanInterval, l.config.MaxScanInterval)
+}
+
+func (l *Library) runScanLoop(ctx context.Context) {
+	var purgedFingerprints map[string]string
+	lastNonEmptyTime := time.Now()
+	for ctx.Err() == nil {
+		start := time.Now()
+		snapshot, err := l.config.Data.ScanStyles(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		interval := min(l.config.MaxScanInterval, max(minScanInterval, scanIntervalFactor*time.Since(start)))
+		fingerprints := map[string]string{}
+		if err == nil {
+			for name, scanned := range snapshot.Styles {
+				if fingerprints[name] = scanned.GetFingerprint(); scanned.GetPairCount() > 0 {
+					lastNonEmptyTime = time.Time{}
+				}
+			}
+		}
+		l.applyUpdate(func() { l.applyScan(snapshot, fingerprints, err) })
+		isTrusted := err == nil && time.Since(lastNonEmptyTime) > emptyDataRetention
+		if lastNonEmptyTime.IsZero() {
+			lastNonEmptyTime = time.Now()
+		}
+		if isTrusted && !maps.Equal(fingerprints, purgedFingerprints) {
+			if err := l.removeDeletedData(snapshot); err != nil {
+				l.config.Logger.Warn("cannot remove the cached images of deleted pairs", "error", err)
+			}
+			purgedFingerprints = fingerprints
+		}
+		select {
+		case <-time.After(interval):
+		case <-l.scanTrigger:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// applyScan requires the mutex.
+func (l *Library) applyScan(snapshot *Snapshot, fingerprints map[string]string, err error) {
+	var scanned map[string]StyleSnapshot
+	if l.snapshot = snapshot; err == nil {
+		l.scanProblem, scanned = "", snapshot.Styles
+	} else if l.scanProblem != err.Error() {
+		l.scanProblem = err.Error()
+		l.config.Logger.Error("training is paused", "reason", l.scanProblem)
+	}
+	for name := range scanned {
+		l.getStyle(name)
+	}
+	for name, target := range l.styles {
+		if target.fingerprint != fingerprints[name] {
+			target.snapshot, target.fingerprint, target.importing.retryTime = scanned[name], fingerprints[name], time.Time{}
+			target.verifyRevision()
+		}
+	}
+}
+
+func (s *style) verifyRevision() {
+	s.isVerified = s.snapshot != nil && s.revision != nil && s.snapshot.ContainsIndex(s.revision.index)
+}
+
+func (s *style) hasChanged() bool {
+	return s.snapshot != nil && (s.revision == nil || s.revision.fingerprint != s.fingerprint)
+}
+
+// reconcileImport imports a style whose files have changed or could not all be read. It requires the mutex.
+func (l *Library) reconcileImport(target *style) {
+	if target.snapshot == nil || !target.importing.canStart() {
+		return
+	}
+	if latest := target.revision; !target.hasChanged() &&
+		(latest.index.ReadErrorCount == 0 || time.Since(latest.importTime) < l.config.MaxScanInterval) {
+		return
+	}
+	next, nextHistory := &revision{snapshot: target.snapshot, fingerprint: target.fingerprint}, target.history
+	l.startActivity(&target.importing, StageImport, apiv1.TaskImport, func(ctx context.Context) (err error) {
+		nextHistory, err = l.importRevision(ctx, target, next, nextHistory)
+		return err
+	}, func() {
+		if target.revision == nil || target.revision.number != next.number {
+			l.config.Logger.Info("data set loaded", "style", target.name, "revision", next.number,
+				"pair_count", len(next.index.Entries), "problem_count", len(next.index.Problems))
+			if problem := checkSketchCount(next.index.DistinctSketchCount); problem != nil {
+				l.config.Logger.Error("training is paused", "style", target.name, "reason", problem)
+			}
+		}
+		target.revision, target.history = next, nextHistory
+		target.verifyRevision()
+	})
+}
+
+// importRevision fills next, and returns the history that ends with it once that is durable.
+func (l *Library) importRevision(ctx context.Context, target *style, next *revision, previous *history) (_ *history, err error) {
+	selected := l.selectDefaultModel(next.snapshot)
+	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize), &target.importing, StageImport)
+	if next.index, err = next.snapshot.Import(ctx, options); err != nil {
+		return nil, err
+	}
+	extended := previous.addRevision(next.index.Entries)
+	next.number, next.isIntact = computeRevision(dataset.ListIDs(next.index.Entries)), extended.listIntactRevisions()
+	next.defaultModel, next.indexesBySize = selected.GetName(), map[int]*dataset.Index{options.Size: next.index}
+	next.importTime = time.Now()
+	if extended == previous {
+		return previous, nil
+	}
+	if len(next.index.Entries) > 0 && len(extended.Changes[len(extended.Changes)-1].Removed) > 0 {
+		// The default model's base is replaced by the training that follows. Until then, the pairs may still return.
+		if err := l.removeBases(target.name, next.defaultModel); err != nil {
+			return nil, err
+		}
+	}
+	return extended, writeHistory(l.config.Home, target.name, extended)
+}
+
+func (l *Library) selectDefaultModel(snapshot StyleSnapshot) training.Model {
+	if len(l.config.PreparedModels) > 0 {
+		return l.findModel(l.config.PreparedModels[0])
+	}
+	var sizes []int
+	for _, candidate := range l.config.Models {
+		sizes = append(sizes, candidate.ImageSize)
+	}
+	return l.config.Models[slices.Index(sizes, snapshot.SelectImageSize(sizes))]
+}
+
+// findModel takes the name of one of Config.Models.
+func (l *Library) findModel(name string) training.Model {
+	return l.config.Models[slices.IndexFunc(l.config.Models, func(candidate training.Model) bool { return candidate.GetName() == name })]
+}
+
+func checkSketchCount(distinctCount int) error {
+	if distinctCount >= dataset.MinPairCount {
+		return nil
+	}
+	return fmt.Errorf("the data set has %d distinct sketches, and the agent uploads nothing from fewer than %d",
+		distinctCount, dataset.MinPairCount)
+}

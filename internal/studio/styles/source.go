@@ -1,0 +1,132 @@
+package styles
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+// DataSource provides a studio's pairs.
+type DataSource interface {
+	// ScanStyles returns the current state of the pairs without decoding them.
+	ScanStyles(ctx context.Context) (*Snapshot, error)
+}
+
+// Snapshot is one state of a DataSource.
+type Snapshot struct {
+	Styles map[string]StyleSnapshot
+	// Problems lists the files that belong to no style.
+	Problems []dataset.Problem
+	// RemoveDeletedImages, if set, removes from cache every image that is not in this snapshot.
+	RemoveDeletedImages func(cache *dataset.Cache) error
+}
+
+// StyleSnapshot is one style of a Snapshot. Its methods are those of dataset.Style.
+type StyleSnapshot interface {
+	GetPairCount() int
+	GetFingerprint() string
+	ContainsIndex(index *dataset.Index) bool
+	SelectImageSize(sizes []int) int
+	Import(ctx context.Context, options dataset.LoadOptions) (*dataset.Index, error)
+	ReadPairs(ctx context.Context, entries []dataset.Entry, options dataset.LoadOptions) (*dataset.Pairs, []dataset.Entry, error)
+}
+
+// DirectorySource is the DataSource of the data directory at this path.
+type DirectorySource string
+
+// ScanStyles implements DataSource.
+func (d DirectorySource) ScanStyles(ctx context.Context) (*Snapshot, error) {
+	listing, err := dataset.Scan(ctx, string(d))
+	if err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{
+		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems,
+		RemoveDeletedImages: func(cache *dataset.Cache) error { return cache.RemoveDeletedImages(listing) },
+	}
+	for _, style := range listing.Styles {
+		snapshot.Styles[style.Name] = style
+	}
+	return snapshot, nil
+}
+
+// RenderedSource is a DataSource whose pairs are computed and never change. The key is the style's name.
+type RenderedSource map[string]*RenderedStyle
+
+// ScanStyles implements DataSource.
+func (r RenderedSource) ScanStyles(context.Context) (*Snapshot, error) {
+	snapshot := &Snapshot{Styles: map[string]StyleSnapshot{}}
+	for name, style := range maps.All(r) {
+		snapshot.Styles[name] = style
+	}
+	return snapshot, nil
+}
+
+// RenderedStyle implements StyleSnapshot for a RenderedSource.
+type RenderedStyle struct {
+	// NativeSize selects the default model, as the size of a directory's files does. 0 selects the smallest model.
+	NativeSize, PairCount int
+	// RenderPairs returns the same PairCount pairs at any size. Its photos are converted to the required channel count.
+	RenderPairs func(size int) *dataset.Pairs
+
+	mutex sync.Mutex
+	// latest is the latest result of RenderPairs. The mutex guards it.
+	latest *dataset.Pairs
+}
+
+// GetPairCount implements StyleSnapshot.
+func (r *RenderedStyle) GetPairCount() int { return r.PairCount }
+
+// GetFingerprint implements StyleSnapshot.
+func (r *RenderedStyle) GetFingerprint() string { return "rendered" }
+
+// ContainsIndex implements StyleSnapshot.
+func (r *RenderedStyle) ContainsIndex(*dataset.Index) bool { return true }
+
+// SelectImageSize implements StyleSnapshot.
+func (r *RenderedStyle) SelectImageSize(sizes []int) int {
+	if slices.Contains(sizes, r.NativeSize) {
+		return r.NativeSize
+	}
+	return slices.Min(sizes)
+}
+
+func (r *RenderedStyle) getPairs(size int) *dataset.Pairs {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.latest == nil || r.latest.Size != size {
+		r.latest = r.RenderPairs(size)
+	}
+	return r.latest
+}
+
+// renderedPathFormat gives an entry's path from its index.
+const renderedPathFormat = "photos/%d"
+
+// Import implements StyleSnapshot.
+func (r *RenderedStyle) Import(_ context.Context, options dataset.LoadOptions) (*dataset.Index, error) {
+	pairs := r.getPairs(options.Size)
+	index := &dataset.Index{DistinctSketchCount: pairs.CountDistinctSketches()}
+	for position := range pairs.GetCount() {
+		entry := dataset.Entry{ID: pairs.ComputeID(position), Path: fmt.Sprintf(renderedPathFormat, position)}
+		index.Entries = append(index.Entries, entry)
+	}
+	return index, nil
+}
+
+// ReadPairs implements StyleSnapshot.
+func (r *RenderedStyle) ReadPairs(
+	_ context.Context, entries []dataset.Entry, options dataset.LoadOptions,
+) (*dataset.Pairs, []dataset.Entry, error) {
+	positions := make([]int, len(entries))
+	for index, entry := range entries {
+		if _, err := fmt.Sscanf(entry.Path, renderedPathFormat, &positions[index]); err != nil {
+			return nil, nil, err
+		}
+	}
+	return r.getPairs(options.Size).SelectPairs(positions).ConvertChannels(options.ChannelCount), entries, nil
+}

@@ -1,0 +1,181 @@
+package styles
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+// Status describes one style.
+type Status struct {
+	Name                           string
+	PairCount, DistinctSketchCount int
+	// Revision is the revision that a new mix of DefaultModel uses. It is 0 while no base is valid.
+	Revision uint64
+	// DefaultModel is empty until the first import has ended.
+	DefaultModel string
+	// Problem says why the style cannot train.
+	Problem  string
+	Progress Progress
+	// FileProblems lists the files that are skipped or suspect, and the warnings of the one-time training.
+	FileProblems []dataset.Problem
+}
+
+// Describe returns a phrase such as "import is at 40%, about 2m0s left", or "" for the zero value.
+func (p Progress) Describe() string {
+	if p.Stage == "" {
+		return ""
+	}
+	text := fmt.Sprintf("%s is at %.0f%%", p.Stage, 100*p.CompletedFraction)
+	if p.Remaining > 0 {
+		text += fmt.Sprintf(", about %s left", p.Remaining.Truncate(time.Second)+time.Second)
+	}
+	return text
+}
+
+// ListStyles returns the styles of the latest scan by name. If there are none, it returns the default style with the cause.
+func (l *Library) ListStyles() (statuses []Status) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, target := range l.listStyles() {
+		if target.snapshot != nil || (l.snapshot == nil && target.revision != nil) {
+			statuses = append(statuses, l.describeStyle(target))
+		}
+	}
+	if len(statuses) == 0 {
+		statuses = append(statuses, l.describeStyle(&style{}))
+	}
+	if l.snapshot != nil {
+		statuses[0].FileProblems = slices.Concat(l.snapshot.Problems, statuses[0].FileProblems)
+	}
+	return statuses
+}
+
+func (l *Library) describeStyle(target *style) Status {
+	status := Status{Name: target.name, Problem: l.findDataProblem(target), Progress: target.importing.progress}
+	if imported := target.revision; imported != nil {
+		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries), imported.index.DistinctSketchCount
+		status.DefaultModel = imported.defaultModel
+		if base := l.findBase(imported.defaultModel, target.name); base != nil {
+			status.Revision = base.GetRevision()
+			for _, warning := range base.Result.GetWarnings() {
+				status.FileProblems = append(status.FileProblems, dataset.Problem{Path: ".", Reason: warning})
+			}
+		}
+		status.FileProblems = slices.Concat(status.FileProblems, imported.index.Problems, imported.index.Warnings)
+	} else if target.snapshot != nil {
+		status.PairCount = int(status.Progress.CompletedFraction * float64(target.snapshot.GetPairCount()))
+	}
+	for _, candidate := range l.config.Models {
+		if prepared := target.preparations[candidate.GetName()]; prepared != nil {
+			status.Problem, status.Progress = cmp.Or(status.Problem, prepared.problem), cmp.Or(status.Progress, l.getProgress(prepared))
+		}
+	}
+	return status
+}
+
+// getProgress also covers the wait for a parent.
+func (l *Library) getProgress(prepared *preparation) Progress {
+	if prepared.cancel == nil && prepared.base == nil && prepared.problem == "" && prepared.style.isUsable() {
+		return Progress{Stage: StageTraining}
+	}
+	return prepared.progress
+}
+
+// findDataProblem returns why a style's files give no usable revision, or "" if they do or are still being imported.
+func (l *Library) findDataProblem(target *style) string {
+	switch {
+	case l.snapshot == nil:
+		return l.scanProblem
+	case target.snapshot == nil && target.name == dataset.DefaultStyle:
+		return "the data set has no default style; it needs the directories photos and sketches"
+	case target.snapshot == nil:
+		return fmt.Sprintf("the data set has no style %.80q", target.name)
+	case target.hasChanged() || target.isUsable():
+		return target.importing.problem
+	}
+	return fmt.Sprint(checkSketchCount(target.revision.index.DistinctSketchCount))
+}
+
+// ExplainDelay returns why WaitForBase would wait: a problem that needs the owner, or work in progress. Both are zero if it
+// would not. For an external model, modelName is empty and only the pairs count.
+func (l *Library) ExplainDelay(modelName, styleName string) (problem string, progress Progress) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target := cmp.Or(l.styles[styleName], &style{name: styleName})
+	switch prepared := target.preparations[modelName]; {
+	case !target.isUsable():
+		return l.findDataProblem(target), cmp.Or(target.importing.progress, Progress{Stage: StageImport})
+	case modelName == "" || l.findBase(modelName, styleName) != nil:
+		return "", Progress{}
+	case prepared == nil:
+		return "", Progress{Stage: StageTraining}
+	default:
+		return prepared.problem, cmp.Or(prepared.progress, Progress{Stage: StageTraining})
+	}
+}
+
+// IsReady reports whether at least one style is usable, and every usable one has the bases of its prepared models.
+func (l *Library) IsReady() (isReady bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, target := range l.styles {
+		if !target.isUsable() {
+			if target.hasChanged() && target.importing.problem == "" {
+				return false
+			}
+			continue
+		}
+		if slices.ContainsFunc(l.listPreparedModels(target), func(name string) bool { return l.findBase(name, target.name) == nil }) {
+			return false
+		}
+		isReady = true
+	}
+	return isReady
+}
+
+// SelectModel returns the built-in model that suits a style, or why the style cannot train. It waits only for the first scan.
+func (l *Library) SelectModel(ctx context.Context, styleName string) (string, error) {
+	var modelName, problem string
+	var snapshot StyleSnapshot
+	err := l.waitUntil(ctx, func() bool {
+		target := cmp.Or(l.styles[styleName], &style{name: styleName})
+		if snapshot, problem = target.snapshot, l.findDataProblem(target); target.isUsable() {
+			modelName = target.revision.defaultModel
+		}
+		return l.snapshot != nil || problem != ""
+	})
+	switch {
+	case err != nil || modelName != "":
+		return modelName, err
+	case problem != "":
+		return "", apiv1.NewInvalidRequest("this studio cannot train: %s", problem)
+	}
+	return l.selectDefaultModel(snapshot).GetName(), nil
+}
+
+// ListRevisionsWithPairs returns, by style, the revisions that had a pair at or below one of paths, which are as in
+// dataset.NewPathSet. It covers deleted and renamed pairs.
+func (l *Library) ListRevisionsWithPairs(paths []string) map[string][]uint64 {
+	l.mutex.Lock()
+	histories := map[string]*history{}
+	for name, target := range l.styles {
+		histories[name] = target.history
+	}
+	l.mutex.Unlock()
+	if directory, isDirectory := l.config.Data.(DirectorySource); isDirectory {
+		paths = dataset.MakePathsRelative(string(directory), paths)
+	}
+	revisions, set := map[string][]uint64{}, dataset.NewPathSet(paths)
+	for name, content := range histories {
+		if found := content.listRevisionsWithPaths(set); len(found) > 0 {
+			revisions[name] = found
+		}
+	}
+	return revisions
+}
