@@ -7,8 +7,6 @@ type JoinRequest = enrollment.JoinRequest
 
 // These functions have moved to package enrollment.
 var (
-	Join                   = enrollment.Join
-	RunRenewalLoop         = enrollment.RunRenewalLoop
-	RenewStudioCertificate = enrollment.RenewStudioCertificate
-	DescribeSharing        = enrollment.DescribeSharing
+	Join            = enrollment.Join
+	DescribeSharing = enrollment.DescribeSharing
 )

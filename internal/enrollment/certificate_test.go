@@ -3,6 +3,10 @@ package enrollment
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
@@ -59,4 +63,30 @@ func TestRenewalSkipsNodesWithAWrongClock(t *testing.T) {
 	require.NoError(t, studio.SetAddresses(addresses))
 	require.NoError(t, RenewStudioCertificate(t.Context(), studio, nil))
 	require.Equal(t, chain[0], studio.GetCertificate())
+}
+
+func TestSessionWithARevokedNodeEndsAfterThePollOfAnotherNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := pki.NewAuthority()
+		require.NoError(t, err)
+		node, err := authority.IssueNode("honest", "localhost")
+		require.NoError(t, err)
+		caller, err := authority.IssueClient(pki.RoleMonitor, "caller")
+		require.NoError(t, err)
+		list, err := authority.SignRevocation(pki.RevocationList{}, pki.Revocation{Role: pki.RoleNode, Name: "stolen"})
+		require.NoError(t, errors.Join(err, node.InstallRevocationList(list.Signed), caller.SetAddresses([]string{"stolen", "honest"})))
+		dial := func(_ context.Context, address string) (net.Conn, error) {
+			near, far := net.Pipe()
+			if address == "honest" {
+				go func() { _, _ = io.Copy(io.Discard, tls.Server(far, node.GetServerTLS())) }()
+			}
+			return near, nil
+		}
+		session, err := NewSessionDialer(caller, dial)(t.Context(), "stolen")
+		require.NoError(t, err)
+		go RunRenewalLoop(t.Context(), caller, dial, slog.New(slog.DiscardHandler))
+		require.NoError(t, session.SetReadDeadline(time.Now().Add(revocationPollInterval+time.Minute)))
+		_, err = session.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+	})
 }

@@ -77,7 +77,8 @@ func (s *store) findSparseBlobFiles() (isSparse map[uint64]bool, err error) {
 // rewriteValues writes the values of the selected blob files again, and compacts the store so that it drops the old
 // copies. The ID 0 stands for the values that are in no blob file. The caller holds rewriteMutex.
 func (s *store) rewriteValues(ctx context.Context, isSelected func(blobID uint64) bool) (err error) {
-	for lower := []byte{}; lower != nil && err == nil; {
+	// No key is empty, and the checks that Pebble enables with the race detector panic on an empty bound.
+	for lower := []byte{0}; lower != nil && err == nil; {
 		lower, err = s.rewriteBatch(lower, isSelected)
 		err = errors.Join(err, ctx.Err())
 	}
