@@ -32,6 +32,7 @@ with weights for --weight-retention (see "sketchmix admin settings").`,
 	flags.IntVar(&config.WorkstationCount, "workstations", 1, "connections per studio")
 	flags.IntVar(&config.MixCount, "mixes", 300, "concurrent mixes; a new one replaces each that completes")
 	flags.IntVar(&config.DeltaBytes, "delta-bytes", 1000, "size of a delta")
+	flags.Uint32Var(&config.RoundCount, "rounds", 16, "averaged rounds of each mix, before its sealed heads")
 	flags.Float64Var(&config.UploadsPerSecond, "rate", 0, "uploads per second, in an open loop; 0 saturates the cluster")
 	flags.IntVar(&config.InflightCount, "inflight", 600, "uploads in progress at saturation")
 	flags.DurationVar(&config.Warmup, "warmup", 5*time.Second, "time under load before the measurement")

@@ -37,7 +37,15 @@ func BenchmarkCodec(b *testing.B) {
 				require.Nil(b, layout.ValidateDelta(0, payload))
 			}
 		})
-		runBenchmark("average", cohortSize, func(cohort [][]byte) {
+		round := Round{BudgetBytes: apiv1.MaxBudgetBytes}
+		layout.roundCounts[0] = 16
+		runBenchmark("update", cohortSize, func(cohort [][]byte) {
+			var err error
+			round.BaseVersion, round.Payloads = (round.BaseVersion+1)%15, cohort
+			_, round.Residual, err = layout.ComputeUpdate(round)
+			require.NoError(b, err)
+		})
+		runBenchmark("level-1-average", cohortSize, func(cohort [][]byte) {
 			_, err := layout.AverageDeltas(0, cohort, apiv1.MaxBudgetBytes)
 			require.NoError(b, err)
 		})

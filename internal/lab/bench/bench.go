@@ -40,6 +40,8 @@ type Config struct {
 	Logger *slog.Logger
 
 	StudioCount, MixCount, DeltaBytes int
+	// RoundCount is the number of averaged rounds. One sealed head per member, of the same size, follows them.
+	RoundCount uint32
 	// WorkstationCount is the number of connections per studio. All upload, and one also receives the versions.
 	WorkstationCount int
 	// UploadsPerSecond is the rate of an open loop. If it is 0, InflightCount uploads are always in progress.
@@ -57,6 +59,8 @@ func (c Config) validateLimits() error {
 		return fmt.Errorf("--studios is %d, expected at least %d", c.StudioCount, apiv1.MinCohortSize)
 	case c.MixCount < 1:
 		return fmt.Errorf("--mixes is %d, expected at least 1", c.MixCount)
+	case c.RoundCount < 1:
+		return fmt.Errorf("--rounds is %d, expected at least 1", c.RoundCount)
 	case c.WorkstationCount < 1 || c.WorkstationCount > maxWorkstationCount:
 		return fmt.Errorf("--workstations is %d, expected 1 to %d", c.WorkstationCount, maxWorkstationCount)
 	case !(c.UploadsPerSecond >= 0):
@@ -153,7 +157,8 @@ func (r *run) prepareCluster(ctx context.Context, _ int) error {
 		return err
 	}
 	// The studios share one rate, so a studio can wait for minutes without being at fault.
-	synthetic.Manifest.Name, synthetic.Manifest.RoundTimeoutMs = fmt.Sprint(namePrefix, r.DeltaBytes), uint64((10 * time.Minute).Milliseconds())
+	synthetic.Manifest.RoundTimeoutMs = uint64((10 * time.Minute).Milliseconds())
+	synthetic.Manifest.Name, synthetic.Manifest.Phases[0].RoundCount = fmt.Sprint(namePrefix, r.DeltaBytes, "-", r.RoundCount), r.RoundCount
 	if r.layout, err = model.NewLayout(synthetic); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func TestRunChecksItsUploadsAndRemovesItsStudios(t *testing.T) {
 	require.NoError(t, err)
 	config := Config{
 		Admin: cluster.Admin, Dial: dial, Logger: slog.New(slog.DiscardHandler),
-		StudioCount: 3, WorkstationCount: 2, MixCount: 2, DeltaBytes: 200, InflightCount: 4, Duration: time.Second,
+		StudioCount: 3, WorkstationCount: 2, MixCount: 2, DeltaBytes: 200, RoundCount: 3, InflightCount: 4, Duration: time.Second,
 	}
 	ctx := coordinatortest.NewContext(t)
 	_, err = Run(ctx, config)

@@ -18,6 +18,9 @@ import (
 // recomputeInterval is the number of mixes of which one has its updates computed again from the deltas.
 const recomputeInterval = 100
 
+// headKeyBytes is the size of an X25519 key.
+const headKeyBytes = 32
+
 // cohortSampler draws partners with a probability proportional to 1/sqrt(rank). Of 1,000 studios, the busiest is a
 // partner 16 times as often as the average one.
 type cohortSampler struct{ cumulativeWeights []float64 }
@@ -87,7 +90,11 @@ type mix struct {
 }
 
 func (m *mix) generateDelta(buffer []byte, layout *model.Layout, phase uint32, slot slotKey) []byte {
-	return layout.WriteSyntheticDelta(buffer, phase, m.seed+uint64(slot.round)*apiv1.MaxCohortSize+uint64(slot.memberIndex))
+	payload := layout.WriteSyntheticDelta(buffer, phase, m.seed+uint64(slot.round)*apiv1.MaxCohortSize+uint64(slot.memberIndex))
+	if layout.IsPerMember(phase) {
+		copy(payload, model.FrameHead(nil, true))
+	}
+	return payload
 }
 
 func (r *run) createMix(ctx context.Context, requesterIndex int) error {
@@ -96,7 +103,7 @@ func (r *run) createMix(ctx context.Context, requesterIndex int) error {
 		id: strconv.FormatUint(sequence, 10), seed: rand.Uint64(), requesterIndex: requesterIndex,
 		isRecomputed: sequence%recomputeInterval == 1, acknowledged: map[slotKey][]byte{},
 	}
-	request := &apiv1.MixRequest{Id: created.id, Model: r.layout.GetManifest().GetName()}
+	request := &apiv1.MixRequest{Id: created.id, Model: r.layout.GetManifest().GetName(), HeadKey: make([]byte, headKeyBytes)}
 	for _, index := range r.cohorts.drawCohort(requesterIndex) {
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: r.getStudioID(index), WeightPpm: 1})
 	}
@@ -151,8 +158,10 @@ func (m *mix) recordVersion(expected uint32, version *apiv1.Version) error {
 	if receipt.GetVersion() != expected {
 		return fmt.Errorf("a member received version %d, expected %d", receipt.GetVersion(), expected)
 	}
-	if int(expected) > len(m.receipts) {
+	if int(expected) == len(m.receipts)+1 {
 		m.receipts = append(m.receipts, receipt)
+	} else if int(expected) > len(m.receipts) {
+		return fmt.Errorf("version %d exists, although no member has received its base version", expected)
 	}
 	return compareHashes(m.receipts[expected-1], receipt)
 }

@@ -141,6 +141,7 @@ func (s *studio) HandleEvent(event client.Event) {
 		member = &membership{mix: found.(*mix), index: event.Spec.FindMember(s.id)}
 		s.memberships[number] = member
 	}
+	member.version = max(member.version, event.Checkpoint.GetReceipt().GetVersion())
 	for _, version := range event.Versions {
 		member.version++
 		if err := member.mix.recordVersion(member.version, version); err != nil {
