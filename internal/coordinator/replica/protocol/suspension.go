@@ -43,10 +43,13 @@ func (c *Core) isCounted(id uint64) bool {
 		return !c.isRetired(id)
 	}
 	isInactive := func(membership Membership) bool {
-		member, _ := membership.FindByID(id)
-		return member.Stage != StageActive
+		member, isMember := membership.FindByID(id)
+		// A removal waives the report too, so it must commit on a majority of the remaining voters. Of an even number of
+		// voters, every majority includes one.
+		return member.Stage != StageActive || !isMember && len(c.membership.buildConfState().GetVoters())%2 == 1
 	}
-	return !isInactive(c.membership) && !slices.ContainsFunc(c.members.unapplied, isInactive)
+	applied, isMember := c.membership.FindByID(id)
+	return !isMember || applied.Stage == StageActive && !slices.ContainsFunc(c.members.unapplied, isInactive)
 }
 
 func (c *Core) isCountedVoter(member Member) bool { return member.IsVoter && c.isCounted(member.ID) }
