@@ -89,7 +89,9 @@ func (l *Layout) ComputeUpdate(round Round) (update, residual []byte, err error)
 	dither := rounding{
 		count: uint32(len(round.Payloads)), firstDither: round.BaseVersion * plasticRatioFraction, ditherIncrement: goldenRatioFraction,
 	}
-	divideValues(vector, dither.newDivisor(1))
+	for _, tensor := range set.tensors {
+		divideValues(tensor.sliceValues(vector), dither.newDivisor(1))
+	}
 	if round.Residual != nil {
 		if _, refusal := set.addPayloads(vector, updatePayload, round.Residual); refusal != nil {
 			return nil, nil, fmt.Errorf("decode the residual: %s", refusal.GetMessage())
