@@ -1356,7 +1356,7 @@ var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_studio.proto\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
+	"\x12api/v1/agent.proto\x12\fsketchmix.v1\x1a\x16api/v1/agent_mix.proto\x1a\x19api/v1/agent_studio.proto\x1a\x1capi/v1/agent_workspace.proto\x1a\x18api/v1/coordinator.proto\x1a\x15api/v1/executor.proto\x1a\x13api/v1/studio.proto\"\x0f\n" +
 	"\rEmptyResponse\"\x17\n" +
 	"\x15GetAgentStatusRequest\"\x9c\x06\n" +
 	"\vAgentStatus\x12\x16\n" +
@@ -1453,10 +1453,13 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xff\x11\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xe3\x1c\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
-	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12;\n" +
+	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
+	"\aPlanMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x15.sketchmix.v1.MixPlan\x12C\n" +
+	"\tRepeatMix\x12\x1e.sketchmix.v1.RepeatMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12H\n" +
+	"\x0fPlanRepeatedMix\x12\x1e.sketchmix.v1.RepeatMixRequest\x1a\x15.sketchmix.v1.MixPlan\x12;\n" +
 	"\x06GetMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12V\n" +
 	"\tListMixes\x12#.sketchmix.v1.ListLocalMixesRequest\x1a$.sketchmix.v1.ListLocalMixesResponse\x12G\n" +
 	"\n" +
@@ -1464,23 +1467,42 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\tCancelMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12C\n" +
 	"\tFinishMix\x12\x1e.sketchmix.v1.FinishMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12C\n" +
 	"\tRenameMix\x12\x1e.sketchmix.v1.RenameMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12C\n" +
-	"\tDeleteMix\x12\x19.sketchmix.v1.MixSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12S\n" +
-	"\x0fExportGenerator\x12\x19.sketchmix.v1.MixSelector\x1a%.sketchmix.v1.ExportGeneratorResponse\x12=\n" +
+	"\tDeleteMix\x12\x19.sketchmix.v1.MixSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12^\n" +
+	"\x0fExportGenerator\x12$.sketchmix.v1.ExportGeneratorRequest\x1a%.sketchmix.v1.ExportGeneratorResponse\x12b\n" +
+	"\x11DownloadGenerator\x12$.sketchmix.v1.ExportGeneratorRequest\x1a%.sketchmix.v1.ExportGeneratorResponse0\x01\x12=\n" +
 	"\x04Draw\x12\x19.sketchmix.v1.DrawRequest\x1a\x1a.sketchmix.v1.DrawResponse\x12U\n" +
 	"\fListPartners\x12!.sketchmix.v1.ListPartnersRequest\x1a\".sketchmix.v1.ListPartnersResponse\x12a\n" +
 	"\x10ListSamplePhotos\x12%.sketchmix.v1.ListSamplePhotosRequest\x1a&.sketchmix.v1.ListSamplePhotosResponse\x12Y\n" +
 	"\n" +
-	"ListModels\x12$.sketchmix.v1.ListLocalModelsRequest\x1a%.sketchmix.v1.ListLocalModelsResponse\x12^\n" +
-	"\x0fGetSessionToken\x12$.sketchmix.v1.GetSessionTokenRequest\x1a%.sketchmix.v1.GetSessionTokenResponse\x12T\n" +
+	"ListModels\x12$.sketchmix.v1.ListLocalModelsRequest\x1a%.sketchmix.v1.ListLocalModelsResponse\x12O\n" +
 	"\n" +
-	"SetSharing\x12\x1f.sketchmix.v1.SetSharingRequest\x1a%.sketchmix.v1.SetLocalSharingResponse\x12?\n" +
+	"ListStyles\x12\x1f.sketchmix.v1.ListStylesRequest\x1a .sketchmix.v1.ListStylesResponse\x12O\n" +
+	"\n" +
+	"ListEvents\x12\x1f.sketchmix.v1.ListEventsRequest\x1a .sketchmix.v1.ListEventsResponse\x12J\n" +
+	"\fGetWorkspace\x12!.sketchmix.v1.GetWorkspaceRequest\x1a\x17.sketchmix.v1.Workspace\x12>\n" +
+	"\tSaveBlend\x12\x18.sketchmix.v1.SavedBlend\x1a\x17.sketchmix.v1.Workspace\x12H\n" +
+	"\vRemoveFiles\x12 .sketchmix.v1.RemoveFilesRequest\x1a\x17.sketchmix.v1.Workspace\x12?\n" +
+	"\x0fSetDefaultStyle\x12\x15.sketchmix.v1.Account\x1a\x15.sketchmix.v1.Account\x12^\n" +
+	"\x0fGetSessionToken\x12$.sketchmix.v1.GetSessionTokenRequest\x1a%.sketchmix.v1.GetSessionTokenResponse\x12D\n" +
+	"\aSignOut\x12\x1c.sketchmix.v1.SignOutRequest\x1a\x1b.sketchmix.v1.EmptyResponse\x12Y\n" +
+	"\n" +
+	"SetSharing\x12$.sketchmix.v1.SetLocalSharingRequest\x1a%.sketchmix.v1.SetLocalSharingResponse\x12F\n" +
+	"\fUpdatePolicy\x12\x1a.sketchmix.v1.StudioPolicy\x1a\x1a.sketchmix.v1.StudioPolicy\x12H\n" +
+	"\fUpdateLimits\x12\x1b.sketchmix.v1.ComputeLimits\x1a\x1b.sketchmix.v1.ComputeLimits\x12Q\n" +
+	"\vDefineStyle\x12 .sketchmix.v1.DefineStyleRequest\x1a .sketchmix.v1.ListStylesResponse\x12O\n" +
+	"\n" +
+	"SplitStyle\x12\x1f.sketchmix.v1.SplitStyleRequest\x1a .sketchmix.v1.ListStylesResponse\x12Q\n" +
+	"\vRemoveStyle\x12 .sketchmix.v1.RemoveStyleRequest\x1a .sketchmix.v1.ListStylesResponse\x12I\n" +
+	"\bListUses\x12\x1d.sketchmix.v1.ListUsesRequest\x1a\x1e.sketchmix.v1.ListUsesResponse\x12?\n" +
 	"\n" +
 	"ApproveMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12<\n" +
 	"\aVetoMix\x12\x19.sketchmix.v1.MixSelector\x1a\x16.sketchmix.v1.LocalMix\x12@\n" +
 	"\x05Leave\x12\x1a.sketchmix.v1.LeaveRequest\x1a\x1b.sketchmix.v1.LeaveResponse\x12E\n" +
 	"\n" +
 	"AddAccount\x12\x15.sketchmix.v1.Account\x1a .sketchmix.v1.AddAccountResponse\x12U\n" +
-	"\fListAccounts\x12!.sketchmix.v1.ListAccountsRequest\x1a\".sketchmix.v1.ListAccountsResponse\x12C\n" +
+	"\fListAccounts\x12!.sketchmix.v1.ListAccountsRequest\x1a\".sketchmix.v1.ListAccountsResponse\x12E\n" +
+	"\n" +
+	"ResetToken\x12\x15.sketchmix.v1.Account\x1a .sketchmix.v1.AddAccountResponse\x12C\n" +
 	"\rRemoveAccount\x12\x15.sketchmix.v1.Account\x1a\x1b.sketchmix.v1.EmptyResponse\x12D\n" +
 	"\vEnableModel\x12\x1b.sketchmix.v1.ModelSelector\x1a\x18.sketchmix.v1.LocalModel\x12H\n" +
 	"\fDisableModel\x12\x1b.sketchmix.v1.ModelSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12J\n" +
@@ -1538,30 +1560,43 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*LocalMix)(nil),                 // 27: sketchmix.v1.LocalMix
 	(Disclosure)(0),                  // 28: sketchmix.v1.Disclosure
 	(*CreateLocalMixRequest)(nil),    // 29: sketchmix.v1.CreateLocalMixRequest
-	(*MixSelector)(nil),              // 30: sketchmix.v1.MixSelector
-	(*ListLocalMixesRequest)(nil),    // 31: sketchmix.v1.ListLocalMixesRequest
-	(*WatchMixesRequest)(nil),        // 32: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),         // 33: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),         // 34: sketchmix.v1.RenameMixRequest
-	(*DrawRequest)(nil),              // 35: sketchmix.v1.DrawRequest
-	(*ListPartnersRequest)(nil),      // 36: sketchmix.v1.ListPartnersRequest
-	(*ListSamplePhotosRequest)(nil),  // 37: sketchmix.v1.ListSamplePhotosRequest
-	(*ListLocalModelsRequest)(nil),   // 38: sketchmix.v1.ListLocalModelsRequest
-	(*SetSharingRequest)(nil),        // 39: sketchmix.v1.SetSharingRequest
-	(*LeaveRequest)(nil),             // 40: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),            // 41: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),           // 42: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),       // 43: sketchmix.v1.ListWorkersRequest
-	(*ListLocalMixesResponse)(nil),   // 44: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),  // 45: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),             // 46: sketchmix.v1.DrawResponse
-	(*ListPartnersResponse)(nil),     // 47: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil), // 48: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),  // 49: sketchmix.v1.ListLocalModelsResponse
-	(*LeaveResponse)(nil),            // 50: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),               // 51: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),        // 52: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),      // 53: sketchmix.v1.ListWorkersResponse
+	(*RepeatMixRequest)(nil),         // 30: sketchmix.v1.RepeatMixRequest
+	(*MixSelector)(nil),              // 31: sketchmix.v1.MixSelector
+	(*ListLocalMixesRequest)(nil),    // 32: sketchmix.v1.ListLocalMixesRequest
+	(*WatchMixesRequest)(nil),        // 33: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),         // 34: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),         // 35: sketchmix.v1.RenameMixRequest
+	(*ExportGeneratorRequest)(nil),   // 36: sketchmix.v1.ExportGeneratorRequest
+	(*DrawRequest)(nil),              // 37: sketchmix.v1.DrawRequest
+	(*ListPartnersRequest)(nil),      // 38: sketchmix.v1.ListPartnersRequest
+	(*ListSamplePhotosRequest)(nil),  // 39: sketchmix.v1.ListSamplePhotosRequest
+	(*ListLocalModelsRequest)(nil),   // 40: sketchmix.v1.ListLocalModelsRequest
+	(*ListStylesRequest)(nil),        // 41: sketchmix.v1.ListStylesRequest
+	(*ListEventsRequest)(nil),        // 42: sketchmix.v1.ListEventsRequest
+	(*GetWorkspaceRequest)(nil),      // 43: sketchmix.v1.GetWorkspaceRequest
+	(*SavedBlend)(nil),               // 44: sketchmix.v1.SavedBlend
+	(*RemoveFilesRequest)(nil),       // 45: sketchmix.v1.RemoveFilesRequest
+	(*DefineStyleRequest)(nil),       // 46: sketchmix.v1.DefineStyleRequest
+	(*SplitStyleRequest)(nil),        // 47: sketchmix.v1.SplitStyleRequest
+	(*RemoveStyleRequest)(nil),       // 48: sketchmix.v1.RemoveStyleRequest
+	(*LeaveRequest)(nil),             // 49: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),            // 50: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),           // 51: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),       // 52: sketchmix.v1.ListWorkersRequest
+	(*MixPlan)(nil),                  // 53: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),   // 54: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),  // 55: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),             // 56: sketchmix.v1.DrawResponse
+	(*ListPartnersResponse)(nil),     // 57: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil), // 58: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),  // 59: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),       // 60: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),       // 61: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                // 62: sketchmix.v1.Workspace
+	(*LeaveResponse)(nil),            // 63: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),               // 64: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),        // 65: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),      // 66: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
@@ -1580,66 +1615,102 @@ var file_api_v1_agent_proto_depIdxs = []int32{
 	19, // 13: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
 	2,  // 14: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
 	29, // 15: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	30, // 16: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	31, // 17: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	32, // 18: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	30, // 19: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	33, // 20: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	34, // 21: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	30, // 22: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	30, // 23: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.MixSelector
-	35, // 24: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	36, // 25: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	37, // 26: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	38, // 27: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	12, // 28: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
-	39, // 29: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetSharingRequest
-	30, // 30: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	30, // 31: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	40, // 32: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
-	10, // 33: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
-	15, // 34: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
-	10, // 35: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	41, // 36: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	41, // 37: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	42, // 38: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	43, // 39: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	42, // 40: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
-	17, // 41: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
-	20, // 42: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	22, // 43: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
-	3,  // 44: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	27, // 45: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	27, // 46: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	44, // 47: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	27, // 48: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	27, // 49: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	27, // 50: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	27, // 51: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 52: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	45, // 53: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	46, // 54: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	47, // 55: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	48, // 56: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	49, // 57: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	13, // 58: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	6,  // 59: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	27, // 60: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	27, // 61: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	50, // 62: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 63: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 64: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	1,  // 65: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	51, // 66: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 67: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	52, // 68: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	53, // 69: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 70: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 71: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 72: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	1,  // 73: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
-	44, // [44:74] is the sub-list for method output_type
-	14, // [14:44] is the sub-list for method input_type
+	29, // 16: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	30, // 17: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
+	30, // 18: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
+	31, // 19: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	32, // 20: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	33, // 21: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	31, // 22: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	34, // 23: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	35, // 24: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	31, // 25: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	36, // 26: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	36, // 27: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	37, // 28: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	38, // 29: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	39, // 30: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	40, // 31: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	41, // 32: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	42, // 33: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	43, // 34: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	44, // 35: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	45, // 36: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	10, // 37: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
+	12, // 38: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
+	14, // 39: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
+	5,  // 40: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
+	25, // 41: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	26, // 42: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	46, // 43: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	47, // 44: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	48, // 45: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	7,  // 46: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
+	31, // 47: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	31, // 48: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	49, // 49: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	10, // 50: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
+	15, // 51: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
+	10, // 52: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
+	10, // 53: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
+	50, // 54: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	50, // 55: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	51, // 56: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	52, // 57: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	51, // 58: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	17, // 59: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
+	20, // 60: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
+	22, // 61: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
+	3,  // 62: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	27, // 63: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	53, // 64: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	27, // 65: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	53, // 66: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	27, // 67: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	54, // 68: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	27, // 69: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	27, // 70: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	27, // 71: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	27, // 72: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 73: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	55, // 74: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	55, // 75: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	56, // 76: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	57, // 77: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	58, // 78: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	59, // 79: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	60, // 80: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	61, // 81: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	62, // 82: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	62, // 83: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	62, // 84: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 85: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 86: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 87: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 88: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	25, // 89: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	26, // 90: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	60, // 91: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	60, // 92: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	60, // 93: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 94: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	27, // 95: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	27, // 96: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	63, // 97: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 98: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 99: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 100: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 101: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	64, // 102: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 103: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	65, // 104: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	66, // 105: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 106: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 107: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 108: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	1,  // 109: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
+	62, // [62:110] is the sub-list for method output_type
+	14, // [14:62] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1652,6 +1723,7 @@ func file_api_v1_agent_proto_init() {
 	}
 	file_api_v1_agent_mix_proto_init()
 	file_api_v1_agent_studio_proto_init()
+	file_api_v1_agent_workspace_proto_init()
 	file_api_v1_coordinator_proto_init()
 	file_api_v1_executor_proto_init()
 	file_api_v1_studio_proto_init()

@@ -49,6 +49,8 @@ const (
 	// The coordinator did not answer a change, which may have taken effect.
 	AgentErrorCode_AGENT_ERROR_CODE_OUTCOME_UNKNOWN AgentErrorCode = 15
 	AgentErrorCode_AGENT_ERROR_CODE_QUOTA_EXCEEDED  AgentErrorCode = 16
+	// See RemoveStyleRequest.allows_wider_sharing.
+	AgentErrorCode_AGENT_ERROR_CODE_SHARING_WOULD_WIDEN AgentErrorCode = 17
 )
 
 // Enum value maps for AgentErrorCode.
@@ -71,6 +73,7 @@ var (
 		14: "AGENT_ERROR_CODE_COORDINATOR_UNAVAILABLE",
 		15: "AGENT_ERROR_CODE_OUTCOME_UNKNOWN",
 		16: "AGENT_ERROR_CODE_QUOTA_EXCEEDED",
+		17: "AGENT_ERROR_CODE_SHARING_WOULD_WIDEN",
 	}
 	AgentErrorCode_value = map[string]int32{
 		"AGENT_ERROR_CODE_UNSPECIFIED":                0,
@@ -90,6 +93,7 @@ var (
 		"AGENT_ERROR_CODE_COORDINATOR_UNAVAILABLE":    14,
 		"AGENT_ERROR_CODE_OUTCOME_UNKNOWN":            15,
 		"AGENT_ERROR_CODE_QUOTA_EXCEEDED":             16,
+		"AGENT_ERROR_CODE_SHARING_WOULD_WIDEN":        17,
 	}
 )
 
@@ -182,7 +186,7 @@ const file_api_v1_agent_error_proto_rawDesc = "" +
 	"\n" +
 	"AgentError\x120\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1c.sketchmix.v1.AgentErrorCodeR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage*\x96\x05\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage*\xc0\x05\n" +
 	"\x0eAgentErrorCode\x12 \n" +
 	"\x1cAGENT_ERROR_CODE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eAGENT_ERROR_CODE_TOKEN_INVALID\x10\x01\x12#\n" +
@@ -201,7 +205,8 @@ const file_api_v1_agent_error_proto_rawDesc = "" +
 	" AGENT_ERROR_CODE_SHARING_CHANGED\x10\r\x12,\n" +
 	"(AGENT_ERROR_CODE_COORDINATOR_UNAVAILABLE\x10\x0e\x12$\n" +
 	" AGENT_ERROR_CODE_OUTCOME_UNKNOWN\x10\x0f\x12#\n" +
-	"\x1fAGENT_ERROR_CODE_QUOTA_EXCEEDED\x10\x10B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\x1fAGENT_ERROR_CODE_QUOTA_EXCEEDED\x10\x10\x12(\n" +
+	"$AGENT_ERROR_CODE_SHARING_WOULD_WIDEN\x10\x11B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_agent_error_proto_rawDescOnce sync.Once

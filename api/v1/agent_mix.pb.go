@@ -140,7 +140,7 @@ func (MixScope) EnumDescriptor() ([]byte, []int) {
 	return file_api_v1_agent_mix_proto_rawDescGZIP(), []int{1}
 }
 
-// MixSelector identifies a mix by its ID, its name, or '#' and its number.
+// MixSelector identifies a mix by its ID, its name, or '#' and its number. The caller's own mixes take precedence.
 type MixSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mix           string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
@@ -504,7 +504,12 @@ type LocalMix struct {
 	// What this studio has sent for the mix, whatever its state.
 	Disclosure Disclosure `protobuf:"varint,14,opt,name=disclosure,proto3,enum=sketchmix.v1.Disclosure" json:"disclosure,omitempty"`
 	// The owner has withdrawn the studio, whether or not the coordinator knows yet.
-	IsVetoed      bool `protobuf:"varint,15,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
+	IsVetoed bool `protobuf:"varint,15,opt,name=is_vetoed,json=isVetoed,proto3" json:"is_vetoed,omitempty"`
+	// The mix waits for this studio's owner to approve it.
+	NeedsApproval bool `protobuf:"varint,16,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
+	// Where an ended mix's time went, such as "took 9s: rounds 6s, heads 1s, generator 2s". Only GetMix fills it, if the
+	// coordinator is reachable.
+	Timing        string `protobuf:"bytes,17,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +647,20 @@ func (x *LocalMix) GetIsVetoed() bool {
 		return x.IsVetoed
 	}
 	return false
+}
+
+func (x *LocalMix) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
+	}
+	return false
+}
+
+func (x *LocalMix) GetTiming() string {
+	if x != nil {
+		return x.Timing
+	}
+	return ""
 }
 
 // MixStyle is one style of a mix.
@@ -1456,8 +1475,10 @@ func (x *SketchFormat) GetIsSvg() bool {
 type DrawResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the photos.
-	Sketches      []*Sketch `protobuf:"bytes,1,rep,name=sketches,proto3" json:"sketches,omitempty"`
-	IsPreview     bool      `protobuf:"varint,2,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	Sketches  []*Sketch `protobuf:"bytes,1,rep,name=sketches,proto3" json:"sketches,omitempty"`
+	IsPreview bool      `protobuf:"varint,2,opt,name=is_preview,json=isPreview,proto3" json:"is_preview,omitempty"`
+	// The number of the mix that drew them.
+	Mix           uint64 `protobuf:"varint,3,opt,name=mix,proto3" json:"mix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,6 +1525,13 @@ func (x *DrawResponse) GetIsPreview() bool {
 		return x.IsPreview
 	}
 	return false
+}
+
+func (x *DrawResponse) GetMix() uint64 {
+	if x != nil {
+		return x.Mix
+	}
+	return 0
 }
 
 // Sketch holds png, svg or error.
@@ -1705,7 +1733,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\fStudioWeight\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05style\x18\x03 \x01(\tR\x05style\"\xe0\x04\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\x9f\x05\n" +
 	"\bLocalMix\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -1726,7 +1754,9 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\n" +
 	"disclosure\x18\x0e \x01(\x0e2\x18.sketchmix.v1.DisclosureR\n" +
 	"disclosure\x12\x1b\n" +
-	"\tis_vetoed\x18\x0f \x01(\bR\bisVetoedB\t\n" +
+	"\tis_vetoed\x18\x0f \x01(\bR\bisVetoed\x12%\n" +
+	"\x0eneeds_approval\x18\x10 \x01(\bR\rneedsApproval\x12\x16\n" +
+	"\x06timing\x18\x11 \x01(\tR\x06timingB\t\n" +
 	"\a_eta_ms\"\x8d\x01\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
@@ -1784,11 +1814,12 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12$\n" +
 	"\x0eis_model_frame\x18\x02 \x01(\bR\fisModelFrame\x12%\n" +
 	"\x0eis_transparent\x18\x03 \x01(\bR\risTransparent\x12\x15\n" +
-	"\x06is_svg\x18\x04 \x01(\bR\x05isSvg\"_\n" +
+	"\x06is_svg\x18\x04 \x01(\bR\x05isSvg\"q\n" +
 	"\fDrawResponse\x120\n" +
 	"\bsketches\x18\x01 \x03(\v2\x14.sketchmix.v1.SketchR\bsketches\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\x02 \x01(\bR\tisPreview\"g\n" +
+	"is_preview\x18\x02 \x01(\bR\tisPreview\x12\x10\n" +
+	"\x03mix\x18\x03 \x01(\x04R\x03mix\"g\n" +
 	"\x06Sketch\x12\x10\n" +
 	"\x03png\x18\x01 \x01(\fR\x03png\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12#\n" +

@@ -27,7 +27,7 @@ type LocalStyle struct {
 	// Empty for the default style.
 	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PairCount uint32 `protobuf:"varint,2,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
-	// Opaque. It changes when the style's pairs do. 0 until the first one-time training has ended.
+	// Opaque. It changes when the style's pairs do. 0 while the style is not usable.
 	Revision uint64   `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	Sharing  *Sharing `protobuf:"bytes,4,opt,name=sharing,proto3" json:"sharing,omitempty"`
 	// Changes whenever sharing does. See SetLocalSharingRequest.base_tag.
@@ -41,7 +41,7 @@ type LocalStyle struct {
 	// The number of files that are skipped or suspect, and the first of them.
 	FileProblemCount uint32         `protobuf:"varint,9,opt,name=file_problem_count,json=fileProblemCount,proto3" json:"file_problem_count,omitempty"`
 	FileProblems     []*FileProblem `protobuf:"bytes,10,rep,name=file_problems,json=fileProblems,proto3" json:"file_problems,omitempty"`
-	// Two or more if the pairs form clearly different groups, and otherwise none.
+	// Two or more if the pairs form clearly different groups, and otherwise none. Only ListStyles fills them, for an owner.
 	Groups        []*StyleGroup `protobuf:"bytes,11,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -210,7 +210,7 @@ func (x *FileProblem) GetReason() string {
 type StyleGroup struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PairCount uint32                 `protobuf:"varint,1,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
-	// PNG files. Only ListStyles fills them, for an owner.
+	// PNG files.
 	SampleSketches [][]byte `protobuf:"bytes,2,rep,name=sample_sketches,json=sampleSketches,proto3" json:"sample_sketches,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -393,27 +393,30 @@ func (x *DefineStyleRequest) GetSubdirectories() []string {
 	return nil
 }
 
-type StyleSelector struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+type RemoveStyleRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its pairs return to the style in whose directories they are. Without this, the request is refused while any style is
+	// shared more widely than the removed one.
+	AllowsWiderSharing bool `protobuf:"varint,2,opt,name=allows_wider_sharing,json=allowsWiderSharing,proto3" json:"allows_wider_sharing,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
-func (x *StyleSelector) Reset() {
-	*x = StyleSelector{}
+func (x *RemoveStyleRequest) Reset() {
+	*x = RemoveStyleRequest{}
 	mi := &file_api_v1_agent_studio_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StyleSelector) String() string {
+func (x *RemoveStyleRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StyleSelector) ProtoMessage() {}
+func (*RemoveStyleRequest) ProtoMessage() {}
 
-func (x *StyleSelector) ProtoReflect() protoreflect.Message {
+func (x *RemoveStyleRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_agent_studio_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -425,16 +428,23 @@ func (x *StyleSelector) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StyleSelector.ProtoReflect.Descriptor instead.
-func (*StyleSelector) Descriptor() ([]byte, []int) {
+// Deprecated: Use RemoveStyleRequest.ProtoReflect.Descriptor instead.
+func (*RemoveStyleRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *StyleSelector) GetName() string {
+func (x *RemoveStyleRequest) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveStyleRequest) GetAllowsWiderSharing() bool {
+	if x != nil {
+		return x.AllowsWiderSharing
+	}
+	return false
 }
 
 type SplitStyleRequest struct {
@@ -865,9 +875,10 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x06styles\x18\x01 \x03(\v2\x18.sketchmix.v1.LocalStyleR\x06styles\"P\n" +
 	"\x12DefineStyleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x0esubdirectories\x18\x02 \x03(\tR\x0esubdirectories\"#\n" +
-	"\rStyleSelector\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
+	"\x0esubdirectories\x18\x02 \x03(\tR\x0esubdirectories\"Z\n" +
+	"\x12RemoveStyleRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x14allows_wider_sharing\x18\x02 \x01(\bR\x12allowsWiderSharing\"H\n" +
 	"\x11SplitStyleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vgroup_names\x18\x02 \x03(\tR\n" +
@@ -927,7 +938,7 @@ var file_api_v1_agent_studio_proto_goTypes = []any{
 	(*ListStylesRequest)(nil),  // 3: sketchmix.v1.ListStylesRequest
 	(*ListStylesResponse)(nil), // 4: sketchmix.v1.ListStylesResponse
 	(*DefineStyleRequest)(nil), // 5: sketchmix.v1.DefineStyleRequest
-	(*StyleSelector)(nil),      // 6: sketchmix.v1.StyleSelector
+	(*RemoveStyleRequest)(nil), // 6: sketchmix.v1.RemoveStyleRequest
 	(*SplitStyleRequest)(nil),  // 7: sketchmix.v1.SplitStyleRequest
 	(*StudioPolicy)(nil),       // 8: sketchmix.v1.StudioPolicy
 	(*ComputeLimits)(nil),      // 9: sketchmix.v1.ComputeLimits

@@ -1,13 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"strings"
+	"sync"
+	"time"
 	"unicode"
 
 	"connectrpc.com/connect"
@@ -16,8 +17,12 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
+
+// defaultAgentTimeout is far above the time in which a busy agent reports its status, and short enough to wait for.
+const defaultAgentTimeout = 15 * time.Second
 
 // agentCall is one run of a command that calls the studio's agent.
 type agentCall struct {
@@ -28,69 +33,98 @@ type agentCall struct {
 	output    io.Writer
 }
 
-// attachAgentCall makes command call the agent, and gives it the flags that select the agent and the account.
-func attachAgentCall(command *cobra.Command, run func(agentCall) error) *cobra.Command {
-	command.Flags().String("agent", "", "`URL` of the agent's local API (default: that of the agent running in --home)")
-	command.Flags().String("agent-fingerprint", "", "SHA-256 `fingerprint` of the certificate of an https --agent, which the owner gets from sketchmix studio page")
-	command.Flags().String("token", "", "`token` of an account; prefer the variable SKETCHMIX_TOKEN (default: that of the owner of the agent running in --home)")
+// attachAgentQuery makes command call the agent, and gives it the flags that select the agent and the account. run obeys --json.
+func attachAgentQuery(command *cobra.Command, run func(agentCall) error) *cobra.Command {
+	flags := command.Flags()
+	flags.Bool("json", false, "print JSON")
+	flags.String("agent", "", "`URL` of the agent's local API (default: that of the agent running in --home)")
+	flags.String("agent-fingerprint", "", "SHA-256 `fingerprint` of the certificate of an https --agent, from sketchmix studio page")
+	flags.Duration("agent-timeout", defaultAgentTimeout, "how long the agent may be unresponsive; it does not limit a long call")
+	flags.String("token", "", "`token` of an account; prefer the variable SKETCHMIX_TOKEN (default: the owner of the agent in --home)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		agent, err := openAgent(command)
-		if err != nil {
-			return err
-		}
-		return describeAgentError(run(agentCall{command.Context(), command, arguments, agent, command.OutOrStdout()}))
+		return describeAgentError(runAgentCall(command, arguments, run))
 	}
 	return command
 }
 
-// attachAgentQuery is attachAgentCall for a command that prints data, with the flag --json.
-func attachAgentQuery(command *cobra.Command, run func(agentCall) error) *cobra.Command {
-	command.Flags().Bool("json", false, "print JSON")
-	return attachAgentCall(command, run)
+// attachAgentCall is attachAgentQuery for a run that prints at most a confirmation, which --json puts in the field "message".
+func attachAgentCall(command *cobra.Command, run func(agentCall) error) *cobra.Command {
+	return attachAgentQuery(command, func(call agentCall) error {
+		if !call.printsJSON() {
+			return run(call)
+		}
+		var message strings.Builder
+		call.output = &message
+		if err := run(call); err != nil {
+			return err
+		}
+		return writeJSON(command.OutOrStdout(), map[string]string{"message": strings.TrimSpace(message.String())})
+	})
 }
 
-func openAgent(command *cobra.Command) (apiv1connect.AgentServiceClient, error) {
-	url, token := command.Flag("agent").Value.String(), command.Flag("token").Value.String()
-	switch {
-	case token == "" && url == "":
-		return agentclient.Open(getHome(command))
-	case token == "":
-		return nil, errors.New("--agent needs --token; the studio's owner creates one with `sketchmix studio account add`")
-	case url != "" && !strings.HasPrefix(url, "http://") && !strings.HasPrefix(url, "https://"):
-		return nil, fmt.Errorf("--agent is %q, expected a URL such as http://127.0.0.1:7460", url)
-	case isRemoteCleartext(url):
-		return nil, fmt.Errorf("--agent is %q, which would send the token unencrypted to another machine; use https:// and the agent's --lan-listen address", url)
-	case url == "":
-		url, _, err := agentclient.ReadAddress(getHome(command))
-		return agentclient.New(url, token), err
-	}
-	if fingerprint := command.Flag("agent-fingerprint").Value.String(); fingerprint != "" {
-		return agentclient.NewPinned(url, token, fingerprint)
-	}
-	return agentclient.New(url, token), nil
+func getAgentTimeout(command *cobra.Command) time.Duration {
+	timeout, _ := command.Flags().GetDuration("agent-timeout") // attachAgentQuery has defined it.
+	return timeout
 }
 
-func isRemoteCleartext(url string) bool {
-	address, isCleartext := strings.CutPrefix(url, "http://")
-	address, _, _ = strings.Cut(address, "/")
-	return isCleartext && !agentclient.IsLoopbackHost(address)
-}
-
-// describeAgentError removes the status code from an agent's message.
-func describeAgentError(err error) error {
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		return errors.New("the agent's certificate is not trusted; pass --agent-fingerprint, which the owner gets from `sketchmix studio page`")
+// runAgentCall locates the agent and calls run. It cancels run if the agent stops responding.
+func runAgentCall(command *cobra.Command, arguments []string, run func(agentCall) error) error {
+	agent, err := openAgent(command)
+	if err != nil {
+		return err
 	}
-	if networkErr, isNetwork := errors.AsType[*net.OpError](err); isNetwork {
-		return fmt.Errorf("the agent is not reachable; start it with `sketchmix studio run`: %w", networkErr)
-	}
-	if agentErr, isAgent := errors.AsType[*connect.Error](err); isAgent {
-		return errors.New(replaceControlCharacters(strings.Replace(err.Error(), agentErr.Error(), agentErr.Message(), 1)))
+	ctx, cancel := context.WithCancelCause(command.Context())
+	call := agentCall{ctx, command, arguments, agent, command.OutOrStdout()}
+	var watchdog sync.WaitGroup
+	watchdog.Go(func() { cancel(waitUntilUnresponsive(call, getAgentTimeout(command))) })
+	err = run(call)
+	cancel(nil)
+	watchdog.Wait()
+	if errors.Is(context.Cause(ctx), errAgentUnresponsive) && errors.Is(err, context.Canceled) {
+		return errAgentUnresponsive
 	}
 	return err
 }
 
+// waitUntilUnresponsive returns errAgentUnresponsive once a request for the status times out, or nil when call ends.
+func waitUntilUnresponsive(call agentCall, timeout time.Duration) error {
+	for clock.Sleep(call.ctx, timeout/2) == nil {
+		ctx, cancel := context.WithTimeout(call.ctx, timeout)
+		_, err := agentCall{ctx: ctx, agent: call.agent}.getStatus()
+		cancel()
+		if connect.CodeOf(err) == connect.CodeDeadlineExceeded || isNetworkTimeout(err) {
+			return errAgentUnresponsive
+		}
+	}
+	return nil
+}
+
+func openAgent(command *cobra.Command) (apiv1connect.AgentServiceClient, error) {
+	target := agentclient.Target{
+		URL: command.Flag("agent").Value.String(), Token: command.Flag("token").Value.String(),
+		Fingerprint: command.Flag("agent-fingerprint").Value.String(), ConnectTimeout: getAgentTimeout(command),
+	}
+	switch {
+	case target.ConnectTimeout <= 0:
+		return nil, fmt.Errorf("--agent-timeout is %s, expected a positive duration", target.ConnectTimeout)
+	case target.URL == "":
+		url, token, err := agentclient.ReadAddress(getHome(command))
+		if err != nil {
+			return nil, err
+		}
+		target.URL, target.Token, target.Fingerprint = url, cmp.Or(target.Token, token), ""
+	case target.Token == "":
+		return nil, errors.New("--agent needs --token; the studio's owner creates one with `sketchmix studio account add`")
+	}
+	return target.NewClient()
+}
+
 func (a agentCall) printsJSON() bool { return a.command.Flag("json").Value.String() == "true" }
+
+// printNotice writes one line to standard error.
+func (a agentCall) printNotice(format string, arguments ...any) {
+	fmt.Fprintln(a.command.ErrOrStderr(), replaceControlCharacters(fmt.Sprintf(format, arguments...)))
+}
 
 func (a agentCall) getStatus() (*apiv1.AgentStatus, error) {
 	response, err := a.agent.GetStatus(a.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
@@ -103,6 +137,14 @@ func (a agentCall) getStatus() (*apiv1.AgentStatus, error) {
 // getSelector returns the mix that the first argument names.
 func (a agentCall) getSelector() *connect.Request[apiv1.MixSelector] {
 	return connect.NewRequest(&apiv1.MixSelector{Mix: a.arguments[0]})
+}
+
+// getOptionalFlag returns value if the named flag was given, and otherwise nil.
+func getOptionalFlag[T any](command *cobra.Command, name string, value *T) *T {
+	if command.Flag(name).Changed {
+		return value
+	}
+	return nil
 }
 
 // printResponse prints a successful response as JSON or with printText.

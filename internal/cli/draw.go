@@ -2,130 +2,130 @@ package cli
 
 import (
 	"cmp"
-	"errors"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
 
-// Batches are small enough that reading, drawing and writing overlap.
-const (
-	maxBatchPhotoCount = 256
-	maxBatchBytes      = 32 << 20
-	maxBatchesInFlight = 4
-)
+// maxExportBytes is far above the export of any built-in model.
+const maxExportBytes = 512 << 20
 
-// drawItem is one photo and the file of its sketch.
-type drawItem struct {
-	photoPath, sketchPath string
-	sizeBytes             int64
+// drawOptions holds the flags of draw. request is the template of its batches.
+type drawOptions struct {
+	request                       apiv1.DrawRequest
+	weights                       []string
+	outputDirectory, size, format string
+	isTransparent                 bool
 }
 
 func newDrawCommand() *cobra.Command {
-	options := &apiv1.DrawRequest{}
-	var weights []string
-	var outputDirectory string
-	command := attachAgentCall(&cobra.Command{
-		Use:   "draw MIX PHOTO...",
+	options := &drawOptions{}
+	command := attachAgentQuery(&cobra.Command{
+		Use:   "draw MIX|FILE.safetensors PHOTO...",
 		Short: "Draw sketches of photos with a mix's generator",
-		Long: "Each PHOTO is an image file or a directory of them. The photos stay in the studio.\n" +
-			"The only existing files that are replaced are sketches that this command wrote.",
-		Example: "  sketchmix draw spring-1 coat.jpg\n  sketchmix draw spring-1 photos/ --weights studio-07=3,studio-19=1 --output bold",
-		Args:    cobra.MinimumNArgs(2),
-	}, func(call agentCall) error {
-		blend, err := parseWeights("--weights", weights)
-		if err != nil {
+		Long: "Each PHOTO is an image file or a directory of them. The photos stay in the studio. A file from `sketchmix mix export`\n" +
+			"draws without an agent. The only existing files that are replaced are sketches that this command wrote.",
+		Example: "  sketchmix draw spring-1 coat.jpg\n" +
+			"  sketchmix draw spring-1 photos/ --weights studio-07/flats=3,studio-19=1 --output bold\n" +
+			"  sketchmix draw spring.safetensors coat.jpg --format svg",
+		Args: cobra.MinimumNArgs(2),
+	}, options.drawWithAgent)
+	runWithAgent := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := options.parseFlags(); err != nil {
 			return err
 		}
-		if options.Weights, err = blend.buildBlend(); err != nil {
-			return err
+		if isExportPath(arguments[0]) {
+			return options.drawWithExport(agentCall{ctx: command.Context(), command: command, arguments: arguments, output: command.OutOrStdout()})
 		}
-		if strings.EqualFold(filepath.Ext(outputDirectory), ".png") {
-			return fmt.Errorf("--output is %q, expected a directory: each sketch is named after its photo", outputDirectory)
-		}
-		mix, err := call.agent.GetMix(call.ctx, call.getSelector())
-		if err != nil {
-			return err
-		}
-		spec := mix.Msg.GetMix().GetSpec()
-		options.Mix, outputDirectory = fmt.Sprintf("#%d", spec.GetNumber()), cmp.Or(outputDirectory, spec.GetRequest().GetId()+"-sketches")
-		items, err := listDrawItems(call.arguments[1:], outputDirectory, call.command.ErrOrStderr())
-		if err != nil {
-			return err
-		}
-		return drawItems(call, options, items, outputDirectory)
-	})
+		return runWithAgent(command, arguments)
+	}
 	flags := command.Flags()
-	flags.StringArrayVar(&weights, "weights", nil, "blend as `STUDIO=WEIGHT,...`; a member that is left out gets 0 (default: the mix's weights)")
-	flags.StringVar(&outputDirectory, "output", "", "`directory` of the sketches (default: MIX_ID-sketches)")
-	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the pen texture; another seed gives another variation")
-	flags.BoolVar(&options.AllowsPreview, "preview", false, "use the latest intermediate generator if the mix has not finished")
+	flags.StringArrayVar(&options.weights, "weights", nil,
+		"blend as `STUDIO[/STYLE]=WEIGHT,...`; a style that is left out gets 0 (default: the mix's weights)")
+	flags.StringVar(&options.outputDirectory, "output", "", "`directory` of the sketches (default: MIX_ID-sketches)")
+	flags.StringVar(&options.size, "size", "",
+		"`pixels` of the longer side, or \"model\" for the model's own square (default: the photo's, up to 1024)")
+	flags.StringVar(&options.format, "format", "png", "png or svg")
+	flags.BoolVar(&options.isTransparent, "transparent", false, "draw on a transparent background")
+	flags.Uint64Var(&options.request.Seed, "seed", 0, "seed of the pen; another seed gives another variation")
+	flags.BoolVar(&options.request.AllowsPreview, "preview", false, "use the latest intermediate generator if the mix has not finished")
 	return command
 }
 
-func drawItems(call agentCall, options *apiv1.DrawRequest, items []drawItem, outputDirectory string) error {
-	failures := make([]error, len(items))
-	group, ctx := errgroup.WithContext(call.ctx)
-	group.SetLimit(maxBatchesInFlight)
-	call.ctx = ctx
-	for first, last := 0, 0; first < len(items) && ctx.Err() == nil; first = last {
-		sizeBytes := items[first].sizeBytes
-		for last = first + 1; last < min(len(items), first+maxBatchPhotoCount) && sizeBytes+items[last].sizeBytes <= maxBatchBytes; last++ {
-			sizeBytes += items[last].sizeBytes
-		}
-		batch, batchFailures := items[first:last], failures[first:last]
-		group.Go(func() error { return drawBatch(call, options, batch, batchFailures) })
+func (o *drawOptions) parseFlags() (err error) {
+	size, sizeErr := strconv.Atoi(o.size)
+	extension := strings.ToLower(filepath.Ext(o.outputDirectory))
+	switch {
+	case o.size != "" && o.size != "model" && (sizeErr != nil || size < 1 || size > drawing.MaxSketchSize):
+		return fmt.Errorf("--size is %q, expected \"model\" or 1 to %d pixels", o.size, drawing.MaxSketchSize)
+	case o.format != "png" && o.format != "svg":
+		return fmt.Errorf("--format is %q, expected png or svg", o.format)
+	case extension == ".png" || extension == ".svg":
+		return fmt.Errorf("--output is %q, expected a directory: each sketch is named after its photo", o.outputDirectory)
 	}
-	if err := cmp.Or(group.Wait(), call.command.Context().Err()); err != nil {
-		return err
+	o.request.Format = &apiv1.SketchFormat{
+		Size: uint32(size), IsModelFrame: o.size == "model", IsTransparent: o.isTransparent, IsSvg: o.format == "svg",
 	}
-	failureCount := 0
-	for i, err := range failures {
-		if err != nil {
-			failureCount++
-			fmt.Fprintln(call.command.ErrOrStderr(), replaceControlCharacters(fmt.Sprintf("skipped %s: %v", items[i].photoPath, err)))
-		}
-	}
-	fmt.Fprintf(call.output, "sketches written to %s: %d\n", outputDirectory, len(items)-failureCount)
-	if failureCount > 0 {
-		return fmt.Errorf("%d of %d photos were not drawn", failureCount, len(items))
-	}
-	return nil
+	o.request.Weights, err = parseBlend(o.weights)
+	return err
 }
 
-// drawBatch puts the failure of a single photo into failures, and returns a failure of the request.
-func drawBatch(call agentCall, options *apiv1.DrawRequest, items []drawItem, failures []error) error {
-	request := &apiv1.DrawRequest{
-		Mix: options.GetMix(), Weights: options.GetWeights(), Seed: options.GetSeed(), AllowsPreview: options.GetAllowsPreview(),
-		Photos: make([][]byte, len(items)),
-	}
-	for i, item := range items {
-		if item.sizeBytes > drawing.MaxPhotoBytes {
-			failures[i] = fmt.Errorf("the file has %d bytes, expected at most %d", item.sizeBytes, drawing.MaxPhotoBytes)
-		} else {
-			request.Photos[i], failures[i] = os.ReadFile(item.photoPath)
-		}
-	}
-	response, err := call.agent.Draw(call.ctx, connect.NewRequest(request))
+// isExportPath tells a file from a mix: it has the extension of an export, or is an existing path such as ./spring.
+func isExportPath(argument string) bool {
+	info, err := os.Stat(argument)
+	return strings.EqualFold(filepath.Ext(argument), ".safetensors") || (err == nil && !info.IsDir() && filepath.Base(argument) != argument)
+}
+
+func (o *drawOptions) drawWithAgent(call agentCall) error {
+	// A request without photos checks the weights, and resolves a name once for all batches.
+	o.request.Mix = call.arguments[0]
+	resolved, err := call.agent.Draw(call.ctx, connect.NewRequest(&o.request))
 	if err != nil {
 		return err
 	}
-	for i, sketch := range response.Msg.GetSketches() {
-		switch {
-		case failures[i] != nil:
-		case sketch.GetError() != "":
-			failures[i] = errors.New(sketch.GetError())
-		default:
-			failures[i] = writeSketchFile(items[i], sketch.GetPng())
-		}
+	o.request.Mix = fmt.Sprintf("#%d", resolved.Msg.GetMix())
+	mix, err := call.agent.GetMix(call.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: o.request.GetMix()}))
+	if err != nil {
+		return err
 	}
-	return nil
+	if problem := mix.Msg.GetQualityProblem(); problem != "" {
+		call.printNotice("Warning: this mix gave a poor result: %s.", problem)
+	}
+	o.outputDirectory = cmp.Or(o.outputDirectory, mix.Msg.GetMix().GetSpec().GetRequest().GetId()+"-sketches")
+	return o.drawPhotos(call, func(ctx context.Context, request *apiv1.DrawRequest) ([]*apiv1.Sketch, error) {
+		response, err := call.agent.Draw(ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		return response.Msg.GetSketches(), nil
+	})
+}
+
+func (o *drawOptions) drawWithExport(call agentCall) error {
+	path := call.arguments[0]
+	file, err := readBoundedFile(path, maxExportBytes)
+	if err != nil {
+		return err
+	}
+	generator, err := drawing.ImportGenerator(file)
+	if err == nil && !call.command.Flag("seed").Changed {
+		o.request.Seed, err = generator.GetSeed()
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	o.outputDirectory = cmp.Or(o.outputDirectory, removeExtension(filepath.Base(path))+"-sketches")
+	return o.drawPhotos(call, func(ctx context.Context, request *apiv1.DrawRequest) ([]*apiv1.Sketch, error) {
+		return generator.DrawSketches(ctx, request, drawing.PhotoSource{})
+	})
 }

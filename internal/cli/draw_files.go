@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 
 // listDrawItems expands directories, and gives each photo its own sketch file below outputDirectory.
 // It names the directories' other files on warnings.
-func listDrawItems(arguments []string, outputDirectory string, warnings io.Writer) ([]drawItem, error) {
+func listDrawItems(arguments []string, outputDirectory, extension string, warnings io.Writer) ([]drawItem, error) {
 	var items []drawItem
 	isListed := map[string]bool{}
 	for _, argument := range arguments {
@@ -33,11 +34,15 @@ func listDrawItems(arguments []string, outputDirectory string, warnings io.Write
 			}
 			if !isListed[path] {
 				isListed[path] = true
-				items = append(items, drawItem{photoPath: path, sketchPath: filepath.Join(outputDirectory, relativePath), sizeBytes: info.Size()})
+				item := drawItem{photoPath: path, sketchPath: filepath.Join(outputDirectory, relativePath), sizeBytes: info.Size()}
+				if !info.Mode().IsRegular() {
+					item.sizeBytes = drawing.MaxPhotoBytes // A pipe has no size in advance.
+				}
+				items = append(items, item)
 			}
 		}
 	}
-	return items, assignSketchPaths(items)
+	return items, assignSketchPaths(items, extension)
 }
 
 // listPhotoPaths returns the photos that argument names, and the directory that their sketches' paths are relative to.
@@ -52,11 +57,12 @@ func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths
 		return nil, "", err
 	}
 	for _, problem := range problems {
-		fmt.Fprintln(warnings, replaceControlCharacters(fmt.Sprintf("ignored %s: %s", filepath.Join(argument, problem.Path), problem.Reason)))
+		fmt.Fprintln(warnings, "ignored", replaceControlCharacters(filepath.Join(argument, problem.Path)+": "+problem.Reason))
 	}
 	absoluteRoot, rootErr := filepath.Abs(argument)
 	absoluteOutput, outputErr := filepath.Abs(outputDirectory)
-	if inside, err := filepath.Rel(absoluteRoot, absoluteOutput); cmp.Or(rootErr, outputErr, err) == nil && inside != "." && filepath.IsLocal(inside) {
+	inside, err := filepath.Rel(absoluteRoot, absoluteOutput)
+	if cmp.Or(rootErr, outputErr, err) == nil && inside != "." && filepath.IsLocal(inside) {
 		prefix := filepath.Join(argument, inside) + string(filepath.Separator)
 		paths = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(filepath.Clean(path), prefix) })
 	}
@@ -66,10 +72,9 @@ func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths
 	return paths, argument, nil
 }
 
-// assignSketchPaths changes each extension to .png. Photos that differ only in their extension keep it: coat.jpg.png.
+// assignSketchPaths replaces each extension. Photos that differ only in their extension keep it: coat.jpg.png.
 // Names are compared without case, as some file systems do.
-func assignSketchPaths(items []drawItem) error {
-	removeExtension := func(path string) string { return strings.TrimSuffix(path, filepath.Ext(path)) }
+func assignSketchPaths(items []drawItem, extension string) error {
 	stemCounts := map[string]int{}
 	for _, item := range items {
 		stemCounts[strings.ToLower(removeExtension(item.sketchPath))]++
@@ -80,9 +85,10 @@ func assignSketchPaths(items []drawItem) error {
 		if stem := removeExtension(item.sketchPath); stemCounts[strings.ToLower(stem)] == 1 {
 			item.sketchPath = stem
 		}
-		item.sketchPath += ".png"
+		item.sketchPath += extension
 		if other, isTaken := photoBySketch[strings.ToLower(item.sketchPath)]; isTaken {
-			return fmt.Errorf("%s and %s would both be drawn to %s; draw them with different --output directories", other, item.photoPath, item.sketchPath)
+			return fmt.Errorf("%s and %s would both be drawn to %s; draw them with different --output directories",
+				other, item.photoPath, item.sketchPath)
 		}
 		photoBySketch[strings.ToLower(item.sketchPath)] = item.photoPath
 	}
@@ -109,16 +115,47 @@ func writeSketchFile(item drawItem, contents []byte) error {
 }
 
 func openEarlierSketch(item drawItem) (*os.File, error) {
+	refusal := fmt.Errorf("%s exists and is not an earlier sketch of it; choose another --output", item.sketchPath)
+	sketchInfo, sketchErr := os.Stat(item.sketchPath)
+	photoInfo, photoErr := os.Stat(item.photoPath)
+	if cmp.Or(sketchErr, photoErr) != nil || !sketchInfo.Mode().IsRegular() || os.SameFile(sketchInfo, photoInfo) {
+		return nil, refusal
+	}
 	file, err := os.OpenFile(item.sketchPath, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
 	prefix := make([]byte, drawing.SketchPrefixBytes)
-	_, readErr := io.ReadFull(file, prefix)
-	sketchInfo, sketchErr := file.Stat()
-	photoInfo, photoErr := os.Stat(item.photoPath)
-	if cmp.Or(readErr, sketchErr, photoErr) != nil || !drawing.IsSketch(prefix) || os.SameFile(sketchInfo, photoInfo) {
-		return nil, errors.Join(fmt.Errorf("%s exists and is not an earlier sketch of it; choose another --output", item.sketchPath), file.Close())
+	_, readErr := file.Read(prefix)
+	if readErr != nil || !drawing.IsSketch(prefix) {
+		return nil, errors.Join(refusal, file.Close())
 	}
 	return file, nil
+}
+
+func removeExtension(path string) string { return strings.TrimSuffix(path, filepath.Ext(path)) }
+
+// readBoundedFile reads a regular file or a pipe. It refuses a device or a larger file before reading it.
+func readBoundedFile(path string, maxBytes int64) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode()&fs.ModeDevice != 0 {
+		return nil, fmt.Errorf("%s is a device, expected a file", path)
+	}
+	sizeErr := fmt.Errorf("%s exceeds the limit of %d bytes", path, maxBytes)
+	if info.Size() > maxBytes {
+		return nil, sizeErr
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+	if sizeBytes, err := content.ReadFrom(io.LimitReader(file, maxBytes+1)); err != nil || sizeBytes > maxBytes {
+		return nil, cmp.Or(err, sizeErr)
+	}
+	return content.Bytes(), nil
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 func FuzzParseWeights(f *testing.F) {
@@ -21,8 +23,9 @@ func FuzzParseWeights(f *testing.F) {
 		}
 		var items []string
 		for _, entry := range list.entries {
-			require.True(t, entry.GetWeight() >= 0 && entry.GetWeight() <= math.MaxFloat64 && (list.hasWeights || entry.GetWeight() == 0), "weight %g", entry.GetWeight())
-			items = append(items, fmt.Sprintf("%s=%v", entry.GetStudio(), entry.GetWeight()))
+			require.True(t, entry.GetWeight() >= 0 && entry.GetWeight() <= math.MaxFloat64, "weight %g", entry.GetWeight())
+			require.True(t, list.hasWeights || entry.GetWeight() == 0)
+			items = append(items, fmt.Sprintf("%s=%v", apiv1.FormatLabel(entry), entry.GetWeight()))
 		}
 		reparsed, err := parseWeights("--with", items)
 		require.NoError(t, err)

@@ -53,9 +53,7 @@ func TestEveryCommandHasHelpWithAValidExample(t *testing.T) {
 // commandsWithoutData run a service, write files, or print only a confirmation. `scenario generate` prints nothing but JSON.
 var commandsWithoutData = []string{
 	"cluster dashboard", "cluster recover", "coordinator run",
-	"dataset generate", "demo", "draw", "mix delete", "mix export", "scenario generate",
-	"studio account remove", "studio backup", "studio join", "studio model disable", "studio run", "studio share",
-	"studio worker revoke",
+	"dataset generate", "demo", "scenario generate", "studio run",
 }
 
 func TestEveryCommandThatPrintsDataHasJSON(t *testing.T) {

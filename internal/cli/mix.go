@@ -20,26 +20,36 @@ func newMixCommand() *cobra.Command {
 		newMixFinishCommand(),
 		newMixListCommand(),
 		newMixPartnersCommand(),
+		newMixRefreshCommand(),
 		newMixRenameCommand(),
+		newMixRetryCommand(),
 		newMixStatusCommand(),
 	)
 }
 
 func formatLocalMixState(mix *apiv1.LocalMix) string {
-	return mix.GetMix().GetStatus().GetState().GetName()
+	state := mix.GetMix().GetStatus().GetState().GetName()
+	if mix.GetQualityProblem() != "" {
+		state += ", poor"
+	}
+	if mix.GetIsOutdated() {
+		state += ", outdated"
+	}
+	return state
 }
 
-func formatCohortWeights(spec *apiv1.MixSpec) string {
+func formatRequestedBlend(mix *apiv1.LocalMix) string {
 	var shares []string
-	for _, share := range spec.GetRequest().GetCohort() {
-		shares = append(shares, fmt.Sprintf("%s %.0f%%", share.GetStudio(), float64(share.GetWeightPpm())/1e4))
+	for _, style := range mix.GetStyles() {
+		shares = append(shares, fmt.Sprintf("%s %.0f%%", apiv1.FormatLabel(style), 100*style.GetWeight()))
 	}
 	return strings.Join(shares, ", ")
 }
 
 // printMixSummary prints a mix on one line.
 func printMixSummary(output io.Writer, mix *apiv1.LocalMix) error {
-	spec := mix.GetMix().GetSpec()
-	_, err := fmt.Fprintln(output, replaceControlCharacters(fmt.Sprintf("%s (%s): %s", spec.GetRequest().GetId(), formatCohortWeights(spec), mix.GetExplanation())))
+	request := mix.GetMix().GetSpec().GetRequest()
+	summary := fmt.Sprintf("%s (%s; %s): %s", request.GetId(), formatRequestedBlend(mix), request.GetModel(), mix.GetExplanation())
+	_, err := fmt.Fprintln(output, replaceControlCharacters(summary))
 	return err
 }

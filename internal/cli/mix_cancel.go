@@ -7,7 +7,7 @@ import (
 func newMixCancelCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:     "cancel MIX",
-		Short:   "Stop a mix for good",
+		Short:   "Stop a mix permanently",
 		Example: "  sketchmix mix cancel spring-1",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {

@@ -17,7 +17,11 @@ func newMixFinishCommand() *cobra.Command {
 		Example: "  sketchmix mix finish spring-1 --without studio-19",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
-		request := &apiv1.FinishMixRequest{Mix: call.arguments[0], WithoutStudios: splitList(strings.ToLower(strings.Join(studios, ",")))}
+		request := &apiv1.FinishMixRequest{Mix: call.arguments[0]}
+		for _, label := range splitList(strings.ToLower(strings.Join(studios, ","))) {
+			studio, _, _ := strings.Cut(label, "/")
+			request.WithoutStudios = append(request.WithoutStudios, studio)
+		}
 		response, err := call.agent.FinishMix(call.ctx, connect.NewRequest(request))
 		return printResponse(call, response, err, printMixSummary)
 	})

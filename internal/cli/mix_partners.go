@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"io"
+	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -12,17 +15,31 @@ import (
 func newMixPartnersCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:     "partners",
-		Short:   "List the other studios and whether they share their style with this one",
+		Short:   "List the other studios and the styles that they share with this one",
 		Example: "  sketchmix mix partners",
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {
 		response, err := call.agent.ListPartners(call.ctx, connect.NewRequest(&apiv1.ListPartnersRequest{}))
-		return printResponse(call, response, err, func(output io.Writer, response *apiv1.ListPartnersResponse) error {
-			var rows [][]any
-			for _, partner := range response.GetPartners() {
-				rows = append(rows, []any{partner.GetStudio(), partner.GetIsOnline(), partner.GetIsSharedWithCaller(), partner.GetRequiresApproval()})
-			}
-			return writeTable(output, "STUDIO\tONLINE\tSHARES WITH YOU\tREQUIRES APPROVAL", rows)
-		})
+		return printResponse(call, response, err, printPartners)
 	})
+}
+
+// printPartners prints each studio's default style, shared or not, and then the named styles that it shares.
+func printPartners(output io.Writer, response *apiv1.ListPartnersResponse) error {
+	var rows [][]any
+	for _, partner := range response.GetPartners() {
+		profile := partner.GetProfile()
+		styles := profile.GetStyles()
+		if !slices.ContainsFunc(styles, func(style *apiv1.StyleProfile) bool { return style.GetStyle() == "" }) {
+			styles = append([]*apiv1.StyleProfile{{RequiresApproval: partner.GetRequiresApproval()}}, styles...)
+		}
+		for _, style := range styles {
+			rows = append(rows, []any{
+				apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()}), partner.GetIsOnline(),
+				style.GetStyle() != "" || partner.GetIsSharedWithCaller(), style.GetRequiresApproval(),
+				strings.Join(profile.GetModels(), ","), cmp.Or(style.GetDescription(), profile.GetDescription()),
+			})
+		}
+	}
+	return writeTable(output, "STYLE\tONLINE\tSHARES WITH YOU\tREQUIRES APPROVAL\tMODELS\tDESCRIPTION", rows)
 }

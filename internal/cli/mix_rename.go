@@ -14,7 +14,8 @@ func newMixRenameCommand() *cobra.Command {
 		Example: "  sketchmix mix rename spring-1 \"Spring coats\"",
 		Args:    cobra.ExactArgs(2),
 	}, func(call agentCall) error {
-		response, err := call.agent.RenameMix(call.ctx, connect.NewRequest(&apiv1.RenameMixRequest{Mix: call.arguments[0], Name: call.arguments[1]}))
+		request := &apiv1.RenameMixRequest{Mix: call.arguments[0], Name: call.arguments[1]}
+		response, err := call.agent.RenameMix(call.ctx, connect.NewRequest(request))
 		return printResponse(call, response, err, printMixSummary)
 	})
 }

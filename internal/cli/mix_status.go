@@ -24,7 +24,7 @@ func newMixStatusCommand() *cobra.Command {
 		}
 		return printResponse(call, response, err, printMixStatus)
 	})
-	command.Flags().BoolVar(&waits, "wait", false, "show progress until the mix ends")
+	command.Flags().BoolVar(&waits, "wait", false, waitFlagUsage)
 	return command
 }
 
@@ -32,7 +32,9 @@ func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
 	spec, status := mix.GetMix().GetSpec(), mix.GetMix().GetStatus()
 	fields := [][]any{
 		{"Name", cmp.Or(mix.GetName(), "-")},
-		{"Requested", fmt.Sprintf("%s by %s of %s, model %s", formatLocalTime(spec.GetCreatedUnixMs()), spec.GetRequest().GetDesigner(), spec.GetRequester(), spec.GetRequest().GetModel())},
+		{"Requested", fmt.Sprintf("%s by %s of %s",
+			formatLocalTime(spec.GetCreatedUnixMs()), spec.GetRequest().GetDesigner(), spec.GetRequester())},
+		{"Model", spec.GetRequest().GetModel()},
 		{"State", formatLocalMixState(mix)},
 		{"Details", mix.GetExplanation()},
 		{"Rounds", formatRoundCounts(status, mix.GetPlannedRoundCount())},
@@ -43,17 +45,30 @@ func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
 	if status.GetState() == apiv1.MixState_MIX_STATE_WAITING {
 		fields = append(fields, []any{"Options", "wait, or use `sketchmix mix finish --without STUDIO` or `sketchmix mix cancel`"})
 	}
+	if mix.GetIsOutdated() {
+		fields = append(fields, []any{"Options", "draw with it as it is, or use `sketchmix mix refresh`"})
+	} else if status.GetState() > apiv1.MixState_MIX_STATE_COMPLETE {
+		fields = append(fields, []any{"Options", "`sketchmix mix retry` requests it again"})
+	}
+	if mix.GetTiming() != "" {
+		fields = append(fields, []any{"Time", mix.GetTiming()})
+	}
+	if mix.GetHasPreview() {
+		fields = append(fields, []any{"Preview", "available with `sketchmix draw --preview`"})
+	}
 	if generator := mix.GetGenerator(); generator != nil {
 		convergence := "converged"
-		if !generator.GetIsConverged() {
-			convergence = "reached its step limit before it converged"
+		if mix.GetQualityProblem() != "" {
+			convergence = "poor"
+		} else if !generator.GetIsConverged() {
+			convergence = "reached its step limit"
 		}
 		fields = append(fields, []any{"Generator", fmt.Sprintf("stored %s, %s", formatLocalTime(generator.GetDurableUnixMs()), convergence)})
 	}
 	if err := writeTable(output, fmt.Sprintf("Mix\t%s (number %d)", spec.GetRequest().GetId(), spec.GetNumber()), fields); err != nil {
 		return err
 	}
-	return writeTable(output, "\nSTUDIO\tREQUESTED\tACTUAL\tROUNDS\tHELD-OUT ERROR", listMemberRows(mix))
+	return writeTable(output, "\nSTYLE\tREQUESTED\tACTUAL\tROUNDS\tHELD-OUT ERROR\tREVISION", listStyleRows(mix))
 }
 
 func formatRoundCounts(status *apiv1.MixStatus, plannedCount uint32) string {
@@ -64,20 +79,23 @@ func formatRoundCounts(status *apiv1.MixStatus, plannedCount uint32) string {
 	return fmt.Sprintf("%s, %d refused", text, status.GetRefusedRoundCount())
 }
 
-func listMemberRows(mix *apiv1.LocalMix) [][]any {
+func listStyleRows(mix *apiv1.LocalMix) [][]any {
 	var rows [][]any
-	for i, share := range mix.GetMix().GetSpec().GetRequest().GetCohort() {
-		member := mix.GetMix().GetStatus().GetMembers()[i]
-		actualWeight, heldOutError := "-", "-"
+	for _, style := range mix.GetStyles() {
+		label, actualWeight, heldOutError := apiv1.FormatLabel(style), "-", "-"
+		member := mix.GetMix().GetStatus().GetMembers()[mix.GetMix().GetSpec().FindMember(style.GetStudio())]
 		if !member.IsActive() {
 			actualWeight = "dropped"
 		}
-		for _, style := range mix.GetGenerator().GetStyles() {
-			if style.GetStudio() == share.GetStudio() {
-				actualWeight, heldOutError = fmt.Sprintf("%.1f%%", 100*style.GetWeight()), fmt.Sprintf("%.3g", style.GetHeldOutError())
+		for _, drawn := range mix.GetGenerator().GetStyles() {
+			if apiv1.FormatLabel(drawn) == label {
+				actualWeight, heldOutError = fmt.Sprintf("%.1f%%", 100*drawn.GetWeight()), fmt.Sprintf("%.3g", drawn.GetHeldOutError())
 			}
 		}
-		rows = append(rows, []any{share.GetStudio(), fmt.Sprintf("%.1f%%", float64(share.GetWeightPpm())/1e4), actualWeight, member.GetContributionCount(), heldOutError})
+		rows = append(rows, []any{
+			label, fmt.Sprintf("%.1f%%", 100*style.GetWeight()), actualWeight, member.GetContributionCount(), heldOutError,
+			formatRevision(style.GetRevision()),
+		})
 	}
 	return rows
 }

@@ -17,32 +17,46 @@ import (
 // sharingNotice tells an owner what consent means, before the owner gives it.
 const sharingNotice = `Your photos, sketches and generators stay on your machines.
 
-When you share your style with other studios, their designers can request mixes that include you. In each such mix
-your studio sends a learned summary of how you draw. The consortium's coordinator and the requesting studio can read
-that summary. With it the requesting studio can draw new sketches in your style, also unmixed, and it can keep doing
-so after you stop sharing or leave. A mix includes you only if you share with every other studio in it.
+When you share a style with other studios, their designers can request mixes that include it. In each such mix your
+studio sends a learned summary of how you draw, sealed so that only the requesting studio can read it. With it, that
+studio can draw new sketches in your style, also unmixed, and it can keep doing so after you stop sharing or leave.
+A mix includes a style only if you share it with every other studio in the mix.
+
+Your studio also sends training updates. They are not trained on your sketches themselves, but they reveal the style
+approximately to the consortium's coordinator and to every studio in the mix. That is also true of the mixes that
+your own designers request with a style that you do not share, unless you forbid those with 'sketchmix studio policy'.
 `
 
 // unknownStudioAdvice follows a warning. Such a name is not refused, because studios join in any order.
-const unknownStudioAdvice = "Whoever joins under that ID may use your style. If it is misspelled, see `sketchmix mix partners` and run `sketchmix studio share`."
+const unknownStudioAdvice = "Whoever joins under that ID may use your style. " +
+	"If it is misspelled, see `sketchmix mix partners` and run `sketchmix studio share`."
 
 // requestSharing shows the notice and parses answer. If answer is empty, it reads one from standard input.
 func requestSharing(command *cobra.Command, answer string) (*apiv1.Sharing, error) {
 	fmt.Fprint(command.ErrOrStderr(), sharingNotice, "\n")
 	if answer == "" {
-		fmt.Fprint(command.ErrOrStderr(), "Share your style with (all, none, or studio IDs separated by commas): ")
-		lines := make(chan string, 1)
-		go func() {
-			line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
-			lines <- line
-		}()
-		select {
-		case answer = <-lines:
-		case <-command.Context().Done():
-			return nil, context.Cause(command.Context())
+		var err error
+		if answer, err = readAnswer(command, "Share your style with (all, none, or studio IDs separated by commas): "); err != nil {
+			return nil, err
 		}
 	}
 	return parseSharing(answer)
+}
+
+// readAnswer asks a question on standard error and reads one line from standard input.
+func readAnswer(command *cobra.Command, question string) (string, error) {
+	fmt.Fprint(command.ErrOrStderr(), question)
+	lines := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')
+		lines <- strings.TrimSpace(line)
+	}()
+	select {
+	case answer := <-lines:
+		return answer, nil
+	case <-command.Context().Done():
+		return "", context.Cause(command.Context())
+	}
 }
 
 // parseSharing parses "all", "none" or a list of studio IDs.

@@ -8,14 +8,24 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
+type joinOptions struct {
+	request          enrollment.JoinRequest
+	shareWith        string
+	requiresApproval bool
+	timeout          time.Duration
+}
+
 func newStudioJoinCommand() *cobra.Command {
+	options := &joinOptions{}
 	command := &cobra.Command{
 		Use:   "join TOKEN --data DIR --share-with all|none|LIST",
 		Short: "Join a consortium with the administrator's invitation",
@@ -23,57 +33,90 @@ func newStudioJoinCommand() *cobra.Command {
 			"If the command is interrupted, run it again with the same token.\n\n" + sharingNotice,
 		Example: "  sketchmix studio join smx1_... --data ~/drawings --share-with studio-07,studio-19",
 		Args:    cobra.MinimumNArgs(1), // a token that a mail program has wrapped is several arguments
+		RunE:    options.joinConsortium,
 	}
-	dataDirectory := command.Flags().String("data", "", "`directory` that holds the studio's photos/ and sketches/")
-	shareWith := command.Flags().String("share-with", "", "who may use the studio's style: all, none, or a `list` of studio IDs (no default: the command asks)")
-	requiresApproval := command.Flags().Bool("require-approval", false, "take part in another studio's mix only after the owner approves it (default: as before in this home)")
-	acceptsNewAuthority := command.Flags().Bool("new-authority", false, "keep this home's mixes although the administrator has replaced the consortium's authority")
-	timeout := command.Flags().Duration("timeout", time.Minute, "how long to keep trying the nodes")
+	flags := command.Flags()
+	flags.StringVar(&options.request.DataDirectory, "data", "", "`directory` that holds the studio's photos/ and sketches/")
+	flags.StringVar(&options.shareWith, "share-with", "",
+		"who may use the studio's default style: all, none, or a `list` of studio IDs (no default: the command asks)")
+	flags.BoolVar(&options.requiresApproval, "require-approval", false,
+		"take part in another studio's mix only after the owner approves it (default: as before for this studio)")
+	flags.BoolVar(&options.request.AcceptsNewAuthority, "new-authority", false,
+		"keep this home's mixes although the administrator has replaced the consortium's authority")
+	flags.DurationVar(&options.timeout, "timeout", time.Minute, "how long to keep trying the nodes")
+	flags.Bool("json", false, "print JSON")
 	addProxyFlag(command)
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		request := enrollment.JoinRequest{Token: strings.Join(arguments, ""), Home: getHome(command), DataDirectory: *dataDirectory, AcceptsNewAuthority: *acceptsNewAuthority}
-		request.ReportUnknownStudio = func(studio string) {
-			fmt.Fprintf(command.ErrOrStderr(), "Warning: --share-with names %s, which is neither a member nor invited. %s\n", studio, unknownStudioAdvice)
-		}
-		_, err := pki.ParseToken(request.Token)
-		if err != nil && len(arguments) > 1 {
-			return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes", err, len(arguments))
-		} else if err != nil {
-			return err
-		}
-		if *acceptsNewAuthority && isAgentRunning(command.Context(), request.Home) {
-			return errors.New("stop the agent before you pass --new-authority: it trusts the old authority until it restarts")
-		}
-		if *dataDirectory != "" {
-			if err := dataset.CheckLayout(*dataDirectory); err != nil {
-				return fmt.Errorf("--data: %w", err)
-			}
-		}
-		if request.Dial, err = getDialer(command); err != nil {
-			return err
-		}
-		if request.Sharing, err = requestSharing(command, *shareWith); err != nil {
-			return err
-		}
-		request.Sharing.RequiresApproval = *requiresApproval
-		if previous, err := pki.OpenCredentials(request.Home); err == nil && !command.Flag("require-approval").Changed {
-			request.Sharing.RequiresApproval = previous.GetProfile().Sharing.GetRequiresApproval()
-		}
-		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
-		defer cancel()
-		credentials, err := enrollment.Join(ctx, request)
-		if err != nil {
-			return err
-		}
-		runArguments := "--home " + request.Home
-		if credentials.GetProfile().DataDirectory == "" {
-			runArguments += " --data DIR"
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Joined as %s, sharing with %s. Start the agent with:\n  sketchmix studio run %s\n",
-			credentials.GetIdentity().Name, enrollment.DescribeSharing(credentials.GetProfile().Sharing), runArguments)
-		return nil
-	}
 	return command
+}
+
+// checkJoinRequest finds the mistakes that would otherwise use up the invitation.
+func checkJoinRequest(ctx context.Context, request enrollment.JoinRequest, argumentCount int) error {
+	if _, err := pki.ParseToken(request.Token); err != nil && argumentCount > 1 {
+		return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes",
+			err, argumentCount)
+	} else if err != nil {
+		return err
+	}
+	if request.AcceptsNewAuthority && isAgentRunning(ctx, request.Home) {
+		return errors.New("stop the agent before you pass --new-authority: it trusts the old authority until it restarts")
+	}
+	if request.DataDirectory != "" {
+		if err := dataset.CheckLayout(request.DataDirectory); err != nil {
+			return fmt.Errorf("--data: %w", err)
+		}
+	}
+	return nil
+}
+
+func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string) (err error) {
+	request := o.request
+	request.Token, request.Home = strings.Join(arguments, ""), getHome(command)
+	request.ReportUnknownStudio = func(studio string) {
+		command.PrintErrf("Warning: --share-with names %s, which is neither a member nor invited. %s\n", studio, unknownStudioAdvice)
+	}
+	if err := checkJoinRequest(command.Context(), request, len(arguments)); err != nil {
+		return err
+	}
+	if request.Dial, err = getDialer(command); err != nil {
+		return err
+	}
+	if request.Sharing, err = requestSharing(command, o.shareWith); err != nil {
+		return err
+	}
+	isApprovalStated := command.Flag("require-approval").Changed
+	request.Sharing.RequiresApproval = o.requiresApproval
+	if previous, err := pki.OpenCredentials(request.Home); err == nil && !isApprovalStated {
+		request.Sharing.RequiresApproval = previous.GetProfile().Sharing.GetRequiresApproval()
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	defer cancel()
+	credentials, err := enrollment.Join(ctx, request)
+	if err != nil {
+		return err
+	}
+	// An enrollment keeps the need for approval, so the agent must send the owner's decision to end it.
+	if sharing := proto.CloneOf(credentials.GetProfile().Sharing); isApprovalStated && sharing.GetRequiresApproval() != o.requiresApproval {
+		sharing.RequiresApproval = o.requiresApproval
+		if err := consent.StoreSharing(request.Home, credentials, sharing); err != nil {
+			return err
+		}
+	}
+	return printJoinResult(command, credentials)
+}
+
+func printJoinResult(command *cobra.Command, credentials *pki.Credentials) error {
+	studio, profile := credentials.GetIdentity().Name, credentials.GetProfile()
+	if command.Flag("json").Value.String() == "true" {
+		return writeJSON(command.OutOrStdout(), map[string]any{"studio": studio, "home": getHome(command), "sharing": profile.Sharing})
+	}
+	runArguments := "--home " + getHome(command)
+	if profile.DataDirectory == "" {
+		runArguments += " --data DIR"
+	}
+	printSharedStyles(command.OutOrStdout(), profile.Sharing)
+	_, err := fmt.Fprintf(command.OutOrStdout(), "Joined as %s, sharing with %s. Start the agent with:\n  sketchmix studio run %s\n",
+		studio, enrollment.DescribeSharing(profile.Sharing), runArguments)
+	return err
 }
 
 func isAgentRunning(ctx context.Context, home string) bool {

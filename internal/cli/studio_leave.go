@@ -15,7 +15,7 @@ import (
 func newStudioLeaveCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:   "leave STUDIO",
-		Short: "Leave the consortium for good; STUDIO is this studio's ID, as confirmation",
+		Short: "Leave the consortium permanently; STUDIO is this studio's ID, as confirmation",
 		Long: "Leave the consortium. The studio is dropped from its unfinished mixes, and the coordinator deletes its style heads.\n" +
 			"Finished generators stay on this machine and still draw. The command lists the studios that already hold its style.",
 		Example: "  sketchmix studio leave studio-07",

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -11,43 +12,86 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
+var disclosureTexts = map[apiv1.Disclosure]string{
+	apiv1.Disclosure_DISCLOSURE_NOTHING: "nothing",
+	apiv1.Disclosure_DISCLOSURE_DELTAS:  "deltas",
+	apiv1.Disclosure_DISCLOSURE_STYLE:   "the style",
+}
+
 func newStudioMixesCommand() *cobra.Command {
-	request := &apiv1.ListLocalMixesRequest{IncludesForeign: true}
+	var query mixQuery
+	query.request.IncludesForeign = true
 	command := attachAgentQuery(&cobra.Command{
 		Use:     "mixes [TEXT]",
-		Short:   "List every mix that uses this studio's style, newest first; TEXT filters by ID, name, designer or member",
+		Short:   "List every mix that uses a style of this studio, and what was sent for it; TEXT filters as in mix list",
 		Example: "  sketchmix studio mixes\n  sketchmix studio mixes studio-07 --limit 20",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(call agentCall) error {
-		status, err := call.getStatus()
-		if err != nil {
-			return err
-		}
-		request.Filter = strings.Join(call.arguments, "")
-		response, err := call.agent.ListMixes(call.ctx, connect.NewRequest(request))
-		return printResponse(call, response, err, func(output io.Writer, response *apiv1.ListLocalMixesResponse) error {
-			var rows [][]any
-			for _, mix := range response.GetMixes() {
-				spec := mix.GetMix().GetSpec()
-				rows = append(rows, []any{
-					spec.GetNumber(), spec.GetRequester(), spec.GetRequest().GetDesigner(), formatLocalMixState(mix),
-					describeParticipation(mix.GetMix(), status.GetStudio()), formatLocalTime(spec.GetCreatedUnixMs()), formatCohortWeights(spec),
-				})
-			}
-			return writeTable(output, "NUMBER\tREQUESTER\tDESIGNER\tSTATE\tTHIS STUDIO\tCREATED\tREQUESTED BLEND", rows)
+		response, err := query.listMixes(call)
+		return printResponse(call, response, err, func(_ io.Writer, response *apiv1.ListLocalMixesResponse) error {
+			return printOwnerMixes(call, response.GetMixes())
 		})
 	})
-	command.Flags().Uint32Var(&request.Limit, "limit", 0, "list at most this many mixes (default: all)")
+	query.addFlags(command)
 	return command
 }
 
-func describeParticipation(mix *apiv1.Mix, studioID string) string {
-	member := mix.GetStatus().GetMembers()[mix.GetSpec().FindMember(studioID)]
-	switch {
-	case !member.IsActive():
-		return fmt.Sprintf("left after %d rounds", member.GetContributionCount())
-	case member.GetNeedsApproval() && !mix.GetStatus().GetState().IsFinal():
-		return "needs your approval"
+func printOwnerMixes(call agentCall, mixes []*apiv1.LocalMix) error {
+	status, err := call.getStatus()
+	if err != nil {
+		return err
 	}
-	return fmt.Sprintf("%d rounds", member.GetContributionCount())
+	var rows [][]any
+	for _, mix := range mixes {
+		spec := mix.GetMix().GetSpec()
+		var revisions []string
+		for _, style := range mix.GetStyles() {
+			revisions = append(revisions, formatRevision(style.GetRevision()))
+		}
+		rows = append(rows, []any{
+			spec.GetNumber(), spec.GetRequester(), spec.GetRequest().GetDesigner(), formatLocalMixState(mix),
+			describeParticipation(mix, status.GetStudio()), disclosureTexts[mix.GetDisclosure()], formatLocalTime(spec.GetCreatedUnixMs()),
+			spec.GetRequest().GetModel(), formatRequestedBlend(mix), strings.Join(revisions, ", "),
+		})
+	}
+	const header = "NUMBER\tREQUESTER\tDESIGNER\tSTATE\tTHIS STUDIO\tSENT\tCREATED\tMODEL\tREQUESTED BLEND\tREVISIONS"
+	return writeTable(call.output, header, rows)
+}
+
+func describeParticipation(mix *apiv1.LocalMix, studioID string) string {
+	status := mix.GetMix().GetStatus()
+	switch member := status.GetMembers()[mix.GetMix().GetSpec().FindMember(studioID)]; {
+	case !member.IsActive() || mix.GetIsVetoed():
+		return fmt.Sprintf("left after %d rounds", member.GetContributionCount())
+	case mix.GetNeedsApproval():
+		return "needs your approval"
+	default:
+		return fmt.Sprintf("%d rounds", member.GetContributionCount())
+	}
+}
+
+func newStudioUsesCommand() *cobra.Command {
+	var style string
+	command := attachAgentQuery(&cobra.Command{
+		Use:   "uses [PATH...]",
+		Short: "List the mixes that used some pairs, and the studios that hold what was learned from them",
+		Long: "Each PATH is a photo, a sketch or a directory of the data set, absolute or relative to the data directory. It may\n" +
+			"have been deleted. Without a PATH, the command covers all pairs.",
+		Example: "  sketchmix studio uses photos/client-a\n  sketchmix studio uses --style flats",
+	}, func(call agentCall) error {
+		request := &apiv1.ListUsesRequest{Paths: call.arguments, Style: getOptionalFlag(call.command, "style", &style)}
+		response, err := call.agent.ListUses(call.ctx, connect.NewRequest(request))
+		return printResponse(call, response, err, func(output io.Writer, response *apiv1.ListUsesResponse) error {
+			var rows [][]any
+			for _, holder := range response.GetHolders() {
+				rows = append(rows, []any{
+					holder.GetStudio(), formatStyleName(holder.GetStyle()), disclosureTexts[holder.GetDisclosure()],
+					holder.GetMixCount(), formatLocalTime(holder.GetLatestUnixMs()),
+				})
+			}
+			return cmp.Or(printOwnerMixes(call, response.GetMixes()), writeTable(output, "\nHOLDER\tSTYLE\tRECEIVED\tMIXES\tLATEST", rows))
+		})
+	})
+	command.Flags().StringVar(&style, "style", "", "cover only the style of this `name` (default: all styles)")
+	return command
 }

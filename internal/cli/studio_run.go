@@ -36,6 +36,8 @@ func newStudioRunCommand() *cobra.Command {
 	addProxyFlag(command)
 	flags.StringVar(&config.ListenAddress, "listen", "", "loopback `address` of the local API and the designer's page (default: 127.0.0.1 and a free port)")
 	flags.StringVar(&config.LANListenAddress, "lan-listen", "", "`address`, such as :7443, at which the designer's page is also served with TLS (default: none)")
+	flags.StringVar(&config.HookCommand, "hook", "", "shell `command` that is run for each event, with its JSON on standard input")
+	flags.Var((*byteSize)(&config.WorkspaceQuotaBytes), "designer-quota", "space for each account's photos and sketches (default 2GiB)")
 	flags.StringVar(&config.WorkerListenAddress, "worker-listen", "", "`address` of the TLS port for workers, such as :7461 (default: none)")
 	flags.StringVar(&options.historyPath, "history", "", "`file` to which the traffic with the coordinator is appended, for sketchmix verify")
 	flags.Float64Var(&config.ComputeSlowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")

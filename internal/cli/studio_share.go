@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -9,17 +10,19 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 func newStudioShareCommand() *cobra.Command {
-	var requiresApproval bool
-	command := attachAgentCall(&cobra.Command{
+	var style string
+	var requiresApproval, isDryRun bool
+	command := attachAgentQuery(&cobra.Command{
 		Use:   "share all|none|STUDIO,...",
-		Short: "Replace the list of studios that may use this studio's style",
-		Long: "Replace the list of studios that may use this studio's style. The agent stops uploading at once, and leaves each\n" +
-			"unfinished mix that the new list forbids.\n\n" + sharingNotice,
-		Example: "  sketchmix studio share studio-07,studio-19 --require-approval\n  sketchmix studio share none",
+		Short: "Replace the list of studios that may use one of this studio's styles",
+		Long: "Replace the list of studios that may use a style. The agent stops uploading at once, and leaves each unfinished\n" +
+			"mix that the new list forbids.\n\n" + sharingNotice,
+		Example: "  sketchmix studio share studio-07,studio-19 --require-approval\n  sketchmix studio share none --style flats",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(call agentCall) error {
 		sharing, err := parseSharing(strings.Join(call.arguments, ","))
@@ -30,26 +33,60 @@ func newStudioShareCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		style, _ = apiv1.MatchName(consent.ListStyleNames(status.GetSharing()), style)
+		request := &apiv1.SetLocalSharingRequest{Sharing: sharing, Style: style, IsDryRun: isDryRun}
 		if sharing.RequiresApproval = requiresApproval; !call.command.Flag("require-approval").Changed {
-			sharing.RequiresApproval = status.GetSharing().GetRequiresApproval()
+			sharing.RequiresApproval = status.GetSharing().FindStyle(style).GetRequiresApproval()
+			request.BaseTag = consent.ComputeTag(status.GetSharing(), style)
 		}
-		response, err := call.agent.SetSharing(call.ctx, connect.NewRequest(&apiv1.SetSharingRequest{Sharing: sharing}))
-		if err != nil {
+		response, err := call.agent.SetSharing(call.ctx, connect.NewRequest(request))
+		err = printResponse(call, response, err, func(output io.Writer, response *apiv1.SetLocalSharingResponse) error {
+			return printSharingChange(output, request, response)
+		})
+		if err != nil || isDryRun {
 			return err
 		}
-		fmt.Fprintf(call.output, "Now sharing with %s.\n", admin.DescribeSharing(sharing))
-		if !response.Msg.GetIsConfirmed() {
-			fmt.Fprintln(call.output, "The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.")
+		if style == "" && consent.IsPrivate(sharing, "") {
+			printSharedStyles(call.command.ErrOrStderr(), status.GetSharing())
 		}
 		partners := slices.DeleteFunc(sharing.GetStudios(), func(studio string) bool { return studio == status.GetStudio() })
 		// The change has taken effect, so a failure to check it is not an error.
 		if len(partners) > 0 && (!response.Msg.GetIsConfirmed() || warnOfUnknownStudios(call, partners) != nil) {
-			fmt.Fprintln(call.command.ErrOrStderr(), "Warning: the spelling of the studio IDs is not checked. Compare them with `sketchmix mix partners` later.")
+			call.printNotice("Warning: the spelling of the studio IDs is not checked. Compare them with `sketchmix mix partners` later.")
 		}
 		return nil
 	})
-	command.Flags().BoolVar(&requiresApproval, "require-approval", false, "take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
+	flags := command.Flags()
+	flags.StringVar(&style, "style", "", "`name` of the style (default: the default style)")
+	flags.BoolVar(&requiresApproval, "require-approval", false,
+		"take part in another studio's mix only after approval; =false turns it off (default: unchanged)")
+	flags.BoolVar(&isDryRun, "dry-run", false, "change nothing, and list the mixes that the change would end")
 	return command
+}
+
+func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest, response *apiv1.SetLocalSharingResponse) error {
+	subject := strings.TrimSpace("sharing " + request.GetStyle())
+	lines := []string{fmt.Sprintf("Now %s with %s.", subject, enrollment.DescribeSharing(request.GetSharing()))}
+	verb := "Leaving"
+	if request.GetIsDryRun() {
+		lines, verb = []string{"Nothing was changed."}, "Would leave"
+	} else if !response.GetIsConfirmed() {
+		lines = append(lines, "The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.")
+	}
+	for _, mix := range response.GetEndedMixes() {
+		lines = append(lines, fmt.Sprintf("%s mix %d (%s).", verb, mix.GetMix().GetSpec().GetNumber(), formatRequestedBlend(mix)))
+	}
+	_, err := fmt.Fprintln(output, strings.Join(lines, "\n"))
+	return err
+}
+
+// printSharedStyles reminds the owner of the named styles, which a change to the default style leaves as they are.
+func printSharedStyles(output io.Writer, sharing *apiv1.Sharing) {
+	for _, named := range sharing.GetStyles() {
+		if style := named.GetStyle(); !consent.IsPrivate(sharing, style) {
+			fmt.Fprintf(output, "Style %s is still shared with %s.\n", style, enrollment.DescribeSharing(named.GetSharing()))
+		}
+	}
 }
 
 // warnOfUnknownStudios names the studios that are misspelled or have not joined yet.
@@ -59,8 +96,9 @@ func warnOfUnknownStudios(call agentCall, studios []string) error {
 		return err
 	}
 	for _, studio := range studios {
-		if !slices.ContainsFunc(response.Msg.GetPartners(), func(partner *apiv1.Partner) bool { return partner.GetStudio() == studio }) {
-			fmt.Fprintf(call.command.ErrOrStderr(), "Warning: %s has not joined the consortium. %s\n", studio, unknownStudioAdvice)
+		isMatch := func(partner *apiv1.Partner) bool { return partner.GetStudio() == studio }
+		if !slices.ContainsFunc(response.Msg.GetPartners(), isMatch) {
+			call.printNotice("Warning: %s has not joined the consortium. %s", studio, unknownStudioAdvice)
 		}
 	}
 	return nil

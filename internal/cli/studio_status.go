@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 )
 
 func newStudioStatusCommand() *cobra.Command {
@@ -29,26 +29,35 @@ func printAgentStatus(output io.Writer, status *apiv1.AgentStatus) error {
 	state := "ready"
 	switch {
 	case status.GetProblem() != "":
-		state = "not training: " + status.GetProblem()
+		state = "has a problem: " + status.GetProblem()
+	case status.GetLimits().GetIsPaused():
+		state = "paused"
 	case !status.GetIsReady():
-		state = "starting: loading the data set, pretraining, or connecting to the coordinator"
+		state = "starting: importing the data set, one-time training, or connecting to the coordinator"
 	case !status.GetIsConnected():
 		state = "reconnecting to the coordinator"
 	}
 	fields := [][]any{
 		{"State", state},
 		{"Account", fmt.Sprintf("%s (%s)", status.GetAccount().GetName(), formatAccountRole(status.GetAccount()))},
-		{"Shares with", admin.DescribeSharing(status.GetSharing())},
+		{"Shares with", enrollment.DescribeSharing(status.GetSharing())},
+		{"Designers", "may mix a style " + describePolicy(status.GetPolicy())},
 		{"Pairs", status.GetPairCount()},
 		{"Models", strings.Join(status.GetModels(), ", ")},
 		{"Live mixes", status.GetLiveMixCount()},
-		{"Slots", fmt.Sprintf("%d, with a backlog of %s", status.GetSlotCount(), time.Duration(status.GetBacklogMs())*time.Millisecond)},
-		{"Link", fmt.Sprintf("%d bytes sent and %d received since the agent started", status.GetSentBytes(), status.GetReceivedBytes())},
+		{"Training", describeLimits(status.GetLimits())},
+		{"Backlog", time.Duration(status.GetBacklogMs()) * time.Millisecond},
+		{"Link", fmt.Sprintf("%d bytes sent and %d received since the agent started",
+			status.GetSentBytes(), status.GetReceivedBytes())},
 		{"Skipped rounds", status.GetGrantedSkipCount()},
 	}
 	for _, tasks := range status.GetTasks() {
 		fields = append(fields, []any{"Tasks: " + tasks.GetKind(),
-			fmt.Sprintf("%d completed, %d aborted, %.1f CPU-seconds", tasks.GetCompletedCount(), tasks.GetAbortedCount(), tasks.GetCpuSeconds())})
+			fmt.Sprintf("%d completed, %d aborted, %.1f CPU-seconds",
+				tasks.GetCompletedCount(), tasks.GetAbortedCount(), tasks.GetCpuSeconds())})
 	}
-	return writeTable(output, "Studio\t"+status.GetStudio(), fields)
+	if err := writeTable(output, "Studio\t"+status.GetStudio(), append(fields, nil)); err != nil {
+		return err
+	}
+	return printStyles(output, &apiv1.ListStylesResponse{Styles: status.GetStyles()})
 }

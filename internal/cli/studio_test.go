@@ -33,7 +33,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	directory := t.TempDir()
 	data, sketches := filepath.Join(directory, "data"), filepath.Join(directory, "drawn")
 	photos := filepath.Join(data, dataset.PhotosDirectory)
-	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(maxBatchPhotoCount+1, 16)))
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(257, 16)))
 	requester.requireFailure("no agent is running", "mix", "list")
 	requester.requireFailure("expected a loopback address", "studio", "run", "--data", data, "--listen", ":0")
 	stopRequester := requester.startAgent("--data", data)
@@ -108,7 +108,7 @@ func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte("image"), 0o600))
 	}
 	var warnings strings.Builder
-	items, err := listDrawItems([]string{"in/", "other/dress.jpg", "./in/coat.jpg"}, "in/out", &warnings)
+	items, err := listDrawItems([]string{"in/", "other/dress.jpg", "./in/coat.jpg"}, "in/out", ".png", &warnings)
 	require.NoError(t, err)
 	require.Regexp(t, `^ignored in.phone\.heic: extension ".heic" .*\n$`, warnings.String())
 	var paths []string
@@ -116,7 +116,7 @@ func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 		paths = append(paths, filepath.ToSlash(item.sketchPath))
 	}
 	require.ElementsMatch(t, []string{"in/out/coat.jpg.png", "in/out/Coat.png.png", "in/out/fall/dress.png", "in/out/dress.png"}, paths)
-	_, err = listDrawItems([]string{"in/coat.jpg", "other/coat.jpg"}, "out", io.Discard)
+	_, err = listDrawItems([]string{"in/coat.jpg", "other/coat.jpg"}, "out", ".png", io.Discard)
 	require.ErrorContains(t, err, "would both be drawn to")
 }
 

@@ -15,40 +15,48 @@ const (
 	percentageTolerance = 0.025
 	// minPercentageLikeWeight is the weight from which a number without a percent sign may be meant as a percentage.
 	minPercentageLikeWeight = 10
+	// roundingTolerance is above the error of a sum of decimal fractions.
+	roundingTolerance = 1e-9
 )
 
-// weightList is the value of a flag that names studios, each with a weight or all without.
+// weightList is the value of a flag that names styles. Styles without a weight may accompany only percentages.
 type weightList struct {
-	flag                       string
-	entries                    []*apiv1.StudioWeight
+	flag string
+	// entries holds every style. Those of unweighted have the weight 0.
+	entries, unweighted        []*apiv1.StudioWeight
 	hasWeights, hasPercentages bool
 	total, largest             float64
 }
 
-// parseWeights parses lists of STUDIO or STUDIO=WEIGHT.
+// parseWeights parses lists of STUDIO[/STYLE][=WEIGHT].
 func parseWeights(flag string, lists []string) (*weightList, error) {
-	list := &weightList{flag: flag}
+	list, hasRelativeWeights := &weightList{flag: flag}, false
 	for item := range strings.SplitSeq(strings.Join(lists, ","), ",") {
 		if strings.TrimSpace(item) == "" {
 			continue
 		}
-		studio, text, hasWeight := strings.Cut(item, "=")
-		if len(list.entries) > 0 && hasWeight != list.hasWeights {
-			return nil, fmt.Errorf("%s has entries with and without a weight (at %q); give every studio a weight or none, and write decimals with a point", flag, item)
+		label, text, hasWeight := strings.Cut(item, "=")
+		studio, style, _ := strings.Cut(label, "/")
+		entry := &apiv1.StudioWeight{Studio: strings.ToLower(strings.TrimSpace(studio)), Style: strings.TrimSpace(style)}
+		if list.entries = append(list.entries, entry); !hasWeight {
+			list.unweighted = append(list.unweighted, entry)
+			continue
 		}
-		entry := &apiv1.StudioWeight{Studio: strings.ToLower(strings.TrimSpace(studio))}
-		if list.hasWeights = hasWeight; hasWeight {
-			number, isPercentage := strings.CutSuffix(strings.TrimSpace(text), "%")
-			weight, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-			if err != nil || !(weight >= 0) || math.IsInf(weight, 0) {
-				return nil, fmt.Errorf("%s: the weight in %q is not a number of at least 0; write STUDIO=2, STUDIO=0.25 or STUDIO=25%%", flag, item)
-			}
-			if isPercentage {
-				weight, list.hasPercentages = weight/100, true
-			}
-			entry.Weight, list.total, list.largest = weight, list.total+weight, max(list.largest, weight)
+		number, isPercentage := strings.CutSuffix(strings.TrimSpace(text), "%")
+		weight, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+		if err != nil || !(weight >= 0) || math.IsInf(weight, 0) {
+			return nil, fmt.Errorf("%s: the weight in %q is not a number of at least 0; write STUDIO=2, STUDIO=0.25 or STUDIO=25%%",
+				flag, item)
 		}
-		list.entries = append(list.entries, entry)
+		if isPercentage {
+			weight, list.hasPercentages = weight/100, true
+		}
+		list.hasWeights, hasRelativeWeights = true, hasRelativeWeights || !isPercentage
+		entry.Weight, list.total, list.largest = weight, list.total+weight, max(list.largest, weight)
+	}
+	if hasRelativeWeights && len(list.unweighted) > 0 {
+		return nil, fmt.Errorf("%s has entries with and without a weight (at %q); give every style a weight, or use percentages, "+
+			"and write decimals with a point", flag, apiv1.FormatLabel(list.unweighted[0]))
 	}
 	return list, nil
 }
@@ -56,43 +64,79 @@ func parseWeights(flag string, lists []string) (*weightList, error) {
 // checkPercentages refuses percentages that scaling to a sum of 100% would change.
 func (l *weightList) checkPercentages() error {
 	if l.hasPercentages && math.Abs(l.total-1) > percentageTolerance {
-		return fmt.Errorf("the weights in %s sum to %.4g%%, expected 100%%; correct them, or write relative weights without %%", l.flag, 100*l.total)
+		return fmt.Errorf("the weights in %s sum to %.4g%%, expected 100%%; correct them, or write relative weights without %%",
+			l.flag, 100*l.total)
 	}
 	return nil
 }
 
-// buildBlend returns the weights of a sketch. Studios without weights count equally.
-func (l *weightList) buildBlend() ([]*apiv1.StudioWeight, error) {
-	if !l.hasWeights {
-		for _, entry := range l.entries {
-			entry.Weight = 1
-		}
+// divideRemainder gives the unweighted styles equal parts of what the others leave of 100%.
+func (l *weightList) divideRemainder() error {
+	if l.total > 1-roundingTolerance {
+		return fmt.Errorf("the weights in %s sum to %.4g%% and leave nothing for %s; lower them",
+			l.flag, 100*l.total, apiv1.FormatLabel(l.unweighted[0]))
 	}
-	return l.entries, l.checkPercentages()
+	for _, entry := range l.unweighted {
+		entry.Weight = (1 - l.total) / float64(len(l.unweighted))
+	}
+	return nil
 }
 
-// buildCohort returns the weights of a new mix. An unlisted requester gets the remainder of weights that sum to less
-// than 1. Otherwise it stays unlisted, and the agent gives it the mean.
-func (l *weightList) buildCohort(requester string) ([]*apiv1.StudioWeight, error) {
+// parseBlend returns the weights of a sketch.
+func parseBlend(lists []string) ([]*apiv1.StudioWeight, error) {
+	list, err := parseWeights("--weights", lists)
+	if err != nil {
+		return nil, err
+	}
+	if len(list.unweighted) > 0 {
+		return list.entries, list.divideRemainder()
+	}
+	return list.entries, list.checkPercentages()
+}
+
+// selectOwnStyle returns the style from which a new mix starts: that of --style, or else the first of this studio that has a
+// weight in a list that leaves no remainder, or else the account's default.
+func (l *weightList) selectOwnStyle(status *apiv1.AgentStatus, styleFlag *string) *apiv1.StudioWeight {
+	own := &apiv1.StudioWeight{Studio: status.GetStudio(), Style: status.GetAccount().GetDefaultStyle()}
+	index := slices.IndexFunc(l.entries, func(entry *apiv1.StudioWeight) bool { return entry.GetStudio() == own.GetStudio() })
+	isComplete := l.hasWeights && (!l.hasPercentages || l.checkPercentages() == nil)
+	hasDefault := slices.ContainsFunc(status.GetStyles(), func(style *apiv1.LocalStyle) bool { return style.GetName() == own.GetStyle() })
+	if styleFlag != nil {
+		own.Style = *styleFlag
+	} else if index >= 0 && (isComplete || !hasDefault) {
+		own.Style = l.entries[index].GetStyle()
+	}
+	return own
+}
+
+// buildCohort returns the weights of a new mix. If own is not listed, it takes part in the remainder of weights that sum to
+// less than 1. Otherwise it stays unlisted, and the agent gives it the mean.
+func (l *weightList) buildCohort(own *apiv1.StudioWeight) ([]*apiv1.StudioWeight, error) {
 	if !l.hasWeights {
 		return l.entries, nil
 	}
+	var labels []string
 	for _, entry := range l.entries {
-		if entry.GetWeight() == 0 {
-			return nil, fmt.Errorf("%s gives %s the weight 0; leave it out, or use `sketchmix draw --weights` later", l.flag, entry.GetStudio())
+		if labels = append(labels, apiv1.FormatLabel(entry)); entry.GetWeight() == 0 && !slices.Contains(l.unweighted, entry) {
+			return nil, fmt.Errorf("%s gives %s the weight 0; leave it out, or use `sketchmix draw --weights` later",
+				l.flag, apiv1.FormatLabel(entry))
 		}
 	}
+	ownLabel, isListed := apiv1.MatchName(labels, apiv1.FormatLabel(own))
+	if !isListed && l.total < 1-roundingTolerance {
+		l.entries, l.unweighted = append(l.entries, own), append(l.unweighted, own)
+	}
 	switch {
-	case slices.ContainsFunc(l.entries, func(entry *apiv1.StudioWeight) bool { return entry.GetStudio() == requester }):
+	case len(l.unweighted) > 0:
+		return l.entries, l.divideRemainder()
+	case isListed:
 		return l.entries, l.checkPercentages()
-	case l.total < 1-1e-9:
-		return append(l.entries, &apiv1.StudioWeight{Studio: requester, Weight: 1 - l.total}), nil
-	case l.total < 1+1e-9 || l.hasPercentages:
-		return nil, fmt.Errorf("the weights in %s sum to %.4g%% and leave nothing for your own studio; lower them, or write relative weights and add %s=WEIGHT",
-			l.flag, 100*l.total, requester)
+	case l.total < 1+roundingTolerance || l.hasPercentages:
+		return nil, fmt.Errorf("the weights in %s sum to %.4g%% and leave nothing for your own studio; "+
+			"lower them, or write relative weights and add %s=WEIGHT", l.flag, 100*l.total, ownLabel)
 	case len(l.entries) == 1 || l.largest >= minPercentageLikeWeight:
-		return nil, fmt.Errorf("the weights in %s do not determine your own studio's share; write percentages such as %s=30%%, or add %s=WEIGHT",
-			l.flag, l.entries[0].GetStudio(), requester)
+		return nil, fmt.Errorf("the weights in %s do not determine your own studio's share; write percentages such as %s=30%%, "+
+			"or add %s=WEIGHT", l.flag, labels[0], ownLabel)
 	}
 	return l.entries, nil
 }

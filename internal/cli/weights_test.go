@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 func parseCohortWeights(text string) (map[string]float64, error) {
@@ -11,10 +13,10 @@ func parseCohortWeights(text string) (map[string]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	cohort, err := list.buildCohort("own")
+	cohort, err := list.buildCohort(&apiv1.StudioWeight{Studio: "own"})
 	weights := map[string]float64{}
 	for _, entry := range cohort {
-		weights[entry.GetStudio()] = entry.GetWeight()
+		weights[apiv1.FormatLabel(entry)] = entry.GetWeight()
 	}
 	return weights, err
 }
@@ -27,6 +29,8 @@ func TestCohortWeightsFollowTheDocumentedRules(t *testing.T) {
 		"A = 30 %, b=20%":     {"own": 0.5, "a": 0.3, "b": 0.2},
 		"a=0.25":              {"own": 0.75, "a": 0.25},
 		"own=33%,a=33%,b=33%": {"own": 0.33, "a": 0.33, "b": 0.33},
+		"A/Flats=30%,b":       {"own": 0.35, "a/Flats": 0.3, "b": 0.35},
+		"own/maria=20%,b=30%": {"own": 0.5, "own/maria": 0.2, "b": 0.3},
 		"a=3,b=1":             {"a": 3, "b": 1},
 	} {
 		weights, err := parseCohortWeights(text)
@@ -46,6 +50,8 @@ func TestAmbiguousWeightsAreRefused(t *testing.T) {
 		"a=0.5,b=0.5":   "leave nothing for your own studio",
 		"a=60%,b=60%":   "sum to 120%",
 		"own=30%,a=30%": "sum to 60%, expected 100%",
+		"a=100%,b":      "leave nothing for b",
+		"a=12,5%":       "write decimals with a point",
 		"a=2":           "do not determine your own studio's share",
 		"a=30,b=20":     "write percentages such as a=30%",
 	} {

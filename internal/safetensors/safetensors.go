@@ -94,25 +94,37 @@ func splitFile(file []byte) (header, data []byte, err error) {
 	return rest[:headerBytes], rest[headerBytes:], nil
 }
 
-// AddMetadata returns file with metadata added to its own. The tensors may have any dtype, and are not decoded.
-func AddMetadata(file []byte, metadata map[string]string) ([]byte, error) {
-	header, data, err := splitFile(file)
+// DecodeMetadata returns the metadata of a file. It may be nil.
+func DecodeMetadata(file []byte) (map[string]string, error) {
+	header, _, err := splitFile(file)
 	if err != nil {
 		return nil, err
 	}
-	var entries map[string]json.RawMessage
-	var existing map[string]string
-	if err = json.Unmarshal(header, &entries); err == nil && entries[metadataKey] != nil {
-		err = json.Unmarshal(entries[metadataKey], &existing)
+	var decoded struct {
+		Metadata map[string]string `json:"__metadata__"`
 	}
-	if err != nil {
+	if err := json.Unmarshal(header, &decoded); err != nil {
 		return nil, fmt.Errorf("safetensors header: %w", err)
 	}
+	return decoded.Metadata, nil
+}
+
+// AddMetadata returns the two parts of a file that has metadata added to that of file. data aliases file. The tensors may have
+// any dtype, and are not decoded.
+func AddMetadata(file []byte, metadata map[string]string) (prefix, data []byte, err error) {
+	existing, err := DecodeMetadata(file)
+	if err != nil {
+		return nil, nil, err
+	}
+	header, data, _ := splitFile(file) // DecodeMetadata has checked that the header is a JSON object.
+	var entries map[string]json.RawMessage
+	_ = json.Unmarshal(header, &entries)
 	merged := map[string]string{}
 	maps.Copy(merged, existing)
 	maps.Copy(merged, metadata)
 	entries[metadataKey], _ = json.Marshal(merged) // cannot fail for strings
-	return joinFile(entries, data)
+	prefix, err = joinFile(entries, nil)
+	return prefix, data, err
 }
 
 // parseHeader reads the keys one by one, because a map would hide a repeated name.

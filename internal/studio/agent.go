@@ -21,6 +21,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/events"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/localapi"
@@ -43,6 +44,7 @@ type Agent struct {
 	consent     *consent.Registry
 	compute     *compute.Engine
 	mixes       *mixes.Runner
+	detector    *events.Detector
 	localAPI    *localapi.Server
 }
 
@@ -98,7 +100,7 @@ func (a *Agent) openClient() (err error) {
 
 func (a *Agent) openConsent() (err error) {
 	a.consent, err = consent.Open(consent.Config{
-		Home: a.config.Home, Credentials: a.credentials, Client: a.client, Logger: a.logger,
+		Home: a.config.Home, Credentials: a.credentials, Client: a.client, Logger: a.logger, BuildProfile: a.buildProfile,
 		OnChange: func() {
 			a.compute.Styles.HandleSharingChange()
 			a.mixes.ReconcileMixes()
@@ -108,10 +110,11 @@ func (a *Agent) openConsent() (err error) {
 }
 
 func (a *Agent) openMixes() (err error) {
+	a.detector = events.NewDetector(a.studio)
 	a.mixes, err = mixes.Open(mixes.Config{
 		Home: a.config.Home, Studio: a.studio, IsSynthetic: a.config.IsSynthetic,
 		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
-		Observer: a.config.Observer, Logger: a.logger,
+		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange,
 	})
 	return err
 }

@@ -35,6 +35,10 @@ type Config struct {
 	ListenAddress string
 	// LANListenAddress, if set, also serves the local API and the designer's page with TLS.
 	LANListenAddress string
+	// HookCommand, if set, is a shell command that is run for each event.
+	HookCommand string
+	// WorkspaceQuotaBytes bounds the photos and sketches that each account keeps. 0 selects a default.
+	WorkspaceQuotaBytes uint64
 	// WorkerListenAddress is the address of the TLS port for workers. Empty opens none.
 	WorkerListenAddress string
 	// Observer, if set, records the traffic with the coordinator.

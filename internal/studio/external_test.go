@@ -83,7 +83,7 @@ func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
 	}
 	requester.completeExternalTask("")
 	requester.requireFinalState("coats", stateComplete)
-	exported := callAgent(requester, requester.api.ExportGenerator, &apiv1.MixSelector{Mix: "coats"}).GetSafetensors()
+	exported := callAgent(requester, requester.api.ExportGenerator, &apiv1.ExportGeneratorRequest{Mix: "coats"}).GetSafetensors()
 	require.Contains(t, string(exported), `"sketchmix_mix_id":"coats"`)
 	tensors, err := safetensors.DecodeTensors(exported)
 	require.NoError(t, err)

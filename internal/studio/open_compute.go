@@ -27,7 +27,10 @@ func (a *Agent) openCompute() (err error) {
 		Group: a.group, Observer: a.config.Observer, Logger: a.logger,
 		GetSharing:    func() *apiv1.Sharing { return a.consent.GetState().Sharing },
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
-		OnChange:        func() { a.mixes.RequestRecovery() },
+		OnChange: func() {
+			a.mixes.RequestRecovery()
+			a.consent.RequestPublication()
+		},
 		OnModelDisabled: func(name string) { a.mixes.LeaveModelMixes(name) },
 	}
 	if a.config.SlotCount != 0 {

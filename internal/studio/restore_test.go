@@ -30,7 +30,7 @@ func backUpCluster(t *testing.T, cluster *coordinatortest.Cluster) (restore func
 }
 
 func (s *testStudio) setSharing(sharing *apiv1.Sharing) {
-	callAgent(s, s.api.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
+	callAgent(s, s.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: sharing})
 	coordinatortest.WaitUntil(s.t, "the coordinator has the consent", func() bool { return !s.agent.consent.GetState().IsPending })
 }
 

@@ -29,7 +29,10 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	requester.createMix("coats", "b", "c")
 	blocker.waitUntilReached(t)
 	cluster.StopNode("node-1")
-	require.NoError(t, member.agent.consent.SetSharing(&apiv1.Sharing{Studios: []string{"a"}}))
+	require.NoError(t, member.agent.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
+		sharing.IsSharedWithAll, sharing.Studios = false, []string{"a"}
+		return nil
+	}))
 	close(blocker.opened)
 	member.stopAgent()
 	member.startAgent()
@@ -50,7 +53,7 @@ func TestOwnerApprovesAndVetoesMixes(t *testing.T) {
 	requester, member := studios[0], studios[1]
 	startAgents(studios...)
 	sharing := &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}
-	callAgent(member, member.api.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing})
+	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: sharing})
 	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.consent.GetState().IsPending })
 	vetoed, approved := requester.createMix("vetoed", "b"), requester.createMix("approved", "b")
 	require.Contains(t, approved.GetExplanation(), "Waiting for b (its owner has not approved this mix yet)")
@@ -110,7 +113,7 @@ func TestDesignerCannotActAsOwner(t *testing.T) {
 	callAgent(studio, designer.CancelMix, &apiv1.MixSelector{Mix: "of-maria"})
 
 	_, cancelErr := designer.CancelMix(studio.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: "of-owner"}))
-	_, shareErr := designer.SetSharing(studio.ctx, connect.NewRequest(&apiv1.SetSharingRequest{Sharing: &apiv1.Sharing{}}))
+	_, shareErr := designer.SetSharing(studio.ctx, connect.NewRequest(&apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}}))
 	_, listErr := designer.ListMixes(studio.ctx, connect.NewRequest(&apiv1.ListLocalMixesRequest{IncludesForeign: true}))
 	archive, err := designer.CreateBackup(studio.ctx, connect.NewRequest(&apiv1.CreateBackupRequest{}))
 	require.NoError(t, err)

@@ -10,11 +10,17 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-func callWithShortTimeout[Request, Response any](t *testing.T, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) string {
-	// The header sets a deadline only for the agent, so that the client receives the agent's error.
-	withTimeout := connect.NewRequest(request)
-	withTimeout.Header().Set("Connect-Timeout-Ms", "500")
-	_, err := method(t.Context(), withTimeout)
+// newShortRequest sets a deadline only for the agent, so that the client receives the agent's answer.
+func newShortRequest[Request any](message *Request) *connect.Request[Request] {
+	request := connect.NewRequest(message)
+	request.Header().Set("Connect-Timeout-Ms", "500")
+	return request
+}
+
+func callWithShortTimeout[Request, Response any](
+	t *testing.T, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
+) string {
+	_, err := method(t.Context(), newShortRequest(request))
 	require.ErrorContains(t, err, "the coordinator did not answer")
 	return err.Error()
 }
@@ -30,5 +36,8 @@ func TestOnlyAChangeHasAnUnknownOutcomeWithoutTheCoordinator(t *testing.T) {
 	require.NotContains(t, callWithShortTimeout(t, service.ListPartners, &apiv1.ListPartnersRequest{}), "taken effect")
 	require.NotContains(t, callWithShortTimeout(t, service.EnableModel, &apiv1.ModelSelector{Name: "external"}), "taken effect")
 	require.Contains(t, callWithShortTimeout(t, service.CreateMix, newCreateRequest("own", "a")), "may or may not have taken effect")
-	require.Contains(t, callWithShortTimeout(t, service.VetoMix, getNumberSelector(mix)), "already enforces the veto")
+	vetoed, err := service.VetoMix(t.Context(), newShortRequest(getNumberSelector(mix)))
+	require.NoError(t, err)
+	require.True(t, vetoed.Msg.GetIsVetoed())
+	require.Contains(t, vetoed.Msg.GetExplanation(), "already enforces the veto")
 }

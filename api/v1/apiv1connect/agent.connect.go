@@ -37,6 +37,13 @@ const (
 	AgentServiceGetStatusProcedure = "/sketchmix.v1.AgentService/GetStatus"
 	// AgentServiceCreateMixProcedure is the fully-qualified name of the AgentService's CreateMix RPC.
 	AgentServiceCreateMixProcedure = "/sketchmix.v1.AgentService/CreateMix"
+	// AgentServicePlanMixProcedure is the fully-qualified name of the AgentService's PlanMix RPC.
+	AgentServicePlanMixProcedure = "/sketchmix.v1.AgentService/PlanMix"
+	// AgentServiceRepeatMixProcedure is the fully-qualified name of the AgentService's RepeatMix RPC.
+	AgentServiceRepeatMixProcedure = "/sketchmix.v1.AgentService/RepeatMix"
+	// AgentServicePlanRepeatedMixProcedure is the fully-qualified name of the AgentService's
+	// PlanRepeatedMix RPC.
+	AgentServicePlanRepeatedMixProcedure = "/sketchmix.v1.AgentService/PlanRepeatedMix"
 	// AgentServiceGetMixProcedure is the fully-qualified name of the AgentService's GetMix RPC.
 	AgentServiceGetMixProcedure = "/sketchmix.v1.AgentService/GetMix"
 	// AgentServiceListMixesProcedure is the fully-qualified name of the AgentService's ListMixes RPC.
@@ -54,6 +61,9 @@ const (
 	// AgentServiceExportGeneratorProcedure is the fully-qualified name of the AgentService's
 	// ExportGenerator RPC.
 	AgentServiceExportGeneratorProcedure = "/sketchmix.v1.AgentService/ExportGenerator"
+	// AgentServiceDownloadGeneratorProcedure is the fully-qualified name of the AgentService's
+	// DownloadGenerator RPC.
+	AgentServiceDownloadGeneratorProcedure = "/sketchmix.v1.AgentService/DownloadGenerator"
 	// AgentServiceDrawProcedure is the fully-qualified name of the AgentService's Draw RPC.
 	AgentServiceDrawProcedure = "/sketchmix.v1.AgentService/Draw"
 	// AgentServiceListPartnersProcedure is the fully-qualified name of the AgentService's ListPartners
@@ -64,11 +74,44 @@ const (
 	AgentServiceListSamplePhotosProcedure = "/sketchmix.v1.AgentService/ListSamplePhotos"
 	// AgentServiceListModelsProcedure is the fully-qualified name of the AgentService's ListModels RPC.
 	AgentServiceListModelsProcedure = "/sketchmix.v1.AgentService/ListModels"
+	// AgentServiceListStylesProcedure is the fully-qualified name of the AgentService's ListStyles RPC.
+	AgentServiceListStylesProcedure = "/sketchmix.v1.AgentService/ListStyles"
+	// AgentServiceListEventsProcedure is the fully-qualified name of the AgentService's ListEvents RPC.
+	AgentServiceListEventsProcedure = "/sketchmix.v1.AgentService/ListEvents"
+	// AgentServiceGetWorkspaceProcedure is the fully-qualified name of the AgentService's GetWorkspace
+	// RPC.
+	AgentServiceGetWorkspaceProcedure = "/sketchmix.v1.AgentService/GetWorkspace"
+	// AgentServiceSaveBlendProcedure is the fully-qualified name of the AgentService's SaveBlend RPC.
+	AgentServiceSaveBlendProcedure = "/sketchmix.v1.AgentService/SaveBlend"
+	// AgentServiceRemoveFilesProcedure is the fully-qualified name of the AgentService's RemoveFiles
+	// RPC.
+	AgentServiceRemoveFilesProcedure = "/sketchmix.v1.AgentService/RemoveFiles"
+	// AgentServiceSetDefaultStyleProcedure is the fully-qualified name of the AgentService's
+	// SetDefaultStyle RPC.
+	AgentServiceSetDefaultStyleProcedure = "/sketchmix.v1.AgentService/SetDefaultStyle"
 	// AgentServiceGetSessionTokenProcedure is the fully-qualified name of the AgentService's
 	// GetSessionToken RPC.
 	AgentServiceGetSessionTokenProcedure = "/sketchmix.v1.AgentService/GetSessionToken"
+	// AgentServiceSignOutProcedure is the fully-qualified name of the AgentService's SignOut RPC.
+	AgentServiceSignOutProcedure = "/sketchmix.v1.AgentService/SignOut"
 	// AgentServiceSetSharingProcedure is the fully-qualified name of the AgentService's SetSharing RPC.
 	AgentServiceSetSharingProcedure = "/sketchmix.v1.AgentService/SetSharing"
+	// AgentServiceUpdatePolicyProcedure is the fully-qualified name of the AgentService's UpdatePolicy
+	// RPC.
+	AgentServiceUpdatePolicyProcedure = "/sketchmix.v1.AgentService/UpdatePolicy"
+	// AgentServiceUpdateLimitsProcedure is the fully-qualified name of the AgentService's UpdateLimits
+	// RPC.
+	AgentServiceUpdateLimitsProcedure = "/sketchmix.v1.AgentService/UpdateLimits"
+	// AgentServiceDefineStyleProcedure is the fully-qualified name of the AgentService's DefineStyle
+	// RPC.
+	AgentServiceDefineStyleProcedure = "/sketchmix.v1.AgentService/DefineStyle"
+	// AgentServiceSplitStyleProcedure is the fully-qualified name of the AgentService's SplitStyle RPC.
+	AgentServiceSplitStyleProcedure = "/sketchmix.v1.AgentService/SplitStyle"
+	// AgentServiceRemoveStyleProcedure is the fully-qualified name of the AgentService's RemoveStyle
+	// RPC.
+	AgentServiceRemoveStyleProcedure = "/sketchmix.v1.AgentService/RemoveStyle"
+	// AgentServiceListUsesProcedure is the fully-qualified name of the AgentService's ListUses RPC.
+	AgentServiceListUsesProcedure = "/sketchmix.v1.AgentService/ListUses"
 	// AgentServiceApproveMixProcedure is the fully-qualified name of the AgentService's ApproveMix RPC.
 	AgentServiceApproveMixProcedure = "/sketchmix.v1.AgentService/ApproveMix"
 	// AgentServiceVetoMixProcedure is the fully-qualified name of the AgentService's VetoMix RPC.
@@ -80,6 +123,8 @@ const (
 	// AgentServiceListAccountsProcedure is the fully-qualified name of the AgentService's ListAccounts
 	// RPC.
 	AgentServiceListAccountsProcedure = "/sketchmix.v1.AgentService/ListAccounts"
+	// AgentServiceResetTokenProcedure is the fully-qualified name of the AgentService's ResetToken RPC.
+	AgentServiceResetTokenProcedure = "/sketchmix.v1.AgentService/ResetToken"
 	// AgentServiceRemoveAccountProcedure is the fully-qualified name of the AgentService's
 	// RemoveAccount RPC.
 	AgentServiceRemoveAccountProcedure = "/sketchmix.v1.AgentService/RemoveAccount"
@@ -111,6 +156,11 @@ type AgentServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetAgentStatusRequest]) (*connect.Response[v1.AgentStatus], error)
 	// CreateMix is idempotent for a given id.
 	CreateMix(context.Context, *connect.Request[v1.CreateLocalMixRequest]) (*connect.Response[v1.LocalMix], error)
+	// PlanMix checks a request as far as the agent can, and creates nothing.
+	PlanMix(context.Context, *connect.Request[v1.CreateLocalMixRequest]) (*connect.Response[v1.MixPlan], error)
+	// RepeatMix requests an ended mix again, with its name and weights, from the styles' current pairs.
+	RepeatMix(context.Context, *connect.Request[v1.RepeatMixRequest]) (*connect.Response[v1.LocalMix], error)
+	PlanRepeatedMix(context.Context, *connect.Request[v1.RepeatMixRequest]) (*connect.Response[v1.MixPlan], error)
 	GetMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	// ListMixes answers from the agent's records, newest first.
 	ListMixes(context.Context, *connect.Request[v1.ListLocalMixesRequest]) (*connect.Response[v1.ListLocalMixesResponse], error)
@@ -123,23 +173,49 @@ type AgentServiceClient interface {
 	RenameMix(context.Context, *connect.Request[v1.RenameMixRequest]) (*connect.Response[v1.LocalMix], error)
 	// DeleteMix deletes an ended mix's generator and hides the mix.
 	DeleteMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.EmptyResponse], error)
-	// ExportGenerator returns the generator as a safetensors file.
-	ExportGenerator(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.ExportGeneratorResponse], error)
+	// ExportGenerator returns the generator as a safetensors file of at most 64 MiB.
+	ExportGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest]) (*connect.Response[v1.ExportGeneratorResponse], error)
+	// DownloadGenerator streams that file in parts, at any size.
+	DownloadGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest]) (*connect.ServerStreamForClient[v1.ExportGeneratorResponse], error)
 	Draw(context.Context, *connect.Request[v1.DrawRequest]) (*connect.Response[v1.DrawResponse], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
-	// ListSamplePhotos returns a few photos of the studio's data set, at the default model's image size.
+	// ListSamplePhotos returns a few photos of one of the studio's styles.
 	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
 	ListModels(context.Context, *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error)
-	// GetSessionToken returns a token of the caller's account that is valid until the agent stops. A client that keeps
-	// calling an address without TLS uses it, because another program can listen there afterwards.
+	// ListStyles is AgentStatus.styles with their groups, which can take seconds to find.
+	ListStyles(context.Context, *connect.Request[v1.ListStylesRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	// ListEvents returns all events to an owner. A designer gets those of her own mixes and of the agent's condition.
+	ListEvents(context.Context, *connect.Request[v1.ListEventsRequest]) (*connect.Response[v1.ListEventsResponse], error)
+	GetWorkspace(context.Context, *connect.Request[v1.GetWorkspaceRequest]) (*connect.Response[v1.Workspace], error)
+	// SaveBlend replaces the blend of the same mix and name. A blend without weights is deleted.
+	SaveBlend(context.Context, *connect.Request[v1.SavedBlend]) (*connect.Response[v1.Workspace], error)
+	RemoveFiles(context.Context, *connect.Request[v1.RemoveFilesRequest]) (*connect.Response[v1.Workspace], error)
+	// SetDefaultStyle changes Account.default_style. An empty name is the caller's; any other requires the role OWNER.
+	SetDefaultStyle(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.Account], error)
+	// GetSessionToken returns a token of the caller's account that is valid until SignOut. Without TLS it also ends with
+	// the agent, because another program can listen at the address afterwards.
 	GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error)
+	// SignOut ends the session whose token the caller has sent.
+	SignOut(context.Context, *connect.Request[v1.SignOutRequest]) (*connect.Response[v1.EmptyResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
-	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
+	SetSharing(context.Context, *connect.Request[v1.SetLocalSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
+	UpdatePolicy(context.Context, *connect.Request[v1.StudioPolicy]) (*connect.Response[v1.StudioPolicy], error)
+	UpdateLimits(context.Context, *connect.Request[v1.ComputeLimits]) (*connect.Response[v1.ComputeLimits], error)
+	// DefineStyle, SplitStyle and RemoveStyle change only the definition files under styles/ in the data directory.
+	DefineStyle(context.Context, *connect.Request[v1.DefineStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	SplitStyle(context.Context, *connect.Request[v1.SplitStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	// ListUses says which mixes used some pairs, and who holds what was learned from them.
+	ListUses(context.Context, *connect.Request[v1.ListUsesRequest]) (*connect.Response[v1.ListUsesResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
+	// VetoMix takes effect in the agent at once, even if the coordinator is unreachable.
 	VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
 	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
+	// ResetToken replaces an account's token. The account keeps its mixes and its workspace.
+	ResetToken(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
+	// RemoveAccount also deletes the account's workspace.
 	RemoveAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.EmptyResponse], error)
 	// EnableModel fetches an external model from the coordinator and keeps it. It is idempotent.
 	EnableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.LocalModel], error)
@@ -178,6 +254,24 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceCreateMixProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("CreateMix")),
+			connect.WithClientOptions(opts...),
+		),
+		planMix: connect.NewClient[v1.CreateLocalMixRequest, v1.MixPlan](
+			httpClient,
+			baseURL+AgentServicePlanMixProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("PlanMix")),
+			connect.WithClientOptions(opts...),
+		),
+		repeatMix: connect.NewClient[v1.RepeatMixRequest, v1.LocalMix](
+			httpClient,
+			baseURL+AgentServiceRepeatMixProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("RepeatMix")),
+			connect.WithClientOptions(opts...),
+		),
+		planRepeatedMix: connect.NewClient[v1.RepeatMixRequest, v1.MixPlan](
+			httpClient,
+			baseURL+AgentServicePlanRepeatedMixProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("PlanRepeatedMix")),
 			connect.WithClientOptions(opts...),
 		),
 		getMix: connect.NewClient[v1.MixSelector, v1.LocalMix](
@@ -222,10 +316,16 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("DeleteMix")),
 			connect.WithClientOptions(opts...),
 		),
-		exportGenerator: connect.NewClient[v1.MixSelector, v1.ExportGeneratorResponse](
+		exportGenerator: connect.NewClient[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse](
 			httpClient,
 			baseURL+AgentServiceExportGeneratorProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("ExportGenerator")),
+			connect.WithClientOptions(opts...),
+		),
+		downloadGenerator: connect.NewClient[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse](
+			httpClient,
+			baseURL+AgentServiceDownloadGeneratorProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("DownloadGenerator")),
 			connect.WithClientOptions(opts...),
 		),
 		draw: connect.NewClient[v1.DrawRequest, v1.DrawResponse](
@@ -252,16 +352,94 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("ListModels")),
 			connect.WithClientOptions(opts...),
 		),
+		listStyles: connect.NewClient[v1.ListStylesRequest, v1.ListStylesResponse](
+			httpClient,
+			baseURL+AgentServiceListStylesProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListStyles")),
+			connect.WithClientOptions(opts...),
+		),
+		listEvents: connect.NewClient[v1.ListEventsRequest, v1.ListEventsResponse](
+			httpClient,
+			baseURL+AgentServiceListEventsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListEvents")),
+			connect.WithClientOptions(opts...),
+		),
+		getWorkspace: connect.NewClient[v1.GetWorkspaceRequest, v1.Workspace](
+			httpClient,
+			baseURL+AgentServiceGetWorkspaceProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("GetWorkspace")),
+			connect.WithClientOptions(opts...),
+		),
+		saveBlend: connect.NewClient[v1.SavedBlend, v1.Workspace](
+			httpClient,
+			baseURL+AgentServiceSaveBlendProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SaveBlend")),
+			connect.WithClientOptions(opts...),
+		),
+		removeFiles: connect.NewClient[v1.RemoveFilesRequest, v1.Workspace](
+			httpClient,
+			baseURL+AgentServiceRemoveFilesProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("RemoveFiles")),
+			connect.WithClientOptions(opts...),
+		),
+		setDefaultStyle: connect.NewClient[v1.Account, v1.Account](
+			httpClient,
+			baseURL+AgentServiceSetDefaultStyleProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SetDefaultStyle")),
+			connect.WithClientOptions(opts...),
+		),
 		getSessionToken: connect.NewClient[v1.GetSessionTokenRequest, v1.GetSessionTokenResponse](
 			httpClient,
 			baseURL+AgentServiceGetSessionTokenProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("GetSessionToken")),
 			connect.WithClientOptions(opts...),
 		),
-		setSharing: connect.NewClient[v1.SetSharingRequest, v1.SetLocalSharingResponse](
+		signOut: connect.NewClient[v1.SignOutRequest, v1.EmptyResponse](
+			httpClient,
+			baseURL+AgentServiceSignOutProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SignOut")),
+			connect.WithClientOptions(opts...),
+		),
+		setSharing: connect.NewClient[v1.SetLocalSharingRequest, v1.SetLocalSharingResponse](
 			httpClient,
 			baseURL+AgentServiceSetSharingProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("SetSharing")),
+			connect.WithClientOptions(opts...),
+		),
+		updatePolicy: connect.NewClient[v1.StudioPolicy, v1.StudioPolicy](
+			httpClient,
+			baseURL+AgentServiceUpdatePolicyProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("UpdatePolicy")),
+			connect.WithClientOptions(opts...),
+		),
+		updateLimits: connect.NewClient[v1.ComputeLimits, v1.ComputeLimits](
+			httpClient,
+			baseURL+AgentServiceUpdateLimitsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("UpdateLimits")),
+			connect.WithClientOptions(opts...),
+		),
+		defineStyle: connect.NewClient[v1.DefineStyleRequest, v1.ListStylesResponse](
+			httpClient,
+			baseURL+AgentServiceDefineStyleProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("DefineStyle")),
+			connect.WithClientOptions(opts...),
+		),
+		splitStyle: connect.NewClient[v1.SplitStyleRequest, v1.ListStylesResponse](
+			httpClient,
+			baseURL+AgentServiceSplitStyleProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SplitStyle")),
+			connect.WithClientOptions(opts...),
+		),
+		removeStyle: connect.NewClient[v1.RemoveStyleRequest, v1.ListStylesResponse](
+			httpClient,
+			baseURL+AgentServiceRemoveStyleProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("RemoveStyle")),
+			connect.WithClientOptions(opts...),
+		),
+		listUses: connect.NewClient[v1.ListUsesRequest, v1.ListUsesResponse](
+			httpClient,
+			baseURL+AgentServiceListUsesProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListUses")),
 			connect.WithClientOptions(opts...),
 		),
 		approveMix: connect.NewClient[v1.MixSelector, v1.LocalMix](
@@ -292,6 +470,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceListAccountsProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("ListAccounts")),
+			connect.WithClientOptions(opts...),
+		),
+		resetToken: connect.NewClient[v1.Account, v1.AddAccountResponse](
+			httpClient,
+			baseURL+AgentServiceResetTokenProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ResetToken")),
 			connect.WithClientOptions(opts...),
 		),
 		removeAccount: connect.NewClient[v1.Account, v1.EmptyResponse](
@@ -353,36 +537,54 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	getStatus        *connect.Client[v1.GetAgentStatusRequest, v1.AgentStatus]
-	createMix        *connect.Client[v1.CreateLocalMixRequest, v1.LocalMix]
-	getMix           *connect.Client[v1.MixSelector, v1.LocalMix]
-	listMixes        *connect.Client[v1.ListLocalMixesRequest, v1.ListLocalMixesResponse]
-	watchMixes       *connect.Client[v1.WatchMixesRequest, v1.LocalMix]
-	cancelMix        *connect.Client[v1.MixSelector, v1.LocalMix]
-	finishMix        *connect.Client[v1.FinishMixRequest, v1.LocalMix]
-	renameMix        *connect.Client[v1.RenameMixRequest, v1.LocalMix]
-	deleteMix        *connect.Client[v1.MixSelector, v1.EmptyResponse]
-	exportGenerator  *connect.Client[v1.MixSelector, v1.ExportGeneratorResponse]
-	draw             *connect.Client[v1.DrawRequest, v1.DrawResponse]
-	listPartners     *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
-	listSamplePhotos *connect.Client[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse]
-	listModels       *connect.Client[v1.ListLocalModelsRequest, v1.ListLocalModelsResponse]
-	getSessionToken  *connect.Client[v1.GetSessionTokenRequest, v1.GetSessionTokenResponse]
-	setSharing       *connect.Client[v1.SetSharingRequest, v1.SetLocalSharingResponse]
-	approveMix       *connect.Client[v1.MixSelector, v1.LocalMix]
-	vetoMix          *connect.Client[v1.MixSelector, v1.LocalMix]
-	leave            *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
-	addAccount       *connect.Client[v1.Account, v1.AddAccountResponse]
-	listAccounts     *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
-	removeAccount    *connect.Client[v1.Account, v1.EmptyResponse]
-	enableModel      *connect.Client[v1.ModelSelector, v1.LocalModel]
-	disableModel     *connect.Client[v1.ModelSelector, v1.EmptyResponse]
-	addWorker        *connect.Client[v1.WorkerSelector, v1.AddWorkerResponse]
-	listWorkers      *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
-	revokeWorker     *connect.Client[v1.WorkerSelector, v1.EmptyResponse]
-	readLedger       *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
-	createBackup     *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
-	setStalled       *connect.Client[v1.SetStalledRequest, v1.EmptyResponse]
+	getStatus         *connect.Client[v1.GetAgentStatusRequest, v1.AgentStatus]
+	createMix         *connect.Client[v1.CreateLocalMixRequest, v1.LocalMix]
+	planMix           *connect.Client[v1.CreateLocalMixRequest, v1.MixPlan]
+	repeatMix         *connect.Client[v1.RepeatMixRequest, v1.LocalMix]
+	planRepeatedMix   *connect.Client[v1.RepeatMixRequest, v1.MixPlan]
+	getMix            *connect.Client[v1.MixSelector, v1.LocalMix]
+	listMixes         *connect.Client[v1.ListLocalMixesRequest, v1.ListLocalMixesResponse]
+	watchMixes        *connect.Client[v1.WatchMixesRequest, v1.LocalMix]
+	cancelMix         *connect.Client[v1.MixSelector, v1.LocalMix]
+	finishMix         *connect.Client[v1.FinishMixRequest, v1.LocalMix]
+	renameMix         *connect.Client[v1.RenameMixRequest, v1.LocalMix]
+	deleteMix         *connect.Client[v1.MixSelector, v1.EmptyResponse]
+	exportGenerator   *connect.Client[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse]
+	downloadGenerator *connect.Client[v1.ExportGeneratorRequest, v1.ExportGeneratorResponse]
+	draw              *connect.Client[v1.DrawRequest, v1.DrawResponse]
+	listPartners      *connect.Client[v1.ListPartnersRequest, v1.ListPartnersResponse]
+	listSamplePhotos  *connect.Client[v1.ListSamplePhotosRequest, v1.ListSamplePhotosResponse]
+	listModels        *connect.Client[v1.ListLocalModelsRequest, v1.ListLocalModelsResponse]
+	listStyles        *connect.Client[v1.ListStylesRequest, v1.ListStylesResponse]
+	listEvents        *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	getWorkspace      *connect.Client[v1.GetWorkspaceRequest, v1.Workspace]
+	saveBlend         *connect.Client[v1.SavedBlend, v1.Workspace]
+	removeFiles       *connect.Client[v1.RemoveFilesRequest, v1.Workspace]
+	setDefaultStyle   *connect.Client[v1.Account, v1.Account]
+	getSessionToken   *connect.Client[v1.GetSessionTokenRequest, v1.GetSessionTokenResponse]
+	signOut           *connect.Client[v1.SignOutRequest, v1.EmptyResponse]
+	setSharing        *connect.Client[v1.SetLocalSharingRequest, v1.SetLocalSharingResponse]
+	updatePolicy      *connect.Client[v1.StudioPolicy, v1.StudioPolicy]
+	updateLimits      *connect.Client[v1.ComputeLimits, v1.ComputeLimits]
+	defineStyle       *connect.Client[v1.DefineStyleRequest, v1.ListStylesResponse]
+	splitStyle        *connect.Client[v1.SplitStyleRequest, v1.ListStylesResponse]
+	removeStyle       *connect.Client[v1.RemoveStyleRequest, v1.ListStylesResponse]
+	listUses          *connect.Client[v1.ListUsesRequest, v1.ListUsesResponse]
+	approveMix        *connect.Client[v1.MixSelector, v1.LocalMix]
+	vetoMix           *connect.Client[v1.MixSelector, v1.LocalMix]
+	leave             *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
+	addAccount        *connect.Client[v1.Account, v1.AddAccountResponse]
+	listAccounts      *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	resetToken        *connect.Client[v1.Account, v1.AddAccountResponse]
+	removeAccount     *connect.Client[v1.Account, v1.EmptyResponse]
+	enableModel       *connect.Client[v1.ModelSelector, v1.LocalModel]
+	disableModel      *connect.Client[v1.ModelSelector, v1.EmptyResponse]
+	addWorker         *connect.Client[v1.WorkerSelector, v1.AddWorkerResponse]
+	listWorkers       *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
+	revokeWorker      *connect.Client[v1.WorkerSelector, v1.EmptyResponse]
+	readLedger        *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
+	createBackup      *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
+	setStalled        *connect.Client[v1.SetStalledRequest, v1.EmptyResponse]
 }
 
 // GetStatus calls sketchmix.v1.AgentService.GetStatus.
@@ -393,6 +595,21 @@ func (c *agentServiceClient) GetStatus(ctx context.Context, req *connect.Request
 // CreateMix calls sketchmix.v1.AgentService.CreateMix.
 func (c *agentServiceClient) CreateMix(ctx context.Context, req *connect.Request[v1.CreateLocalMixRequest]) (*connect.Response[v1.LocalMix], error) {
 	return c.createMix.CallUnary(ctx, req)
+}
+
+// PlanMix calls sketchmix.v1.AgentService.PlanMix.
+func (c *agentServiceClient) PlanMix(ctx context.Context, req *connect.Request[v1.CreateLocalMixRequest]) (*connect.Response[v1.MixPlan], error) {
+	return c.planMix.CallUnary(ctx, req)
+}
+
+// RepeatMix calls sketchmix.v1.AgentService.RepeatMix.
+func (c *agentServiceClient) RepeatMix(ctx context.Context, req *connect.Request[v1.RepeatMixRequest]) (*connect.Response[v1.LocalMix], error) {
+	return c.repeatMix.CallUnary(ctx, req)
+}
+
+// PlanRepeatedMix calls sketchmix.v1.AgentService.PlanRepeatedMix.
+func (c *agentServiceClient) PlanRepeatedMix(ctx context.Context, req *connect.Request[v1.RepeatMixRequest]) (*connect.Response[v1.MixPlan], error) {
+	return c.planRepeatedMix.CallUnary(ctx, req)
 }
 
 // GetMix calls sketchmix.v1.AgentService.GetMix.
@@ -431,8 +648,13 @@ func (c *agentServiceClient) DeleteMix(ctx context.Context, req *connect.Request
 }
 
 // ExportGenerator calls sketchmix.v1.AgentService.ExportGenerator.
-func (c *agentServiceClient) ExportGenerator(ctx context.Context, req *connect.Request[v1.MixSelector]) (*connect.Response[v1.ExportGeneratorResponse], error) {
+func (c *agentServiceClient) ExportGenerator(ctx context.Context, req *connect.Request[v1.ExportGeneratorRequest]) (*connect.Response[v1.ExportGeneratorResponse], error) {
 	return c.exportGenerator.CallUnary(ctx, req)
+}
+
+// DownloadGenerator calls sketchmix.v1.AgentService.DownloadGenerator.
+func (c *agentServiceClient) DownloadGenerator(ctx context.Context, req *connect.Request[v1.ExportGeneratorRequest]) (*connect.ServerStreamForClient[v1.ExportGeneratorResponse], error) {
+	return c.downloadGenerator.CallServerStream(ctx, req)
 }
 
 // Draw calls sketchmix.v1.AgentService.Draw.
@@ -455,14 +677,79 @@ func (c *agentServiceClient) ListModels(ctx context.Context, req *connect.Reques
 	return c.listModels.CallUnary(ctx, req)
 }
 
+// ListStyles calls sketchmix.v1.AgentService.ListStyles.
+func (c *agentServiceClient) ListStyles(ctx context.Context, req *connect.Request[v1.ListStylesRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return c.listStyles.CallUnary(ctx, req)
+}
+
+// ListEvents calls sketchmix.v1.AgentService.ListEvents.
+func (c *agentServiceClient) ListEvents(ctx context.Context, req *connect.Request[v1.ListEventsRequest]) (*connect.Response[v1.ListEventsResponse], error) {
+	return c.listEvents.CallUnary(ctx, req)
+}
+
+// GetWorkspace calls sketchmix.v1.AgentService.GetWorkspace.
+func (c *agentServiceClient) GetWorkspace(ctx context.Context, req *connect.Request[v1.GetWorkspaceRequest]) (*connect.Response[v1.Workspace], error) {
+	return c.getWorkspace.CallUnary(ctx, req)
+}
+
+// SaveBlend calls sketchmix.v1.AgentService.SaveBlend.
+func (c *agentServiceClient) SaveBlend(ctx context.Context, req *connect.Request[v1.SavedBlend]) (*connect.Response[v1.Workspace], error) {
+	return c.saveBlend.CallUnary(ctx, req)
+}
+
+// RemoveFiles calls sketchmix.v1.AgentService.RemoveFiles.
+func (c *agentServiceClient) RemoveFiles(ctx context.Context, req *connect.Request[v1.RemoveFilesRequest]) (*connect.Response[v1.Workspace], error) {
+	return c.removeFiles.CallUnary(ctx, req)
+}
+
+// SetDefaultStyle calls sketchmix.v1.AgentService.SetDefaultStyle.
+func (c *agentServiceClient) SetDefaultStyle(ctx context.Context, req *connect.Request[v1.Account]) (*connect.Response[v1.Account], error) {
+	return c.setDefaultStyle.CallUnary(ctx, req)
+}
+
 // GetSessionToken calls sketchmix.v1.AgentService.GetSessionToken.
 func (c *agentServiceClient) GetSessionToken(ctx context.Context, req *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error) {
 	return c.getSessionToken.CallUnary(ctx, req)
 }
 
+// SignOut calls sketchmix.v1.AgentService.SignOut.
+func (c *agentServiceClient) SignOut(ctx context.Context, req *connect.Request[v1.SignOutRequest]) (*connect.Response[v1.EmptyResponse], error) {
+	return c.signOut.CallUnary(ctx, req)
+}
+
 // SetSharing calls sketchmix.v1.AgentService.SetSharing.
-func (c *agentServiceClient) SetSharing(ctx context.Context, req *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error) {
+func (c *agentServiceClient) SetSharing(ctx context.Context, req *connect.Request[v1.SetLocalSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error) {
 	return c.setSharing.CallUnary(ctx, req)
+}
+
+// UpdatePolicy calls sketchmix.v1.AgentService.UpdatePolicy.
+func (c *agentServiceClient) UpdatePolicy(ctx context.Context, req *connect.Request[v1.StudioPolicy]) (*connect.Response[v1.StudioPolicy], error) {
+	return c.updatePolicy.CallUnary(ctx, req)
+}
+
+// UpdateLimits calls sketchmix.v1.AgentService.UpdateLimits.
+func (c *agentServiceClient) UpdateLimits(ctx context.Context, req *connect.Request[v1.ComputeLimits]) (*connect.Response[v1.ComputeLimits], error) {
+	return c.updateLimits.CallUnary(ctx, req)
+}
+
+// DefineStyle calls sketchmix.v1.AgentService.DefineStyle.
+func (c *agentServiceClient) DefineStyle(ctx context.Context, req *connect.Request[v1.DefineStyleRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return c.defineStyle.CallUnary(ctx, req)
+}
+
+// SplitStyle calls sketchmix.v1.AgentService.SplitStyle.
+func (c *agentServiceClient) SplitStyle(ctx context.Context, req *connect.Request[v1.SplitStyleRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return c.splitStyle.CallUnary(ctx, req)
+}
+
+// RemoveStyle calls sketchmix.v1.AgentService.RemoveStyle.
+func (c *agentServiceClient) RemoveStyle(ctx context.Context, req *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return c.removeStyle.CallUnary(ctx, req)
+}
+
+// ListUses calls sketchmix.v1.AgentService.ListUses.
+func (c *agentServiceClient) ListUses(ctx context.Context, req *connect.Request[v1.ListUsesRequest]) (*connect.Response[v1.ListUsesResponse], error) {
+	return c.listUses.CallUnary(ctx, req)
 }
 
 // ApproveMix calls sketchmix.v1.AgentService.ApproveMix.
@@ -488,6 +775,11 @@ func (c *agentServiceClient) AddAccount(ctx context.Context, req *connect.Reques
 // ListAccounts calls sketchmix.v1.AgentService.ListAccounts.
 func (c *agentServiceClient) ListAccounts(ctx context.Context, req *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error) {
 	return c.listAccounts.CallUnary(ctx, req)
+}
+
+// ResetToken calls sketchmix.v1.AgentService.ResetToken.
+func (c *agentServiceClient) ResetToken(ctx context.Context, req *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error) {
+	return c.resetToken.CallUnary(ctx, req)
 }
 
 // RemoveAccount calls sketchmix.v1.AgentService.RemoveAccount.
@@ -540,6 +832,11 @@ type AgentServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetAgentStatusRequest]) (*connect.Response[v1.AgentStatus], error)
 	// CreateMix is idempotent for a given id.
 	CreateMix(context.Context, *connect.Request[v1.CreateLocalMixRequest]) (*connect.Response[v1.LocalMix], error)
+	// PlanMix checks a request as far as the agent can, and creates nothing.
+	PlanMix(context.Context, *connect.Request[v1.CreateLocalMixRequest]) (*connect.Response[v1.MixPlan], error)
+	// RepeatMix requests an ended mix again, with its name and weights, from the styles' current pairs.
+	RepeatMix(context.Context, *connect.Request[v1.RepeatMixRequest]) (*connect.Response[v1.LocalMix], error)
+	PlanRepeatedMix(context.Context, *connect.Request[v1.RepeatMixRequest]) (*connect.Response[v1.MixPlan], error)
 	GetMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	// ListMixes answers from the agent's records, newest first.
 	ListMixes(context.Context, *connect.Request[v1.ListLocalMixesRequest]) (*connect.Response[v1.ListLocalMixesResponse], error)
@@ -552,23 +849,49 @@ type AgentServiceHandler interface {
 	RenameMix(context.Context, *connect.Request[v1.RenameMixRequest]) (*connect.Response[v1.LocalMix], error)
 	// DeleteMix deletes an ended mix's generator and hides the mix.
 	DeleteMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.EmptyResponse], error)
-	// ExportGenerator returns the generator as a safetensors file.
-	ExportGenerator(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.ExportGeneratorResponse], error)
+	// ExportGenerator returns the generator as a safetensors file of at most 64 MiB.
+	ExportGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest]) (*connect.Response[v1.ExportGeneratorResponse], error)
+	// DownloadGenerator streams that file in parts, at any size.
+	DownloadGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest], *connect.ServerStream[v1.ExportGeneratorResponse]) error
 	Draw(context.Context, *connect.Request[v1.DrawRequest]) (*connect.Response[v1.DrawResponse], error)
 	ListPartners(context.Context, *connect.Request[v1.ListPartnersRequest]) (*connect.Response[v1.ListPartnersResponse], error)
-	// ListSamplePhotos returns a few photos of the studio's data set, at the default model's image size.
+	// ListSamplePhotos returns a few photos of one of the studio's styles.
 	ListSamplePhotos(context.Context, *connect.Request[v1.ListSamplePhotosRequest]) (*connect.Response[v1.ListSamplePhotosResponse], error)
 	ListModels(context.Context, *connect.Request[v1.ListLocalModelsRequest]) (*connect.Response[v1.ListLocalModelsResponse], error)
-	// GetSessionToken returns a token of the caller's account that is valid until the agent stops. A client that keeps
-	// calling an address without TLS uses it, because another program can listen there afterwards.
+	// ListStyles is AgentStatus.styles with their groups, which can take seconds to find.
+	ListStyles(context.Context, *connect.Request[v1.ListStylesRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	// ListEvents returns all events to an owner. A designer gets those of her own mixes and of the agent's condition.
+	ListEvents(context.Context, *connect.Request[v1.ListEventsRequest]) (*connect.Response[v1.ListEventsResponse], error)
+	GetWorkspace(context.Context, *connect.Request[v1.GetWorkspaceRequest]) (*connect.Response[v1.Workspace], error)
+	// SaveBlend replaces the blend of the same mix and name. A blend without weights is deleted.
+	SaveBlend(context.Context, *connect.Request[v1.SavedBlend]) (*connect.Response[v1.Workspace], error)
+	RemoveFiles(context.Context, *connect.Request[v1.RemoveFilesRequest]) (*connect.Response[v1.Workspace], error)
+	// SetDefaultStyle changes Account.default_style. An empty name is the caller's; any other requires the role OWNER.
+	SetDefaultStyle(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.Account], error)
+	// GetSessionToken returns a token of the caller's account that is valid until SignOut. Without TLS it also ends with
+	// the agent, because another program can listen at the address afterwards.
 	GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error)
+	// SignOut ends the session whose token the caller has sent.
+	SignOut(context.Context, *connect.Request[v1.SignOutRequest]) (*connect.Response[v1.EmptyResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
-	SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
+	SetSharing(context.Context, *connect.Request[v1.SetLocalSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
+	UpdatePolicy(context.Context, *connect.Request[v1.StudioPolicy]) (*connect.Response[v1.StudioPolicy], error)
+	UpdateLimits(context.Context, *connect.Request[v1.ComputeLimits]) (*connect.Response[v1.ComputeLimits], error)
+	// DefineStyle, SplitStyle and RemoveStyle change only the definition files under styles/ in the data directory.
+	DefineStyle(context.Context, *connect.Request[v1.DefineStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	SplitStyle(context.Context, *connect.Request[v1.SplitStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	// ListUses says which mixes used some pairs, and who holds what was learned from them.
+	ListUses(context.Context, *connect.Request[v1.ListUsesRequest]) (*connect.Response[v1.ListUsesResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
+	// VetoMix takes effect in the agent at once, even if the coordinator is unreachable.
 	VetoMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
 	Leave(context.Context, *connect.Request[v1.LeaveRequest]) (*connect.Response[v1.LeaveResponse], error)
 	AddAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
 	ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error)
+	// ResetToken replaces an account's token. The account keeps its mixes and its workspace.
+	ResetToken(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error)
+	// RemoveAccount also deletes the account's workspace.
 	RemoveAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.EmptyResponse], error)
 	// EnableModel fetches an external model from the coordinator and keeps it. It is idempotent.
 	EnableModel(context.Context, *connect.Request[v1.ModelSelector]) (*connect.Response[v1.LocalModel], error)
@@ -603,6 +926,24 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceCreateMixProcedure,
 		svc.CreateMix,
 		connect.WithSchema(agentServiceMethods.ByName("CreateMix")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServicePlanMixHandler := connect.NewUnaryHandler(
+		AgentServicePlanMixProcedure,
+		svc.PlanMix,
+		connect.WithSchema(agentServiceMethods.ByName("PlanMix")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceRepeatMixHandler := connect.NewUnaryHandler(
+		AgentServiceRepeatMixProcedure,
+		svc.RepeatMix,
+		connect.WithSchema(agentServiceMethods.ByName("RepeatMix")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServicePlanRepeatedMixHandler := connect.NewUnaryHandler(
+		AgentServicePlanRepeatedMixProcedure,
+		svc.PlanRepeatedMix,
+		connect.WithSchema(agentServiceMethods.ByName("PlanRepeatedMix")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceGetMixHandler := connect.NewUnaryHandler(
@@ -653,6 +994,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ExportGenerator")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceDownloadGeneratorHandler := connect.NewServerStreamHandler(
+		AgentServiceDownloadGeneratorProcedure,
+		svc.DownloadGenerator,
+		connect.WithSchema(agentServiceMethods.ByName("DownloadGenerator")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceDrawHandler := connect.NewUnaryHandler(
 		AgentServiceDrawProcedure,
 		svc.Draw,
@@ -677,16 +1024,94 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("ListModels")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceListStylesHandler := connect.NewUnaryHandler(
+		AgentServiceListStylesProcedure,
+		svc.ListStyles,
+		connect.WithSchema(agentServiceMethods.ByName("ListStyles")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceListEventsHandler := connect.NewUnaryHandler(
+		AgentServiceListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(agentServiceMethods.ByName("ListEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceGetWorkspaceHandler := connect.NewUnaryHandler(
+		AgentServiceGetWorkspaceProcedure,
+		svc.GetWorkspace,
+		connect.WithSchema(agentServiceMethods.ByName("GetWorkspace")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSaveBlendHandler := connect.NewUnaryHandler(
+		AgentServiceSaveBlendProcedure,
+		svc.SaveBlend,
+		connect.WithSchema(agentServiceMethods.ByName("SaveBlend")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceRemoveFilesHandler := connect.NewUnaryHandler(
+		AgentServiceRemoveFilesProcedure,
+		svc.RemoveFiles,
+		connect.WithSchema(agentServiceMethods.ByName("RemoveFiles")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSetDefaultStyleHandler := connect.NewUnaryHandler(
+		AgentServiceSetDefaultStyleProcedure,
+		svc.SetDefaultStyle,
+		connect.WithSchema(agentServiceMethods.ByName("SetDefaultStyle")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceGetSessionTokenHandler := connect.NewUnaryHandler(
 		AgentServiceGetSessionTokenProcedure,
 		svc.GetSessionToken,
 		connect.WithSchema(agentServiceMethods.ByName("GetSessionToken")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceSignOutHandler := connect.NewUnaryHandler(
+		AgentServiceSignOutProcedure,
+		svc.SignOut,
+		connect.WithSchema(agentServiceMethods.ByName("SignOut")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceSetSharingHandler := connect.NewUnaryHandler(
 		AgentServiceSetSharingProcedure,
 		svc.SetSharing,
 		connect.WithSchema(agentServiceMethods.ByName("SetSharing")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceUpdatePolicyHandler := connect.NewUnaryHandler(
+		AgentServiceUpdatePolicyProcedure,
+		svc.UpdatePolicy,
+		connect.WithSchema(agentServiceMethods.ByName("UpdatePolicy")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceUpdateLimitsHandler := connect.NewUnaryHandler(
+		AgentServiceUpdateLimitsProcedure,
+		svc.UpdateLimits,
+		connect.WithSchema(agentServiceMethods.ByName("UpdateLimits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceDefineStyleHandler := connect.NewUnaryHandler(
+		AgentServiceDefineStyleProcedure,
+		svc.DefineStyle,
+		connect.WithSchema(agentServiceMethods.ByName("DefineStyle")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSplitStyleHandler := connect.NewUnaryHandler(
+		AgentServiceSplitStyleProcedure,
+		svc.SplitStyle,
+		connect.WithSchema(agentServiceMethods.ByName("SplitStyle")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceRemoveStyleHandler := connect.NewUnaryHandler(
+		AgentServiceRemoveStyleProcedure,
+		svc.RemoveStyle,
+		connect.WithSchema(agentServiceMethods.ByName("RemoveStyle")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceListUsesHandler := connect.NewUnaryHandler(
+		AgentServiceListUsesProcedure,
+		svc.ListUses,
+		connect.WithSchema(agentServiceMethods.ByName("ListUses")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceApproveMixHandler := connect.NewUnaryHandler(
@@ -717,6 +1142,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceListAccountsProcedure,
 		svc.ListAccounts,
 		connect.WithSchema(agentServiceMethods.ByName("ListAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceResetTokenHandler := connect.NewUnaryHandler(
+		AgentServiceResetTokenProcedure,
+		svc.ResetToken,
+		connect.WithSchema(agentServiceMethods.ByName("ResetToken")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceRemoveAccountHandler := connect.NewUnaryHandler(
@@ -779,6 +1210,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceGetStatusHandler.ServeHTTP(w, r)
 		case AgentServiceCreateMixProcedure:
 			agentServiceCreateMixHandler.ServeHTTP(w, r)
+		case AgentServicePlanMixProcedure:
+			agentServicePlanMixHandler.ServeHTTP(w, r)
+		case AgentServiceRepeatMixProcedure:
+			agentServiceRepeatMixHandler.ServeHTTP(w, r)
+		case AgentServicePlanRepeatedMixProcedure:
+			agentServicePlanRepeatedMixHandler.ServeHTTP(w, r)
 		case AgentServiceGetMixProcedure:
 			agentServiceGetMixHandler.ServeHTTP(w, r)
 		case AgentServiceListMixesProcedure:
@@ -795,6 +1232,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceDeleteMixHandler.ServeHTTP(w, r)
 		case AgentServiceExportGeneratorProcedure:
 			agentServiceExportGeneratorHandler.ServeHTTP(w, r)
+		case AgentServiceDownloadGeneratorProcedure:
+			agentServiceDownloadGeneratorHandler.ServeHTTP(w, r)
 		case AgentServiceDrawProcedure:
 			agentServiceDrawHandler.ServeHTTP(w, r)
 		case AgentServiceListPartnersProcedure:
@@ -803,10 +1242,36 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceListSamplePhotosHandler.ServeHTTP(w, r)
 		case AgentServiceListModelsProcedure:
 			agentServiceListModelsHandler.ServeHTTP(w, r)
+		case AgentServiceListStylesProcedure:
+			agentServiceListStylesHandler.ServeHTTP(w, r)
+		case AgentServiceListEventsProcedure:
+			agentServiceListEventsHandler.ServeHTTP(w, r)
+		case AgentServiceGetWorkspaceProcedure:
+			agentServiceGetWorkspaceHandler.ServeHTTP(w, r)
+		case AgentServiceSaveBlendProcedure:
+			agentServiceSaveBlendHandler.ServeHTTP(w, r)
+		case AgentServiceRemoveFilesProcedure:
+			agentServiceRemoveFilesHandler.ServeHTTP(w, r)
+		case AgentServiceSetDefaultStyleProcedure:
+			agentServiceSetDefaultStyleHandler.ServeHTTP(w, r)
 		case AgentServiceGetSessionTokenProcedure:
 			agentServiceGetSessionTokenHandler.ServeHTTP(w, r)
+		case AgentServiceSignOutProcedure:
+			agentServiceSignOutHandler.ServeHTTP(w, r)
 		case AgentServiceSetSharingProcedure:
 			agentServiceSetSharingHandler.ServeHTTP(w, r)
+		case AgentServiceUpdatePolicyProcedure:
+			agentServiceUpdatePolicyHandler.ServeHTTP(w, r)
+		case AgentServiceUpdateLimitsProcedure:
+			agentServiceUpdateLimitsHandler.ServeHTTP(w, r)
+		case AgentServiceDefineStyleProcedure:
+			agentServiceDefineStyleHandler.ServeHTTP(w, r)
+		case AgentServiceSplitStyleProcedure:
+			agentServiceSplitStyleHandler.ServeHTTP(w, r)
+		case AgentServiceRemoveStyleProcedure:
+			agentServiceRemoveStyleHandler.ServeHTTP(w, r)
+		case AgentServiceListUsesProcedure:
+			agentServiceListUsesHandler.ServeHTTP(w, r)
 		case AgentServiceApproveMixProcedure:
 			agentServiceApproveMixHandler.ServeHTTP(w, r)
 		case AgentServiceVetoMixProcedure:
@@ -817,6 +1282,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceAddAccountHandler.ServeHTTP(w, r)
 		case AgentServiceListAccountsProcedure:
 			agentServiceListAccountsHandler.ServeHTTP(w, r)
+		case AgentServiceResetTokenProcedure:
+			agentServiceResetTokenHandler.ServeHTTP(w, r)
 		case AgentServiceRemoveAccountProcedure:
 			agentServiceRemoveAccountHandler.ServeHTTP(w, r)
 		case AgentServiceEnableModelProcedure:
@@ -852,6 +1319,18 @@ func (UnimplementedAgentServiceHandler) CreateMix(context.Context, *connect.Requ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.CreateMix is not implemented"))
 }
 
+func (UnimplementedAgentServiceHandler) PlanMix(context.Context, *connect.Request[v1.CreateLocalMixRequest]) (*connect.Response[v1.MixPlan], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.PlanMix is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) RepeatMix(context.Context, *connect.Request[v1.RepeatMixRequest]) (*connect.Response[v1.LocalMix], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.RepeatMix is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) PlanRepeatedMix(context.Context, *connect.Request[v1.RepeatMixRequest]) (*connect.Response[v1.MixPlan], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.PlanRepeatedMix is not implemented"))
+}
+
 func (UnimplementedAgentServiceHandler) GetMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.GetMix is not implemented"))
 }
@@ -880,8 +1359,12 @@ func (UnimplementedAgentServiceHandler) DeleteMix(context.Context, *connect.Requ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.DeleteMix is not implemented"))
 }
 
-func (UnimplementedAgentServiceHandler) ExportGenerator(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.ExportGeneratorResponse], error) {
+func (UnimplementedAgentServiceHandler) ExportGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest]) (*connect.Response[v1.ExportGeneratorResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ExportGenerator is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) DownloadGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest], *connect.ServerStream[v1.ExportGeneratorResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.DownloadGenerator is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Draw(context.Context, *connect.Request[v1.DrawRequest]) (*connect.Response[v1.DrawResponse], error) {
@@ -900,12 +1383,64 @@ func (UnimplementedAgentServiceHandler) ListModels(context.Context, *connect.Req
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListModels is not implemented"))
 }
 
+func (UnimplementedAgentServiceHandler) ListStyles(context.Context, *connect.Request[v1.ListStylesRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListStyles is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ListEvents(context.Context, *connect.Request[v1.ListEventsRequest]) (*connect.Response[v1.ListEventsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListEvents is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) GetWorkspace(context.Context, *connect.Request[v1.GetWorkspaceRequest]) (*connect.Response[v1.Workspace], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.GetWorkspace is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SaveBlend(context.Context, *connect.Request[v1.SavedBlend]) (*connect.Response[v1.Workspace], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SaveBlend is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) RemoveFiles(context.Context, *connect.Request[v1.RemoveFilesRequest]) (*connect.Response[v1.Workspace], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.RemoveFiles is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SetDefaultStyle(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.Account], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SetDefaultStyle is not implemented"))
+}
+
 func (UnimplementedAgentServiceHandler) GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.GetSessionToken is not implemented"))
 }
 
-func (UnimplementedAgentServiceHandler) SetSharing(context.Context, *connect.Request[v1.SetSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error) {
+func (UnimplementedAgentServiceHandler) SignOut(context.Context, *connect.Request[v1.SignOutRequest]) (*connect.Response[v1.EmptyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SignOut is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SetSharing(context.Context, *connect.Request[v1.SetLocalSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SetSharing is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) UpdatePolicy(context.Context, *connect.Request[v1.StudioPolicy]) (*connect.Response[v1.StudioPolicy], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.UpdatePolicy is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) UpdateLimits(context.Context, *connect.Request[v1.ComputeLimits]) (*connect.Response[v1.ComputeLimits], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.UpdateLimits is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) DefineStyle(context.Context, *connect.Request[v1.DefineStyleRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.DefineStyle is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SplitStyle(context.Context, *connect.Request[v1.SplitStyleRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SplitStyle is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.RemoveStyle is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ListUses(context.Context, *connect.Request[v1.ListUsesRequest]) (*connect.Response[v1.ListUsesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListUses is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error) {
@@ -926,6 +1461,10 @@ func (UnimplementedAgentServiceHandler) AddAccount(context.Context, *connect.Req
 
 func (UnimplementedAgentServiceHandler) ListAccounts(context.Context, *connect.Request[v1.ListAccountsRequest]) (*connect.Response[v1.ListAccountsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ListAccounts is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ResetToken(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.AddAccountResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ResetToken is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) RemoveAccount(context.Context, *connect.Request[v1.Account]) (*connect.Response[v1.EmptyResponse], error) {

@@ -1,11 +1,12 @@
-// Package account holds the named users of an agent's local API. Only the hashes of their tokens are stored, except for
-// the token of the built-in owner. Each account also has a session token, which is valid until the agent stops.
+// Package account holds the named users of an agent's local API and their sessions. Only the hashes of tokens are stored,
+// except for the token of the built-in owner.
 package account
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"os"
@@ -24,38 +25,70 @@ import (
 
 const (
 	// OwnerName is the name of the built-in account.
-	OwnerName       = "owner"
-	formatVersion   = 1
-	maxNameBytes    = 128
+	OwnerName = "owner"
+	// formatVersion 2 adds default styles, predecessors' mixes and durable sessions.
+	formatVersion = 2
+	// maxNameBytes is the coordinator's limit on MixRequest.designer.
+	maxNameBytes = 128
+	// maxAccountCount bounds the search that each request makes.
 	maxAccountCount = 1000
 )
 
-type record struct {
-	Name      string `json:"name"`
-	IsOwner   bool   `json:"is_owner"`
-	TokenHash []byte `json:"token_hash"`
-
-	sessionToken string
+// Account is a copy of one user's record. Its slices are never modified.
+type Account struct {
+	Name         string `json:"name"`
+	IsOwner      bool   `json:"is_owner"`
+	TokenHash    []byte `json:"token_hash"`
+	DefaultStyle string `json:"default_style,omitempty"`
+	// ID is empty while the account has its first token, from which GetID derives it.
+	ID string `json:"id,omitempty"`
+	// PredecessorMixes holds the IDs of the mixes that earlier accounts requested under the same name.
+	PredecessorMixes []string `json:"predecessor_mixes,omitempty"`
+	// DurableSessions and transientSessions hold token hashes, oldest first. The latter end with the agent.
+	DurableSessions   [][]byte `json:"sessions,omitempty"`
+	transientSessions [][]byte
 }
 
-func (r record) getAccount() *apiv1.Account {
-	if r.IsOwner {
-		return &apiv1.Account{Name: r.Name, Role: apiv1.AccountRole_ACCOUNT_ROLE_OWNER}
+// GetMessage returns the account as the API shows it.
+func (a Account) GetMessage() *apiv1.Account {
+	role := apiv1.AccountRole_ACCOUNT_ROLE_DESIGNER
+	if a.IsOwner {
+		role = apiv1.AccountRole_ACCOUNT_ROLE_OWNER
 	}
-	return &apiv1.Account{Name: r.Name, Role: apiv1.AccountRole_ACCOUNT_ROLE_DESIGNER}
+	return &apiv1.Account{Name: a.Name, Role: role, DefaultStyle: a.DefaultStyle}
+}
+
+// GetID returns a file name that no other account has or will have, whatever its name.
+func (a Account) GetID() string {
+	if a.Name == OwnerName {
+		return OwnerName // Its token can be replaced.
+	}
+	hash := sha256.Sum256(append([]byte("account ID\n"), a.TokenHash...))
+	return cmp.Or(a.ID, hex.EncodeToString(hash[:12]))
+}
+
+// HasRequested reports whether this account made a request of its studio.
+func (a Account) HasRequested(request *apiv1.MixRequest) bool {
+	return request.GetDesigner() == a.Name && !slices.Contains(a.PredecessorMixes, request.GetId())
 }
 
 type file struct {
-	FormatVersion int      `json:"format_version"`
-	Accounts      []record `json:"accounts"`
+	FormatVersion     int       `json:"format_version"`
+	Accounts          []Account `json:"accounts"`
+	OwnerDefaultStyle string    `json:"owner_default_style,omitempty"`
+	// OwnerSessions are valid only while the built-in owner's token has OwnerTokenHash.
+	OwnerSessions  [][]byte `json:"owner_sessions,omitempty"`
+	OwnerTokenHash []byte   `json:"owner_token_hash,omitempty"`
 }
 
-// Registry is safe for concurrent use. A request that it refuses is an *apiv1.Refusal.
+// Registry is safe for concurrent use.
 type Registry struct {
-	path  string
+	path           string
+	publishedToken string
+
 	mutex sync.Mutex
-	// records begins with the built-in owner, which is not in the file.
-	records []record
+	// accounts begins with the built-in owner.
+	accounts []Account
 }
 
 // Open reads the accounts of home, and creates the owner token if there is none.
@@ -69,12 +102,11 @@ func Open(home string) (*Registry, error) {
 	if err := jsonfile.ReadFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	owner := record{Name: OwnerName, IsOwner: true, TokenHash: hashToken(token)}
-	records := append([]record{owner}, stored.Accounts...)
-	for i := range records {
-		records[i].sessionToken = rand.Text()
+	owner := Account{Name: OwnerName, IsOwner: true, TokenHash: agentclient.HashToken(token), DefaultStyle: stored.OwnerDefaultStyle}
+	if slices.Equal(stored.OwnerTokenHash, owner.TokenHash) {
+		owner.DurableSessions = stored.OwnerSessions
 	}
-	return &Registry{path: path, records: records}, nil
+	return &Registry{path: path, publishedToken: rand.Text(), accounts: append([]Account{owner}, stored.Accounts...)}, nil
 }
 
 func openOwnerToken(path string) (string, error) {
@@ -89,85 +121,95 @@ func openOwnerToken(path string) (string, error) {
 	return token, atomicfile.WriteFile(path, []byte(token+"\n"))
 }
 
-func hashToken(token string) []byte {
-	hash := sha256.Sum256([]byte(token))
-	return hash[:]
-}
-
-// FindAccount returns the account that has token as its token or its session token, or nil.
-func (r *Registry) FindAccount(token string) *apiv1.Account {
-	hash := hashToken(token)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, candidate := range r.records {
-		if subtle.ConstantTimeCompare(candidate.TokenHash, hash)|subtle.ConstantTimeCompare([]byte(candidate.sessionToken), []byte(token)) == 1 {
-			return candidate.getAccount()
-		}
-	}
-	return nil
-}
-
-// GetSessionToken returns the session token of the named account, or "" if there is no such account.
-func (r *Registry) GetSessionToken(name string) string {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if index := r.findIndex(name); index >= 0 {
-		return r.records[index].sessionToken
-	}
-	return ""
-}
-
 // ListAccounts returns all accounts in order of creation.
-func (r *Registry) ListAccounts() []*apiv1.Account {
+func (r *Registry) ListAccounts() []Account {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	accounts := make([]*apiv1.Account, len(r.records))
-	for i, stored := range r.records {
-		accounts[i] = stored.getAccount()
-	}
-	return accounts
+	return slices.Clone(r.accounts)
 }
 
-// AddAccount creates an account and returns its token. An unspecified role is that of a designer.
-func (r *Registry) AddAccount(account *apiv1.Account) (string, error) {
-	name := account.GetName()
+// AddAccount stores an account that has no token yet, and returns its token.
+func (r *Registry) AddAccount(added Account) (string, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch {
+	switch name := added.Name; {
 	case name == "" || len(name) > maxNameBytes || name != strings.TrimSpace(name) || strings.ContainsFunc(name, unicode.IsControl):
-		return "", apiv1.NewInvalidRequest("account name %q must have 1 to %d bytes, no control character and no surrounding space", name, maxNameBytes)
+		return "", apiv1.NewInvalidRequest("account name %.140q must have 1 to %d bytes, no control character and no surrounding space",
+			name, maxNameBytes)
 	case r.findIndex(name) >= 0:
-		return "", apiv1.NewInvalidRequest("account %q exists; remove it first to replace its token", name)
-	case len(r.records) >= maxAccountCount:
-		return "", apiv1.NewInvalidRequest("the studio has %d accounts, which is the limit; remove one first", len(r.records))
+		return "", apiv1.NewInvalidRequest("account %q exists; choose another name, or reset its token", name)
+	case len(r.accounts) >= maxAccountCount:
+		return "", apiv1.NewInvalidRequest("the studio has %d accounts, which is the limit; remove one first", len(r.accounts))
 	}
 	token := rand.Text()
-	added := record{Name: name, IsOwner: account.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER, TokenHash: hashToken(token), sessionToken: rand.Text()}
-	return token, r.replaceRecords(append(slices.Clone(r.records), added))
+	added.TokenHash = agentclient.HashToken(token)
+	return token, r.storeAccounts(append(slices.Clone(r.accounts), added))
 }
 
-// RemoveAccount deletes an account. Its token stops working at once.
-func (r *Registry) RemoveAccount(name string) error {
+// ResetToken gives an account a new token and ends its sessions. It keeps its ID and its mixes.
+func (r *Registry) ResetToken(name string) (string, error) {
+	if strings.EqualFold(name, OwnerName) {
+		return "", errBuiltIn
+	}
+	token := rand.Text()
+	_, err := r.updateAccount(name, func(changed *Account) {
+		changed.ID = changed.GetID()
+		changed.TokenHash, changed.DurableSessions, changed.transientSessions = agentclient.HashToken(token), nil, nil
+	})
+	return token, err
+}
+
+// SetDefaultStyle returns the changed account.
+func (r *Registry) SetDefaultStyle(name, style string) (Account, error) {
+	return r.updateAccount(name, func(changed *Account) { changed.DefaultStyle = style })
+}
+
+var errBuiltIn = apiv1.NewInvalidRequest(
+	"account %q is built in; to replace its token, delete identity/owner-token and restart the agent", OwnerName)
+
+// RemoveAccount deletes an account and returns it. Its token and its sessions stop working at once.
+func (r *Registry) RemoveAccount(name string) (Account, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch index := r.findIndex(name); index {
 	case -1:
-		return apiv1.NewInvalidRequest("no account is named %q; see `sketchmix studio account list`", name)
+		return Account{}, newUnknownAccountError(name)
 	case 0:
-		return apiv1.NewInvalidRequest("account %q is built in; to replace its token, delete identity/owner-token and restart the agent", name)
+		return Account{}, errBuiltIn
 	default:
-		return r.replaceRecords(slices.Delete(slices.Clone(r.records), index, index+1))
+		removed := r.accounts[index]
+		return removed, r.storeAccounts(slices.Delete(slices.Clone(r.accounts), index, index+1))
 	}
 }
 
-func (r *Registry) findIndex(name string) int {
-	return slices.IndexFunc(r.records, func(candidate record) bool { return strings.EqualFold(candidate.Name, name) })
+func newUnknownAccountError(name string) error {
+	return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_ACCOUNT_UNKNOWN, "no account is named %.140q", name)
 }
 
-func (r *Registry) replaceRecords(records []record) error {
-	err := jsonfile.WriteFile(r.path, file{FormatVersion: formatVersion, Accounts: records[1:]})
+func (r *Registry) updateAccount(name string, change func(*Account)) (Account, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := r.findIndex(name)
+	if index < 0 {
+		return Account{}, newUnknownAccountError(name)
+	}
+	accounts := slices.Clone(r.accounts)
+	change(&accounts[index])
+	return accounts[index], r.storeAccounts(accounts)
+}
+
+func (r *Registry) findIndex(name string) int {
+	return slices.IndexFunc(r.accounts, func(candidate Account) bool { return strings.EqualFold(candidate.Name, name) })
+}
+
+func (r *Registry) storeAccounts(accounts []Account) error {
+	owner := accounts[0]
+	err := jsonfile.WriteFile(r.path, file{
+		FormatVersion: formatVersion, Accounts: accounts[1:],
+		OwnerDefaultStyle: owner.DefaultStyle, OwnerSessions: owner.DurableSessions, OwnerTokenHash: owner.TokenHash,
+	})
 	if err == nil {
-		r.records = records
+		r.accounts = accounts
 	}
 	return err
 }

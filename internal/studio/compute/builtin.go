@@ -15,11 +15,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// OpenDrawer loads a built-in model's generator, or passes an external model's to its trainer.
+// OpenDrawer passes an external model's generator to its trainer.
 func (e *Engine) OpenDrawer(ctx context.Context, modelName string, stored *storepb.Generator) (drawing.Drawer, error) {
-	if _, isBuiltIn := retired.GetImageSize(modelName); isBuiltIn {
-		return retired.LoadGenerator(stored.GetGenerator())
-	}
 	trainer, err := e.findExternalTrainer(modelName)
 	if err != nil {
 		return nil, err

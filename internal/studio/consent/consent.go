@@ -1,14 +1,13 @@
-// Package consent holds what the studio's owner shares, enforces it without the coordinator, and sends it to the coordinator.
+// Package consent holds what the studio's owner shares of each style, enforces it without the coordinator, and publishes it to
+// the coordinator together with the studio's entry in the catalogue.
 package consent
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
 // PendingSharingFile exists in the identity directory while the coordinator may not have the owner's latest consent. The
@@ -30,6 +28,8 @@ type State struct {
 	Sharing *apiv1.Sharing
 	// IsPending is set while the coordinator may not have Sharing.
 	IsPending bool
+	// replaced is closed when another state replaces this one.
+	replaced chan struct{}
 }
 
 // Decision is what the consent says about the studio's part in one mix. The zero value allows it.
@@ -40,6 +40,21 @@ type Decision struct {
 	IsApprovalPending bool
 }
 
+// DecideMix applies the consent of studio to a mix of which it is a member.
+func (s State) DecideMix(studio string, spec *apiv1.MixSpec) Decision {
+	cohort, isRequester := spec.GetRequest().GetCohort(), spec.GetRequester() == studio
+	style := s.Sharing.FindStyle(cohort[spec.FindMember(studio)].GetStyle())
+	isShared := style.FindForbiddenStudio(studio, cohort) == ""
+	switch {
+	case !isShared && (!isRequester || s.Sharing.GetForbidsPrivateRequests()):
+		// Naming the studio would tell the cohort whom the owner shares with.
+		return Decision{Refusal: "it does not share its style with this whole cohort"}
+	case isRequester:
+		return Decision{}
+	}
+	return Decision{IsApprovalPending: s.IsPending && style.GetRequiresApproval()}
+}
+
 // Config holds the dependencies of a Registry.
 type Config struct {
 	Home        string
@@ -48,30 +63,54 @@ type Config struct {
 	Logger      *slog.Logger
 	// OnChange aborts, before it returns, all training and uploads that DecideMix now forbids.
 	OnChange func()
+	// BuildProfile returns a new profile with the studio's models, its key, and the revisions of all its styles.
+	BuildProfile func() *apiv1.StudioProfile
 }
 
-// Registry holds the consent. It is safe for concurrent use.
+// Registry holds the consent and the catalogue's texts. It is safe for concurrent use.
 type Registry struct {
-	config  Config
-	trigger chan struct{}
-	// mutex orders the changes of state and of the consent files. Config.OnChange is called with it held.
-	mutex sync.Mutex
-	state atomic.Pointer[State]
+	config                         Config
+	studio                         string
+	consentTrigger, profileTrigger chan struct{}
+	// published belongs to RunSynchronizationLoop. It is the profile last sent, or nil before the first synchronization.
+	published *apiv1.StudioProfile
+	// mutex orders the changes of state, of descriptions and of their files. Config.OnChange is called with it held.
+	mutex        sync.Mutex
+	state        atomic.Pointer[State]
+	descriptions atomic.Pointer[descriptions]
 }
 
-func (r *Registry) getPendingSharingPath() string {
-	return filepath.Join(pki.GetIdentityDirectory(r.config.Home), PendingSharingFile)
+func getPendingSharingPath(home string) string {
+	return filepath.Join(pki.GetIdentityDirectory(home), PendingSharingFile)
 }
 
 // Open reads the consent from the studio's home.
 func Open(config Config) (*Registry, error) {
-	registry := &Registry{config: config, trigger: make(chan struct{}, 1)}
-	_, err := os.Stat(registry.getPendingSharingPath())
+	registry := &Registry{
+		config: config, studio: config.Credentials.GetIdentity().Name,
+		consentTrigger: make(chan struct{}, 1), profileTrigger: make(chan struct{}, 1),
+	}
+	_, err := os.Stat(getPendingSharingPath(config.Home))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	registry.state.Store(&State{Sharing: config.Credentials.GetProfile().Sharing, IsPending: err == nil})
-	return registry, nil
+	registry.state.Store(&State{Sharing: registry.readSharing(), IsPending: err == nil, replaced: make(chan struct{})})
+	return registry, registry.loadDescriptions()
+}
+
+func (r *Registry) readSharing() *apiv1.Sharing {
+	if sharing := r.config.Credentials.GetProfile().Sharing; sharing != nil {
+		return sharing
+	}
+	return &apiv1.Sharing{}
+}
+
+// StoreSharing stores an owner's decision in home, for the agent to send to the coordinator.
+func StoreSharing(home string, credentials *pki.Credentials, sharing *apiv1.Sharing) error {
+	if err := atomicfile.WriteFile(getPendingSharingPath(home), nil); err != nil {
+		return err
+	}
+	return credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing })
 }
 
 // GetState returns the current consent.
@@ -79,117 +118,43 @@ func (r *Registry) GetState() State { return *r.state.Load() }
 
 // DecideMix applies the consent to a mix of which the studio is a member. It takes no lock.
 func (r *Registry) DecideMix(spec *apiv1.MixSpec) Decision {
-	state, studio := r.GetState(), r.config.Credentials.GetIdentity().Name
-	if spec.GetRequester() == studio {
-		return Decision{}
-	}
-	if forbidden := state.Sharing.FindForbiddenStudio(studio, spec.GetRequest().GetCohort()); forbidden != "" {
-		return Decision{Refusal: "it does not share its style with " + forbidden}
-	}
-	return Decision{IsApprovalPending: state.IsPending && state.Sharing.GetRequiresApproval()}
+	return r.GetState().DecideMix(r.studio, spec)
 }
 
-// RequestSynchronization makes RunSynchronizationLoop compare the consent with the coordinator's.
-func (r *Registry) RequestSynchronization() { lifecycle.SendTrigger(r.trigger) }
-
-// RunSynchronizationLoop serves RequestSynchronization until ctx ends.
-func (r *Registry) RunSynchronizationLoop(ctx context.Context) error {
-	for lifecycle.WaitForTrigger(ctx, r.trigger) == nil {
-		_, err := lifecycle.CallWithRetry(ctx, func() (struct{}, error) { return struct{}{}, r.synchronizeConsent(ctx) })
-		if err != nil && ctx.Err() == nil {
-			r.config.Logger.Warn("cannot synchronize the consent with the coordinator", "error", err)
-		}
-	}
-	return nil
-}
-
-func (r *Registry) applyConsent(next State) {
-	r.state.Store(&next)
-	r.config.OnChange()
-}
-
-// SetSharing stores and enforces sharing without the coordinator.
-func (r *Registry) SetSharing(sharing *apiv1.Sharing) error {
+// UpdateSharing applies update to a copy of the consent. Unless update fails, it stores and enforces the result, and has it
+// sent to the coordinator.
+func (r *Registry) UpdateSharing(update func(*apiv1.Sharing) error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	sharing := proto.CloneOf(r.readSharing())
+	if err := update(sharing); err != nil {
+		return err
+	}
 	return r.storeConsent(sharing)
+}
+
+// ReloadSharing adopts a consent that `studio join` has stored while the agent runs.
+func (r *Registry) ReloadSharing() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if stored := r.readSharing(); !proto.Equal(stored, r.GetState().Sharing) {
+		return r.storeConsent(stored)
+	}
+	return nil
 }
 
 // storeConsent requires mutex.
 func (r *Registry) storeConsent(sharing *apiv1.Sharing) error {
-	if err := atomicfile.WriteFile(r.getPendingSharingPath(), nil); err != nil {
-		return err
-	}
-	if err := r.config.Credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing }); err != nil {
+	if err := StoreSharing(r.config.Home, r.config.Credentials, sharing); err != nil {
 		return err
 	}
 	r.applyConsent(State{Sharing: sharing, IsPending: true})
+	r.RequestSynchronization()
 	return nil
 }
 
-// synchronizeConsent leaves the agent and the coordinator with one consent. Without a pending change, the two differ only
-// if one was restored from a backup. Either may be the outdated one, so both get what both allow.
-// Only RunSynchronizationLoop calls it, so two consents are never in flight together.
-func (r *Registry) synchronizeConsent(ctx context.Context) error {
-	if held := r.GetState(); !held.IsPending {
-		remote, err := r.config.Client.GetSharing(ctx)
-		if err == nil {
-			err = r.narrowConsent(held, remote.GetSharing())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return r.pushConsent(ctx)
-}
-
-func (r *Registry) narrowConsent(held State, remote *apiv1.Sharing) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.GetState() != held || proto.Equal(held.Sharing, remote) {
-		return nil
-	}
-	common := intersectSharing(held.Sharing, remote)
-	r.config.Logger.Warn("the agent and the coordinator had different consents, and now share only what both allowed; check `sketchmix studio status`",
-		"agent", held.Sharing, "coordinator", remote)
-	return r.storeConsent(common)
-}
-
-func intersectSharing(first, second *apiv1.Sharing) *apiv1.Sharing {
-	common := &apiv1.Sharing{
-		IsSharedWithAll:  first.GetIsSharedWithAll() && second.GetIsSharedWithAll(),
-		RequiresApproval: first.GetRequiresApproval() || second.GetRequiresApproval(),
-	}
-	for _, studio := range slices.Concat(first.GetStudios(), second.GetStudios()) {
-		if first.IsSharedWith(studio) && second.IsSharedWith(studio) && !common.IsSharedWith(studio) {
-			common.Studios = append(common.Studios, studio)
-		}
-	}
-	return common
-}
-
-// pushConsent sends the consent until the coordinator has the latest one.
-func (r *Registry) pushConsent(ctx context.Context) error {
-	for sent := r.GetState(); sent.IsPending; sent = r.GetState() {
-		if err := r.config.Client.SetSharing(ctx, sent.Sharing); err != nil {
-			return err
-		}
-		if err := r.confirmConsent(sent); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *Registry) confirmConsent(sent State) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.GetState() != sent {
-		return nil
-	}
-	if err := os.Remove(r.getPendingSharingPath()); err != nil {
-		return err
-	}
-	r.applyConsent(State{Sharing: sent.Sharing})
-	return nil
+func (r *Registry) applyConsent(next State) {
+	next.replaced = make(chan struct{})
+	close(r.state.Swap(&next).replaced)
+	r.config.OnChange()
 }

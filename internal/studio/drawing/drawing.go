@@ -1,23 +1,20 @@
-// Package drawing turns photo files into sketch files with a stored generator, and exports the generator.
 package drawing
 
 import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
-	"fmt"
-	"hash/crc32"
-	"maps"
+	"crypto/sha256"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lru"
 )
 
 const (
@@ -25,166 +22,186 @@ const (
 	MaxPhotoCount = 1024
 	// MaxPhotoBytes bounds their total size.
 	MaxPhotoBytes = 128 << 20
-	// drawChunkSize spreads the cost of Generator.Draw's allocation of a network over many photos.
-	drawChunkSize = 256
-	// maxThreadCount bounds one request's threads, each of which holds a PNG compressor of about 1 MB.
+	// MaxSketchPixels bounds the pixels of one request's sketches. It allows MaxPhotoCount of them at the default size.
+	MaxSketchPixels = MaxPhotoCount * defaultMaxSketchSize * defaultMaxSketchSize
+	// maxChunkBytes bounds the decoded photos that a request holds at once, which are one task of an external trainer.
+	maxChunkBytes = 16 << 20
+	// maxThreadCount bounds one request's threads, each of which holds an enlarged sketch and a PNG compressor.
 	maxThreadCount = 8
-	// pngHeaderBytes is the size of the signature and the IHDR chunk, which must come first.
-	pngHeaderBytes = 33
-	mixIDKey       = "sketchmix_mix_id"
+	// maxInteractivePhotoCount is above what the page asks for at once. A larger request is a batch, which is not repeated
+	// with other weights.
+	maxInteractivePhotoCount = 32
+	// cacheEntryBytes approximates the overhead of a cache entry.
+	cacheEntryBytes = 256
 )
 
-// Drawer is a generator that can draw. gan.Generator documents the methods.
-type Drawer interface {
-	GetImageSize() int
-	Draw(photos []uint8, weights map[string]float64, seed uint64) ([]uint8, error)
+// PhotoKey identifies a stored photo as one model sees it.
+type PhotoKey struct {
+	id                 string
+	size, channelCount int
 }
 
-// DrawSketches draws each photo of request. A photo that cannot be decoded gives a Sketch with an error.
-func DrawSketches(ctx context.Context, generator Drawer, spec *apiv1.MixSpec, info *apiv1.GeneratorInfo, request *apiv1.DrawRequest) ([]*apiv1.Sketch, error) {
-	photos := request.GetPhotos()
-	if len(photos) > MaxPhotoCount {
-		return nil, apiv1.NewInvalidRequest("the request has %d photos, expected at most %d", len(photos), MaxPhotoCount)
+// PhotoSource resolves DrawRequest.photo_ids. An ID must determine the file's content.
+type PhotoSource struct {
+	// VisitFile calls visit with the content of a file. It may wait for memory first.
+	VisitFile func(ctx context.Context, id string, visit func(content []byte) error) error
+	Cache     *lru.Cache[PhotoKey, *dataset.Photo]
+}
+
+// drawJob is one DrawRequest in progress.
+type drawJob struct {
+	*Generator
+	request  *apiv1.DrawRequest
+	source   PhotoSource
+	weights  map[string]float64
+	metadata map[string]string
+}
+
+// drawItem is one photo of a drawJob. It has either content or id.
+type drawItem struct {
+	content []byte
+	id      string
+	photo   *dataset.Photo
+	ink     []uint8
+	sketch  *apiv1.Sketch
+}
+
+func checkRequestSize(request *apiv1.DrawRequest) error {
+	photoCount, size := len(request.GetPhotos())+len(request.GetPhotoIds()), int64(request.GetFormat().GetSize())
+	switch {
+	case photoCount > MaxPhotoCount:
+		return apiv1.NewInvalidRequest("the request has %d photos, expected at most %d", photoCount, MaxPhotoCount)
+	case size > MaxSketchSize || (size != 0 && request.GetFormat().GetIsModelFrame()):
+		return apiv1.NewInvalidRequest("the sketch size is %d, expected at most %d, and 0 with is_model_frame", size, MaxSketchSize)
+	case int64(photoCount)*size*size > MaxSketchPixels:
+		return apiv1.NewInvalidRequest("the request has %d photos, expected at most %d at size %d",
+			photoCount, MaxSketchPixels/(size*size), size)
 	}
-	weights, err := resolveWeights(info, request.GetWeights())
-	if err != nil {
+	return nil
+}
+
+// DrawSketches draws each photo of request. A photo that cannot be read gives a Sketch with an error.
+func (g *Generator) DrawSketches(ctx context.Context, request *apiv1.DrawRequest, source PhotoSource) ([]*apiv1.Sketch, error) {
+	weights, err := g.resolveWeights(request.GetWeights())
+	if err := cmp.Or(err, checkRequestSize(request)); err != nil {
 		return nil, err
 	}
-	size := generator.GetImageSize()
-	pixelCount := size * size
-	sketches, luminance, ink := make([]*apiv1.Sketch, len(photos)), make([]uint8, len(photos)*pixelCount), make([]uint8, len(photos)*pixelCount)
-	textChunks := encodeTextChunks(buildMetadata(spec, info, weights))
-	decodePhoto := func(index int) error {
-		photo, err := dataset.ReadPhoto(bytes.NewReader(photos[index]), size)
-		if copy(luminance[index*pixelCount:], photo); err != nil {
-			sketches[index] = &apiv1.Sketch{Error: strings.ToValidUTF8(err.Error(), "?")}
+	job := drawJob{g, request, source, weights, g.buildMetadata(weights, request.GetSeed())}
+	var items []*drawItem
+	for _, content := range request.GetPhotos() {
+		items = append(items, &drawItem{content: content})
+	}
+	for _, id := range request.GetPhotoIds() {
+		items = append(items, &drawItem{id: id})
+	}
+	var sketches []*apiv1.Sketch
+	photoBytes := g.drawer.GetImageSize() * g.drawer.GetImageSize() * g.drawer.GetChannelCount()
+	for chunk := range slices.Chunk(items, maxChunkBytes/photoBytes) {
+		if err := job.drawChunk(ctx, chunk); err != nil {
+			return nil, err
+		}
+		for _, item := range chunk {
+			sketches, *item = append(sketches, item.sketch), drawItem{}
+		}
+	}
+	return sketches, nil
+}
+
+func (j drawJob) drawChunk(ctx context.Context, items []*drawItem) error {
+	err := runInParallel(ctx, items, func(item *drawItem) (err error) {
+		if item.photo, err = j.decodePhoto(ctx, item); err != nil {
+			item.sketch = &apiv1.Sketch{Error: strings.ToValidUTF8(err.Error(), "?")}
 		}
 		return nil
-	}
-	chunks := slices.Collect(slices.Chunk(luminance, drawChunkSize*pixelCount))
-	drawChunk := func(index int) error {
-		drawn, err := generator.Draw(chunks[index], weights, request.GetSeed())
-		copy(ink[index*drawChunkSize*pixelCount:], drawn)
+	})
+	items = slices.DeleteFunc(slices.Clone(items), func(item *drawItem) bool { return item.sketch != nil })
+	if err != nil || len(items) == 0 {
 		return err
 	}
-	encodeSketch := func(index int) (err error) {
-		if sketches[index] == nil {
-			sketches[index], err = encodePNG(ink[index*pixelCount:][:pixelCount], size, textChunks)
-		}
-		if err == nil && request.GetReturnsReducedPhotos() && sketches[index].GetError() == "" {
-			sketches[index].ReducedPhoto, err = EncodePhoto(luminance[index*pixelCount:][:pixelCount], size)
-		}
+	if builtIn, isBuiltIn := j.drawer.(*gan.Generator); isBuiltIn {
+		err = runInParallel(ctx, items, func(item *drawItem) error { return j.drawWithBuiltIn(builtIn, item) })
+	} else {
+		err = j.drawAsOneTask(items)
+	}
+	if err != nil {
 		return err
 	}
-	if err := runInParallel(ctx, len(photos), decodePhoto); err != nil {
-		return nil, err
-	}
-	if err := runInParallel(ctx, len(chunks), drawChunk); err != nil {
-		return nil, err
-	}
-	return sketches, runInParallel(ctx, len(photos), encodeSketch)
+	return runInParallel(ctx, items, j.encodeItem)
 }
 
-// runInParallel calls run with each index below count.
-func runInParallel(ctx context.Context, count int, run func(index int) error) error {
+func (j drawJob) decodePhoto(ctx context.Context, item *drawItem) (*dataset.Photo, error) {
+	key := PhotoKey{item.id, j.drawer.GetImageSize(), j.drawer.GetChannelCount()}
+	if item.id == "" {
+		return dataset.DecodePhoto(ctx, item.content, key.size, key.channelCount)
+	}
+	return j.source.Cache.LoadValue(key, func() (photo *dataset.Photo, cost int, err error) {
+		err = j.source.VisitFile(ctx, item.id, func(content []byte) (err error) {
+			photo, err = dataset.DecodePhoto(ctx, content, key.size, key.channelCount)
+			return err
+		})
+		return photo, key.size*key.size*key.channelCount + cacheEntryBytes, err
+	})
+}
+
+func (j drawJob) drawWithBuiltIn(generator *gan.Generator, item *drawItem) (err error) {
+	seed := j.request.GetSeed()
+	if j.weights == nil || len(j.request.GetPhotos())+len(j.request.GetPhotoIds()) > maxInteractivePhotoCount {
+		item.ink, err = generator.Draw(item.photo.Pixels, j.weights, seed)
+		return err
+	}
+	hash := sha256.Sum256(item.photo.Pixels)
+	pure, err := j.pureSketches.LoadValue(sketchKey{string(hash[:]), seed}, func() (*gan.Sketches, int, error) {
+		pure, err := generator.DrawStyles(item.photo.Pixels, seed)
+		if err != nil {
+			return nil, 0, err
+		}
+		return pure, pure.GetSizeBytes() + cacheEntryBytes, nil
+	})
+	if err == nil {
+		item.ink, err = pure.Blend(j.weights)
+	}
+	return err
+}
+
+func (j drawJob) drawAsOneTask(items []*drawItem) error {
+	var photos []uint8
+	for _, item := range items {
+		photos = append(photos, item.photo.Pixels...)
+	}
+	ink, err := j.drawer.Draw(photos, j.weights, j.request.GetSeed())
+	for i, item := range items {
+		item.ink = ink[i*len(ink)/len(items):][:len(ink)/len(items)]
+	}
+	return err
+}
+
+func (j drawJob) encodeItem(item *drawItem) (err error) {
+	size, format := j.drawer.GetImageSize(), j.request.GetFormat()
+	output := selectFrame(item.photo, size, format)
+	item.sketch = &apiv1.Sketch{}
+	if format.GetIsSvg() {
+		item.sketch.Svg = encodeSVG(item.ink, output, format.GetIsTransparent(), j.metadata)
+	} else {
+		item.sketch.Png, err = encodePNG(output.enlargeInk(item.ink), format.GetIsTransparent(), j.metadata)
+	}
+	if err == nil && j.request.GetReturnsReducedPhotos() {
+		item.sketch.ReducedPhoto, err = EncodePhoto(item.photo.Pixels, size)
+	}
+	return err
+}
+
+func runInParallel(ctx context.Context, items []*drawItem, run func(*drawItem) error) error {
 	var group errgroup.Group
 	group.SetLimit(min(maxThreadCount, runtime.GOMAXPROCS(0)))
-	for index := 0; index < count && ctx.Err() == nil; index++ {
-		group.Go(func() error { return run(index) })
+	for index := 0; index < len(items) && ctx.Err() == nil; index++ {
+		group.Go(func() error { return run(items[index]) })
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// resolveWeights returns weights that sum to 1, or nil for the mix's own blend.
-func resolveWeights(info *apiv1.GeneratorInfo, requested []*apiv1.StudioWeight) (map[string]float64, error) {
-	if len(requested) == 0 {
-		return nil, nil
-	}
-	members := collectWeights(info)
-	weights, total := map[string]float64{}, 0.0
-	for _, entry := range requested {
-		studio, weight := entry.GetStudio(), entry.GetWeight()
-		if _, isMember := members[studio]; !isMember {
-			return nil, apiv1.NewInvalidRequest("the generator has no style of %q; it has %s", studio, strings.Join(slices.Sorted(maps.Keys(members)), ", "))
-		}
-		if _, isRepeated := weights[studio]; isRepeated {
-			return nil, apiv1.NewInvalidRequest("the weights name %s twice", studio)
-		}
-		if !(weight >= 0 && weight <= apiv1.MaxRelativeWeight) {
-			return nil, apiv1.NewInvalidRequest("the weight of %s is %g, expected 0 to %g", studio, weight, apiv1.MaxRelativeWeight)
-		}
-		weights[studio] = weight
-		total += weight
-	}
-	if total == 0 {
-		return nil, apiv1.NewInvalidRequest("all weights are 0, expected at least one positive weight")
-	}
-	for studio := range weights {
-		weights[studio] /= total
-	}
-	return weights, nil
-}
-
-func collectWeights(info *apiv1.GeneratorInfo) map[string]float64 {
-	weights := map[string]float64{}
-	for _, style := range info.GetStyles() {
-		weights[style.GetStudio()] = style.GetWeight()
-	}
-	return weights
-}
-
-// buildMetadata returns the provenance of a sketch or an export. Nil weights are those of the mix.
-func buildMetadata(spec *apiv1.MixSpec, info *apiv1.GeneratorInfo, weights map[string]float64) map[string]string {
-	if weights == nil {
-		weights = collectWeights(info)
-	}
-	var shares []string
-	for _, style := range info.GetStyles() {
-		shares = append(shares, fmt.Sprintf("%s=%.6g", style.GetStudio(), weights[style.GetStudio()]))
-	}
-	metadata := map[string]string{
-		mixIDKey:               spec.GetRequest().GetId(),
-		"sketchmix_mix_number": strconv.FormatUint(spec.GetNumber(), 10),
-		"sketchmix_model":      spec.GetRequest().GetModel(),
-		"sketchmix_version":    strconv.Itoa(int(info.GetVersion())),
-		"sketchmix_weights":    strings.Join(shares, ","),
-	}
-	if info.GetDurableUnixMs() == 0 {
-		metadata["sketchmix_preview"] = "true"
-	}
-	return metadata
-}
-
-// EncodePhoto returns size×size luminance values as a PNG file.
-func EncodePhoto(luminance []uint8, size int) ([]byte, error) {
+// EncodePhoto returns size×size gray or color pixels as a PNG file.
+func EncodePhoto(pixels []uint8, size int) ([]byte, error) {
 	var encoded bytes.Buffer
-	err := dataset.WritePhoto(&encoded, luminance, size)
+	err := dataset.WritePhoto(&encoded, pixels, size)
 	return encoded.Bytes(), err
-}
-
-func encodePNG(ink []uint8, size int, textChunks []byte) (*apiv1.Sketch, error) {
-	var encoded bytes.Buffer
-	if err := dataset.WriteSketch(&encoded, ink, size); err != nil {
-		return nil, err
-	}
-	return &apiv1.Sketch{Png: slices.Concat(encoded.Bytes()[:pngHeaderBytes], textChunks, encoded.Bytes()[pngHeaderBytes:])}, nil
-}
-
-// encodeTextChunks returns one PNG tEXt chunk per entry. The coordinator restricts IDs and names to ASCII.
-func encodeTextChunks(metadata map[string]string) []byte {
-	var chunks []byte
-	for _, key := range slices.Sorted(maps.Keys(metadata)) {
-		body := []byte("tEXt" + key + "\x00" + metadata[key])
-		chunks = append(binary.BigEndian.AppendUint32(chunks, uint32(len(body)-len("tEXt"))), body...)
-		chunks = binary.BigEndian.AppendUint32(chunks, crc32.ChecksumIEEE(body))
-	}
-	return chunks
-}
-
-// SketchPrefixBytes is how much of a file IsSketch needs.
-const SketchPrefixBytes = pngHeaderBytes + 8 + len(mixIDKey)
-
-// IsSketch reports whether a file that begins with prefix was written by DrawSketches.
-func IsSketch(prefix []byte) bool {
-	return len(prefix) >= SketchPrefixBytes && string(prefix[pngHeaderBytes+4:SketchPrefixBytes]) == "tEXt"+mixIDKey
 }

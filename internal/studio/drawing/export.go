@@ -1,21 +1,67 @@
 package drawing
 
 import (
+	"fmt"
+	"maps"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/retired"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// ExportGenerator returns the generator as a safetensors file, with the same metadata as its sketches.
-func ExportGenerator(spec *apiv1.MixSpec, stored *storepb.Generator) ([]byte, error) {
-	metadata := buildMetadata(spec, stored.GetInfo(), nil)
-	if _, isBuiltIn := retired.GetImageSize(spec.GetRequest().GetModel()); !isBuiltIn {
-		return safetensors.AddMetadata(stored.GetGenerator(), metadata)
-	}
-	generator, err := retired.LoadGenerator(stored.GetGenerator())
+// IsBuiltIn reports whether the generators of a model draw without an external trainer.
+func IsBuiltIn(modelName string) bool {
+	_, isBuiltIn := gan.GetImageSize(modelName)
+	return isBuiltIn
+}
+
+// ExportGenerator returns a safetensors file, in consecutive parts, whose default blend and seed are those of request. An
+// external model's tensors are not copied.
+func ExportGenerator(spec *apiv1.MixSpec, stored *storepb.Generator, request *apiv1.ExportGeneratorRequest) ([][]byte, error) {
+	described := NewGenerator(nil, spec, stored.GetInfo())
+	weights, err := described.resolveWeights(request.GetWeights())
 	if err != nil {
 		return nil, err
 	}
-	return safetensors.EncodeTensors(generator.GetTensors(), metadata)
+	metadata := described.buildMetadata(weights, request.GetSeed())
+	if !IsBuiltIn(spec.GetRequest().GetModel()) {
+		header, data, err := safetensors.AddMetadata(stored.GetGenerator(), metadata)
+		return [][]byte{header, data}, err
+	}
+	generator, err := gan.LoadGenerator(stored.GetGenerator())
+	if err == nil && weights != nil {
+		generator, err = generator.ReplaceWeights(weights)
+	}
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(metadata, generator.GetMetadata())
+	file, err := safetensors.EncodeTensors(generator.GetTensors(), metadata)
+	return [][]byte{file}, err
+}
+
+// ImportGenerator is the inverse of ExportGenerator for a built-in model.
+func ImportGenerator(file []byte) (*Generator, error) {
+	metadata, err := safetensors.DecodeMetadata(file)
+	if err != nil {
+		return nil, err
+	}
+	if !IsBuiltIn(metadata[modelKey]) {
+		return nil, fmt.Errorf("its %s is %.80q, and only the export of a built-in model draws without an agent",
+			modelKey, metadata[modelKey])
+	}
+	tensors, err := safetensors.DecodeTensors(file)
+	if err != nil {
+		return nil, err
+	}
+	generator, err := gan.LoadGeneratorFromTensors(tensors, metadata)
+	if err != nil {
+		return nil, err
+	}
+	provenance := map[string]string{}
+	for _, key := range []string{mixIDKey, mixNumberKey, modelKey, revisionsKey, seedKey, versionKey, weightsKey} {
+		provenance[key] = metadata[key]
+	}
+	return newGenerator(generator, generator.GetMembers(), provenance), nil
 }

@@ -3,61 +3,77 @@ package localapi
 import (
 	"cmp"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
-// lanEndpoint serves the local API and the designer's page to other machines. It is zero without Config.LANListenAddress.
-type lanEndpoint struct {
-	listener    net.Listener
-	urls        []string
-	fingerprint string
+// endpoints are the addresses of the local API. Each serves both the API and the page.
+type endpoints struct {
+	listeners []net.Listener
+	// apiURL is that of Config.ListenAddress, or else pageURL.
+	apiURL string
+	// pageURL is on loopback, and has a new port at each start. Another local user can listen on the previous port in the
+	// meantime, and leave a script in the browser that would read a later sign-in link of that origin.
+	pageURL string
+	// The fields below are empty without Config.LANListenAddress.
+	lanURLs        []string
+	lanFingerprint string
 }
 
-// openListeners opens the listeners of the local API and publishes its loopback URL and the owner's session token.
-func (s *Server) openListeners() (err error) {
-	if s.listener, err = listenOnLoopback(s.config.ListenAddress); err != nil {
-		return err
-	}
-	if s.config.LANListenAddress != "" {
-		if s.lan, err = listenOnLAN(s.config.Home, s.config.LANListenAddress); err != nil {
-			return errors.Join(fmt.Errorf("--lan-listen is %q: %w", s.config.LANListenAddress, err), s.listener.Close())
+// GetURL returns the loopback URL of the local API.
+func (s *Server) GetURL() string { return s.endpoints.apiURL }
+
+func (e *endpoints) listPageURLs() []string { return append(slices.Clone(e.lanURLs), e.pageURL) }
+
+// openListeners opens the listeners, and publishes the loopback URL and a token of the owner.
+func (s *Server) openListeners() error {
+	err := s.endpoints.listenOnLoopback(s.config.ListenAddress)
+	if address := s.config.LANListenAddress; err == nil && address != "" {
+		if err = s.endpoints.listenOnLAN(s.config.Home, address); err != nil {
+			err = fmt.Errorf("--lan-listen is %q: %w", address, err)
 		}
 	}
-	published := fmt.Appendf(nil, "%s\n%s\n", s.GetURL(), s.accounts.GetSessionToken(account.OwnerName))
-	if err := atomicfile.WriteFile(agentclient.GetAddressPath(s.config.Home), published); err != nil {
-		if s.lan.listener != nil {
-			_ = s.lan.listener.Close()
+	if err == nil {
+		published := fmt.Appendf(nil, "%s\n%s\n", s.GetURL(), s.accounts.GetPublishedToken())
+		err = atomicfile.WriteFile(agentclient.GetAddressPath(s.config.Home), published)
+	}
+	if err != nil {
+		for _, listener := range s.endpoints.listeners {
+			_ = listener.Close()
 		}
-		return errors.Join(err, s.listener.Close())
+	}
+	return err
+}
+
+func (e *endpoints) listenOnLoopback(fixedAddress string) error {
+	addresses := []string{"127.0.0.1:0"}
+	if fixedAddress != "" {
+		addresses = append(addresses, fixedAddress)
+	}
+	for _, address := range addresses {
+		if !agentclient.IsLoopbackHost(address) {
+			return fmt.Errorf("--listen is %q, expected a loopback address such as 127.0.0.1:7460, because it is not encrypted; "+
+				"--lan-listen serves other machines", address)
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("local API (choose another address with --listen): %w", err)
+		}
+		e.listeners, e.apiURL = append(e.listeners, listener), "http://"+listener.Addr().String()
+		e.pageURL = cmp.Or(e.pageURL, e.apiURL)
 	}
 	return nil
 }
 
-// listenOnLoopback takes a new port at each start if address is empty. Another local user can listen on the previous one
-// in the meantime, and leave a script in the browser that outlives them on that origin.
-func listenOnLoopback(address string) (net.Listener, error) {
-	if address = cmp.Or(address, "127.0.0.1:0"); !agentclient.IsLoopbackHost(address) {
-		return nil, fmt.Errorf("--listen is %q, expected a loopback address such as 127.0.0.1:7460, because it is not encrypted; "+
-			"--lan-listen serves other machines", address)
-	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("local API (choose another address with --listen): %w", err)
-	}
-	return listener, nil
-}
-
-func listenOnLAN(home, address string) (lanEndpoint, error) {
+func (e *endpoints) listenOnLAN(home, address string) error {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
-		return lanEndpoint{}, fmt.Errorf("expected HOST:PORT or :PORT, such as :7443: %w", err)
+		return fmt.Errorf("expected HOST:PORT or :PORT, such as :7443: %w", err)
 	}
 	hosts := []string{host}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
@@ -65,16 +81,16 @@ func listenOnLAN(home, address string) (lanEndpoint, error) {
 	}
 	identity, err := pki.OpenLANIdentity(home, hosts...)
 	if err != nil {
-		return lanEndpoint{}, err
+		return err
 	}
 	listener, err := tls.Listen("tcp", address, identity.GetBrowserTLS())
 	if err != nil {
-		return lanEndpoint{}, err
+		return err
 	}
-	endpoint := lanEndpoint{listener: listener, fingerprint: identity.GetFingerprint()}
+	e.listeners, e.lanFingerprint = append(e.listeners, listener), identity.GetFingerprint()
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	for _, host := range hosts {
-		endpoint.urls = append(endpoint.urls, "https://"+net.JoinHostPort(host, port))
+		e.lanURLs = append(e.lanURLs, "https://"+net.JoinHostPort(host, port))
 	}
-	return endpoint, nil
+	return nil
 }

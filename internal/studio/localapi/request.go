@@ -3,80 +3,180 @@ package localapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
 	"unicode"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 )
 
-const maxNameBytes = 128
+const (
+	maxNameBytes = 128
+	// maxOwnStyleCount bounds a generator, which holds one network per style. It allows a blend of a whole studio's designers.
+	maxOwnStyleCount = 32
+)
 
-// buildMixRequest completes a designer's request. The coordinator checks the cohort and the ID.
-func (s *Server) buildMixRequest(request *apiv1.CreateLocalMixRequest, designer string) (*apiv1.MixRequest, error) {
-	name := request.GetModel()
-	if name == "" {
-		var err error
-		if name, err = s.compute.Styles.SelectModel(context.TODO(), ""); err != nil {
+// planMix completes and checks a designer's request. The coordinator checks the partners and the ID.
+func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixRequest) (_ *apiv1.MixPlan, err error) {
+	if err := validateName(request.GetName()); err != nil {
+		return nil, err
+	}
+	own := &apiv1.StudioWeight{Studio: s.studio, Style: getCaller(ctx).DefaultStyle}
+	if request.Style != nil {
+		own.Style = request.GetStyle()
+	}
+	requested := proto.CloneOf(request).GetWeights()
+	for _, entry := range append(requested, own) {
+		if entry.GetStudio() != s.studio {
+			entry.Style = s.matchPartnerStyle(ctx, entry)
+		} else if entry.Style, err = s.resolveStyle(entry.GetStyle()); err != nil {
 			return nil, err
 		}
 	}
-	if _, err := s.compute.FindLayout(name); err != nil {
-		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_UNKNOWN, "%v", err)
-	}
-	if err := validateMixName(request.GetName()); err != nil {
+	plan := &apiv1.MixPlan{}
+	if plan.Weights, err = normalizeWeights(own, requested); err != nil {
 		return nil, err
 	}
-	cohort, err := buildCohort(s.studio, request.GetWeights())
-	return &apiv1.MixRequest{
-		Id: cmp.Or(request.GetId(), agentclient.GenerateMixID()), Model: name, Cohort: cohort, BudgetBytes: request.GetBudgetBytes(), Designer: designer,
-	}, err
+	if plan.Model, err = s.selectModel(ctx, request.GetModel(), plan.GetWeights()); err != nil {
+		return nil, err
+	}
+	return plan, s.addNotice(plan)
 }
 
-// validateMixName reserves a leading '#' for mix numbers.
-func validateMixName(name string) error {
+// selectModel also checks that each of the studio's styles among weights can train the model.
+func (s *Server) selectModel(ctx context.Context, name string, weights []*apiv1.StudioWeight) (string, error) {
+	for _, entry := range weights {
+		if entry.GetStudio() == s.studio && (name == "" || s.compute.GetImageSize(name) != 0) {
+			suitable, err := s.compute.Styles.SelectModel(ctx, entry.GetStyle())
+			if err != nil {
+				return "", apiv1.NewAgentError(codeDataUnusable, "%s cannot train: %v", apiv1.FormatLabel(entry), err)
+			}
+			name = cmp.Or(name, suitable)
+		}
+	}
+	if _, err := s.compute.FindLayout(name); err != nil {
+		return "", apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_UNKNOWN, "%v", err)
+	}
+	return name, nil
+}
+
+// addNotice names the partners with which the first style is not shared, or refuses the plan if the owner forbids those.
+func (s *Server) addNotice(plan *apiv1.MixPlan) error {
+	sharing, own := s.consent.GetState().Sharing, plan.GetWeights()[0]
+	for _, entry := range plan.GetWeights() {
+		if entry.GetStudio() != s.studio && !sharing.FindStyle(own.GetStyle()).IsSharedWith(entry.GetStudio()) {
+			plan.UnsharedStudios = append(plan.UnsharedStudios, entry.GetStudio())
+		}
+	}
+	if len(plan.GetUnsharedStudios()) == 0 {
+		return nil
+	}
+	fact := fmt.Sprintf("style %s is not shared with %s", apiv1.FormatLabel(own), strings.Join(plan.GetUnsharedStudios(), ", "))
+	if sharing.GetForbidsPrivateRequests() {
+		return apiv1.NewAgentError(codeUnsharedRequestForbidden,
+			"%s, and your studio's owner forbids such mixes because they reveal the style approximately", fact)
+	}
+	plan.Notice = "Your " + fact + ", but this mix sends training updates from which they can learn it approximately."
+	return nil
+}
+
+// validateName checks the name of a mix or a blend. A leading '#' is reserved for mix numbers.
+func validateName(name string) error {
 	if len(name) > maxNameBytes || strings.HasPrefix(name, "#") || strings.ContainsFunc(name, unicode.IsControl) {
 		return apiv1.NewInvalidRequest("name %.140q must have at most %d bytes, no control character and no leading #", name, maxNameBytes)
 	}
 	return nil
 }
 
-// buildCohort puts the requester first and sorts the rest, so that the order of the weights does not change a request.
-func buildCohort(requester string, requested []*apiv1.StudioWeight) ([]*apiv1.Share, error) {
-	hasWeights := slices.ContainsFunc(requested, func(entry *apiv1.StudioWeight) bool { return entry.GetWeight() != 0 })
-	weights, total := map[string]float64{}, 0.0
-	var partners []string
-	for _, entry := range slices.SortedFunc(slices.Values(requested), func(first, second *apiv1.StudioWeight) int {
-		return strings.Compare(first.GetStudio(), second.GetStudio())
-	}) {
-		studio, weight := entry.GetStudio(), entry.GetWeight()
+// normalizeWeights adds own unless it is listed, and scales the weights to a sum of 1. It puts own first and sorts the rest,
+// partners first, so that the order of the weights does not change a request. It modifies its arguments.
+func normalizeWeights(own *apiv1.StudioWeight, weights []*apiv1.StudioWeight) ([]*apiv1.StudioWeight, error) {
+	getRank := func(entry *apiv1.StudioWeight) int {
+		switch {
+		case entry.GetStudio() != own.GetStudio():
+			return 1
+		case entry.GetStyle() != own.GetStyle():
+			return 2
+		}
+		return 0
+	}
+	slices.SortFunc(weights, func(first, second *apiv1.StudioWeight) int {
+		return cmp.Or(getRank(first)-getRank(second),
+			strings.Compare(first.GetStudio(), second.GetStudio()), strings.Compare(first.GetStyle(), second.GetStyle()))
+	})
+	hasWeights := slices.ContainsFunc(weights, func(entry *apiv1.StudioWeight) bool { return entry.GetWeight() != 0 })
+	total := 0.0
+	for _, entry := range weights {
 		if !hasWeights {
-			weight = 1
+			entry.Weight = 1
 		}
-		if !(weight > 0 && weight <= apiv1.MaxRelativeWeight) {
-			return nil, apiv1.NewInvalidRequest("the weight of %s is %g; give every studio a weight above 0 and up to %g, or give no weights", studio, weight, apiv1.MaxRelativeWeight)
-		}
-		if weights[studio] != 0 {
-			return nil, apiv1.NewInvalidRequest("studio %s is named twice", studio)
-		}
-		weights[studio] = weight
-		total += weight
-		if studio != requester {
-			partners = append(partners, studio)
+		if total += entry.GetWeight(); !(entry.GetWeight() > 0 && entry.GetWeight() <= apiv1.MaxRelativeWeight) {
+			return nil, apiv1.NewInvalidRequest("the weight of %s is %g; give every style a weight above 0 and up to %g, or give no weights",
+				apiv1.FormatLabel(entry), entry.GetWeight(), apiv1.MaxRelativeWeight)
 		}
 	}
-	if len(partners) < apiv1.MinCohortSize-1 || len(partners) > apiv1.MaxCohortSize-1 {
-		return nil, apiv1.NewInvalidRequest("the mix has %d other studios, expected %d to %d", len(partners), apiv1.MinCohortSize-1, apiv1.MaxCohortSize-1)
+	if len(weights) > 0 && getRank(weights[0]) != 0 {
+		own.Weight = total / float64(len(weights))
+		weights, total = slices.Insert(weights, 0, own), total+own.GetWeight()
 	}
-	if weights[requester] == 0 {
-		weights[requester] = total / float64(len(partners))
-		total += weights[requester]
+	for _, entry := range weights {
+		entry.Weight /= total
 	}
-	var cohort []*apiv1.Share
-	for _, studio := range append([]string{requester}, partners...) {
-		cohort = append(cohort, &apiv1.Share{Studio: studio, WeightPpm: uint32(max(1, math.Round(weights[studio]/total*1e6)))})
+	return weights, checkStyleCounts(own.GetStudio(), weights)
+}
+
+func checkStyleCounts(requester string, sorted []*apiv1.StudioWeight) error {
+	partnerCount := 0
+	for i := 1; i < len(sorted); i++ {
+		switch entry, previous := sorted[i], sorted[i-1]; {
+		case apiv1.FormatLabel(entry) == apiv1.FormatLabel(previous):
+			return apiv1.NewInvalidRequest("%s is named twice", apiv1.FormatLabel(entry))
+		case entry.GetStudio() == requester:
+		case entry.GetStudio() == previous.GetStudio():
+			return apiv1.NewInvalidRequest("the mix has both %s and %s, expected one style from each other studio",
+				apiv1.FormatLabel(previous), apiv1.FormatLabel(entry))
+		default:
+			partnerCount++
+		}
 	}
-	return cohort, nil
+	if ownCount := len(sorted) - partnerCount; len(sorted) < 2 || partnerCount >= apiv1.MaxCohortSize || ownCount > maxOwnStyleCount {
+		return apiv1.NewInvalidRequest("the mix has %d other studios and %d of this studio's styles, expected at most %d and %d, "+
+			"and at least 2 styles in all", partnerCount, max(1, ownCount), apiv1.MaxCohortSize-1, maxOwnStyleCount)
+	}
+	return nil
+}
+
+// buildMixRequest merges the studio's styles into one share, so the coordinator learns only of the first.
+func buildMixRequest(request *apiv1.CreateLocalMixRequest, plan *apiv1.MixPlan, designer string) mixes.Request {
+	first := plan.GetWeights()[0]
+	newShare := func(style *apiv1.StudioWeight, weight float64) *apiv1.Share {
+		return &apiv1.Share{Studio: style.GetStudio(), Style: style.GetStyle(), WeightPpm: uint32(max(1, math.Round(weight*1e6)))}
+	}
+	var partners []*apiv1.Share
+	var ownStyles []*apiv1.StudioWeight
+	ownWeight := 0.0
+	for _, entry := range plan.GetWeights() {
+		if entry.GetStudio() == first.GetStudio() {
+			ownStyles, ownWeight = append(ownStyles, proto.CloneOf(entry)), ownWeight+entry.GetWeight()
+		} else {
+			partners = append(partners, newShare(entry, entry.GetWeight()))
+		}
+	}
+	for _, entry := range ownStyles {
+		entry.Weight /= ownWeight
+	}
+	if len(ownStyles) == 1 {
+		ownStyles = nil
+	}
+	return mixes.Request{Name: request.GetName(), OwnStyles: ownStyles, Mix: &apiv1.MixRequest{
+		Id: cmp.Or(request.GetId(), agentclient.GenerateMixID()), Model: plan.GetModel(), Designer: designer,
+		Cohort:      slices.Insert(partners, 0, newShare(first, ownWeight)),
+		BudgetBytes: request.GetBudgetBytes(), RoundCount: request.GetRoundCount(),
+	}}
 }

@@ -1,19 +1,28 @@
-// Package localapi serves the agent's API and page to the studio's designers and owners.
+// Package localapi serves the agent's API and page to the studio's designers and owners. Each service_*.go file holds the
+// handlers of one subject.
 package localapi
 
 import (
+	"cmp"
 	"log/slog"
-	"net"
+
+	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lru"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/events"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
 // Config holds the settings and dependencies of a Server.
@@ -23,6 +32,10 @@ type Config struct {
 	ListenAddress string
 	// LANListenAddress, if set, is also served, with TLS.
 	LANListenAddress string
+	// HookCommand, if set, is run for each event.
+	HookCommand string
+	// WorkspaceQuotaBytes bounds each account's photos and sketches. 0 selects workspace.DefaultQuotaBytes.
+	WorkspaceQuotaBytes uint64
 	// IsSimulated enables AgentService.SetStalled.
 	IsSimulated bool
 
@@ -36,37 +49,54 @@ type Config struct {
 	Compute    *compute.Engine
 	Consent    *consent.Registry
 	Mixes      *mixes.Runner
-	Logger     *slog.Logger
+	// Detector must receive the changes of Mixes.
+	Detector *events.Detector
+	Logger   *slog.Logger
 }
 
 // Server is the local API. Its fields do not change after Listen.
 type Server struct {
-	config   Config
-	studio   string
-	store    *store.Store
-	ledger   *ledger.Ledger
-	client   *client.Client
-	compute  *compute.Engine
-	consent  *consent.Registry
-	mixes    *mixes.Runner
-	logger   *slog.Logger
-	accounts *account.Registry
-	listener net.Listener
-	lan      lanEndpoint
+	config     Config
+	studio     string
+	store      *store.Store
+	client     *client.Client
+	compute    *compute.Engine
+	consent    *consent.Registry
+	mixes      *mixes.Runner
+	accounts   *account.Registry
+	workspaces *workspace.Store
+	events     *events.Log
+	endpoints  endpoints
+	catalog    partnerCatalog
+	generators *lru.Cache[generatorKey, *drawing.Generator]
+	photos     *lru.Cache[drawing.PhotoKey, *dataset.Photo]
+	groups     *lru.Cache[uint64, []styleGroup]
+	timings    *lru.Cache[uint64, string]
+	// bodyBudget bounds the bytes of large requests, and generatorSlots the generators that are in memory outside the cache.
+	bodyBudget, generatorSlots *semaphore.Weighted
 }
 
 // agentService is the server as an apiv1connect.AgentServiceHandler.
 type agentService struct{ *Server }
 
 // Listen reads the accounts and opens the listeners. The caller must call Serve, which closes them.
-func Listen(config Config) (*Server, error) {
-	accounts, err := account.Open(config.Home)
-	if err != nil {
+func Listen(config Config) (_ *Server, err error) {
+	server := &Server{
+		config: config, studio: config.Studio, store: config.Store, client: config.Client,
+		compute: config.Compute, consent: config.Consent, mixes: config.Mixes,
+		events:     events.Open(pki.GetStateDirectory(config.Home), config.Logger),
+		generators: lru.NewCache[generatorKey, *drawing.Generator](maxCachedGeneratorCount),
+		photos:     lru.NewCache[drawing.PhotoKey, *dataset.Photo](photoCacheBytes),
+		groups:     lru.NewCache[uint64, []styleGroup](maxCachedRevisionCount),
+		timings:    lru.NewCache[uint64, string](maxCachedTimingCount),
+		bodyBudget: semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
+	}
+	if server.accounts, err = account.Open(config.Home); err != nil {
 		return nil, err
 	}
-	server := &Server{
-		config: config, studio: config.Studio, store: config.Store, ledger: config.Ledger, client: config.Client,
-		compute: config.Compute, consent: config.Consent, mixes: config.Mixes, logger: config.Logger, accounts: accounts,
+	quotaBytes := cmp.Or(config.WorkspaceQuotaBytes, workspace.DefaultQuotaBytes)
+	if server.workspaces, err = workspace.Open(config.Home, quotaBytes, config.Logger); err != nil {
+		return nil, err
 	}
 	return server, server.openListeners()
 }

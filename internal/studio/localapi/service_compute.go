@@ -8,14 +8,24 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-func (s *agentService) ListModels(context.Context, *connect.Request[apiv1.ListLocalModelsRequest]) (*connect.Response[apiv1.ListLocalModelsResponse], error) {
+func (s *agentService) UpdateLimits(
+	_ context.Context, request *connect.Request[apiv1.ComputeLimits],
+) (*connect.Response[apiv1.ComputeLimits], error) {
+	return buildResponse(s.compute.SetLimits(request.Msg))
+}
+
+func (s *agentService) ListModels(
+	context.Context, *connect.Request[apiv1.ListLocalModelsRequest],
+) (*connect.Response[apiv1.ListLocalModelsResponse], error) {
 	return connect.NewResponse(&apiv1.ListLocalModelsResponse{Models: s.compute.ListModels()}), nil
 }
 
-func (s *agentService) EnableModel(ctx context.Context, request *connect.Request[apiv1.ModelSelector]) (*connect.Response[apiv1.LocalModel], error) {
+func (s *agentService) EnableModel(
+	ctx context.Context, request *connect.Request[apiv1.ModelSelector],
+) (*connect.Response[apiv1.LocalModel], error) {
 	return buildResponse(s.compute.EnableModel(request.Msg.GetName(), func() (*apiv1.Model, error) {
 		// The initial weights can take minutes to download, so only the check of the connection has a timeout.
-		if _, err := callCoordinator(ctx, readTimeoutAdvice, s.client.ListPartners); err != nil {
+		if _, err := s.fetchCatalog(ctx); err != nil {
 			return nil, err
 		}
 		return s.client.GetModel(ctx, request.Msg.GetName())
@@ -26,14 +36,26 @@ func (s *agentService) DisableModel(_ context.Context, request *connect.Request[
 	return buildResponse(&apiv1.EmptyResponse{}, s.compute.DisableModel(request.Msg.GetName()))
 }
 
-func (s *agentService) AddWorker(_ context.Context, request *connect.Request[apiv1.WorkerSelector]) (*connect.Response[apiv1.AddWorkerResponse], error) {
+func (s *agentService) AddWorker(
+	_ context.Context, request *connect.Request[apiv1.WorkerSelector],
+) (*connect.Response[apiv1.AddWorkerResponse], error) {
 	return buildResponse(s.compute.AddWorker(request.Msg.GetName()))
 }
 
-func (s *agentService) ListWorkers(context.Context, *connect.Request[apiv1.ListWorkersRequest]) (*connect.Response[apiv1.ListWorkersResponse], error) {
+func (s *agentService) ListWorkers(
+	context.Context, *connect.Request[apiv1.ListWorkersRequest],
+) (*connect.Response[apiv1.ListWorkersResponse], error) {
 	return connect.NewResponse(&apiv1.ListWorkersResponse{Workers: s.compute.ListWorkers()}), nil
 }
 
 func (s *agentService) RevokeWorker(_ context.Context, request *connect.Request[apiv1.WorkerSelector]) (*emptyResponse, error) {
 	return buildResponse(&apiv1.EmptyResponse{}, s.compute.RevokeWorker(request.Msg.GetName()))
+}
+
+func (s *agentService) SetStalled(_ context.Context, request *connect.Request[apiv1.SetStalledRequest]) (*emptyResponse, error) {
+	if !s.config.IsSimulated {
+		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "SetStalled requires a simulation flag")
+	}
+	s.compute.SetSuspended(request.Msg.GetIsStalled())
+	return connect.NewResponse(&apiv1.EmptyResponse{}), nil
 }

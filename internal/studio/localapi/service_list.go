@@ -1,33 +1,52 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 
 	"connectrpc.com/connect"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-func (s *agentService) ListMixes(ctx context.Context, request *connect.Request[apiv1.ListLocalMixesRequest]) (*connect.Response[apiv1.ListLocalMixesResponse], error) {
-	caller, query, filter := getAccount(ctx), request.Msg, strings.ToLower(request.Msg.GetFilter())
-	if query.GetIncludesForeign() && !isOwner(caller) {
-		return nil, newOwnerRefusal(caller, "list other studios' mixes")
+func (s *agentService) ListMixes(
+	ctx context.Context, request *connect.Request[apiv1.ListLocalMixesRequest],
+) (*connect.Response[apiv1.ListLocalMixesResponse], error) {
+	caller, query, words := getCaller(ctx), request.Msg, strings.Fields(foldText(request.Msg.GetFilter()))
+	if query.GetIncludesForeign() && !caller.IsOwner {
+		return nil, newOwnerError(caller, "list other studios' mixes")
 	}
-	visitMixes := s.store.VisitMixes
-	if scope := query.GetScope(); scope == apiv1.MixScope_MIX_SCOPE_LIVE || scope == apiv1.MixScope_MIX_SCOPE_NEEDS_APPROVAL {
+	visitMixes, hasReachedPage, scope := s.store.VisitMixes, query.GetBeforeMix() == 0, query.GetScope()
+	if hasReachedPage && (scope == apiv1.MixScope_MIX_SCOPE_LIVE || scope == apiv1.MixScope_MIX_SCOPE_NEEDS_APPROVAL) {
 		visitMixes = s.visitLiveRecords
+	} else {
+		s.refreshCatalog(ctx)
 	}
 	response := &apiv1.ListLocalMixesResponse{}
 	err := visitMixes(func(record *storepb.MixRecord) error {
-		if record.GetIsDeleted() || !s.matchesQuery(record.GetMix(), query, caller) || !matchesFilter(record, filter) {
+		// Local mixes and the coordinator's are numbered separately.
+		number, cursor := getMixNumber(record), query.GetBeforeMix()
+		hasReachedPage = hasReachedPage || (number <= cursor && (number >= store.FirstLocalMix) == (cursor >= store.FirstLocalMix))
+		if !hasReachedPage || number == cursor || !s.matchesQuery(caller, record, query) || !matchesWords(record, words) {
 			return nil
 		}
-		if response.Mixes = append(response.Mixes, s.buildView(record)); len(response.Mixes) == int(query.GetLimit()) {
+		view := s.buildView(caller, record)
+		if (scope == apiv1.MixScope_MIX_SCOPE_NEEDS_APPROVAL && !view.GetNeedsApproval()) ||
+			(scope == apiv1.MixScope_MIX_SCOPE_OUTDATED && !view.GetIsOutdated()) {
+			return nil
+		}
+		if response.Mixes = append(response.Mixes, view); len(response.Mixes) == int(query.GetLimit()) {
 			return store.ErrStop
 		}
 		return nil
@@ -47,27 +66,98 @@ func (s *Server) visitLiveRecords(visit func(*storepb.MixRecord) error) error {
 	return err
 }
 
-func (s *Server) matchesQuery(mix *apiv1.Mix, query *apiv1.ListLocalMixesRequest, caller *apiv1.Account) bool {
-	spec := mix.GetSpec()
-	if (!query.GetIncludesForeign() && !s.isRequester(spec)) || (query.GetBeforeMix() != 0 && spec.GetNumber() >= query.GetBeforeMix()) {
+func (s *Server) matchesQuery(caller account.Account, record *storepb.MixRecord, query *apiv1.ListLocalMixesRequest) bool {
+	isForeign, state := !s.isRequester(record.GetMix().GetSpec()), record.GetMix().GetStatus().GetState()
+	if record.GetIsDeleted() || (isForeign && !query.GetIncludesForeign()) ||
+		(len(query.GetStates()) > 0 && !slices.Contains(query.GetStates(), state)) {
 		return false
 	}
 	switch query.GetScope() {
+	case apiv1.MixScope_MIX_SCOPE_LIVE:
+		return !state.IsFinal()
 	case apiv1.MixScope_MIX_SCOPE_CALLER:
-		return s.isRequester(spec) && spec.GetRequest().GetDesigner() == caller.GetName()
+		return s.hasRequested(caller, record)
 	case apiv1.MixScope_MIX_SCOPE_FOREIGN:
-		return !s.isRequester(spec)
-	case apiv1.MixScope_MIX_SCOPE_NEEDS_APPROVAL:
-		member := mix.GetStatus().GetMembers()[spec.FindMember(s.studio)]
-		return member.IsActive() && member.GetNeedsApproval()
+		return isForeign
 	default:
 		return true
 	}
 }
 
-func matchesFilter(record *storepb.MixRecord, lowercaseFilter string) bool {
+// baseLetters replaces the letters whose stroke or missing dot is not a separate accent in Unicode, and drops commas.
+var baseLetters = strings.NewReplacer("ø", "o", "ł", "l", "đ", "d", "ı", "i", "æ", "ae", "œ", "oe", "’", "'", ",", " ")
+
+// foldText removes the differences of case, accents and character width.
+func foldText(text string) string {
+	return baseLetters.Replace(strings.Map(func(character rune) rune {
+		if unicode.Is(unicode.Mn, character) {
+			return -1
+		}
+		return character
+	}, norm.NFKD.String(cases.Fold().String(text))))
+}
+
+func matchesWords(record *storepb.MixRecord, foldedWords []string) bool {
+	if len(foldedWords) == 0 {
+		return true
+	}
 	request := record.GetMix().GetSpec().GetRequest()
-	matchesText := func(text string) bool { return strings.Contains(strings.ToLower(text), lowercaseFilter) }
-	return matchesText(request.GetId()) || matchesText(record.GetName()) || matchesText(request.GetDesigner()) ||
-		slices.ContainsFunc(request.GetCohort(), func(share *apiv1.Share) bool { return matchesText(share.GetStudio()) })
+	// The page titles an unnamed mix "With A and B".
+	texts := []string{request.GetId(), cmp.Or(record.GetName(), "with and"), request.GetDesigner(), request.GetModel()}
+	for _, style := range mixes.ListStyles(record) {
+		texts = append(texts, apiv1.FormatLabel(style))
+	}
+	text, number := foldText(strings.Join(texts, " ")), fmt.Sprint("#", getMixNumber(record))
+	return !slices.ContainsFunc(foldedWords, func(word string) bool { return word != number && !strings.Contains(text, word) })
+}
+
+func (s *agentService) WatchMixes(
+	ctx context.Context, request *connect.Request[apiv1.WatchMixesRequest], stream *connect.ServerStream[apiv1.LocalMix],
+) error {
+	var watchedMix uint64
+	if selector := request.Msg.GetMix(); selector != "" {
+		record, err := s.findRecord(ctx, selector)
+		if err != nil {
+			return err
+		}
+		watchedMix = getMixNumber(record)
+	}
+	watcher := s.mixes.WatchMixes(watchedMix)
+	defer watcher.Close()
+	numbers, err := s.listWatchedMixes(watchedMix)
+	if err == nil {
+		err = stream.Send(nil) // Sends the headers, so that the caller's call returns even if there is no mix.
+	}
+	for err == nil {
+		for _, number := range numbers {
+			if hasEnded, err := s.sendView(getCaller(ctx), stream, number); err != nil || (hasEnded && watchedMix != 0) {
+				return err
+			}
+		}
+		if numbers, err = watcher.WaitForChanges(ctx); err == nil {
+			_, err = s.accounts.Authenticate(getBearerToken(request.Header())) // The account may have been removed.
+		}
+	}
+	return err
+}
+
+func (s *Server) listWatchedMixes(watchedMix uint64) (numbers []uint64, err error) {
+	if watchedMix != 0 {
+		return []uint64{watchedMix}, nil
+	}
+	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
+		if spec := record.GetMix().GetSpec(); s.isRequester(spec) {
+			numbers = append(numbers, spec.GetNumber())
+		}
+		return nil
+	})
+	return numbers, err
+}
+
+func (s *Server) sendView(caller account.Account, stream *connect.ServerStream[apiv1.LocalMix], number uint64) (hasEnded bool, _ error) {
+	record, err := s.store.GetMix(number)
+	if record != nil && !record.GetIsDeleted() {
+		err = stream.Send(s.buildView(caller, record))
+	}
+	return record.GetMix().GetStatus().GetState().IsFinal(), err
 }

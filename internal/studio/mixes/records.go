@@ -103,6 +103,8 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) error {
 	}
 	defer r.notifyWatchers(spec)
 	r.deletions.markIfDeleted(record)
+	previous, _ := r.store.GetMix(spec.GetNumber())
+	r.config.OnChange(previous, record)
 	err := r.store.PutMix(record)
 	if isProgress {
 		r.progressWriteCount = r.store.GetWriteCount()

@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 // Config holds the settings and dependencies of a Runner.
@@ -32,6 +33,8 @@ type Config struct {
 	Consent  *consent.Registry
 	Observer client.Observer
 	Logger   *slog.Logger
+	// OnChange receives each change of a record, and must not block. previous is nil for a new one.
+	OnChange func(previous, current *storepb.MixRecord)
 }
 
 // Runner holds the studio's session and is the only writer of its mix records. It is safe for concurrent use.

@@ -5,15 +5,29 @@ package web
 import (
 	"embed"
 	"net/http"
+	"text/template"
 
 	"github.com/sketchmix/sketchmix/internal/webpage"
 )
 
-//go:embed static
-var staticFiles embed.FS
+var (
+	//go:embed static
+	staticFiles embed.FS
+	//go:embed templates
+	templateFiles embed.FS
+)
 
 // NewHandler returns the handler of the page's files.
-func NewHandler() http.Handler { return webpage.AddSecurityHeaders(webpage.NewServeMux(staticFiles)) }
+func NewHandler() http.Handler {
+	// The templates only include each other, and take no data.
+	document := template.Must(template.ParseFS(templateFiles, "templates/*.html"))
+	mux := webpage.NewServeMux(staticFiles)
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "text/html; charset=utf-8")
+		_ = document.ExecuteTemplate(writer, "index.html", nil) // It fails only if the client has gone.
+	})
+	return webpage.AddSecurityHeaders(mux)
+}
 
 // FormatSignInLink returns a link that signs in with token. A browser does not send the fragment to the server.
 func FormatSignInLink(pageURL, token string) string { return pageURL + "/#token=" + token }

@@ -1,11 +1,21 @@
 // Calls of the agent's AgentService, as Connect JSON. A field with its default value is absent from a response.
 
-const TOKEN_KEY = "sketchmix-token";
-/** Above the agent's own timeout for a coordinator call, so that the agent's explanation arrives first. */
-const REQUEST_TIMEOUT_MS = 45000;
-const UNREACHABLE_MESSAGE = "Your studio’s sketchmix agent is not answering. Check your network, or ask your studio’s owner whether it is running." +
-  (location.protocol === "https:" ? "" : " After a restart, sign in with a new link.");
-const READ_METHOD_PATTERN = /^(Get|List|Draw|Export)/;
+export const TOKEN_KEY = "sketchmix-token";
+/** The longest time without progress. It is above the agent's own timeout for a coordinator call, whose explanation is better. */
+const IDLE_TIMEOUT_MS = 45000;
+const SERVICE_PATH = "/sketchmix.v1.AgentService";
+const FILES_PATH = "/workspace/files";
+/** A streamed message follows one byte of flags and four of its length. */
+const ENVELOPE_BYTES = 5;
+const END_OF_STREAM_FLAG = 2;
+const UNREACHABLE_MESSAGE = "Your studio’s sketchmix agent is not answering. Check your network, or ask your studio’s owner " +
+  `whether it is running.${location.protocol === "https:" ? "" : " After a restart, sign in with a new link."}`;
+/** The page's own words for an AgentErrorCode. */
+const MESSAGES_BY_CODE = {
+  COORDINATOR_UNAVAILABLE: "The consortium did not answer. Try again in a moment.",
+  OUTCOME_UNKNOWN: "The consortium did not answer, so this may or may not have taken effect. Try again in a moment.",
+  MIX_UNKNOWN: "This mix does not exist, or it has been deleted.",
+};
 
 /** Receives the event "unauthenticated" when the agent refuses the stored token. */
 export const sessionEvents = new EventTarget();
@@ -13,42 +23,98 @@ export const sessionEvents = new EventTarget();
 // The token is not a cookie, because a cookie would also reach every other port of the host.
 export const getToken = () => localStorage.getItem(TOKEN_KEY);
 export const storeToken = (token) => localStorage.setItem(TOKEN_KEY, token);
-export const clearToken = () => localStorage.removeItem(TOKEN_KEY);
-
-/** `code` is a Connect status code, or "unreachable". */
-class AgentError extends Error {
-  constructor(code, message) {
-    super(message);
-    this.code = code;
-  }
-}
-
-/** Turns the agent's message into a sentence, without its advice about commands. */
-function describeFailure(method, { code, message = code }) {
-  if (code === "unavailable" && method === "VetoMix") return "The veto is in force in your studio. The consortium learns of it when the connection is back.";
-  if (code === "unavailable") {
-    return `The consortium did not answer${READ_METHOD_PATTERN.test(method) ? "" : ", so this may or may not have taken effect"}. Try again in a moment.`;
-  }
-  const text = message.replace(/; [^;]*`sketchmix [^`]*`$/, "");
-  return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
-}
-
-export async function callAgent(method, request = {}, token = getToken()) {
-  let response, body;
-  try {
-    response = await fetch(`/sketchmix.v1.AgentService/${method}`, {
-      method: "POST",
-      headers: { "Content-Type": "application/json", Authorization: `Bearer ${token}` },
-      body: JSON.stringify(request),
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-    });
-    body = await response.json();
-  } catch {
-    throw new AgentError("unreachable", UNREACHABLE_MESSAGE);
-  }
-  if (response.ok) return body;
-  if (body.code === "unauthenticated" && token === getToken()) sessionEvents.dispatchEvent(new Event("unauthenticated"));
-  throw new AgentError(body.code, describeFailure(method, body));
-}
-
 export const isOwner = (account) => account.role === "ACCOUNT_ROLE_OWNER";
+
+/** `code` is an AgentErrorCode without its prefix, or else a Connect status code, or "unreachable". */
+const createError = (code, message) => Object.assign(new Error(message), { code });
+const createUnreachableError = () => createError("unreachable", UNREACHABLE_MESSAGE);
+
+function decodeError({ code, message = code, details = [] }, token = getToken()) {
+  if (code === "unauthenticated" && token === getToken()) sessionEvents.dispatchEvent(new Event("unauthenticated"));
+  const agentCode = details.find((detail) => detail.type === "sketchmix.v1.AgentError")?.debug.code.replace("AGENT_ERROR_CODE_", "");
+  const sentence = message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
+  return createError(agentCode ?? code, MESSAGES_BY_CODE[agentCode] ?? sentence);
+}
+
+const throwUnreachable = () => Promise.reject(createUnreachableError());
+const buildHeaders = (contentType, token = getToken()) => ({ "Content-Type": contentType, Authorization: `Bearer ${token}` });
+
+/** With `keepalive`, the request outlives the page. */
+export async function callAgent(method, request = {}, { token = getToken(), keepalive = false } = {}) {
+  const response = await fetch(`${SERVICE_PATH}/${method}`, {
+    method: "POST", headers: buildHeaders("application/json", token), body: JSON.stringify(request),
+    signal: AbortSignal.timeout(IDLE_TIMEOUT_MS), keepalive,
+  }).catch(throwUnreachable);
+  const body = await response.json().catch(throwUnreachable);
+  if (!response.ok) throw decodeError(body, token);
+  return body;
+}
+
+/** Returns a function that postpones the call of abort by IDLE_TIMEOUT_MS. Aborting a finished transfer does nothing. */
+function startIdleTimer(abort) {
+  let timer = setTimeout(abort, IDLE_TIMEOUT_MS);
+  return () => {
+    clearTimeout(timer);
+    timer = setTimeout(abort, IDLE_TIMEOUT_MS);
+  };
+}
+
+/** Yields the messages of a streaming method. It throws unless the stream is complete. */
+export async function* streamAgent(method, request) {
+  const controller = new AbortController();
+  const postponeTimeout = startIdleTimer(() => controller.abort());
+  const payload = new TextEncoder().encode(JSON.stringify(request));
+  const envelope = new DataView(new ArrayBuffer(ENVELOPE_BYTES));
+  envelope.setUint32(1, payload.length);
+  const response = await fetch(`${SERVICE_PATH}/${method}`, {
+    method: "POST", headers: buildHeaders("application/connect+json"), body: new Blob([envelope, payload]), signal: controller.signal,
+  }).catch(throwUnreachable);
+  const reader = response.body.getReader();
+  let buffer = new Uint8Array();
+  async function readBytes(count) {
+    const chunks = [buffer];
+    for (let length = buffer.length; length < count; length += chunks.at(-1).length) {
+      chunks.push((await reader.read().catch(throwUnreachable)).value ?? (await throwUnreachable()));
+      postponeTimeout();
+    }
+    const bytes = chunks.length === 1 ? buffer : new Uint8Array(await new Blob(chunks).arrayBuffer());
+    buffer = bytes.subarray(count);
+    return bytes.slice(0, count);
+  }
+  for (;;) {
+    const header = new DataView((await readBytes(ENVELOPE_BYTES)).buffer);
+    const message = JSON.parse(new TextDecoder().decode(await readBytes(header.getUint32(1))));
+    if (!(header.getUint8(0) & END_OF_STREAM_FLAG)) yield message;
+    else if (message.error) throw decodeError(message.error);
+    else return;
+  }
+}
+
+/** Returns a file of the workspace, or its thumbnail, as a Blob. */
+export async function fetchFile(id, { isThumbnail = false } = {}) {
+  const response = await fetch(`${FILES_PATH}/${id}${isThumbnail ? "?thumbnail" : ""}`, { headers: buildHeaders("application/json") })
+    .catch(throwUnreachable);
+  if (!response.ok) throw decodeError(await response.json().catch(throwUnreachable));
+  return response.blob().catch(throwUnreachable);
+}
+
+/** Adds blob to the workspace and returns its WorkspaceFile. It takes as long as the network needs. fetch reports no progress. */
+export function uploadFile(blob, parameters, reportProgress = () => {}) {
+  return new Promise((resolve, reject) => {
+    const request = new XMLHttpRequest();
+    const postponeTimeout = startIdleTimer(() => request.abort());
+    request.open("POST", `${FILES_PATH}?${new URLSearchParams(parameters)}`);
+    for (const header of Object.entries(buildHeaders("application/octet-stream"))) request.setRequestHeader(...header);
+    request.responseType = "json";
+    request.upload.onprogress = (event) => {
+      postponeTimeout();
+      reportProgress(event.loaded / event.total);
+    };
+    request.onloadend = () => {
+      if (!request.response) reject(createUnreachableError());
+      else if (request.status === 200) resolve(request.response);
+      else reject(decodeError(request.response));
+    };
+    request.send(blob);
+  });
+}

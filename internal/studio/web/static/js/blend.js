@@ -1,65 +1,98 @@
-// The blend: a bar of shares, and one slider per studio.
+// The blend: a bar of shares, and one slider per style.
 
 import { cloneTemplate, createElement } from "../modules/dom.js";
 import { computePercentages } from "../modules/format.js";
 
-const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+/** The number of .member-N classes. */
+const COLOR_COUNT = 6;
 
-/** Shows members, each { index, weight }, as segments in the color of their index. */
-export function renderBlendBar(bar, members) {
-  const segments = members.map((member, position) => {
+const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+const getColorClass = (style) => `member-${style.index % COLOR_COUNT}`;
+
+/** Shows styles, each { index, weight }, as segments in the color of their index. */
+export function renderBlendBar(bar, styles) {
+  const segments = styles.map((style, position) => {
     const segment = bar.children[position] ?? createElement("span", "");
-    segment.className = `member-${member.index}`;
-    segment.style.flexGrow = 100 * member.weight;
-    segment.hidden = member.weight === 0;
+    segment.className = getColorClass(style);
+    segment.style.flexGrow = 100 * style.weight;
+    segment.hidden = style.weight === 0;
     return segment;
   });
   if (segments.length !== bar.children.length) bar.replaceChildren(...segments);
 }
 
-/**
- * Fills container with a slider for each of members, each { index, studio, weight }. The shares sum to 1, and none is
- * below minShare. Moving one slider scales the others in proportion. Returns a function that lists the StudioWeights.
- */
-export function createBlendControl(container, members, { ownStudio, minShare = 0, onChange = () => {} }) {
-  const freeShare = 1 - members.length * minShare;
-  const totalWeight = sumValues(members.map((member) => member.weight));
-  // The parts of freeShare. They sum to 1.
-  let fractions = members.map((member) => Math.max(0, member.weight / totalWeight - minShare) / freeShare);
-  // The fractions before the current slider was first moved, so that moving it to its maximum and back loses nothing.
-  let reference = { position: -1 };
-  const getShare = (position) => minShare + freeShare * fractions[position];
+/** Returns the StudioWeights of styles. */
+export const listWeights = (styles) => styles.map(({ studio, style, weight }) => ({ studio, style, weight }));
 
-  function setShare(position, share) {
-    if (reference.position !== position) reference = { position, fractions };
-    const fraction = Math.min(1, Math.max(0, (share - minShare) / freeShare));
-    const otherTotal = sumValues(reference.fractions.filter((_, other) => other !== position));
-    const getProportion = (other) => (otherTotal > 0 ? reference.fractions[other] / otherTotal : 1 / (members.length - 1));
-    fractions = fractions.map((_, other) => (other === position ? fraction : (1 - fraction) * getProportion(other)));
+/**
+ * Gives target a share as near to `share` as the locks and minShare allow. The other unlocked styles divide the rest in the
+ * proportions that getProportion returns, so that all shares sum to 1.
+ */
+export function setShare(styles, target, share, minShare, getProportion = (style) => style.weight) {
+  const others = styles.filter((style) => style !== target);
+  const unlocked = others.filter((style) => !style.isLocked);
+  const available = Math.max(0, 1 - sumValues(others.filter((style) => style.isLocked).map((style) => style.weight)));
+  const freeShare = available - unlocked.length * minShare;
+  const proportions = unlocked.map((style) => Math.max(0, getProportion(style) - minShare));
+  const total = sumValues(proportions);
+  target.weight = unlocked.length ? Math.min(Math.max(share, minShare), freeShare) : available;
+  unlocked.forEach((style, position) => {
+    style.weight = minShare + (freeShare - target.weight) * (total > 0 ? proportions[position] / total : 1 / unlocked.length);
+  });
+}
+
+/** Fills container with a slider for each of styles, each { index, label, weight, isLocked }, which it changes in place. */
+export function renderBlendControl(container, styles, { minShare = 0, onChange = () => {} }) {
+  // The weights before the current slider was first moved, so that moving it to its maximum and back loses nothing.
+  let reference = {};
+
+  function changeShare(target, percentage) {
+    if (reference.target !== target) reference = { target, weights: new Map(styles.map((style) => [style, style.weight])) };
+    if (Number.isFinite(percentage)) setShare(styles, target, percentage / 100, minShare, (style) => reference.weights.get(style));
     renderShares();
     onChange();
   }
 
   function renderShares() {
-    computePercentages(members.map((_, position) => getShare(position))).forEach((percentage, position) => {
+    computePercentages(styles.map((style) => style.weight)).forEach((rounded, position) => {
+      const { weight, isLocked } = styles[position];
       const slider = sliders[position];
-      slider.input.value = percentage;
-      slider.input.ariaValueText = slider.share.textContent = `${percentage}%`;
+      slider.input.value = slider.share.value = isLocked ? Number((100 * weight).toFixed(1)) : rounded;
+      slider.input.ariaValueText = `${slider.share.value}%`;
+      slider.lock.ariaPressed = String(Boolean(isLocked));
     });
-    renderBlendBar(bar, members.map((member, position) => ({ index: member.index, weight: getShare(position) })));
+    renderBlendBar(bar, styles);
+  }
+
+  function createSlider(style) {
+    const slider = cloneTemplate("slider");
+    slider.element.classList.add(getColorClass(style));
+    slider.name.textContent = slider.input.name = slider.input.ariaLabel = style.label;
+    slider.share.ariaLabel = `Percentage of ${style.label}`;
+    slider.lock.ariaLabel = slider.lock.title = `Keep the share of ${style.label} while the others change`;
+    slider.lock.hidden = styles.length < 3;
+    slider.input.disabled = slider.share.disabled = styles.length === 1;
+    slider.input.addEventListener("input", () => changeShare(style, slider.input.valueAsNumber));
+    slider.share.addEventListener("keydown", (event) => {
+      if (event.key !== "Enter") return;
+      event.preventDefault(); // It would submit the form around the sliders.
+      slider.share.dispatchEvent(new Event("change"));
+    });
+    slider.share.addEventListener("change", () => {
+      // A typed share is meant exactly, so it is locked while two others can still move.
+      style.isLocked ||= styles.filter((other) => other !== style && !other.isLocked).length >= 2;
+      changeShare(style, slider.share.valueAsNumber);
+    });
+    slider.lock.addEventListener("click", () => {
+      style.isLocked = !style.isLocked;
+      reference = {};
+      renderShares();
+    });
+    return slider;
   }
 
   const bar = createElement("div", "blend-bar large");
-  const sliders = members.map((member, position) => {
-    const slider = cloneTemplate("slider");
-    slider.element.classList.add(`member-${member.index}`);
-    slider.name.append(member.studio, member.studio === ownStudio ? createElement("span", "muted", " (you)") : "");
-    slider.input.name = member.studio;
-    slider.input.disabled = members.length === 1;
-    slider.input.addEventListener("input", () => setShare(position, slider.input.value / 100));
-    return slider;
-  });
+  const sliders = styles.map(createSlider);
   container.replaceChildren(bar, ...sliders.map((slider) => slider.element));
   renderShares();
-  return () => members.map((member, position) => ({ studio: member.studio, weight: getShare(position) }));
 }

@@ -1,19 +1,29 @@
-// Drawing with a mix: photos, sketches, and the sliders that change the blend.
+// Drawing with a mix: the photos, their sketches, and the downloads.
 
-import { cloneTemplate, createElement, setMessage, setText } from "../modules/dom.js";
+import { cloneTemplate, setMessage, setText } from "../modules/dom.js";
 import { callAgent } from "./api.js";
-import { createBlendControl } from "./blend.js";
-import { formatPngUrl } from "./files.js";
-import { addPhotos, getReducedPhoto, hasAddedPhotos, listPhotos, loadSamplePhotos, reducePhoto, removePhotos } from "./photos.js";
+import { createBlendPanel } from "./blend-panel.js";
+import { downloadArchive, downloadSketch, keepSketch } from "./downloads.js";
+import { openDialog, runAction, showToast } from "./feedback.js";
+import { createPngImage, formatBytes, formatPngUrl } from "./files.js";
+import { addPhotos, countUnfinishedUploads, fetchSamplePhotos, listOwnPhotos, removePhotos, selectPhotos } from "./photos.js";
 import { createCoalescedTask } from "./tasks.js";
-import { createTileUpdater, downloadSketches } from "./tiles.js";
+import { createTileUpdater } from "./tiles.js";
+import { getWorkspace, workspaceEvents } from "./workspace.js";
 
 const MAX_PREVIEW_COUNT = 8;
+/** About one screen of tiles. A moved slider waits for at most one batch. */
+const BATCH_SIZE = 6;
+/** Fills a tile on a screen with two pixels per CSS pixel. */
+const TILE_FORMAT = { size: 384 };
 
-const canDraw = (mix) => mix.hasGenerator || mix.hasPreview;
-const getMemberKey = (mix) => mix.activeMembers.map((member) => member.studio).join();
-/** Changes when the mix's generator may have changed. */
-const getGeneratorKey = (mix) => `${getMemberKey(mix)} ${mix.hasGenerator || (mix.hasPreview && mix.completedFraction)}`;
+const canDraw = (mix) => Boolean(mix.hasGenerator || mix.hasPreview);
+const getStyleKey = (mix) => mix.activeStyles.map((style) => style.label).join();
+
+function isInViewport(element) {
+  const box = element?.getBoundingClientRect();
+  return box?.bottom > 0 && box.top < innerHeight;
+}
 
 function handleDrops(element, signal, addFiles) {
   const setHighlight = (isHighlighted) => element.classList.toggle("dropping", isHighlighted);
@@ -29,123 +39,122 @@ function handleDrops(element, signal, addFiles) {
 /** Keeps the first preview and the latest ones. */
 function appendPreview(board, png) {
   if (board.previews.lastChild?.src === formatPngUrl(png)) return;
-  board.previews.append(Object.assign(createElement("img", "sketch"), { src: formatPngUrl(png), alt: "An earlier sketch" }));
+  board.previews.append(createPngImage(png, "An earlier sketch"));
   if (board.previews.children.length > MAX_PREVIEW_COUNT) board.previews.children[1].remove();
   board.history.hidden = false;
 }
 
-/** Returns a function that gives the board in container the mix's latest state. */
-export function createBoard(container, signal, ownStudio) {
+async function waitForUploads() {
+  while (countUnfinishedUploads() > 0) {
+    showToast(`The download starts when all photos are uploaded (${countUnfinishedUploads()} to go).`);
+    await new Promise((resolve) => workspaceEvents.addEventListener("change", resolve, { once: true }));
+  }
+}
+
+/** The workspace must be loaded before showMix gives the board in container the mix's latest state. */
+export function createBoard(container, signal) {
   const board = cloneTemplate("board");
+  const panel = createBlendPanel(board, signal, refreshBoard);
   let mix;
-  let listWeights;
-  let seed = 0;
-  let sketches = new Map();
-  // The generator key of the latest request, or undefined after a failure, so that the next update draws again.
-  let drawnKey;
-  const updateTiles = createTileUpdater(board.tiles, (photo) => changePhotos(() => removePhotos([photo])));
-  const listTiles = () => listPhotos().map((photo) => ({ photo, png: sketches.get(photo) }));
+  let samplePhotos = [];
+  // A Sketch by its photo's key, with the `drawingKey` that it was drawn under.
+  const sketches = new Map();
+  const getDrawingKey = () => JSON.stringify([panel.getSettings(), mix.hasGenerator || mix.completedFraction]);
+  const listPhotos = () => (listOwnPhotos().length ? listOwnPhotos() : samplePhotos);
+  const getFormat = () => ({
+    size: Number(board.format.value) || 1024, isSvg: board.format.value === "svg", isTransparent: board.isTransparent.checked,
+  });
+  const updateTiles = createTileUpdater(board.tiles, {
+    downloadSketch: (photo) => downloadSketch(panel.getSettings(), getFormat(), photo),
+    keepSketch: (photo) => keepSketch(panel.getSettings(), getFormat(), photo, mix.number),
+  });
+
+  function listTiles() {
+    const drawingKey = getDrawingKey();
+    return listPhotos().map((photo) => {
+      const sketch = sketches.get(photo.key);
+      return { photo, sketch, isStale: !photo.file && sketch?.drawingKey !== drawingKey };
+    });
+  }
 
   function renderTiles() {
+    const ownCount = listOwnPhotos().length;
+    const { usedBytes, quotaBytes } = getWorkspace();
     updateTiles(listTiles());
-    setText(board.heading, mix.hasGenerator ? "Sketches" : "Preview");
-    setText(board.hint, hasAddedPhotos() ? "Drop or paste more photos anywhere on this page."
-      : `${listPhotos().length ? "These are samples of your studio’s photos. " : ""}Drop or paste your own garment photos anywhere on this page.`);
+    setText(board.heading, `${mix.hasGenerator ? "Sketches" : "Preview"}${ownCount ? ` (${ownCount})` : ""}`);
+    setText(board.hint, `${!ownCount && samplePhotos.length ? "These are samples of your studio’s photos. " : ""}Drop or paste photos ` +
+      `anywhere on this page. Your studio keeps them for you: ${formatBytes(usedBytes)} of ${formatBytes(quotaBytes)} used.`);
     board.pendingNote.hidden = canDraw(mix);
-    board.tiles.classList.toggle("drawing", canDraw(mix));
-    board.clear.hidden = !hasAddedPhotos();
-    board.downloadAll.hidden = !listTiles().some((tile) => tile.png);
+    board.clear.hidden = !ownCount;
+    board.downloadAll.hidden = !canDraw(mix) || !listPhotos().length;
   }
 
-  async function drawReducedPhotos() {
-    const photos = listPhotos().filter((photo) => getReducedPhoto(photo, mix.model));
-    if (photos.length === 0) return;
-    const request = { mix: mix.selector, photos: photos.map((photo) => getReducedPhoto(photo, mix.model)), weights: listWeights(), seed, allowsPreview: true };
-    const response = await callAgent("Draw", request);
-    sketches = new Map(photos.map((photo, index) => [photo, response.sketches[index].png]));
-    setMessage(board.drawError, "");
-    if (response.isPreview) appendPreview(board, response.sketches[0].png);
+  /** Returns the stale photos to draw next: those on the screen, if there are any. */
+  function selectBatch() {
+    const tiles = listTiles().map((tile, index) => ({ ...tile, element: board.tiles.children[index] })).filter((tile) => tile.isStale);
+    const visibleTiles = tiles.filter((tile) => isInViewport(tile.element));
+    return (visibleTiles.length ? visibleTiles : tiles).slice(0, BATCH_SIZE).map((tile) => tile.photo);
   }
 
-  const reportFailure = (error) => {
-    drawnKey = undefined;
-    // A preview can be withdrawn between two polls.
-    if (mix.hasGenerator && error.code !== "unreachable") setMessage(board.drawError, error.message);
-  };
-
-  const drawSketches = createCoalescedTask(async () => {
-    if (signal.aborted) return;
-    drawnKey = getGeneratorKey(mix);
-    board.tiles.ariaBusy = "true";
-    await loadSamplePhotos().then(() => canDraw(mix) && drawReducedPhotos()).catch(reportFailure);
-    board.tiles.ariaBusy = null;
-    renderTiles();
-  });
-
-  // Separate from drawSketches, so that the sliders respond while large files are read.
-  const reduceAddedPhotos = createCoalescedTask(async () => {
-    for (const photo of listPhotos()) {
-      if (signal.aborted || !canDraw(mix)) return;
-      if (photo.error || getReducedPhoto(photo, mix.model) || !listPhotos().includes(photo)) continue;
-      try {
-        await reducePhoto(photo, mix);
-      } catch (error) {
-        return reportFailure(error);
-      }
-      drawSketches();
+  async function drawStalePhotos() {
+    if (!listPhotos().length) {
+      samplePhotos = await fetchSamplePhotos(mix.model, mix.styles[0].style);
+      renderTiles();
     }
-  });
+    for (let photos = selectBatch(); photos.length && canDraw(mix) && !signal.aborted; photos = selectBatch()) {
+      const drawingKey = getDrawingKey();
+      const response = await callAgent("Draw", { ...panel.getSettings(), ...selectPhotos(photos), format: TILE_FORMAT, allowsPreview: true });
+      photos.forEach((photo, index) => sketches.set(photo.key, { ...response.sketches[index], drawingKey }));
+      const firstPng = sketches.get(listPhotos()[0]?.key)?.png;
+      if (response.isPreview && firstPng) appendPreview(board, firstPng);
+      renderTiles();
+    }
+    setMessage(board.drawError, "");
+  }
 
-  function refreshSketches() {
+  // After a failure, the next state of the mix starts another attempt. A preview can be withdrawn between two states.
+  const drawSketches = createCoalescedTask(() => drawStalePhotos().catch((error) => {
+    if (error.code !== "GENERATOR_ABSENT") setMessage(board.drawError, `This blend is not drawn yet. ${error.message}`);
+  }));
+
+  function refreshBoard() {
+    if (!mix || container.hidden) return;
     renderTiles();
     drawSketches();
-    reduceAddedPhotos();
   }
 
-  function changePhotos(change) {
-    if (!mix || container.hidden) return;
-    try {
-      change();
-      setMessage(board.error, "");
-    } catch (error) {
-      setMessage(board.error, error.message);
-    }
-    refreshSketches();
+  function addFiles(files) {
+    if (mix && !container.hidden && files.length) runAction(board.files, () => addPhotos(files), board.error);
   }
 
-  function resetBlend() {
-    seed = 0;
-    listWeights = createBlendControl(board.blend, mix.activeMembers, { ownStudio, onChange: drawSketches });
+  async function downloadAll() {
+    const [settings, format] = [panel.getSettings(), getFormat()];
+    await waitForUploads();
+    const photos = listPhotos().filter((photo) => !photo.file && !sketches.get(photo.key)?.error);
+    const omittedCount = listPhotos().length - photos.length;
+    if (photos.length) await downloadArchive(settings, format, photos, mix.name || mix.id);
+    showToast(`Sketches saved: ${photos.length}.${omittedCount ? ` Photos that cannot be drawn: ${omittedCount}.` : ""}`);
   }
 
-  const addFiles = (files) => files.length && changePhotos(() => addPhotos(files));
   handleDrops(board.element, signal, addFiles);
+  workspaceEvents.addEventListener("change", refreshBoard, { signal });
   board.add.addEventListener("click", () => board.files.click());
   board.files.addEventListener("change", () => {
     addFiles(board.files.files);
     board.files.value = "";
   });
-  board.clear.addEventListener("click", () => changePhotos(() => removePhotos(listPhotos())));
-  board.downloadAll.addEventListener("click", () => downloadSketches(mix.name || mix.id, listTiles().filter((tile) => tile.png)));
-  board.reset.addEventListener("click", () => {
-    resetBlend();
-    drawSketches();
+  board.clear.addEventListener("click", () => {
+    const text = "They are removed from all your mixes. Your kept sketches stay.";
+    openDialog({ title: "Remove all your photos?", text, confirmLabel: "Remove" }, () => removePhotos(listOwnPhotos()));
   });
-  board.vary.addEventListener("click", () => {
-    seed++;
-    drawSketches();
-  });
+  board.downloadAll.addEventListener("click", () => runAction(board.downloadAll, downloadAll));
   container.append(board.element);
 
-  return (latestMix) => {
-    const hasNewMembers = !mix || getMemberKey(mix) !== getMemberKey(latestMix);
+  function showMix(latestMix) {
+    if (!mix || getStyleKey(mix) !== getStyleKey(latestMix)) panel.showMix(latestMix);
     mix = latestMix;
     container.hidden = !mix.isLive && !mix.hasGenerator;
-    if (container.hidden) return;
-    if (hasNewMembers) {
-      sketches = new Map();
-      resetBlend();
-    }
-    if (drawnKey !== getGeneratorKey(mix) || listPhotos().length === 0) refreshSketches();
-  };
+    refreshBoard();
+  }
+  return { showMix, getSettings: panel.getSettings };
 }

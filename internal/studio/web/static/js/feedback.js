@@ -43,6 +43,8 @@ export function openDialog({ title, text, confirmLabel, initialValue }, action) 
   dialog.confirm.textContent = confirmLabel;
   dialog.input.hidden = initialValue === undefined;
   dialog.input.value = initialValue ?? "";
+  // The second click of a double click on the opening button must not confirm.
+  dialog.confirm.addEventListener("click", (event) => event.detail > 1 && event.preventDefault());
   dialog.dismiss.addEventListener("click", () => dialog.element.close());
   dialog.element.addEventListener("close", () => dialog.element.remove());
   handleSubmit(dialog.form, dialog.confirm, dialog.error, async () => {

@@ -1,7 +1,7 @@
 // Entry point: signing in and out.
 
 import { cloneTemplate, setMessage } from "../modules/dom.js";
-import { callAgent, clearToken, getToken, sessionEvents, storeToken } from "./api.js";
+import { callAgent, getToken, sessionEvents, storeToken, TOKEN_KEY } from "./api.js";
 import { handleSubmit } from "./feedback.js";
 import { showShell } from "./shell.js";
 
@@ -13,20 +13,22 @@ const root = document.getElementById("root");
 async function signIn(text) {
   const token = text.split(LINK_PREFIX).at(-1).replace(/\s/g, "").toUpperCase();
   if (!/^[!-~]+$/.test(token)) throw new Error(REFUSED_MESSAGE);
-  const status = await callAgent("GetStatus", {}, token).catch((error) => {
-    throw error.code === "unauthenticated" ? new Error(REFUSED_MESSAGE) : error;
+  const status = await callAgent("GetStatus", {}, { token }).catch((error) => {
+    throw error.code === "TOKEN_INVALID" ? new Error(REFUSED_MESSAGE) : error;
   });
-  // Without TLS, the next program that listens on this port gets whatever is stored, so that must end with the agent.
-  storeToken(location.protocol === "https:" ? token : (await callAgent("GetSessionToken", {}, token)).token);
-  sessionEvents.addEventListener("unauthenticated", signOut);
+  storeToken((await callAgent("GetSessionToken", {}, { token })).token);
+  sessionEvents.addEventListener("unauthenticated", forgetSession);
   showShell(root, status, signOut);
 }
 
 /** Reloads, so that no photo, sketch or timer of the account remains. */
-function signOut() {
-  clearToken();
+function forgetSession() {
+  localStorage.clear();
   location.reload();
 }
+
+/** The browser forgets the token even if the agent cannot be told. */
+const signOut = () => callAgent("SignOut").then(forgetSession, forgetSession);
 
 function showSignIn(text, errorMessage) {
   const page = cloneTemplate("sign-in");
@@ -49,7 +51,9 @@ async function startPage() {
 
 addEventListener("hashchange", () => location.hash.startsWith(LINK_PREFIX) && location.reload());
 // Another tab has signed in or out.
-addEventListener("storage", () => location.reload());
+addEventListener("storage", (event) => (event.key ?? TOKEN_KEY) === TOKEN_KEY && location.reload());
 // By default, a browser leaves the page to show a dropped file.
-for (const type of ["dragover", "drop"]) addEventListener(type, (event) => event.dataTransfer.types.includes("Files") && event.preventDefault());
+for (const type of ["dragover", "drop"]) {
+  addEventListener(type, (event) => event.dataTransfer.types.includes("Files") && event.preventDefault());
+}
 startPage();

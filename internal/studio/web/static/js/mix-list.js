@@ -10,23 +10,36 @@ const PAGE_SIZE = 25;
 const LIVE_INTERVAL_MS = 1000;
 const IDLE_INTERVAL_MS = 4000;
 
-/** scopes are { label, scope, emptyText }, and the first is selected. createRow is as for createRowUpdater. */
-export function createMixList(signal, { scopes, includesForeign, createRow }) {
+/**
+ * scopes are { label, scope, emptyText }, and the first is selected. createRow is as for createRowUpdater. With
+ * holdsRowsUnderPointer, no row is added or removed while the pointer is over the list, so none moves under a click.
+ */
+export function createMixList(signal, { scopes, includesForeign, holdsRowsUnderPointer, createRow }) {
   const list = cloneTemplate("mix-list");
   const updateRows = createRowUpdater(list.rows, (mix) => mix.number, createRow);
   let selectedScope = scopes[0];
   // The beforeMix of each page after the first, up to the current one.
   let cursors = [];
   let mixes = [];
-  const buildRequest = () => ({ filter: list.filter.value.trim(), scope: selectedScope.scope, includesForeign, beforeMix: cursors.at(-1), limit: PAGE_SIZE + 1 });
+  let isHeld = false;
+  const buildRequest = () => ({
+    filter: list.filter.value.trim(), scope: selectedScope.scope, includesForeign, beforeMix: cursors.at(-1), limit: PAGE_SIZE + 1,
+  });
+
+  function showMixes(latest) {
+    const findLatest = (mix) => latest.find((other) => other.number === mix.number);
+    for (const row of list.rows.children) row.style.minHeight = isHeld ? `${row.offsetHeight}px` : "";
+    mixes = isHeld ? mixes.map((mix) => findLatest(mix) ?? mix) : latest;
+    updateRows(mixes);
+    mixes.forEach((mix, index) => (list.rows.children[index].inert = !findLatest(mix)));
+  }
 
   async function loadPage() {
     const request = buildRequest();
     const { mixes: found = [] } = await callAgent("ListMixes", request);
     if (JSON.stringify(request) !== JSON.stringify(buildRequest())) return;
     if (found.length === 0 && cursors.length > 0) return showPage(cursors.slice(0, -1));
-    mixes = found.slice(0, PAGE_SIZE).map(parseMix);
-    updateRows(mixes);
+    showMixes(found.slice(0, PAGE_SIZE).map(parseMix));
     setMessage(list.message, mixes.length ? "" : request.filter ? `No mix matches “${request.filter}”.` : selectedScope.emptyText);
     list.newer.disabled = cursors.length === 0;
     list.older.disabled = found.length <= PAGE_SIZE;
@@ -35,13 +48,15 @@ export function createMixList(signal, { scopes, includesForeign, createRow }) {
 
   function showPage(pageCursors) {
     cursors = pageCursors;
+    isHeld = false;
     scopes.forEach((scope, index) => (list.scopes.children[index].ariaPressed = String(scope === selectedScope)));
     list.rows.scrollTop = 0;
     refreshPage();
   }
 
   const getIntervalMs = () => (mixes.some((mix) => mix.state === "running") ? LIVE_INTERVAL_MS : IDLE_INTERVAL_MS);
-  const refreshPage = startPolling(signal, getIntervalMs, loadPage, () => mixes.length || setMessage(list.message, "The list cannot be loaded at the moment."));
+  const refreshPage = startPolling(signal, getIntervalMs, loadPage,
+    () => mixes.length || setMessage(list.message, "The list cannot be loaded at the moment."));
   for (const scope of scopes) {
     const button = createElement("button", "", scope.label);
     button.ariaPressed = String(scope === selectedScope);
@@ -51,9 +66,15 @@ export function createMixList(signal, { scopes, includesForeign, createRow }) {
     });
     list.scopes.append(button);
   }
+  list.rows.addEventListener("pointermove", () => (isHeld = Boolean(holdsRowsUnderPointer)));
+  list.rows.addEventListener("pointerleave", () => {
+    if (isHeld) refreshPage();
+    isHeld = false;
+  });
   list.filter.addEventListener("input", () => showPage([]));
   list.newer.addEventListener("click", () => showPage(cursors.slice(0, -1)));
-  list.older.addEventListener("click", () => cursors.at(-1) === mixes.at(-1).number || showPage([...cursors, mixes.at(-1).number]));
+  list.older.addEventListener("click",
+    () => cursors.at(-1) === mixes.at(-1).number || showPage([...cursors, mixes.at(-1).number]));
   return { element: list.element, renderRows: () => updateRows(mixes) };
 }
 
@@ -66,8 +87,9 @@ export function createMixSidebar(signal) {
     function update(mix) {
       setText(row.name, mix.title);
       setText(row.detail, formatShares(mix));
+      setText(row.model, mix.model);
       renderState(row.state, mix);
-      renderBlendBar(row.bar, mix.activeMembers);
+      renderBlendBar(row.bar, mix.activeStyles);
       row.link.ariaCurrent = number === selectedNumber ? "page" : null;
     }
     return { element: row.element, update };

@@ -4,54 +4,61 @@ import { setText } from "../modules/dom.js";
 import { computePercentages, formatList } from "../modules/format.js";
 
 const STATE_LABELS = {
-  queued: "Queued", running: "Learning", waiting: "Waiting", complete: "Ready", partial: "Ready, in part", failed: "Failed", cancelled: "Cancelled",
+  queued: "Queued", running: "Learning", waiting: "Waiting", complete: "Ready", partial: "Ready, in part",
+  failed: "Failed", cancelled: "Cancelled", poor: "Poor result", outdated: "Outdated",
 };
 const MAX_NAME_BYTES = 128;
 
-/** Flattens a LocalMix and fills in the defaults that JSON omits. A member's weight is its share of the request. */
-export function parseMix(local) {
-  const { spec, status } = local.mix;
-  const totalPpm = spec.request.cohort.reduce((sum, share) => sum + share.weightPpm, 0);
-  const members = spec.request.cohort.map((share, index) => ({ ...status.members[index], index, studio: share.studio, weight: share.weightPpm / totalPpm }));
+/** A style is named STUDIO, or STUDIO/NAME if it is not its studio's default style. */
+export const formatLabel = ({ studio, style }) => (style ? `${studio}/${style}` : studio);
+export const formatStyleName = (name) => name || "Default style";
+export const generateMixId = () => `mix-${crypto.randomUUID().replaceAll("-", "").slice(0, 12)}`;
+
+/** Flattens a LocalMix and fills in the defaults that JSON omits. `members` are studios, and `styles` are what is blended. */
+export function parseMix({ mix: { spec, status }, ...local }) {
+  const members = spec.request.cohort.map((share, index) => ({ ...status.members[index], index, studio: share.studio }));
+  const activeMembers = members.filter((member) => !member.dropReason);
+  const styles = local.styles.map((style, index) => ({ ...style, index, label: formatLabel(style) }));
   const state = status.state.replace("MIX_STATE_", "").toLowerCase();
   return {
+    name: "", explanation: "", plannedRoundCount: 0, completedFraction: 0, ...local,
     number: spec.number,
     selector: `#${spec.number}`,
     id: spec.request.id,
     model: spec.request.model,
     designer: spec.request.designer ?? "",
     createdUnixMs: spec.createdUnixMs,
-    name: local.name ?? "",
-    title: local.name || `With ${formatList(members.slice(1).map((member) => member.studio))}`,
+    title: local.name || `With ${formatList(styles.slice(1).map((style) => style.label))}`,
     state,
     isLive: ["queued", "running", "waiting"].includes(state),
     members,
-    activeMembers: members.filter((member) => !member.dropReason),
+    activeMembers,
+    styles,
+    activeStyles: styles.filter((style) => activeMembers.some((member) => member.studio === style.studio)),
     version: status.version ?? 0,
-    plannedRoundCount: local.plannedRoundCount ?? 0,
+    isCollectingStyles: status.isCatchUp ?? false,
     hasFinishedRounds: status.hasFinishedRounds ?? false,
-    completedFraction: local.completedFraction ?? 0,
-    etaMs: local.etaMs,
-    explanation: local.explanation ?? "",
     hasGenerator: local.generator !== undefined,
-    hasPreview: local.hasPreview ?? false,
   };
 }
 
 export function renderState(element, mix) {
-  element.className = `state ${mix.state}`;
-  setText(element, STATE_LABELS[mix.state]);
+  const state = mix.qualityProblem ? "poor" : mix.isOutdated ? "outdated" : mix.state;
+  element.className = `state ${state}`;
+  setText(element, STATE_LABELS[state]);
 }
 
 /** Lists the actual shares, which grow when a member is dropped. A failed mix keeps the requested ones. */
 export function formatShares(mix) {
-  const members = mix.state === "failed" ? mix.members : mix.activeMembers;
-  const percentages = computePercentages(members.map((member) => member.weight));
-  return members.map((member, position) => `${member.studio}\u00a0${percentages[position]}%`).join(" · ");
+  const styles = mix.state === "failed" ? mix.styles : mix.activeStyles;
+  const percentages = computePercentages(styles.map((style) => style.weight));
+  return styles.map((style, position) => `${style.label}\u00a0${percentages[position]}%`).join(" · ");
 }
 
 /** Throws the designer's version of the agent's refusal, which counts bytes. */
 export function validateName(name) {
   if (name.startsWith("#")) throw new Error("A name cannot begin with #, which marks the number of a mix.");
-  if (new TextEncoder().encode(name).length > MAX_NAME_BYTES) throw new Error(`This name is too long. It can have ${MAX_NAME_BYTES} plain letters, and fewer of other characters.`);
+  if (new TextEncoder().encode(name).length > MAX_NAME_BYTES) {
+    throw new Error(`This name is too long. It can have ${MAX_NAME_BYTES} plain letters, and fewer of other characters.`);
+  }
 }

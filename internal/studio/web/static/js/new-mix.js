@@ -2,90 +2,149 @@
 
 import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { callAgent } from "./api.js";
-import { createBlendControl } from "./blend.js";
+import { listWeights, renderBlendControl, setShare } from "./blend.js";
+import { drawSamples, listOwnEntries, listPartnerEntries } from "./catalog.js";
 import { handleSubmit } from "./feedback.js";
-import { validateName } from "./mix.js";
-import { startPolling } from "./tasks.js";
+import { createPngImage } from "./files.js";
+import { formatLabel, formatStyleName, generateMixId, validateName } from "./mix.js";
+import { createCoalescedTask, startPolling } from "./tasks.js";
 
 const MAX_PARTNER_COUNT = 5;
-/** A request needs a positive weight for each member. */
+/** A request needs a positive weight for each style. */
 const MIN_SHARE = 0.01;
-const MAX_UNFILTERED_PARTNER_COUNT = 9;
+const MAX_UNFILTERED_ENTRY_COUNT = 9;
 const PARTNER_INTERVAL_MS = 10000;
 
-function describePartner(partner) {
-  if (!partner.isSharedWithCaller) return "Does not share with you";
-  const presence = partner.isOnline ? "Online" : "Offline: the mix will wait for them";
-  return partner.requiresApproval ? `${presence} · their owner approves each mix` : presence;
-}
+const foldText = (text) => text.normalize("NFKD").replace(/\p{Mn}/gu, "").toLowerCase();
 
-const generateMixId = () => `mix-${crypto.randomUUID().replaceAll("-", "").slice(0, 12)}`;
+/** Makes the shares sum to 1 after a style was added or removed. The others keep their locks, if possible, and their proportions. */
+function rebalanceShares(styles, added) {
+  const unlocked = styles.filter((style) => !style.isLocked && style !== added);
+  const sumWeights = (selection) => selection.reduce((sum, style) => sum + style.weight, 0);
+  if (styles.some((style) => style.isLocked) && (styles.length < 3 || sumWeights(unlocked) < (unlocked.length + 1) * MIN_SHARE)) {
+    for (const style of styles) style.isLocked = false;
+    return rebalanceShares(styles, added);
+  }
+  const available = 1 - sumWeights(styles.filter((style) => style.isLocked));
+  if (added) return setShare(styles, added, available / (unlocked.length + 1), MIN_SHARE);
+  const factor = available / sumWeights(unlocked);
+  for (const style of unlocked) style.weight *= factor;
+}
 
 export function createNewMixView(session, signal) {
   const view = cloneTemplate("new-mix");
-  const { studio: ownStudio, models = [] } = session.status;
-  const selectedStudios = new Set();
-  let partners = [];
-  let listWeights;
+  const { studio: ownStudio, models = [], styles: ownStyles = [], account } = session.status;
+  // The blend. The first style is the one that the mix starts from.
+  let styles = [{ studio: ownStudio, weight: 1 }];
+  let partners;
+  const samplesByLabel = new Map();
   // Repeating a request whose response was lost reuses its ID, and so creates one mix.
   let attempt = {};
+  const isSelected = (entry) => styles.some((style) => style.label === entry.label);
+  const listEntries = () => [...(partners ?? []).flatMap(listPartnerEntries), ...listOwnEntries(session.status)];
+  const buildRequest = () => ({ model: view.model.value, style: styles[0].style, weights: listWeights(styles) });
 
-  function createPartnerRow({ studio }) {
+  function toggleEntry({ studio, style, label }) {
+    const sibling = styles.find((other) => other.studio === studio && studio !== ownStudio);
+    if (isSelected({ label })) {
+      styles = styles.filter((other) => other.label !== label);
+      rebalanceShares(styles);
+    } else if (sibling) {
+      Object.assign(sibling, { style, label }); // A mix takes one style from each other studio.
+    } else {
+      styles.push({ studio, style, label });
+      rebalanceShares(styles, styles.at(-1));
+    }
+    renderForm();
+  }
+
+  function selectOwnStyle() {
+    const own = { studio: ownStudio, style: view.style.value };
+    Object.assign(styles[0], own, { label: formatLabel(own) });
+    styles = styles.filter((style, position) => position === 0 || style.label !== styles[0].label);
+    rebalanceShares(styles);
+    renderForm();
+  }
+
+  const updateEntryRows = createRowUpdater(view.partners, (entry) => entry.label, (created) => {
     const row = cloneTemplate("partner");
-    row.name.textContent = row.checkbox.value = studio;
-    row.checkbox.addEventListener("change", () => {
-      if (row.checkbox.checked) selectedStudios.add(studio);
-      else selectedStudios.delete(studio);
-      renderPartners();
-      renderBlend();
-    });
-    function update(partner) {
-      setText(row.detail, describePartner(partner));
-      row.checkbox.disabled = !selectedStudios.has(studio) && (!partner.isSharedWithCaller || selectedStudios.size >= MAX_PARTNER_COUNT);
-      row.checkbox.checked = selectedStudios.has(studio);
+    row.name.textContent = row.checkbox.value = created.label;
+    row.checkbox.addEventListener("change", () => toggleEntry(created));
+    function update(entry) {
+      const studios = new Set([...styles, entry].map((style) => style.studio));
+      setText(row.detail, entry.detail);
+      setMessage(row.description, entry.description ?? "");
+      setMessage(row.models, entry.models?.join(", ") ?? "");
+      row.checkbox.checked = isSelected(entry);
+      row.checkbox.disabled = !isSelected(entry) && (!entry.isAvailable || studios.size > MAX_PARTNER_COUNT + 1);
+      const pngs = (entry.isAvailable && samplesByLabel.get(entry.label)) || [];
+      if (pngs.length !== row.samples.children.length) row.samples.replaceChildren(...pngs.map((png) => createPngImage(png, "Sample")));
     }
     return { element: row.element, update };
-  }
-  const updatePartnerRows = createRowUpdater(view.partners, (partner) => partner.studio, createPartnerRow);
+  });
 
-  function renderPartners() {
-    const filter = view.filter.value.trim().toLowerCase();
-    const matches = partners.filter((partner) => partner.studio.includes(filter) || selectedStudios.has(partner.studio));
-    updatePartnerRows(matches.toSorted((left, right) => !left.isSharedWithCaller - !right.isSharedWithCaller));
-    view.filter.hidden = partners.length <= MAX_UNFILTERED_PARTNER_COUNT;
-    setMessage(view.message, matches.length ? "" : filter ? `No studio matches “${filter}”.` : "No other studio has joined the consortium yet.");
+  function renderEntries() {
+    const filter = foldText(view.filter.value.trim());
+    const entries = listEntries().filter((entry) => entry.label !== styles[0].label);
+    const matches = entries.filter((entry) => foldText(`${entry.label} ${entry.description ?? ""}`).includes(filter) || isSelected(entry));
+    updateEntryRows(matches.toSorted((left, right) => right.isAvailable - left.isAvailable));
+    view.filter.hidden = entries.length <= MAX_UNFILTERED_ENTRY_COUNT;
+    const emptyText = filter ? `No style matches “${view.filter.value.trim()}”.` : "No other studio has joined the consortium yet.";
+    if (partners) setMessage(view.message, matches.length ? "" : emptyText);
   }
 
-  // The order is that of the cohort which the agent builds, so each studio keeps its color in the mix.
-  function renderBlend() {
-    const members = [ownStudio, ...[...selectedStudios].sort()].map((studio, index) => ({ studio, index, weight: 1 }));
-    listWeights = createBlendControl(view.blend, members, { ownStudio, minShare: MIN_SHARE });
-    view.submit.disabled = selectedStudios.size === 0;
-    setText(view.hint, selectedStudios.size ? "This is only the starting blend. You can move the sliders again once the mix is ready."
-      : `Choose 1 to ${MAX_PARTNER_COUNT} studios to blend with your own.`);
+  async function showPlan() {
+    const { notice = "", model } = styles.length > 1 ? await callAgent("PlanMix", buildRequest()) : {};
+    setMessage(view.notice, notice);
+    if (!view.model.value) setText(view.model.options[0], model ? `Automatic (${model})` : "Automatic");
+  }
+  const refreshPlan = createCoalescedTask(() =>
+    showPlan().then(() => setMessage(view.error, ""), (error) => setMessage(view.error, error.message)));
+
+  function renderForm() {
+    // The order is that of the agent's plan, so each style keeps its color in the mix.
+    const getRank = (style) => `${style.studio === ownStudio} ${style.studio} ${style.style ?? ""}`;
+    styles = [styles[0], ...styles.slice(1).sort((left, right) => (getRank(left) < getRank(right) ? -1 : 1))];
+    styles.forEach((style, index) => (style.index = index));
+    renderBlendControl(view.blend, styles, { minShare: MIN_SHARE });
+    renderEntries();
+    view.submit.disabled = styles.length === 1;
+    setText(view.hint, styles.length > 1 ? "This is only the starting blend. You can move the sliders again once the mix is ready."
+      : `Choose styles of up to ${MAX_PARTNER_COUNT} other studios, or of your colleagues.`);
+    refreshPlan();
   }
 
   async function loadPartners() {
+    const isFirstLoad = !partners;
     ({ partners = [] } = await callAgent("ListPartners"));
-    renderPartners();
+    renderEntries();
+    if (!isFirstLoad) return;
+    await drawSamples(listEntries(), signal, (label, pngs) => {
+      samplesByLabel.set(label, pngs);
+      renderEntries();
+    });
   }
 
   async function createMix() {
-    const name = view.name.value.trim();
+    const [name, request, shownNotice] = [view.name.value.trim(), buildRequest(), view.notice.textContent];
     validateName(name);
-    const request = { model: view.model.value, weights: listWeights() };
+    await showPlan();
+    if (view.notice.textContent && view.notice.textContent !== shownNotice) throw new Error("Read the note above, then start again.");
     if (attempt.key !== JSON.stringify(request)) attempt = { key: JSON.stringify(request), id: generateMixId() };
     const created = await callAgent("CreateMix", { ...request, name, id: attempt.id });
     if (!signal.aborted) location.hash = `#/mixes/${created.mix.spec.number}`;
   }
 
-  view.model.append(...models.map((model) => new Option(model)));
-  view.modelField.hidden = models.length < 2;
-  view.filter.addEventListener("input", renderPartners);
+  view.style.append(...ownStyles.map(({ name = "" }) => new Option(formatStyleName(name), name, false, name === account.defaultStyle)));
+  view.styleField.hidden = ownStyles.length < 2;
+  view.style.addEventListener("change", selectOwnStyle);
+  view.model.append(new Option("Automatic", ""), ...models.map((model) => new Option(model)));
+  view.model.addEventListener("change", refreshPlan);
+  view.filter.addEventListener("input", renderEntries);
   view.filter.addEventListener("keydown", (event) => event.key === "Enter" && event.preventDefault());
   handleSubmit(view.element, view.submit, view.error, createMix);
-  renderBlend();
-  startPolling(signal, () => PARTNER_INTERVAL_MS, loadPartners,
-    () => partners.length || setMessage(view.message, "The studios cannot be listed while the consortium is out of reach. This page keeps trying."));
+  selectOwnStyle();
+  startPolling(signal, () => PARTNER_INTERVAL_MS, loadPartners, () => partners ||
+    setMessage(view.message, "The other studios cannot be listed while the consortium is out of reach. This page keeps trying."));
   return view.element;
 }

@@ -3,46 +3,63 @@
 import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { callAgent, isOwner } from "./api.js";
 import { handleSubmit, openDialog, runAction, showToast } from "./feedback.js";
+import { formatStyleName } from "./mix.js";
 import { startPolling } from "./tasks.js";
 
 const ACCOUNT_INTERVAL_MS = 10000;
 const BUILT_IN_OWNER = "owner";
 
-function createAccountRow(ownName, { name }) {
-  const row = cloneTemplate("account");
-  row.name.textContent = name;
-  row.remove.hidden = name === BUILT_IN_OWNER || name === ownName;
-  row.remove.ariaLabel = `Remove ${name}`;
-  row.remove.addEventListener("click", () => {
-    const text = "Their link stops working at once, and their mixes stay. To replace a lost link, remove the person and add them again.";
-    openDialog({ title: `Remove ${name}?`, text, confirmLabel: "Remove" }, () => callAgent("RemoveAccount", { name }));
-  });
-  return { element: row.element, update: (account) => setText(row.role, isOwner(account) ? "Owner" : "Designer") };
-}
-
-async function addAccount(view, status) {
-  const name = view.name.value.trim();
-  const { token } = await callAgent("AddAccount", { name, role: view.isOwner.checked ? "ACCOUNT_ROLE_OWNER" : "ACCOUNT_ROLE_DESIGNER" });
-  const { pageUrls, pageCertificateFingerprint: fingerprint } = status;
-  view.form.reset();
+function showInvitation(view, { pageCertificateFingerprint: fingerprint }, name, { token, signInLink }) {
   view.linkLabel.textContent = `Link for ${name}`;
-  view.link.value = `${location.protocol === "https:" ? location.origin : pageUrls[0]}/#token=${token}`;
+  view.link.value = signInLink;
   view.linkHint.textContent = `Send it privately: it works like a password, and it is shown only now. ${fingerprint
     ? `Their browser asks once about the studio’s certificate. Its SHA-256 fingerprint must be ${fingerprint}.`
-    : "It opens on this computer only, and its port changes when the agent restarts without --listen. For a lasting link, start the agent with --lan-listen :7443."}`;
+    : "It opens on this computer only, until the agent stops. For a lasting link, start the agent with --lan-listen :7443. " +
+      `On the command line, their token is ${token}.`}`;
   view.invitation.hidden = false;
   view.link.focus();
   view.link.select();
 }
 
+function createAccountRow(view, status, { name, defaultStyle = "" }) {
+  const row = cloneTemplate("account");
+  const styleNames = new Set(["", defaultStyle, ...(status.styles ?? []).map((style) => style.name ?? "")]);
+  row.name.textContent = name;
+  row.style.append(...[...styleNames].map((style) => new Option(formatStyleName(style), style)));
+  row.style.hidden = styleNames.size < 2;
+  row.style.ariaLabel = row.style.title = `The style that the mixes of ${name} start from`;
+  row.style.addEventListener("change", () => runAction(row.style, () => callAgent("SetDefaultStyle", { name, defaultStyle: row.style.value })));
+  row.remove.hidden = row.reset.hidden = name === BUILT_IN_OWNER || name === status.account.name;
+  row.remove.ariaLabel = `Remove ${name}`;
+  row.remove.addEventListener("click", () => {
+    const text = "Their link stops working at once. Their photos, kept sketches and blends are deleted, and their mixes stay.";
+    openDialog({ title: `Remove ${name}?`, text, confirmLabel: "Remove" }, () => callAgent("RemoveAccount", { name }));
+  });
+  row.reset.addEventListener("click", () => {
+    const text = "Their present link stops working at once. They keep their mixes, photos and sketches.";
+    openDialog({ title: `Make a new link for ${name}?`, text, confirmLabel: "Make a new link" },
+      async () => showInvitation(view, status, name, await callAgent("ResetToken", { name })));
+  });
+  function update(account) {
+    setText(row.role, isOwner(account) ? "Owner" : "Designer");
+    if (document.activeElement !== row.style) row.style.value = account.defaultStyle ?? "";
+  }
+  return { element: row.element, update };
+}
+
 export function createPeopleView(session, signal) {
   const view = cloneTemplate("people");
-  const updateRows = createRowUpdater(view.rows, (account) => account.name, (account) => createAccountRow(session.status.account.name, account));
+  const updateRows = createRowUpdater(view.rows, (account) => account.name, (account) => createAccountRow(view, session.status, account));
   async function loadAccounts() {
     updateRows((await callAgent("ListAccounts")).accounts);
     setMessage(view.message, "");
   }
-  handleSubmit(view.form, view.add, view.error, () => addAccount(view, session.status));
+  handleSubmit(view.form, view.add, view.error, async () => {
+    const name = view.name.value.trim();
+    const response = await callAgent("AddAccount", { name, role: view.isOwner.checked ? "ACCOUNT_ROLE_OWNER" : "ACCOUNT_ROLE_DESIGNER" });
+    view.form.reset();
+    showInvitation(view, session.status, name, response);
+  });
   view.copy.addEventListener("click", () => runAction(view.copy, async () => {
     await navigator.clipboard.writeText(view.link.value);
     showToast("Link copied.");

@@ -1,51 +1,83 @@
-// The photos that the page draws. They stay in memory while the designer moves between mixes.
+// The designer's photos. A photo is { key, name } with the `id` of a stored file, the `png` of a sample, or the `file` of an upload.
 
-import { callAgent } from "./api.js";
-import { formatPngUrl, readBase64 } from "./files.js";
+import { callAgent, uploadFile } from "./api.js";
+import { formatBytes } from "./files.js";
+import { announceChange, getWorkspace, removeFiles, updateWorkspace } from "./workspace.js";
 
 const MAX_PHOTO_COUNT = 200;
-/** The agent's limit on one request. */
+/** The agent's limit on one file. */
 const MAX_PHOTO_BYTES = 128 << 20;
+/** A browser allows six connections to the agent. The others stay free for drawing. */
+const MAX_ACTIVE_UPLOAD_COUNT = 3;
 
-// A photo is { name, url, file, reduced, error }. `reduced` maps a model to the base64 PNG that the model sees.
-let addedPhotos = [];
-let samplePhotos = [];
+// An upload also has `fraction` once it has started, and `error` once it has failed.
+let uploads = [];
 
-export const hasAddedPhotos = () => addedPhotos.length > 0;
-export const listPhotos = () => (hasAddedPhotos() ? addedPhotos : samplePhotos);
+const listStoredPhotos = () => getWorkspace().files.filter((file) => !file.mix).map(({ id, name }) => ({ key: id, id, name }));
+export const listOwnPhotos = () => [...listStoredPhotos(), ...uploads];
+export const countUnfinishedUploads = () => uploads.filter((upload) => !upload.error).length;
 
-export async function loadSamplePhotos() {
-  if (samplePhotos.length > 0) return;
-  const { photos = [] } = await callAgent("ListSamplePhotos");
-  samplePhotos = photos.map((png, index) => ({ name: `Sample ${index + 1}`, url: formatPngUrl(png), png }));
+export async function fetchSamplePhotos(model, style) {
+  const { photos = [] } = await callAgent("ListSamplePhotos", { model, style });
+  return photos.map((png, index) => ({ key: `sample ${index}`, name: `Sample ${index + 1}`, png }));
+}
+
+/** Returns the fields of a DrawRequest for photos, which are all samples or all stored. */
+export const selectPhotos = (photos) =>
+  (photos[0].png ? { photos: photos.map((photo) => photo.png) } : { photoIds: photos.map((photo) => photo.id) });
+
+/** Throws for a file that would fail only after it was sent. */
+async function checkFile(file) {
+  const { usedBytes, quotaBytes } = getWorkspace();
+  if (file.size > MAX_PHOTO_BYTES) throw new Error(`This file is larger than ${formatBytes(MAX_PHOTO_BYTES)}. Export a smaller copy.`);
+  if (file.size > quotaBytes - usedBytes) throw new Error(`It does not fit in your ${formatBytes(quotaBytes)}. Remove some photos.`);
+  await file.slice(0, 1).arrayBuffer().catch(() => {
+    throw new Error("This cannot be read. If it is a directory, open it and drop the photos inside.");
+  });
+}
+
+async function sendUpload(upload) {
+  upload.fraction = 0;
+  try {
+    await checkFile(upload.file);
+    await uploadFile(upload.file, { name: upload.name }, (fraction) => {
+      upload.fraction = fraction;
+      announceChange();
+    });
+    await updateWorkspace("GetWorkspace");
+    uploads = uploads.filter((other) => other !== upload);
+  } catch (error) {
+    upload.error = error;
+  }
+  startUploads();
+}
+
+/** The smallest files go first, so that a large one holds up no other. */
+function startUploads() {
+  const waiting = uploads.filter((upload) => upload.fraction === undefined).sort((left, right) => left.file.size - right.file.size);
+  const activeCount = countUnfinishedUploads() - waiting.length;
+  waiting.slice(0, MAX_ACTIVE_UPLOAD_COUNT - activeCount).forEach(sendUpload);
+  announceChange();
 }
 
 /** Adds all of files, or throws and adds none. */
 export function addPhotos(files) {
-  const count = addedPhotos.length + files.length;
-  if (count > MAX_PHOTO_COUNT) throw new Error(`That would be ${count} photos, and this page draws up to ${MAX_PHOTO_COUNT} at a time. None was added.`);
-  addedPhotos = addedPhotos.concat([...files].map((file) => ({
-    name: file.name, url: URL.createObjectURL(file), file, reduced: new Map(),
-    error: file.size > MAX_PHOTO_BYTES ? `This file is larger than ${MAX_PHOTO_BYTES >> 20} MB. Export a smaller copy.` : "",
-  })));
+  const count = listOwnPhotos().length + files.length;
+  if (count > MAX_PHOTO_COUNT) throw new Error(`That would be ${count} photos, and the limit is ${MAX_PHOTO_COUNT}. None was added.`);
+  uploads = uploads.concat([...files].map((file) => ({ key: crypto.randomUUID(), name: file.name, file })));
+  startUploads();
 }
 
-export function removePhotos(photos) {
-  for (const photo of photos) URL.revokeObjectURL(photo.url);
-  addedPhotos = addedPhotos.filter((photo) => !photos.includes(photo));
+export function retryUpload(upload) {
+  upload.error = upload.fraction = undefined;
+  startUploads();
 }
 
-/** Returns the small PNG that stands for photo in a DrawRequest, or undefined before reducePhoto. */
-export const getReducedPhoto = (photo, model) => photo.png ?? photo.reduced.get(model);
-
-/** Sends the original once, so that a slider never waits for a large file to be decoded. Sets `reduced` or `error`. */
-export async function reducePhoto(photo, mix) {
-  const content = await readBase64(photo.file).catch(() => undefined);
-  if (content === undefined) {
-    photo.error = "This cannot be read. If it is a directory, open it and drop the photos inside.";
-    return;
-  }
-  const { sketches: [sketch] } = await callAgent("Draw", { mix: mix.selector, photos: [content], allowsPreview: true, returnsReducedPhotos: true });
-  if (sketch.error) photo.error = `Cannot be drawn: ${sketch.error}.`;
-  else photo.reduced.set(mix.model, sketch.reducedPhoto);
+/** Removes stored photos and failed uploads. */
+export async function removePhotos(photos) {
+  uploads = uploads.filter((upload) => !upload.error || !photos.includes(upload));
+  announceChange();
+  await removeFiles(photos.map((photo) => photo.id).filter(Boolean));
 }
+
+addEventListener("beforeunload", (event) => countUnfinishedUploads() && event.preventDefault());

@@ -14,15 +14,18 @@ function describeMember(member, mix) {
   if (mix.hasFinishedRounds && member.index > 0) return "style received";
   if (member.needsApproval) return "has not approved yet";
   if (member.isOffline) return "offline";
+  if (member.pauseReason) return member.pauseReason;
   if (member.isStalled) return "online, but not training";
   return mix.hasFinishedRounds ? "training" : ROLE_LABELS[member.role] ?? "ready";
 }
 
 function describeStage(mix) {
   if (mix.state === "queued") return "In the queue";
-  if (mix.state === "waiting") return `Waiting for ${formatList(mix.members.filter((member) => member.isAwaited).map((member) => member.studio))}`;
+  const awaited = mix.members.filter((member) => member.isAwaited).map((member) => member.studio);
+  if (mix.state === "waiting") return `Waiting for ${formatList(awaited)}`;
   if (mix.hasFinishedRounds) return "Learning to draw your blend";
-  return mix.version < mix.plannedRoundCount ? `Round ${mix.version + 1} of ${mix.plannedRoundCount}` : "Collecting the last styles";
+  if (mix.isCollectingStyles || mix.version >= mix.plannedRoundCount) return "Collecting the styles";
+  return `Round ${mix.version + 1} of ${mix.plannedRoundCount}`;
 }
 
 function describeEta(mix) {
@@ -38,14 +41,15 @@ function listDroppableStudios(mix) {
 
 function askToFinish(mix) {
   const studios = listDroppableStudios(mix);
-  const text = "Their style will be missing from this mix for good, and the other shares grow to fill the gap.";
+  const text = "Their style will be missing from this mix, and the other shares grow to fill the gap.";
   openDialog({ title: `Finish without ${formatList(studios)}?`, text, confirmLabel: "Finish without them" },
     () => callAgent("FinishMix", { mix: mix.selector, withoutStudios: studios }));
 }
 
 function createMemberRow({ index, studio }) {
   const detail = createElement("span", "muted");
-  return { element: createElement("li", `member-${index}`, createElement("strong", "", studio), " ", detail), update: (member) => setText(detail, member.description) };
+  const element = createElement("li", `member-${index}`, createElement("strong", "", studio), " ", detail);
+  return { element, update: (member) => setText(detail, member.description) };
 }
 
 /** One step per round, and a last, wider one for the generator. */
@@ -54,7 +58,9 @@ function renderSteps(steps, mix) {
     steps.replaceChildren(...Array.from({ length: mix.plannedRoundCount + 1 }, () => createElement("span", "")));
   }
   const currentIndex = mix.hasFinishedRounds ? mix.plannedRoundCount : Math.min(mix.version, mix.plannedRoundCount - 1);
-  [...steps.children].forEach((step, index) => (step.className = index < currentIndex ? "done" : index === currentIndex ? `current ${mix.state}` : ""));
+  [...steps.children].forEach((step, index) => {
+    step.className = index < currentIndex ? "done" : index === currentIndex ? `current ${mix.state}` : "";
+  });
   steps.ariaValueNow = Math.round(100 * mix.completedFraction);
 }
 
@@ -63,7 +69,7 @@ export function createProgress(container) {
   const progress = cloneTemplate("progress");
   const updateMembers = createRowUpdater(progress.members, (member) => member.studio, createMemberRow);
   container.append(progress.element);
-  return (mix, canChange) => {
+  return (mix) => {
     container.hidden = !mix.isLive;
     if (!mix.isLive) return;
     setText(progress.stage, describeStage(mix));
@@ -72,7 +78,7 @@ export function createProgress(container) {
     renderSteps(progress.steps, mix);
     updateMembers(mix.members.map((member) => ({ ...member, description: describeMember(member, mix) })));
     const studios = listDroppableStudios(mix);
-    progress.finishHint.hidden = !canChange || studios.length === 0;
+    progress.finishHint.hidden = !mix.isChangeable || studios.length === 0;
     setText(progress.finish, `Finish without ${formatList(studios)}`);
     progress.finish.onclick = () => askToFinish(mix);
   };

@@ -2,25 +2,34 @@
 
 import { cloneTemplate, setMessage } from "../modules/dom.js";
 import { callAgent, isOwner } from "./api.js";
+import { createKeptView } from "./kept.js";
 import { createMixSidebar } from "./mix-list.js";
 import { createMixView } from "./mix-view.js";
 import { createNewMixView } from "./new-mix.js";
+import { createEventsView, followEvents } from "./notifications.js";
 import { createPeopleView } from "./people.js";
+import { createRecordsView } from "./records.js";
 import { createSharingView } from "./sharing.js";
 import { startPolling } from "./tasks.js";
 
 const STATUS_INTERVAL_MS = 3000;
 const MAX_APPROVAL_COUNT = 99;
-const OWNER_VIEWS = new Map([["sharing", createSharingView], ["people", createPeopleView]]);
+/** The sections besides the mixes. They have no list of mixes beside them. */
+const SECTIONS = [["kept", createKeptView], ["events", createEventsView]];
+const OWNER_SECTIONS = [["sharing", createSharingView], ["records", createRecordsView], ["people", createPeopleView]];
 
 function describeCondition(status) {
   if (status.problem) return `Your studio’s agent has a problem: ${status.problem}. Please tell your studio’s owner.`;
-  if (!status.isReady) return "Your studio’s agent is starting: it reads your sketches and then connects to the consortium. Finished mixes already draw.";
-  return status.isConnected ? "" : "Your studio is not connected to the consortium. Mixes in progress resume by themselves, and finished mixes still draw.";
+  if (status.limits?.isPaused) return "Your studio’s owner has paused training. Finished mixes still draw.";
+  const activity = status.styles?.find((style) => style.activity)?.activity ?? "it reads your sketches and connects to the consortium";
+  if (!status.isReady) return `Your studio’s agent is starting: ${activity}. Finished mixes already draw.`;
+  if (status.isConnected) return "";
+  return "Your studio is not connected to the consortium. Mixes in progress resume by themselves, and finished mixes still draw.";
 }
 
 async function countApprovals() {
-  const { mixes = [] } = await callAgent("ListMixes", { includesForeign: true, scope: "MIX_SCOPE_NEEDS_APPROVAL", limit: MAX_APPROVAL_COUNT });
+  const request = { includesForeign: true, scope: "MIX_SCOPE_NEEDS_APPROVAL", limit: MAX_APPROVAL_COUNT };
+  const { mixes = [] } = await callAgent("ListMixes", request);
   return mixes.length;
 }
 
@@ -31,17 +40,20 @@ export function showShell(root, initialStatus, signOut) {
   const hasOwnerRole = isOwner(initialStatus.account);
   const pageSignal = new AbortController().signal;
   const sidebar = createMixSidebar(pageSignal);
+  const sections = new Map([...SECTIONS, ...(hasOwnerRole ? OWNER_SECTIONS : [])]);
   let viewController;
 
   function showRoute() {
     viewController?.abort();
     viewController = new AbortController();
     const [, name, number] = location.hash.match(/^#\/(\w+)(?:\/(\d+))?$/) ?? [];
-    const createOwnerView = hasOwnerRole && OWNER_VIEWS.get(name);
-    const createView = createOwnerView || (name === "new" && createNewMixView) || (number && createMixView);
+    const createSection = sections.get(name);
+    const createView = createSection || (name === "new" && createNewMixView) || (number && createMixView);
     shell.content.replaceChildren(createView ? createView(session, viewController.signal, number) : cloneTemplate("welcome").element);
-    shell.columns.dataset.layout = createOwnerView ? "owner" : createView ? "detail" : "list";
-    for (const link of shell.navigation.children) link.ariaCurrent = link.dataset.section === (createOwnerView ? name : "mixes") ? "page" : null;
+    shell.columns.dataset.layout = createSection ? "section" : createView ? "detail" : "list";
+    for (const link of shell.navigation.children) {
+      link.ariaCurrent = link.dataset.section === (createSection ? name : "mixes") ? "page" : null;
+    }
     sidebar.selectMix(number);
   }
 
@@ -55,7 +67,7 @@ export function showShell(root, initialStatus, signOut) {
   document.title = `sketchmix · ${initialStatus.studio}`;
   shell.studio.textContent = initialStatus.studio;
   shell.account.textContent = initialStatus.account.name;
-  shell.navigation.hidden = !hasOwnerRole;
+  for (const link of shell.navigation.children) link.hidden = link.dataset.section !== "mixes" && !sections.has(link.dataset.section);
   shell.sidebar.append(sidebar.element);
   shell.signOut.addEventListener("click", signOut);
   shell.skip.addEventListener("click", () => shell.content.focus());
@@ -66,5 +78,6 @@ export function showShell(root, initialStatus, signOut) {
   });
   root.replaceChildren(shell.element);
   showRoute();
+  followEvents(shell.eventCount);
   startPolling(pageSignal, () => STATUS_INTERVAL_MS, refreshStatus, (error) => setMessage(shell.banner, error.message));
 }

@@ -1,50 +1,50 @@
-// The grid of photos and their sketches, and the downloads of sketches.
+// The grid of photos, each beside its sketch.
 
 import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
-import { decodeBase64, formatPngUrl, sanitizeFileName, saveFile } from "./files.js";
-import { encodeZip } from "./zip.js";
+import { runAction } from "./feedback.js";
+import { formatPngUrl } from "./files.js";
+import { removePhotos, retryUpload } from "./photos.js";
+import { showThumbnail } from "./workspace.js";
 
-// A tile is { photo, png }. `png` is the agent's file, whose text chunks hold the mix, version and weights.
-
-const getSketchStem = (photo) => `${sanitizeFileName(photo.name.replace(/\.[^.]+$/, ""))}-sketch`;
-
-export function downloadSketches(archiveName, tiles) {
-  // Lower case, because some file systems ignore it.
-  const usedNames = new Set();
-  const entries = tiles.map(({ photo, png }) => {
-    let name = `${getSketchStem(photo)}.png`;
-    for (let number = 2; usedNames.has(name.toLowerCase()); number++) name = `${getSketchStem(photo)}-${number}.png`;
-    usedNames.add(name.toLowerCase());
-    return { name, bytes: decodeBase64(png) };
-  });
-  saveFile(`${archiveName}.zip`, encodeZip(entries));
+function describeTile(photo, sketch) {
+  if (photo.error) return photo.error.code === "unreachable" ? "The upload was interrupted." : photo.error.message;
+  if (photo.file) return photo.fraction === undefined ? "Waiting to upload…" : `Uploading… ${Math.floor(100 * photo.fraction)}%`;
+  return sketch?.error ? `Cannot be drawn: ${sketch.error}.` : "";
 }
 
-/** Returns a function that shows a list of tiles in container. */
-export function createTileUpdater(container, removePhoto) {
-  return createRowUpdater(container, (tile) => tile.photo, ({ photo }) => {
+/** Makes button run action, under an accessible name. */
+export function bindIconButton(button, label, action) {
+  button.ariaLabel = button.title = label;
+  // After the first click of a double click, another row can be under the pointer.
+  button.addEventListener("click", (event) => event.detail > 1 || runAction(button, action));
+}
+
+/**
+ * Returns a function that shows a list of tiles, each { photo, sketch, isStale }, in container. A stale sketch was drawn with
+ * other settings than the current ones.
+ */
+export function createTileUpdater(container, { downloadSketch, keepSketch }) {
+  return createRowUpdater(container, (tile) => tile.photo.key, ({ photo }) => {
     const row = cloneTemplate("tile");
     let shownPng;
     row.name.textContent = row.name.title = photo.name;
-    for (const image of [row.photo, row.pendingPhoto]) {
-      image.src = photo.url;
-      image.classList.toggle("pixelated", !photo.file);
-      // The agent reads formats that the browser cannot show.
-      image.addEventListener("error", () => image.remove());
-    }
     row.sketch.alt = `Sketch of ${photo.name}`;
-    row.download.ariaLabel = row.download.title = `Download the sketch of ${photo.name}`;
-    row.download.addEventListener("click", () => saveFile(`${getSketchStem(photo)}.png`, new Blob([decodeBase64(shownPng)], { type: "image/png" })));
-    row.remove.ariaLabel = row.remove.title = `Remove ${photo.name}`;
-    row.remove.hidden = !photo.file;
-    row.remove.addEventListener("click", () => removePhoto(photo));
-    function update({ png }) {
-      if (png && png !== shownPng) row.sketch.src = formatPngUrl(png);
-      shownPng = png;
-      row.sketch.hidden = row.download.hidden = !png;
-      row.element.classList.toggle("unreadable", Boolean(photo.error));
-      row.pendingPhoto.hidden = Boolean(png || photo.error);
-      setMessage(row.message, photo.error ?? "");
+    row.photo.hidden = Boolean(photo.file);
+    if (photo.png) row.photo.src = formatPngUrl(photo.png);
+    bindIconButton(row.download, `Download the sketch of ${photo.name}`, () => downloadSketch(photo));
+    bindIconButton(row.keep, `Keep this sketch of ${photo.name} in the studio`, () => keepSketch(photo));
+    bindIconButton(row.remove, `Remove ${photo.name}`, () => removePhotos([photo]));
+    row.retry.addEventListener("click", () => retryUpload(photo));
+    function update({ sketch, isStale }) {
+      if (photo.id && !row.photo.src) showThumbnail(row.photo, photo.id);
+      if (sketch?.png && sketch.png !== shownPng) row.sketch.src = formatPngUrl(sketch.png);
+      shownPng = sketch?.png;
+      row.sketch.hidden = row.download.hidden = row.keep.hidden = !shownPng;
+      row.remove.hidden = !photo.id && !photo.error;
+      row.retry.hidden = photo.error?.code !== "unreachable";
+      row.element.classList.toggle("unreadable", Boolean(photo.error || sketch?.error));
+      row.element.classList.toggle("stale", isStale);
+      setMessage(row.message, describeTile(photo, sketch));
     }
     return { element: row.element, update };
   });

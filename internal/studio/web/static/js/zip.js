@@ -2,6 +2,9 @@
 
 const UTF8_NAME_FLAG = 0x800;
 const FORMAT_VERSION = 20;
+/** Info-ZIP's unzip converts the names of an MS-DOS archive from code page 437, whatever UTF8_NAME_FLAG says. */
+const MADE_ON_UNIX = 3 << 8;
+const FILE_ATTRIBUTES = 0o100644 << 16;
 
 function computeCrc32(bytes) {
   let remainder = ~0;
@@ -32,10 +35,12 @@ export function encodeZip(entries) {
       ...encodeUint16(nameBytes.length, 0),
     ];
     const header = Uint8Array.from([...encodeUint32(0x04034b50), ...commonFields, ...nameBytes]);
-    directory.push(...encodeUint32(0x02014b50), ...encodeUint16(FORMAT_VERSION), ...commonFields, ...encodeUint16(0, 0, 0), ...encodeUint32(0, offset), ...nameBytes);
+    directory.push(...encodeUint32(0x02014b50), ...encodeUint16(MADE_ON_UNIX | FORMAT_VERSION), ...commonFields,
+      ...encodeUint16(0, 0, 0), ...encodeUint32(FILE_ATTRIBUTES, offset), ...nameBytes);
     records.push(header, bytes);
     offset += header.length + bytes.length;
   }
-  const end = [...encodeUint32(0x06054b50), ...encodeUint16(0, 0, entries.length, entries.length), ...encodeUint32(directory.length, offset), ...encodeUint16(0)];
+  const end = [...encodeUint32(0x06054b50), ...encodeUint16(0, 0, entries.length, entries.length),
+    ...encodeUint32(directory.length, offset), ...encodeUint16(0)];
   return new Blob([...records, Uint8Array.from(directory), Uint8Array.from(end)], { type: "application/zip" });
 }

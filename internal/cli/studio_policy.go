@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func newStudioPolicyCommand() *cobra.Command {
+	var isForbidden bool
+	command := attachAgentQuery(&cobra.Command{
+		Use:   "policy",
+		Short: "Show or change whether designers may mix a style with studios that it is not shared with",
+		Long: "A mix that this studio requests sends deltas from which its partners can learn the designer's style approximately,\n" +
+			"even if that style is not shared with them. By default she is told so and decides. Forbidding it refuses such\n" +
+			"requests, and ends the unfinished ones.",
+		Example: "  sketchmix studio policy --forbid-unshared-requests",
+		Args:    cobra.NoArgs,
+	}, func(call agentCall) error {
+		change := &apiv1.StudioPolicy{ForbidsUnsharedRequests: getOptionalFlag(call.command, "forbid-unshared-requests", &isForbidden)}
+		response, err := call.agent.UpdatePolicy(call.ctx, connect.NewRequest(change))
+		return printResponse(call, response, err, func(output io.Writer, policy *apiv1.StudioPolicy) error {
+			_, err := fmt.Fprintf(output, "Designers may mix a style %s.\n", describePolicy(policy))
+			return err
+		})
+	})
+	command.Flags().BoolVar(&isForbidden, "forbid-unshared-requests", false, "refuse such requests; =false allows them again")
+	return command
+}
+
+func describePolicy(policy *apiv1.StudioPolicy) string {
+	if policy.GetForbidsUnsharedRequests() {
+		return "only with the studios that it is shared with"
+	}
+	return "with any studio, which then learns it approximately"
+}
+
+func newStudioDescribeCommand() *cobra.Command {
+	var style string
+	command := attachAgentCall(&cobra.Command{
+		Use:     "describe TEXT",
+		Short:   "Set the text that other studios see in the catalogue",
+		Example: "  sketchmix studio describe \"Tailoring, Lisbon\"\n  sketchmix studio describe \"Technical flats in ink\" --style flats",
+		Args:    cobra.ExactArgs(1),
+	}, func(call agentCall) error {
+		change := &apiv1.StudioPolicy{Description: &call.arguments[0]}
+		if call.command.Flag("style").Changed {
+			change = &apiv1.StudioPolicy{StyleDescriptions: map[string]string{style: call.arguments[0]}}
+		}
+		_, err := call.agent.UpdatePolicy(call.ctx, connect.NewRequest(change))
+		return err
+	})
+	command.Flags().StringVar(&style, "style", "", "describe the style of this `name`, for the studios that it is shared with")
+	return command
+}

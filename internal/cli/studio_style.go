@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
+)
+
+func newStudioStyleCommand() *cobra.Command {
+	return newGroupCommand("style", "List and define the studio's styles", "  sketchmix studio style list",
+		newStyleAddCommand(), newStyleListCommand(), newStyleRemoveCommand(), newStyleSplitCommand())
+}
+
+func newStyleListCommand() *cobra.Command {
+	return attachAgentQuery(&cobra.Command{
+		Use:     "list",
+		Short:   "List the studio's styles with their pairs, revisions and sharing",
+		Example: "  sketchmix studio style list",
+		Args:    cobra.NoArgs,
+	}, func(call agentCall) error {
+		response, err := call.agent.ListStyles(call.ctx, connect.NewRequest(&apiv1.ListStylesRequest{}))
+		return printResponse(call, response, err, printStyles)
+	})
+}
+
+func newStyleAddCommand() *cobra.Command {
+	return attachAgentQuery(&cobra.Command{
+		Use:   "add NAME DIR...",
+		Short: "Define a private style as some subdirectories of the photos, without moving files",
+		Long: "Each DIR is relative to photos/ in the data directory. Its pairs leave the style that they are in.\n" +
+			"The definition is the file styles/NAME.txt in the data directory.",
+		Example: "  sketchmix studio style add flats 2025/flats 2026/flats",
+		Args:    cobra.MinimumNArgs(2),
+	}, func(call agentCall) error {
+		request := &apiv1.DefineStyleRequest{Name: call.arguments[0], Subdirectories: call.arguments[1:]}
+		response, err := call.agent.DefineStyle(call.ctx, connect.NewRequest(request))
+		return printResponse(call, response, err, printStyles)
+	})
+}
+
+func newStyleRemoveCommand() *cobra.Command {
+	request := &apiv1.RemoveStyleRequest{}
+	command := attachAgentQuery(&cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Undo style add or style split; the pairs return to their earlier style and take its sharing",
+		Example: "  sketchmix studio style remove flats",
+		Args:    cobra.ExactArgs(1),
+	}, func(call agentCall) error {
+		request.Name = call.arguments[0]
+		response, err := call.agent.RemoveStyle(call.ctx, connect.NewRequest(request))
+		return printResponse(call, response, err, printStyles)
+	})
+	command.Flags().BoolVar(&request.AllowsWiderSharing, "allow-wider-sharing", false, "accept that the pairs may be shared more widely")
+	return command
+}
+
+func newStyleSplitCommand() *cobra.Command {
+	request := &apiv1.SplitStyleRequest{}
+	command := attachAgentQuery(&cobra.Command{
+		Use:   "split NAME...",
+		Short: "Make private styles of the clearly different groups in one style's pairs",
+		Long: "Give one NAME per group, in the order of `sketchmix studio style list`. The group named - stays in the style.\n" +
+			"The page and `sketchmix dataset check` show samples of each group.",
+		Example: "  sketchmix studio style split - flats\n  sketchmix studio style split maria kenji --style archive",
+		Args:    cobra.MinimumNArgs(2),
+	}, func(call agentCall) error {
+		for _, name := range call.arguments {
+			request.GroupNames = append(request.GroupNames, strings.TrimPrefix(name, "-"))
+		}
+		response, err := call.agent.SplitStyle(call.ctx, connect.NewRequest(request))
+		return printResponse(call, response, err, printStyles)
+	})
+	command.Flags().StringVar(&request.Name, "style", "", "`name` of the style to split (default: the default style)")
+	return command
+}
+
+func formatStyleName(name string) string { return cmp.Or(name, "(default)") }
+
+func formatRevision(revision uint64) string {
+	if revision == 0 {
+		return "-"
+	}
+	return strconv.FormatUint(revision, 10)
+}
+
+func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
+	var rows [][]any
+	var notes []string
+	for _, style := range response.GetStyles() {
+		name := formatStyleName(style.GetName())
+		rows = append(rows, []any{
+			name, style.GetPairCount(), formatRevision(style.GetRevision()), enrollment.DescribeSharing(style.GetSharing()),
+			cmp.Or(style.GetProblem(), style.GetActivity(), "ready"),
+		})
+		for _, problem := range style.GetFileProblems() {
+			notes = append(notes, problem.GetPath()+": "+problem.GetReason())
+		}
+		if count := int(style.GetFileProblemCount()) - len(style.GetFileProblems()); count > 0 {
+			notes = append(notes, fmt.Sprintf("Style %s has %d more such problems; see `sketchmix dataset check`.", name, count))
+		}
+		var pairCounts []string
+		for _, group := range style.GetGroups() {
+			pairCounts = append(pairCounts, fmt.Sprint(group.GetPairCount()))
+		}
+		if len(pairCounts) > 0 {
+			notes = append(notes, fmt.Sprintf("Style %s has clearly different groups of about %s pairs; see `sketchmix studio style split`.",
+				name, strings.Join(pairCounts, " and ")))
+		}
+	}
+	err := writeTable(output, "STYLE\tPAIRS\tREVISION\tSHARED WITH\tSTATE", rows)
+	for _, note := range notes {
+		fmt.Fprintln(output, replaceControlCharacters(note))
+	}
+	return err
+}

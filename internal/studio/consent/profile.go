@@ -1,0 +1,142 @@
+package consent
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+const (
+	descriptionsFormatVersion = 1
+	// maxDescriptionBytes is the coordinator's limit.
+	maxDescriptionBytes = 1024
+)
+
+// descriptions holds the owner's texts for the catalogue. It is immutable. FormatVersion is 0 until it has been stored.
+type descriptions struct {
+	FormatVersion int               `json:"format_version"`
+	Studio        string            `json:"studio"`
+	Styles        map[string]string `json:"styles"`
+}
+
+func (r *Registry) getDescriptionsPath() string {
+	return filepath.Join(pki.GetIdentityDirectory(r.config.Home), "descriptions.json")
+}
+
+func (r *Registry) loadDescriptions() error {
+	var stored descriptions
+	r.descriptions.Store(&stored)
+	if err := jsonfile.ReadFile(r.getDescriptionsPath(), descriptionsFormatVersion, &stored); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// storeDescriptions requires mutex.
+func (r *Registry) storeDescriptions(next descriptions) error {
+	next.FormatVersion = descriptionsFormatVersion
+	maps.DeleteFunc(next.Styles, func(_, text string) bool { return text == "" })
+	err := jsonfile.WriteFile(r.getDescriptionsPath(), next)
+	if err == nil {
+		r.descriptions.Store(&next)
+	}
+	return err
+}
+
+// GetPolicy returns the owner's settings, with every field set.
+func (r *Registry) GetPolicy() *apiv1.StudioPolicy {
+	texts := r.descriptions.Load()
+	return &apiv1.StudioPolicy{
+		ForbidsUnsharedRequests: new(r.GetState().Sharing.GetForbidsPrivateRequests()),
+		Description:             new(texts.Studio), StyleDescriptions: texts.Styles,
+	}
+}
+
+// UpdatePolicy stores and enforces the fields that are set in change.
+func (r *Registry) UpdatePolicy(change *apiv1.StudioPolicy) error {
+	for _, text := range append(slices.Collect(maps.Values(change.GetStyleDescriptions())), change.GetDescription()) {
+		if len(text) > maxDescriptionBytes || strings.ContainsFunc(text, unicode.IsControl) {
+			return apiv1.NewInvalidRequest("description %.40q must be one line of at most %d bytes", text, maxDescriptionBytes)
+		}
+	}
+	if change.Description != nil || len(change.GetStyleDescriptions()) > 0 {
+		if err := r.updateDescriptions(change); err != nil {
+			return err
+		}
+	}
+	if change.ForbidsUnsharedRequests == nil {
+		return nil
+	}
+	return r.UpdateSharing(func(sharing *apiv1.Sharing) error {
+		sharing.ForbidsPrivateRequests = change.GetForbidsUnsharedRequests()
+		return nil
+	})
+}
+
+func (r *Registry) updateDescriptions(change *apiv1.StudioPolicy) error {
+	defer r.RequestPublication()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	merged := proto.CloneOf(r.GetPolicy())
+	proto.Merge(merged, change)
+	return r.storeDescriptions(descriptions{Studio: merged.GetDescription(), Styles: merged.GetStyleDescriptions()})
+}
+
+// adoptDescriptions takes the coordinator's texts if this home has never stored any, as after the loss of the previous home.
+func (r *Registry) adoptDescriptions(ctx context.Context) error {
+	if r.descriptions.Load().FormatVersion != 0 {
+		return nil
+	}
+	catalog, err := r.config.Client.ListPartners(ctx)
+	if err != nil {
+		return err
+	}
+	published := catalog.GetProfile()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	adopted := descriptions{Studio: published.GetDescription(), Styles: map[string]string{}}
+	for _, style := range published.GetStyles() {
+		adopted.Styles[style.GetStyle()] = style.GetDescription()
+	}
+	if r.descriptions.Load().FormatVersion != 0 {
+		return nil
+	}
+	return r.storeDescriptions(adopted)
+}
+
+// publishProfile sends the profile if it has changed. It omits private styles.
+func (r *Registry) publishProfile(ctx context.Context) error {
+	if r.published == nil {
+		return nil
+	}
+	if err := r.adoptDescriptions(ctx); err != nil {
+		return err
+	}
+	profile, sharing, texts := r.config.BuildProfile(), r.GetState().Sharing, r.descriptions.Load()
+	profile.Description = texts.Studio
+	profile.Styles = slices.DeleteFunc(profile.Styles, func(style *apiv1.StyleProfile) bool {
+		return IsPrivate(sharing, style.GetStyle())
+	})
+	for _, style := range profile.GetStyles() {
+		style.Description = texts.Styles[style.GetStyle()]
+	}
+	if proto.Equal(profile, r.published) {
+		return nil
+	}
+	err := r.config.Client.SetProfile(ctx, profile)
+	if err == nil || apiv1.FindRefusal(err) != nil {
+		r.published = profile // A refused profile is sent again only in the next session.
+	}
+	return err
+}

@@ -1,0 +1,46 @@
+package consent
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+var testStyles, testPartners = []string{"", "flats", "maria"}, []string{"b", "c", "d"}
+
+func drawSharing(t *rapid.T) *apiv1.Sharing {
+	sharing := &apiv1.Sharing{ForbidsPrivateRequests: rapid.Bool().Draw(t, "forbids")}
+	for _, style := range rapid.SliceOfN(rapid.SampledFrom(testStyles), 0, 4).Draw(t, "styles") {
+		ReplaceStyle(sharing, style, &apiv1.Sharing{
+			IsSharedWithAll: rapid.Bool().Draw(t, "all"), RequiresApproval: rapid.Bool().Draw(t, "approval"),
+			Studios: rapid.SliceOfN(rapid.SampledFrom(testPartners), 0, 4).Draw(t, "studios"),
+		})
+	}
+	return sharing
+}
+
+func TestIntersectionAllowsExactlyTheMixesThatBothConsentsAllow(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		first, second, style := drawSharing(t), drawSharing(t), rapid.SampledFrom(testStyles).Draw(t, "style")
+		cohort := []*apiv1.Share{{Studio: "a", Style: style}}
+		for _, partner := range testPartners[:rapid.IntRange(1, 3).Draw(t, "partner count")] {
+			cohort = append(cohort, &apiv1.Share{Studio: partner})
+		}
+		spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: rapid.Permutation(cohort).Draw(t, "cohort")}}
+		isAllowed := func(sharing *apiv1.Sharing) bool { return State{Sharing: sharing}.DecideMix("a", spec).Refusal == "" }
+		requiresApproval := func(sharing *apiv1.Sharing) bool { return sharing.FindStyle(style).GetRequiresApproval() }
+		common := intersectSharing(first, second)
+		isForbidden := first.GetForbidsPrivateRequests() || second.GetForbidsPrivateRequests()
+		first.ForbidsPrivateRequests, second.ForbidsPrivateRequests = isForbidden, isForbidden // Either one's policy applies.
+		require.Equal(t, isAllowed(first) && isAllowed(second), isAllowed(common))
+		require.Equal(t, requiresApproval(first) || requiresApproval(second), requiresApproval(common))
+	})
+}
+
+func TestNamedStyleIsPrivateAlthoughTheDefaultStyleIsShared(t *testing.T) {
+	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "b"}, {Studio: "a", Style: "maria"}}}}
+	require.NotEmpty(t, State{Sharing: &apiv1.Sharing{IsSharedWithAll: true}}.DecideMix("a", spec).Refusal)
+}

@@ -1,0 +1,108 @@
+package consent
+
+import (
+	"context"
+	"os"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+)
+
+// RequestSynchronization makes RunSynchronizationLoop compare the consent and the profile with the coordinator's.
+func (r *Registry) RequestSynchronization() { lifecycle.SendTrigger(r.consentTrigger) }
+
+// RequestPublication makes RunSynchronizationLoop send the profile if it has changed.
+func (r *Registry) RequestPublication() { lifecycle.SendTrigger(r.profileTrigger) }
+
+// RunSynchronizationLoop serves RequestSynchronization and RequestPublication until ctx ends. It is the only sender, so two
+// consents are never in flight together.
+func (r *Registry) RunSynchronizationLoop(ctx context.Context) error {
+	for {
+		steps := []func(context.Context) error{r.publishProfile}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.profileTrigger:
+		case <-r.consentTrigger:
+			steps = slices.Insert(steps, 0, r.synchronizeConsent)
+			r.published = &apiv1.StudioProfile{} // The coordinator may have been restored from a backup.
+		}
+		for _, step := range steps {
+			_, err := lifecycle.CallWithRetry(ctx, func() (struct{}, error) { return struct{}{}, step(ctx) })
+			if err != nil && ctx.Err() == nil {
+				r.config.Logger.Warn("cannot send the consent or the catalogue entry to the coordinator", "error", err)
+			}
+		}
+	}
+}
+
+// WaitForConfirmation reports whether the coordinator has the consent before ctx ends.
+func (r *Registry) WaitForConfirmation(ctx context.Context) bool {
+	state := r.GetState()
+	for state.IsPending && lifecycle.WaitForTrigger(ctx, state.replaced) == nil {
+		state = r.GetState()
+	}
+	return !state.IsPending
+}
+
+// synchronizeConsent leaves the agent and the coordinator with one consent. Without a pending change, the two differ only
+// if one was restored from a backup. Either may be the outdated one, so both get what both allow.
+func (r *Registry) synchronizeConsent(ctx context.Context) error {
+	remote, err := r.config.Client.GetSharing(ctx)
+	if err == nil {
+		err = r.ReloadSharing() // The call may have waited for a new enrollment.
+	}
+	if err == nil {
+		err = r.narrowConsent(remote.GetSharing())
+	}
+	if err != nil {
+		return err
+	}
+	return r.pushConsent(ctx)
+}
+
+func (r *Registry) narrowConsent(remote *apiv1.Sharing) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	held := r.GetState()
+	if held.IsPending || proto.Equal(intersectSharing(held.Sharing, held.Sharing), intersectSharing(remote, remote)) {
+		return nil
+	}
+	r.config.Logger.Warn("the agent and the coordinator had different consents, and now share only what both allowed; "+
+		"check `sketchmix studio status`", "agent", held.Sharing, "coordinator", remote)
+	return r.storeConsent(intersectSharing(held.Sharing, remote))
+}
+
+// pushConsent sends the consent until the coordinator has the latest one.
+func (r *Registry) pushConsent(ctx context.Context) error {
+	for sent := r.GetState(); sent.IsPending; sent = r.GetState() {
+		err := r.config.Client.SetSharing(ctx, sent.Sharing)
+		if apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED {
+			// The rest stays pending. A new feature level ends the session, and so causes another synchronization.
+			return r.config.Client.SetSharing(ctx, ExtractStyle(sent.Sharing, ""))
+		}
+		if err == nil {
+			err = r.confirmConsent(sent)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Registry) confirmConsent(sent State) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.GetState() != sent {
+		return nil
+	}
+	if err := os.Remove(getPendingSharingPath(r.config.Home)); err != nil {
+		return err
+	}
+	r.applyConsent(State{Sharing: sent.Sharing})
+	return nil
+}

@@ -1,0 +1,132 @@
+// Package drawing turns photo files into sketch files with a stored or an exported generator, and exports generators.
+package drawing
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"strconv"
+	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lru"
+)
+
+// The keys of the provenance in a sketch and in an export. mixIDKey sorts first, where dataset.IsGeneratedSketch expects it.
+const (
+	mixIDKey     = "sketchmix_mix_id"
+	mixNumberKey = "sketchmix_mix_number"
+	modelKey     = "sketchmix_model"
+	previewKey   = "sketchmix_preview"
+	revisionsKey = "sketchmix_revisions"
+	seedKey      = "sketchmix_seed"
+	versionKey   = "sketchmix_version"
+	weightsKey   = "sketchmix_weights"
+)
+
+// sketchCacheBytes holds the pure sketches of 200 photos in 6 styles at 128 pixels.
+const sketchCacheBytes = 24 << 20
+
+// Drawer runs a generator's networks. gan.Generator documents the methods.
+type Drawer interface {
+	GetImageSize() int
+	GetChannelCount() int
+	Draw(photos []uint8, weights map[string]float64, seed uint64) ([]uint8, error)
+}
+
+// Generator is a Drawer with its provenance. It is safe for concurrent use.
+type Generator struct {
+	drawer Drawer
+	// labels names the styles, and provenance describes their default blend.
+	labels     []string
+	provenance map[string]string
+	// pureSketches lets another blend of a photo skip the networks.
+	pureSketches *lru.Cache[sketchKey, *gan.Sketches]
+}
+
+type sketchKey struct {
+	photo string
+	seed  uint64
+}
+
+func newGenerator(drawer Drawer, labels []string, provenance map[string]string) *Generator {
+	return &Generator{drawer, labels, provenance, lru.NewCache[sketchKey, *gan.Sketches](sketchCacheBytes)}
+}
+
+// NewGenerator returns the generator of a mix.
+func NewGenerator(drawer Drawer, spec *apiv1.MixSpec, info *apiv1.GeneratorInfo) *Generator {
+	var labels []string
+	weights, revisions := map[string]float64{}, map[string]uint64{}
+	for _, style := range info.GetStyles() {
+		label := apiv1.FormatLabel(style)
+		labels, weights[label], revisions[label] = append(labels, label), style.GetWeight(), style.GetRevision()
+	}
+	provenance := map[string]string{
+		mixIDKey:     spec.GetRequest().GetId(),
+		mixNumberKey: strconv.FormatUint(spec.GetNumber(), 10),
+		modelKey:     spec.GetRequest().GetModel(),
+		revisionsKey: formatByLabel("%s=%d", labels, revisions),
+		versionKey:   strconv.Itoa(int(info.GetVersion())),
+		weightsKey:   formatByLabel(weightFormat, labels, weights),
+	}
+	if info.GetDurableUnixMs() == 0 {
+		provenance[previewKey] = "true"
+	}
+	return newGenerator(drawer, labels, provenance)
+}
+
+const weightFormat = "%s=%.6g"
+
+func formatByLabel[Value any](format string, labels []string, values map[string]Value) string {
+	items := make([]string, len(labels))
+	for i, label := range labels {
+		items[i] = fmt.Sprintf(format, label, values[label])
+	}
+	return strings.Join(items, ",")
+}
+
+// GetSeed returns the seed that the generator was exported with, or 0.
+func (g *Generator) GetSeed() (uint64, error) {
+	return strconv.ParseUint(cmp.Or(g.provenance[seedKey], "0"), 10, 64)
+}
+
+// resolveWeights returns weights that sum to 1, or nil for the default blend.
+func (g *Generator) resolveWeights(requested []*apiv1.StudioWeight) (map[string]float64, error) {
+	if len(requested) == 0 {
+		return nil, nil
+	}
+	weights, total := map[string]float64{}, 0.0
+	for _, entry := range requested {
+		label, isFound := apiv1.MatchName(g.labels, apiv1.FormatLabel(entry))
+		if !isFound {
+			return nil, apiv1.NewInvalidRequest("the generator has no style of %.140q; it has %s", label, strings.Join(g.labels, ", "))
+		}
+		if _, isRepeated := weights[label]; isRepeated {
+			return nil, apiv1.NewInvalidRequest("the weights name %s twice", label)
+		}
+		weight := entry.GetWeight()
+		if !(weight >= 0 && weight <= apiv1.MaxRelativeWeight) {
+			return nil, apiv1.NewInvalidRequest("the weight of %s is %g, expected 0 to %g", label, weight, apiv1.MaxRelativeWeight)
+		}
+		weights[label] = weight
+		total += weight
+	}
+	if total == 0 {
+		return nil, apiv1.NewInvalidRequest("all weights are 0, expected at least one positive weight")
+	}
+	for label := range weights {
+		weights[label] /= total
+	}
+	return weights, nil
+}
+
+// buildMetadata returns the provenance of a sketch or an export. Nil weights are the default blend.
+func (g *Generator) buildMetadata(weights map[string]float64, seed uint64) map[string]string {
+	metadata := maps.Clone(g.provenance)
+	metadata[seedKey] = strconv.FormatUint(seed, 10)
+	if weights != nil {
+		metadata[weightsKey] = formatByLabel(weightFormat, g.labels, weights)
+	}
+	return metadata
+}

@@ -1,0 +1,123 @@
+package drawing
+
+import (
+	"bytes"
+	"fmt"
+	"html"
+	"image"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+const (
+	// traceScale is the number of traced pixels per model pixel. At 4, no corner shows in a curve of the model's pixels.
+	traceScale = 4
+	// traceTolerancePixels is how far a simplified outline may be from the traced one, in traced pixels.
+	traceTolerancePixels = 0.2
+)
+
+// toneLayers are the groups of an SVG sketch. Each covers the ink at or above minInk. The light one keeps pencil and washes,
+// and a designer can delete it as a whole.
+var toneLayers = []struct {
+	id      string
+	minInk  uint8
+	opacity float64
+}{{"shading", 48, 0.35}, {"lines", 128, 1}}
+
+type point struct{ x, y float64 }
+
+// encodeSVG returns the outlines of the model's ink as filled paths.
+func encodeSVG(ink []uint8, output frame, isTransparent bool, metadata map[string]string) []byte {
+	bounds := output.getBounds()
+	output.size = traceScale * output.modelSize
+	traced := output.enlargeInk(ink)
+	file := fmt.Appendf(nil, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" viewBox="0 0 %d %d"`,
+		bounds.Dx(), bounds.Dy(), traced.Rect.Dx(), traced.Rect.Dy())
+	for _, key := range slices.Sorted(maps.Keys(metadata)) {
+		file = fmt.Appendf(file, ` data-%s="%s"`, key, html.EscapeString(metadata[key]))
+	}
+	file = append(file, " preserveAspectRatio=\"none\">\n"...)
+	if !isTransparent {
+		file = fmt.Appendf(file, "<rect id=\"paper\" width=\"%d\" height=\"%d\" fill=\"#fff\"/>\n", traced.Rect.Dx(), traced.Rect.Dy())
+	}
+	for _, layer := range toneLayers {
+		file = fmt.Appendf(file, `<path id="%s" fill-rule="evenodd" fill-opacity="%g" d="`, layer.id, layer.opacity)
+		for _, outline := range traceOutlines(traced, layer.minInk) {
+			command := 'M'
+			for _, vertex := range simplifyPath(nil, outline) {
+				file, command = fmt.Appendf(file, "%c%.1f %.1f", command, vertex.x, vertex.y), 'L'
+			}
+			file = append(file, 'Z')
+		}
+		file = append(file, "\"/>\n"...)
+	}
+	return append(file, "</svg>\n"...)
+}
+
+// crossing is where an outline passes between a pixel inside it and the adjacent pixel at the offset outward.
+type crossing struct{ inside, outward image.Point }
+
+// traceOutlines returns the closed outlines of the pixels at or above minInk, by marching squares. Each ends with its first point.
+func traceOutlines(ink *image.Alpha, minInk uint8) (outlines [][]point) {
+	getInk := func(pixel image.Point) uint8 { return ink.AlphaAt(pixel.X, pixel.Y).A }
+	left := image.Pt(-1, 0)
+	// Every outline has a crossing to the left of some pixel. isVisited marks those pixels.
+	isVisited := make([]bool, len(ink.Pix))
+	for index, value := range ink.Pix {
+		start := crossing{image.Pt(index%ink.Stride, index/ink.Stride), left}
+		if value < minInk || isVisited[index] || getInk(start.inside.Add(left)) >= minInk {
+			continue
+		}
+		var outline []point
+		for current := start; outline == nil || current != start; {
+			inside, outward := current.inside, current.outward
+			if outward == left {
+				isVisited[ink.PixOffset(inside.X, inside.Y)] = true
+			}
+			distance := (float64(getInk(inside)-minInk) + 0.5) / float64(getInk(inside)-getInk(inside.Add(outward)))
+			outline = append(outline, point{
+				float64(inside.X) + 0.5 + distance*float64(outward.X), float64(inside.Y) + 0.5 + distance*float64(outward.Y),
+			})
+			forward := image.Pt(-outward.Y, outward.X)
+			switch ahead := inside.Add(forward); {
+			case getInk(ahead.Add(outward)) >= minInk:
+				current = crossing{ahead.Add(outward), forward.Mul(-1)}
+			case getInk(ahead) >= minInk:
+				current.inside = ahead
+			default:
+				current.outward = forward
+			}
+		}
+		outlines = append(outlines, append(outline, outline[0]))
+	}
+	return outlines
+}
+
+// simplifyPath appends the vertices of path that the Douglas-Peucker algorithm keeps, except the last.
+func simplifyPath(kept, path []point) []point {
+	first, last := path[0], path[len(path)-1]
+	chordX, chordY := last.x-first.x, last.y-first.y
+	farthestIndex, farthestDistance := 0, traceTolerancePixels
+	for i := 1; i < len(path)-1; i++ {
+		x, y := path[i].x-first.x, path[i].y-first.y
+		fraction := min(max((x*chordX+y*chordY)/max(chordX*chordX+chordY*chordY, 1e-12), 0), 1)
+		if distance := math.Hypot(x-fraction*chordX, y-fraction*chordY); distance > farthestDistance {
+			farthestIndex, farthestDistance = i, distance
+		}
+	}
+	if farthestIndex == 0 {
+		return append(kept, first)
+	}
+	return simplifyPath(simplifyPath(kept, path[:farthestIndex+1]), path[farthestIndex:])
+}
+
+// SketchPrefixBytes is how much of a file IsSketch needs.
+const SketchPrefixBytes = 256
+
+// IsSketch reports whether a file that begins with prefix is a PNG or SVG sketch from DrawSketches.
+func IsSketch(prefix []byte) bool {
+	return dataset.IsGeneratedSketch(prefix) || (bytes.HasPrefix(prefix, []byte("<svg ")) && bytes.Contains(prefix, []byte(mixIDKey)))
+}

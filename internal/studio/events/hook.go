@@ -1,0 +1,115 @@
+package events
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+)
+
+// hookTimeout allows for a slow mail server, and keeps a hook that hangs from delaying later events for long.
+const hookTimeout = time.Minute
+
+// hookRetryDelays separate the attempts for one event. They outlast a short outage of the hook's destination.
+var hookRetryDelays = []time.Duration{time.Second, 10 * time.Second}
+
+// EncodeJSON returns event as one line of JSON, as the hook and `studio events --json` get it.
+func EncodeJSON(event *apiv1.StudioEvent) []byte {
+	line, _ := json.Marshal(struct { // It cannot fail for these types.
+		Sequence  uint64    `json:"sequence"`
+		Time      time.Time `json:"time"`
+		Kind      string    `json:"kind"`
+		Message   string    `json:"message"`
+		Mix       uint64    `json:"mix,omitempty"`
+		Requester string    `json:"requester,omitempty"`
+		Designer  string    `json:"designer,omitempty"`
+	}{
+		event.GetSequence(), time.UnixMilli(event.GetUnixMs()), event.GetKind(), event.GetMessage(),
+		event.GetMix(), event.GetRequester(), event.GetDesigner(),
+	})
+	return append(line, '\n')
+}
+
+// Hook runs a shell command for each event, in order. It stores its position, so a restart skips no event and repeats at most one.
+type Hook struct {
+	log          *Log
+	command      string
+	lastSequence uint64
+}
+
+// OpenHook returns a hook that continues where the previous one stopped, or else begins with the next event.
+func (l *Log) OpenHook(command string) *Hook {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hook := &Hook{log: l, command: command, lastSequence: l.contents.GetLastSequence()}
+	if encoded, err := blobfile.Read(hook.getPositionPath()); err == nil {
+		hook.lastSequence, _ = binary.Uvarint(encoded)
+	}
+	return hook
+}
+
+func (h *Hook) getPositionPath() string { return filepath.Join(h.log.directory, "hook-position") }
+
+// Run delivers events until ctx ends. With an empty command, it only forgets the position.
+func (h *Hook) Run(ctx context.Context) error {
+	if h.command == "" {
+		if err := os.Remove(h.getPositionPath()); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}
+	for h.storePosition(h.lastSequence); ctx.Err() == nil; {
+		for _, event := range h.log.ListEvents(ctx, h.lastSequence).GetEvents() {
+			if h.deliverEvent(ctx, event); ctx.Err() != nil {
+				break
+			}
+			h.storePosition(event.GetSequence())
+		}
+	}
+	return nil
+}
+
+func (h *Hook) storePosition(sequence uint64) {
+	h.lastSequence = sequence
+	if err := blobfile.WriteUnsynced(h.getPositionPath(), binary.AppendUvarint(nil, sequence)); err != nil {
+		h.log.logger.Warn("cannot store the position of --hook", "error", err)
+	}
+}
+
+func (h *Hook) deliverEvent(ctx context.Context, event *apiv1.StudioEvent) {
+	err := h.runCommand(ctx, event)
+	for _, delay := range hookRetryDelays {
+		if err != nil && clock.Sleep(ctx, delay) == nil {
+			err = h.runCommand(ctx, event)
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		h.log.logger.Error("--hook failed, and the event is skipped", "sequence", event.GetSequence(), "error", err)
+	}
+}
+
+// runCommand passes the event as data only, because other studios choose parts of its text.
+func (h *Hook) runCommand(ctx context.Context, event *apiv1.StudioEvent) error {
+	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
+	defer cancel()
+	process := exec.CommandContext(ctx, "/bin/sh", "-c", h.command)
+	if runtime.GOOS == "windows" {
+		process = exec.CommandContext(ctx, "powershell", "-NoProfile", "-Command", h.command)
+	}
+	process.Stdin, process.Stderr, process.WaitDelay = bytes.NewReader(EncodeJSON(event)), os.Stderr, time.Second
+	process.Env = append(os.Environ(), "SKETCHMIX_EVENT_KIND="+event.GetKind(), "SKETCHMIX_EVENT_MESSAGE="+event.GetMessage(),
+		fmt.Sprint("SKETCHMIX_EVENT_MIX=", event.GetMix()))
+	return process.Run()
+}

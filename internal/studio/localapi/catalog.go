@@ -1,0 +1,99 @@
+package localapi
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+)
+
+const (
+	// viewTimeout is how long a view of mixes waits for the coordinator before it uses what the agent has.
+	viewTimeout = time.Second
+	// catalogTimePerByte is how long a catalogue is reused per byte of its size. It keeps refreshes below 1% of a 1 Mbit/s link.
+	catalogTimePerByte = time.Millisecond
+)
+
+// partnerCatalog is the latest list of partners, from which views learn the current revisions of their styles.
+type partnerCatalog struct {
+	profiles atomic.Pointer[map[string]*apiv1.StudioProfile]
+	// refreshMutex is held during a refresh, and guards expiry.
+	refreshMutex sync.Mutex
+	expiry       time.Time
+}
+
+func (c *partnerCatalog) listStyles(studio string) []*apiv1.StyleProfile {
+	if profiles := c.profiles.Load(); profiles != nil {
+		return (*profiles)[studio].GetStyles()
+	}
+	return nil
+}
+
+func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
+	response, err := callCoordinator(ctx, codeCoordinatorUnavailable, s.client.ListPartners)
+	if err == nil {
+		profiles := map[string]*apiv1.StudioProfile{}
+		for _, partner := range response.GetPartners() {
+			profiles[partner.GetStudio()] = partner.GetProfile()
+		}
+		s.catalog.profiles.Store(&profiles)
+	}
+	return response, err
+}
+
+// refreshCatalog starts to fetch an expired catalogue, and waits for it up to viewTimeout.
+func (s *Server) refreshCatalog(ctx context.Context) {
+	if !s.mixes.GetSessionStatus().IsConnected || !s.catalog.refreshMutex.TryLock() {
+		return
+	}
+	refreshed := make(chan struct{})
+	go func() { // It ends with the agent's context, and uses nothing that closing the agent invalidates.
+		defer close(refreshed)
+		defer s.catalog.refreshMutex.Unlock()
+		if time.Now().After(s.catalog.expiry) {
+			response, _ := s.fetchCatalog(s.config.Group.GetContext()) // The previous catalogue stays.
+			s.catalog.expiry = time.Now().Add(time.Duration(proto.Size(response)) * catalogTimePerByte)
+		}
+	}()
+	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+	defer cancel()
+	_ = lifecycle.WaitForTrigger(ctx, refreshed)
+}
+
+// matchPartnerStyle returns the catalogue's spelling of a partner's style, if it has one.
+func (s *Server) matchPartnerStyle(ctx context.Context, reference apiv1.StyleReference) string {
+	var names []string
+	if reference.GetStyle() != "" && s.catalog.profiles.Load() == nil {
+		s.refreshCatalog(ctx)
+	}
+	for _, style := range s.catalog.listStyles(reference.GetStudio()) {
+		names = append(names, style.GetStyle())
+	}
+	name, _ := apiv1.MatchName(names, reference.GetStyle())
+	return name
+}
+
+// findCurrentRevision returns the revision that a style has now, or 0 if that is unknown.
+func (s *Server) findCurrentRevision(reference apiv1.StyleReference) uint64 {
+	if reference.GetStudio() == s.studio {
+		return s.compute.Styles.GetRevision(reference.GetStyle())
+	}
+	for _, style := range s.catalog.listStyles(reference.GetStudio()) {
+		if style.GetStyle() == reference.GetStyle() {
+			return style.GetRevision()
+		}
+	}
+	return 0
+}
+
+func (s *agentService) ListPartners(
+	ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest],
+) (*connect.Response[apiv1.ListPartnersResponse], error) {
+	return buildResponse(s.fetchCatalog(ctx))
+}

@@ -1,0 +1,96 @@
+package localapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/rpc"
+)
+
+const (
+	codeTokenInvalid             = apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID
+	codeOwnerRequired            = apiv1.AgentErrorCode_AGENT_ERROR_CODE_OWNER_REQUIRED
+	codeMixUnknown               = apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_UNKNOWN
+	codeMixAmbiguous             = apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_AMBIGUOUS
+	codeMixForeign               = apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_FOREIGN
+	codeForeignMixUnknown        = apiv1.AgentErrorCode_AGENT_ERROR_CODE_FOREIGN_MIX_UNKNOWN
+	codeMixNotEnded              = apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_NOT_ENDED
+	codeGeneratorAbsent          = apiv1.AgentErrorCode_AGENT_ERROR_CODE_GENERATOR_ABSENT
+	codeStyleUnknown             = apiv1.AgentErrorCode_AGENT_ERROR_CODE_STYLE_UNKNOWN
+	codeDataUnusable             = apiv1.AgentErrorCode_AGENT_ERROR_CODE_DATA_UNUSABLE
+	codeUnsharedRequestForbidden = apiv1.AgentErrorCode_AGENT_ERROR_CODE_UNSHARED_REQUEST_FORBIDDEN
+	codeSharingChanged           = apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_CHANGED
+	codeSharingWouldWiden        = apiv1.AgentErrorCode_AGENT_ERROR_CODE_SHARING_WOULD_WIDEN
+	codeCoordinatorUnavailable   = apiv1.AgentErrorCode_AGENT_ERROR_CODE_COORDINATOR_UNAVAILABLE
+	codeOutcomeUnknown           = apiv1.AgentErrorCode_AGENT_ERROR_CODE_OUTCOME_UNKNOWN
+)
+
+// statusCodes holds the errors that are not refusals.
+var statusCodes = map[apiv1.AgentErrorCode]connect.Code{
+	codeTokenInvalid:           connect.CodeUnauthenticated,
+	codeCoordinatorUnavailable: connect.CodeUnavailable,
+	codeOutcomeUnknown:         connect.CodeUnavailable,
+}
+
+// refusalCodes holds the Refusal that accompanies any other error. The default is REFUSAL_CODE_INVALID_REQUEST.
+var refusalCodes = map[apiv1.AgentErrorCode]apiv1.RefusalCode{
+	codeOwnerRequired:            apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
+	codeMixUnknown:               apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN,
+	codeMixForeign:               apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
+	codeForeignMixUnknown:        apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN,
+	codeUnsharedRequestForbidden: apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
+	codeSharingChanged:           apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+}
+
+// encodeError gives an AgentError or a Refusal its status code and its details.
+func encodeError(err error) error {
+	if coded, isCoded := errors.AsType[*apiv1.AgentError](err); isCoded {
+		if status, hasStatus := statusCodes[coded.GetCode()]; hasStatus {
+			return rpc.AddDetail(connect.NewError(status, coded), coded)
+		}
+		code := cmp.Or(refusalCodes[coded.GetCode()], apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST)
+		return rpc.AddDetail(rpc.EncodeRefusal(&apiv1.Refusal{Code: code, Message: coded.GetMessage()}), coded)
+	}
+	if refusal := apiv1.FindRefusal(err); refusal != nil {
+		return rpc.EncodeRefusal(refusal)
+	}
+	return err
+}
+
+func hasErrorCode(err error, code apiv1.AgentErrorCode) bool {
+	coded, _ := errors.AsType[*apiv1.AgentError](err)
+	return coded.GetCode() == code
+}
+
+// writeError answers a request that has not reached a Connect handler.
+func writeError(writer http.ResponseWriter, request *http.Request, err error) {
+	_ = connect.NewErrorWriter().Write(writer, request, encodeError(err)) // It fails only if the client has gone.
+}
+
+// coordinatorTimeout bounds a coordinator call that a user waits for. It covers an election and a reconnection.
+const coordinatorTimeout = 30 * time.Second
+
+// callCoordinator returns an error with timeoutCode if call gets no answer.
+func callCoordinator[T any](ctx context.Context, timeoutCode apiv1.AgentErrorCode, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	defer cancel()
+	result, err := call(ctx)
+	switch {
+	case errors.Is(err, client.ErrNotAuthorized):
+		// The error holds an unauthenticated status, which on the local API would refer to the caller's token.
+		err = connect.NewError(connect.CodeFailedPrecondition, errors.New(err.Error()))
+	case err == nil || apiv1.FindRefusal(err) != nil:
+	case timeoutCode == codeOutcomeUnknown:
+		err = apiv1.NewAgentError(timeoutCode, "the coordinator did not answer, so the request may or may not have taken effect (%v)", err)
+	default:
+		err = apiv1.NewAgentError(timeoutCode, "the coordinator did not answer (%v)", err)
+	}
+	return result, err
+}

@@ -1,0 +1,105 @@
+package localapi
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// explainMix says what a mix is doing, or whom it waits for and why.
+func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, progress mixes.Progress) string {
+	mix := view.GetMix()
+	sentences := []string{explainState(mix), s.explainRecovery(record)}
+	addSentence := func(format, subject string) {
+		if subject != "" {
+			sentences = append(sentences, fmt.Sprintf(format, subject))
+		}
+	}
+	addSentence("The result is poor: %s.", view.GetQualityProblem())
+	var outdated []string
+	for _, style := range view.GetStyles() {
+		if style.GetIsOutdated() {
+			outdated = append(outdated, apiv1.FormatLabel(style))
+		}
+	}
+	addSentence("It is outdated: the drawings of %s have changed since.", strings.Join(outdated, ", "))
+	addSentence("The updates of %s were unusually large and were scaled down.", describeMembers(mix, (*apiv1.MemberStatus).IsOutlier))
+	addSentence("This studio cannot work on it now: %s.", progress.Problem)
+	if view.GetIsVetoed() && s.getOwnMember(mix).IsActive() && !mix.GetStatus().GetState().IsFinal() {
+		sentences = []string{"Vetoed. The agent already enforces the veto, and sends it to the coordinator when it reconnects."}
+	}
+	return strings.Join(slices.DeleteFunc(sentences, func(sentence string) bool { return sentence == "" }), " ")
+}
+
+func explainState(mix *apiv1.Mix) string {
+	status := mix.GetStatus()
+	switch status.GetState() {
+	case apiv1.MixState_MIX_STATE_QUEUED:
+		return "Queued until one of the requester's other mixes ends."
+	case apiv1.MixState_MIX_STATE_WAITING:
+		return fmt.Sprintf("Waiting for %s. It resumes by itself.", describeMembers(mix, (*apiv1.MemberStatus).GetIsAwaited))
+	case apiv1.MixState_MIX_STATE_COMPLETE:
+		return "Complete."
+	case apiv1.MixState_MIX_STATE_PARTIAL:
+		return fmt.Sprintf("Complete without %s.", describeMembers(mix, func(member *apiv1.MemberStatus) bool { return !member.IsActive() }))
+	case apiv1.MixState_MIX_STATE_FAILED:
+		return fmt.Sprintf("Failed: %s.", status.GetReason())
+	case apiv1.MixState_MIX_STATE_CANCELLED:
+		return fmt.Sprintf("Stopped: %s.", status.GetReason())
+	default:
+	}
+	expected := describeMembers(mix, func(member *apiv1.MemberStatus) bool {
+		return member.GetRole() == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || member.GetIsAwaited()
+	})
+	switch {
+	case len(status.GetMembers()) == 1:
+		return "This studio is blending its own styles."
+	case status.GetHasFinishedRounds():
+		return fmt.Sprintf("All rounds are done. %s is training the generator.", mix.GetSpec().GetRequester())
+	case expected == "":
+		return fmt.Sprintf("Round %d is closing.", status.GetVersion()+1)
+	case status.GetIsCatchUp():
+		return fmt.Sprintf("The shared rounds are done. It waits for the finished style of %s.", expected)
+	}
+	return fmt.Sprintf("Round %d waits for the training at %s.", status.GetVersion()+1, expected)
+}
+
+func (s *Server) explainRecovery(record *storepb.MixRecord) string {
+	switch {
+	case !s.mixes.NeedsRecovery(record):
+		return ""
+	case record.GetRecoveryError() != "":
+		return fmt.Sprintf("Its generator is not on this machine and cannot be trained again: %s. "+
+			"Restore a backup or request the mix again.", record.GetRecoveryError())
+	default:
+		return "Its generator is not on this machine, and the agent is training it again."
+	}
+}
+
+func describeMembers(mix *apiv1.Mix, isSelected func(*apiv1.MemberStatus) bool) string {
+	var descriptions []string
+	for i, member := range mix.GetStatus().GetMembers() {
+		if !isSelected(member) {
+			continue
+		}
+		description := mix.GetSpec().GetRequest().GetCohort()[i].GetStudio()
+		switch {
+		case !member.IsActive():
+			description += " (" + member.GetDropReason() + ")"
+		case member.GetNeedsApproval():
+			description += " (its owner has not approved this mix yet)"
+		case member.GetIsOffline():
+			description += " (offline)"
+		case member.GetPauseReason() != "":
+			description += " (" + member.GetPauseReason() + ")"
+		case member.GetIsStalled():
+			description += " (online, but its training has stopped)"
+		}
+		descriptions = append(descriptions, description)
+	}
+	return strings.Join(descriptions, ", ")
+}

@@ -1,0 +1,66 @@
+package localapi
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+type (
+	selectorRequest  = connect.Request[apiv1.MixSelector]
+	localMixResponse = connect.Response[apiv1.LocalMix]
+	emptyResponse    = connect.Response[apiv1.EmptyResponse]
+)
+
+func buildResponse[T any](message *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(message), nil
+}
+
+// syncBeforeShowing makes the versions in message durable if it is a view of mixes.
+func (s *Server) syncBeforeShowing(message any) error {
+	switch message.(type) {
+	case *apiv1.LocalMix, *apiv1.ListLocalMixesResponse, *apiv1.ListUsesResponse, *apiv1.SetLocalSharingResponse:
+		return s.mixes.SyncProgress()
+	}
+	return nil
+}
+
+// interceptor applies syncBeforeShowing to every response of the local API, and encodeError to every error.
+type interceptor struct{ server *Server }
+
+func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if err == nil {
+			err = i.server.syncBeforeShowing(response.Any())
+		}
+		return response, encodeError(err)
+	}
+}
+
+func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return encodeError(next(ctx, syncingStream{stream, i.server}))
+	}
+}
+
+func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+type syncingStream struct {
+	connect.StreamingHandlerConn
+	server *Server
+}
+
+func (s syncingStream) Send(message any) error {
+	if err := s.server.syncBeforeShowing(message); err != nil {
+		return err
+	}
+	return s.StreamingHandlerConn.Send(message)
+}

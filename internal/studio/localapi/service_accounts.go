@@ -1,0 +1,102 @@
+package localapi
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/web"
+)
+
+type (
+	accountRequest = connect.Request[apiv1.Account]
+	tokenResponse  = connect.Response[apiv1.AddAccountResponse]
+)
+
+func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) (_ *tokenResponse, err error) {
+	added := account.Account{Name: request.Msg.GetName(), IsOwner: request.Msg.GetRole() == apiv1.AccountRole_ACCOUNT_ROLE_OWNER}
+	if added.DefaultStyle, err = s.resolveStyle(request.Msg.GetDefaultStyle()); err != nil {
+		return nil, err
+	}
+	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
+		if s.hasRequested(added, record) {
+			added.PredecessorMixes = append(added.PredecessorMixes, record.GetMix().GetSpec().GetRequest().GetId())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.accounts.AddAccount(added)
+	if err != nil {
+		return nil, err
+	}
+	return s.buildTokenResponse(ctx, token)
+}
+
+func (s *agentService) ResetToken(ctx context.Context, request *accountRequest) (*tokenResponse, error) {
+	token, err := s.accounts.ResetToken(request.Msg.GetName())
+	if err != nil {
+		return nil, err
+	}
+	return s.buildTokenResponse(ctx, token)
+}
+
+// buildTokenResponse keeps token out of an http link, because a browser cannot authenticate the program at that address.
+func (s *Server) buildTokenResponse(ctx context.Context, token string) (_ *tokenResponse, err error) {
+	pageURL, linkToken := s.endpoints.listPageURLs()[0], token
+	if isEncrypted(getOrigin(ctx)) {
+		pageURL = getOrigin(ctx)
+	} else if !isEncrypted(pageURL) {
+		linkToken, err = s.accounts.OpenSession(token, false)
+	}
+	return buildResponse(&apiv1.AddAccountResponse{Token: token, SignInLink: web.FormatSignInLink(pageURL, linkToken)}, err)
+}
+
+func (s *agentService) SetDefaultStyle(ctx context.Context, request *accountRequest) (*connect.Response[apiv1.Account], error) {
+	caller := getCaller(ctx)
+	name := cmp.Or(request.Msg.GetName(), caller.Name)
+	if !caller.IsOwner && !strings.EqualFold(name, caller.Name) {
+		return nil, newOwnerError(caller, "change another account")
+	}
+	style, err := s.resolveStyle(request.Msg.GetDefaultStyle())
+	if err != nil {
+		return nil, err
+	}
+	changed, err := s.accounts.SetDefaultStyle(name, style)
+	return buildResponse(changed.GetMessage(), err)
+}
+
+func (s *agentService) ListAccounts(
+	context.Context, *connect.Request[apiv1.ListAccountsRequest],
+) (*connect.Response[apiv1.ListAccountsResponse], error) {
+	response := &apiv1.ListAccountsResponse{}
+	for _, stored := range s.accounts.ListAccounts() {
+		response.Accounts = append(response.Accounts, stored.GetMessage())
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *agentService) RemoveAccount(_ context.Context, request *accountRequest) (*emptyResponse, error) {
+	removed, err := s.accounts.RemoveAccount(request.Msg.GetName())
+	if err != nil {
+		return nil, err
+	}
+	return buildResponse(&apiv1.EmptyResponse{}, s.workspaces.RemoveWorkspace(removed.GetID()))
+}
+
+func (s *agentService) GetSessionToken(
+	ctx context.Context, request *connect.Request[apiv1.GetSessionTokenRequest],
+) (*connect.Response[apiv1.GetSessionTokenResponse], error) {
+	token, err := s.accounts.OpenSession(getBearerToken(request.Header()), isEncrypted(getOrigin(ctx)))
+	return buildResponse(&apiv1.GetSessionTokenResponse{Token: token}, err)
+}
+
+func (s *agentService) SignOut(_ context.Context, request *connect.Request[apiv1.SignOutRequest]) (*emptyResponse, error) {
+	return buildResponse(&apiv1.EmptyResponse{}, s.accounts.CloseSession(getBearerToken(request.Header())))
+}

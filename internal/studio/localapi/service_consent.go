@@ -1,0 +1,141 @@
+package localapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+const (
+	// confirmationTimeout is how long a decision that the agent already enforces waits for the coordinator. It covers an election.
+	confirmationTimeout = 5 * time.Second
+	// maxSharedStudioCount keeps a consent within what the coordinator accepts.
+	maxSharedStudioCount = 1000
+)
+
+func validateSharing(sharing *apiv1.Sharing) error {
+	if sharing == nil || len(sharing.GetStudios()) > maxSharedStudioCount {
+		return apiv1.NewInvalidRequest("sharing must be present and name at most %d studios", maxSharedStudioCount)
+	}
+	for _, studio := range sharing.GetStudios() {
+		if err := apiv1.CheckStudioID(studio); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *agentService) SetSharing(
+	ctx context.Context, request *connect.Request[apiv1.SetLocalSharingRequest],
+) (*connect.Response[apiv1.SetLocalSharingResponse], error) {
+	change, response := request.Msg, &apiv1.SetLocalSharingResponse{}
+	// A consent can be withdrawn while the style's files are missing.
+	style, err := s.resolveStyle(change.GetStyle(), consent.ListStyleNames(s.consent.GetState().Sharing)...)
+	if err := cmp.Or(err, validateSharing(change.GetSharing())); err != nil {
+		return nil, err
+	}
+	applyChange := func(sharing *apiv1.Sharing) (err error) {
+		if change.GetBaseTag() != "" && change.GetBaseTag() != consent.ComputeTag(sharing, style) {
+			return apiv1.NewAgentError(codeSharingChanged, "someone has changed this style's sharing meanwhile, so nothing was saved")
+		}
+		consent.ReplaceStyle(sharing, style, change.GetSharing())
+		response.EndedMixes, err = s.listForbiddenMixes(ctx, consent.State{Sharing: sharing})
+		return err
+	}
+	if change.GetIsDryRun() {
+		return buildResponse(response, applyChange(proto.CloneOf(s.consent.GetState().Sharing)))
+	}
+	if err := s.consent.UpdateSharing(applyChange); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	response.IsConfirmed = s.consent.WaitForConfirmation(ctx)
+	return connect.NewResponse(response), nil
+}
+
+// listForbiddenMixes returns the live mixes that the studio would leave under state.
+func (s *Server) listForbiddenMixes(ctx context.Context, state consent.State) (views []*apiv1.LocalMix, err error) {
+	err = s.visitLiveRecords(func(record *storepb.MixRecord) error {
+		if mix := record.GetMix(); s.getOwnMember(mix).IsActive() && state.DecideMix(s.studio, mix.GetSpec()).Refusal != "" {
+			views = append(views, s.buildView(getCaller(ctx), record))
+		}
+		return nil
+	})
+	return views, err
+}
+
+func (s *agentService) UpdatePolicy(
+	_ context.Context, request *connect.Request[apiv1.StudioPolicy],
+) (*connect.Response[apiv1.StudioPolicy], error) {
+	descriptions := map[string]string{}
+	for name, text := range request.Msg.GetStyleDescriptions() {
+		style, err := s.resolveStyle(name)
+		if err != nil {
+			return nil, err
+		}
+		descriptions[style] = text
+	}
+	request.Msg.StyleDescriptions = descriptions
+	if err := s.consent.UpdatePolicy(request.Msg); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(s.consent.GetPolicy()), nil
+}
+
+func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
+	record, err := s.findForeignMix(ctx, request.Msg.GetMix())
+	if err != nil {
+		return nil, err
+	}
+	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.ApproveMix(ctx, getMixNumber(record)) })
+}
+
+// VetoMix records the veto first, so that uploads stop at once and the veto reaches a coordinator that is unreachable now.
+func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
+	record, err := s.findForeignMix(ctx, request.Msg.GetMix())
+	if err != nil {
+		return nil, err
+	}
+	if record.GetMix().GetStatus().GetState().IsFinal() && !record.GetIsVetoed() {
+		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, "mix %d has already ended", getMixNumber(record))
+	}
+	drop, err := s.mixes.VetoMix(getMixNumber(record))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	response, err := s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
+	if hasErrorCode(err, codeOutcomeUnknown) {
+		return buildResponse(s.readView(getCaller(ctx), getMixNumber(record)))
+	}
+	return response, err
+}
+
+// Leave withdraws the consent first, so that nothing is uploaded for another studio even if the call fails.
+func (s *agentService) Leave(
+	ctx context.Context, _ *connect.Request[apiv1.LeaveRequest],
+) (*connect.Response[apiv1.LeaveResponse], error) {
+	err := s.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
+		for _, style := range consent.ListStyleNames(sharing) {
+			consent.WithdrawStyle(sharing, style)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	holders, err := callCoordinator(ctx, codeOutcomeUnknown, s.client.Leave)
+	if err != nil {
+		return nil, err
+	}
+	return buildResponse(&apiv1.LeaveResponse{StyleHolders: holders}, s.mixes.EndLiveMixes("this studio left the consortium"))
+}

@@ -1,0 +1,176 @@
+package localapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// changeMix makes a coordinator call that returns a mix, and returns the view of that state.
+func (s *Server) changeMix(ctx context.Context, call func(context.Context) (*apiv1.Mix, error)) (*localMixResponse, error) {
+	mix, err := callCoordinator(ctx, codeOutcomeUnknown, call)
+	if err == nil {
+		err = s.mixes.RecordResponse(mix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.showMix(ctx, mix)
+}
+
+// showMix returns the view of a recorded mix, in a state that is at least as new as mix.
+func (s *Server) showMix(ctx context.Context, mix *apiv1.Mix) (*localMixResponse, error) {
+	record, err := s.store.GetMix(mix.GetSpec().GetNumber())
+	if err != nil {
+		return nil, err
+	}
+	if record.GetIsDeleted() {
+		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,
+			"mix %q was deleted; choose another ID", mix.GetSpec().GetRequest().GetId())
+	}
+	if recorded := record.GetMix().GetStatus(); mix.GetStatus().GetVersion() >= recorded.GetVersion() && !recorded.GetState().IsFinal() {
+		record.Mix = mix
+	}
+	return connect.NewResponse(s.buildView(getCaller(ctx), record)), nil
+}
+
+func (s *Server) createMix(ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64) (*localMixResponse, error) {
+	plan, err := s.planMix(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	complete := buildMixRequest(request, plan, getCaller(ctx).Name)
+	complete.RepeatedMix = repeatedMix
+	mix, err := callCoordinator(ctx, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
+		return s.mixes.CreateMix(ctx, complete)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.showMix(ctx, mix)
+}
+
+func (s *agentService) CreateMix(ctx context.Context, request *connect.Request[apiv1.CreateLocalMixRequest]) (*localMixResponse, error) {
+	return s.createMix(ctx, request.Msg, 0)
+}
+
+func (s *agentService) PlanMix(
+	ctx context.Context, request *connect.Request[apiv1.CreateLocalMixRequest],
+) (*connect.Response[apiv1.MixPlan], error) {
+	return buildResponse(s.planMix(ctx, request.Msg))
+}
+
+func checkEnded(record *storepb.MixRecord) error {
+	if mix := record.GetMix(); !mix.GetStatus().GetState().IsFinal() {
+		return apiv1.NewAgentError(codeMixNotEnded, "mix %q has not ended", mix.GetSpec().GetRequest().GetId())
+	}
+	return nil
+}
+
+// buildRepetition returns the request that repeats a mix, and that mix's number.
+func (s *Server) buildRepetition(ctx context.Context, request *apiv1.RepeatMixRequest) (*apiv1.CreateLocalMixRequest, uint64, error) {
+	record, err := s.findStudioMix(ctx, request.GetMix())
+	if err != nil {
+		return nil, 0, err
+	}
+	original, repeatedMix := record.GetMix().GetSpec().GetRequest(), getMixNumber(record)
+	if original.GetId() == request.GetId() {
+		repeatedMix = record.GetRepeatedMix() // This call is itself repeated, and the name already refers to its result.
+	} else if err := checkEnded(record); err != nil {
+		return nil, 0, err
+	}
+	repetition := &apiv1.CreateLocalMixRequest{
+		Id: request.GetId(), Name: record.GetName(), Style: new(original.GetCohort()[0].GetStyle()),
+		Model: original.GetModel(), BudgetBytes: original.GetBudgetBytes(), RoundCount: original.GetRoundCount(),
+	}
+	if _, err := s.compute.FindLayout(original.GetModel()); err != nil && drawing.IsBuiltIn(original.GetModel()) {
+		repetition.Model, repetition.BudgetBytes = "", 0 // The model is retired.
+	}
+	for _, style := range mixes.ListStyles(record) {
+		weight := &apiv1.StudioWeight{Studio: style.GetStudio(), Style: style.GetStyle(), Weight: style.GetWeight()}
+		repetition.Weights = append(repetition.Weights, weight)
+	}
+	return repetition, repeatedMix, nil
+}
+
+func (s *agentService) RepeatMix(ctx context.Context, request *connect.Request[apiv1.RepeatMixRequest]) (*localMixResponse, error) {
+	repetition, repeatedMix, err := s.buildRepetition(ctx, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	return s.createMix(ctx, repetition, repeatedMix)
+}
+
+func (s *agentService) PlanRepeatedMix(
+	ctx context.Context, request *connect.Request[apiv1.RepeatMixRequest],
+) (*connect.Response[apiv1.MixPlan], error) {
+	repetition, _, err := s.buildRepetition(ctx, request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	return buildResponse(s.planMix(ctx, repetition))
+}
+
+func (s *agentService) GetMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
+	record, err := s.findRecord(ctx, request.Msg.GetMix())
+	if err != nil {
+		return nil, err
+	}
+	if mixes.HasSucceeded(record.GetMix().GetStatus()) {
+		s.refreshCatalog(ctx)
+	}
+	view := s.buildView(getCaller(ctx), record)
+	view.Timing = s.describeTiming(ctx, record.GetMix())
+	return connect.NewResponse(view), nil
+}
+
+func (s *agentService) CancelMix(ctx context.Context, request *selectorRequest) (*localMixResponse, error) {
+	record, err := s.findChangeableMix(ctx, request.Msg.GetMix())
+	if err != nil {
+		return nil, err
+	}
+	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.CancelMix(ctx, getMixNumber(record)) })
+}
+
+func (s *agentService) FinishMix(ctx context.Context, request *connect.Request[apiv1.FinishMixRequest]) (*localMixResponse, error) {
+	record, err := s.findChangeableMix(ctx, request.Msg.GetMix())
+	if err != nil {
+		return nil, err
+	}
+	studios := request.Msg.GetWithoutStudios()
+	if len(studios) == 0 || slices.Contains(studios, s.studio) {
+		return nil, apiv1.NewInvalidRequest("the studios to leave out are %q, expected one or more members other than %s", studios, s.studio)
+	}
+	drop := &apiv1.DropMembersRequest{Mix: getMixNumber(record), Studios: studios, Reason: "the requester chose to finish without it"}
+	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
+}
+
+func (s *agentService) RenameMix(ctx context.Context, request *connect.Request[apiv1.RenameMixRequest]) (*localMixResponse, error) {
+	record, err := s.findChangeableMix(ctx, request.Msg.GetMix())
+	if err = cmp.Or(err, validateName(request.Msg.GetName())); err == nil {
+		err = s.mixes.RenameMix(getMixNumber(record), request.Msg.GetName())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return buildResponse(s.readView(getCaller(ctx), getMixNumber(record)))
+}
+
+// DeleteMix refuses the name of a refreshed mix, because the caller may mean the old one.
+func (s *agentService) DeleteMix(ctx context.Context, request *selectorRequest) (*emptyResponse, error) {
+	if lineage, _ := s.findLineage(getCaller(ctx), request.Msg.GetMix()); len(lineage) > 1 {
+		return nil, newAmbiguousNameError(request.Msg.GetMix(), lineage)
+	}
+	record, err := s.findChangeableMix(ctx, request.Msg.GetMix())
+	if err := cmp.Or(err, checkEnded(record)); err != nil {
+		return nil, err
+	}
+	return buildResponse(&apiv1.EmptyResponse{}, s.mixes.DeleteMix(getMixNumber(record)))
+}

@@ -1,0 +1,140 @@
+package localapi
+
+// This file holds the owner's records: who has used the studio's pairs, the ledger and the backup.
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// ledgerBatchSize gives messages of about 100 KB.
+const ledgerBatchSize = 1024
+
+func (s *agentService) ListUses(
+	ctx context.Context, request *connect.Request[apiv1.ListUsesRequest],
+) (*connect.Response[apiv1.ListUsesResponse], error) {
+	isSelected, err := s.newRevisionFilter(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	response, holders := &apiv1.ListUsesResponse{}, map[[2]string]*apiv1.StyleHolder{}
+	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
+		if slices.ContainsFunc(s.listUsedRevisions(record), isSelected) {
+			if limit := int(request.Msg.GetLimit()); limit == 0 || len(response.Mixes) < limit {
+				response.Mixes = append(response.Mixes, s.buildView(getCaller(ctx), record))
+			}
+			s.addHolders(holders, record)
+		}
+		return nil
+	})
+	response.Holders = slices.SortedFunc(maps.Values(holders), func(first, second *apiv1.StyleHolder) int {
+		return cmp.Or(strings.Compare(first.GetStudio(), second.GetStudio()), strings.Compare(first.GetStyle(), second.GetStyle()))
+	})
+	return buildResponse(response, err)
+}
+
+// newRevisionFilter selects the revisions that request asks about. An unknown revision may hold any pair of its style.
+func (s *Server) newRevisionFilter(request *apiv1.ListUsesRequest) (func(*storepb.StyleRevision) bool, error) {
+	var revisions map[string][]uint64
+	if paths := request.GetPaths(); len(paths) > 0 {
+		for _, path := range paths {
+			if len(s.compute.Styles.ListRevisionsWithPairs([]string{path})) == 0 {
+				return nil, apiv1.NewInvalidRequest("the agent has never trained on a pair at %q; "+
+					"a path is absolute, or relative to the data directory", path)
+			}
+		}
+		revisions = s.compute.Styles.ListRevisionsWithPairs(paths)
+	}
+	style, _ := apiv1.MatchName(s.listStyleNames(), request.GetStyle()) // It may have been removed.
+	return func(used *storepb.StyleRevision) bool {
+		candidates := revisions[used.GetStyle()]
+		hasPair := revisions == nil || slices.Contains(candidates, used.GetRevision()) ||
+			(used.GetRevision() == 0 && (len(candidates) > 0 || used.GetStyle() == ""))
+		return hasPair && (request.Style == nil || used.GetStyle() == style)
+	}, nil
+}
+
+// listUsedRevisions returns the revisions of the studio's styles on which a mix has trained. If the record names none, because
+// it predates revisions or was rebuilt from the coordinator, the revision is 0.
+func (s *Server) listUsedRevisions(record *storepb.MixRecord) []*storepb.StyleRevision {
+	isForeign := func(used *storepb.StyleRevision) bool { return cmp.Or(used.GetStudio(), s.studio) != s.studio }
+	revisions := slices.DeleteFunc(slices.Clone(record.GetUsedRevisions()), isForeign)
+	if len(revisions) == 0 && (s.measureDisclosure(record) > apiv1.Disclosure_DISCLOSURE_NOTHING || record.GetGenerator() != nil) {
+		return []*storepb.StyleRevision{{Style: s.getOwnStyle(record.GetMix().GetSpec())}}
+	}
+	return revisions
+}
+
+func (s *Server) getOwnStyle(spec *apiv1.MixSpec) string {
+	return spec.GetRequest().GetCohort()[spec.FindMember(s.studio)].GetStyle()
+}
+
+// addHolders counts a mix for its other members. Only the requester receives a head.
+func (s *Server) addHolders(holders map[[2]string]*apiv1.StyleHolder, record *storepb.MixRecord) {
+	spec, disclosure := record.GetMix().GetSpec(), s.measureDisclosure(record)
+	for _, share := range spec.GetRequest().GetCohort() {
+		if share.GetStudio() != s.studio && disclosure > apiv1.Disclosure_DISCLOSURE_NOTHING {
+			key := [2]string{share.GetStudio(), s.getOwnStyle(spec)}
+			holders[key] = &apiv1.StyleHolder{
+				Studio: key[0], Style: key[1], Disclosure: max(holders[key].GetDisclosure(), disclosure),
+				MixCount: holders[key].GetMixCount() + 1, LatestUnixMs: max(holders[key].GetLatestUnixMs(), spec.GetCreatedUnixMs()),
+			}
+		}
+		disclosure = min(disclosure, apiv1.Disclosure_DISCLOSURE_DELTAS)
+	}
+}
+
+func (s *agentService) ReadLedger(
+	_ context.Context, request *connect.Request[apiv1.ReadLedgerRequest], stream *connect.ServerStream[apiv1.ReadLedgerResponse],
+) error {
+	if err := s.config.Ledger.Flush(time.Now()); err != nil {
+		return err
+	}
+	batch := &apiv1.ReadLedgerResponse{}
+	err := s.store.VisitLedger(request.Msg.GetSinceUnixMs(), func(entry *apiv1.LedgerEntry) error {
+		if batch.Entries = append(batch.Entries, entry); len(batch.Entries) < ledgerBatchSize {
+			return nil
+		}
+		defer batch.Reset()
+		return stream.Send(batch)
+	})
+	if err != nil {
+		return err
+	}
+	return stream.Send(batch)
+}
+
+type backupWriter struct {
+	stream *connect.ServerStream[apiv1.BackupChunk]
+}
+
+func (b backupWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, streamChunkBytes) {
+		if err := b.stream.Send(&apiv1.BackupChunk{Data: chunk}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func (s *agentService) CreateBackup(
+	_ context.Context, _ *connect.Request[apiv1.CreateBackupRequest], stream *connect.ServerStream[apiv1.BackupChunk],
+) error {
+	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
+	if err := backup.WriteArchive(output, s.config.Home, s.store, consent.PendingSharingFile); err != nil {
+		return err
+	}
+	return output.Flush()
+}

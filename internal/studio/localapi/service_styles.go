@@ -1,0 +1,237 @@
+package localapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/groups"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
+)
+
+const (
+	// scanTimeout is how long an unknown style's name waits for a scan. Listing 40,000 local files takes a tenth of it.
+	scanTimeout = 2 * time.Second
+	// maxFileProblemCount shows the kind of a style's problems. `dataset check` lists all.
+	maxFileProblemCount = 5
+	// groupSamplePairCount finds a group of a tenth of the pairs, in about a second.
+	groupSamplePairCount = 512
+	// groupSketchCount fills one row of a phone's screen.
+	groupSketchCount = 4
+	// maxCachedRevisionCount is above the number of a studio's styles.
+	maxCachedRevisionCount = 256
+)
+
+type stylesResponse = connect.Response[apiv1.ListStylesResponse]
+
+// styleGroup is one of the clearly different groups in a style's pairs.
+type styleGroup struct {
+	photoPaths     []string
+	sampleSketches [][]byte
+}
+
+func (s *Server) listStyleNames() (names []string) {
+	for _, status := range s.compute.Styles.ListStyles() {
+		names = append(names, status.Name)
+	}
+	return names
+}
+
+// resolveStyle returns the style that a person means by name, among the studio's and extraNames.
+func (s *Server) resolveStyle(name string, extraNames ...string) (string, error) {
+	if name == "" {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(s.config.Group.GetContext(), scanTimeout)
+	defer cancel()
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		names := slices.Compact(slices.Sorted(slices.Values(append(s.listStyleNames(), extraNames...))))
+		if style, isFound := apiv1.MatchName(names, name); isFound {
+			return style, nil
+		}
+		if isFirstAttempt {
+			s.compute.Styles.RequestScan() // Its directory may be new.
+		}
+		if clock.Sleep(ctx, scanTimeout/100) != nil {
+			return "", apiv1.NewAgentError(codeStyleUnknown, "this studio has no style named %.80q", name)
+		}
+	}
+}
+
+func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
+	sharing, descriptions := s.consent.GetState().Sharing, s.consent.GetPolicy().GetStyleDescriptions()
+	statuses, names := s.compute.Styles.ListStyles(), s.listStyleNames()
+	for _, name := range consent.ListStyleNames(sharing) {
+		if name != "" && !slices.Contains(names, name) && !consent.IsPrivate(sharing, name) {
+			statuses = append(statuses, styles.Status{Name: name, Problem: "it is not in the data directory"})
+		}
+	}
+	for _, status := range statuses {
+		style := &apiv1.LocalStyle{
+			Name: status.Name, PairCount: uint32(status.PairCount), Revision: s.compute.Styles.GetRevision(status.Name),
+			Sharing: consent.ExtractStyle(sharing, status.Name), SharingTag: consent.ComputeTag(sharing, status.Name),
+			Description: descriptions[status.Name], Problem: strings.ToValidUTF8(status.Problem, "?"),
+			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.FileProblems)),
+		}
+		for _, problem := range status.FileProblems[:min(len(status.FileProblems), maxFileProblemCount)] {
+			style.FileProblems = append(style.FileProblems, &apiv1.FileProblem{
+				Path: strings.ToValidUTF8(problem.Path, "?"), Reason: strings.ToValidUTF8(problem.Reason, "?"),
+			})
+		}
+		listed = append(listed, style)
+	}
+	return listed
+}
+
+// findGroups returns the groups among up to pairCount pairs of a style, the largest first, or none.
+func (s *Server) findGroups(ctx context.Context, style string, pairCount int) (found []styleGroup, err error) {
+	pairs, entries, err := s.compute.Styles.ReadSample(ctx, style, 0, pairCount)
+	if err != nil || len(entries) == 0 {
+		return nil, cmp.Or(err, apiv1.NewAgentError(codeDataUnusable, "the style's pairs have not been imported"))
+	}
+	for _, indexes := range groups.FindGroups(pairs) {
+		var group styleGroup
+		for _, index := range indexes {
+			group.photoPaths = append(group.photoPaths, entries[index].Path)
+		}
+		for _, index := range indexes[:min(len(indexes), groupSketchCount)] {
+			var sketch bytes.Buffer
+			err = cmp.Or(err, dataset.WriteSketch(&sketch, pairs.GetSketch(index), pairs.Size))
+			group.sampleSketches = append(group.sampleSketches, sketch.Bytes())
+		}
+		found = append(found, group)
+	}
+	return found, err
+}
+
+// findSampleGroups is findGroups for the sample that the owner is shown.
+func (s *Server) findSampleGroups(ctx context.Context, style string) ([]styleGroup, error) {
+	revision := s.compute.Styles.GetRevision(style)
+	if revision == 0 {
+		return nil, nil
+	}
+	return s.groups.LoadValue(revision, func() ([]styleGroup, int, error) {
+		found, err := s.findGroups(ctx, style, groupSamplePairCount)
+		return found, 1, err
+	})
+}
+
+func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.ListStylesRequest]) (*stylesResponse, error) {
+	response := &apiv1.ListStylesResponse{Styles: s.listStyles()}
+	for i := 0; i < len(response.GetStyles()) && getCaller(ctx).IsOwner; i++ {
+		style := response.GetStyles()[i]
+		found, _ := s.findSampleGroups(ctx, style.GetName()) // An unreadable style shows as its problem.
+		for _, group := range found {
+			pairCount := uint32(len(group.photoPaths)) * style.GetPairCount() / max(1, min(style.GetPairCount(), groupSamplePairCount))
+			style.Groups = append(style.Groups, &apiv1.StyleGroup{PairCount: pairCount, SampleSketches: group.sampleSketches})
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *Server) buildStylesResponse(err error) (*stylesResponse, error) {
+	return buildResponse(&apiv1.ListStylesResponse{Styles: s.listStyles()}, err)
+}
+
+func (s *Server) withdrawStyle(name string) error {
+	return s.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
+		consent.WithdrawStyle(sharing, name)
+		return nil
+	})
+}
+
+func checkNewStyleName(name string, usedNames []string) error {
+	if existing, isFound := apiv1.MatchName(usedNames, name); isFound {
+		return apiv1.NewInvalidRequest("style %q exists; choose another name", existing)
+	}
+	return apiv1.CheckStyleName(name)
+}
+
+// definePrivateStyle first withdraws the consent of any earlier style of that name.
+func (s *Server) definePrivateStyle(ctx context.Context, name string, paths []string) error {
+	if err := checkNewStyleName(name, s.listStyleNames()); err != nil {
+		return err
+	}
+	if err := s.withdrawStyle(name); err != nil {
+		return err
+	}
+	return s.compute.Styles.DefineStyle(ctx, name, paths)
+}
+
+func (s *agentService) DefineStyle(ctx context.Context, request *connect.Request[apiv1.DefineStyleRequest]) (*stylesResponse, error) {
+	return s.buildStylesResponse(s.definePrivateStyle(ctx, request.Msg.GetName(), request.Msg.GetSubdirectories()))
+}
+
+// SplitStyle groups all pairs, and gives each group the name of the sample's group with which it shares the most pairs.
+func (s *agentService) SplitStyle(ctx context.Context, request *connect.Request[apiv1.SplitStyleRequest]) (*stylesResponse, error) {
+	style, err := s.resolveStyle(request.Msg.GetName())
+	if err != nil {
+		return nil, err
+	}
+	names := request.Msg.GetGroupNames()
+	shown, err := s.findSampleGroups(ctx, style)
+	if err == nil && (len(shown) != len(names) || len(shown) == 0) {
+		err = apiv1.NewInvalidRequest("the style has %d clearly different groups, and %d names were given", len(shown), len(names))
+	}
+	for _, name := range names {
+		if name != "" {
+			err = cmp.Or(err, checkNewStyleName(name, s.listStyleNames()))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	complete, err := s.findGroups(ctx, style, math.MaxInt32)
+	if err == nil && len(complete) == 0 {
+		err = apiv1.NewInvalidRequest("the sample's groups are not distinct among all pairs; define the styles by their subdirectories")
+	}
+	pathsByName := map[string][]string{}
+	for _, group := range complete {
+		if name := names[findClosestGroup(group, shown)]; name != "" {
+			pathsByName[name] = append(pathsByName[name], group.photoPaths...)
+		}
+	}
+	for name, paths := range pathsByName {
+		err = cmp.Or(err, s.definePrivateStyle(ctx, name, paths))
+	}
+	return s.buildStylesResponse(err)
+}
+
+func findClosestGroup(group styleGroup, candidates []styleGroup) int {
+	sharedCounts := make([]int, len(candidates))
+	for i, candidate := range candidates {
+		for _, path := range candidate.photoPaths {
+			if slices.Contains(group.photoPaths, path) {
+				sharedCounts[i]++
+			}
+		}
+	}
+	return slices.Index(sharedCounts, slices.Max(sharedCounts))
+}
+
+func (s *agentService) RemoveStyle(ctx context.Context, request *connect.Request[apiv1.RemoveStyleRequest]) (*stylesResponse, error) {
+	style, err := s.resolveStyle(request.Msg.GetName())
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range s.listStyleNames() {
+		if !request.Msg.GetAllowsWiderSharing() && consent.IsWider(s.consent.GetState().Sharing, other, style) {
+			return nil, apiv1.NewAgentError(codeSharingWouldWiden,
+				"the pairs of style %q would return to their earlier style, which may be shared more widely", style)
+		}
+	}
+	if err := s.compute.Styles.RemoveStyle(ctx, style); err != nil {
+		return nil, err
+	}
+	return s.buildStylesResponse(s.withdrawStyle(style))
+}

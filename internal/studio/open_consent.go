@@ -1,0 +1,16 @@
+package studio
+
+import (
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func (a *Agent) buildProfile() *apiv1.StudioProfile {
+	profile := &apiv1.StudioProfile{}
+	for _, enabled := range a.compute.ListModels() {
+		profile.Models = append(profile.Models, enabled.GetManifest().GetName())
+	}
+	for _, style := range a.compute.Styles.ListStyles() {
+		profile.Styles = append(profile.Styles, &apiv1.StyleProfile{Style: style.Name, Revision: a.compute.Styles.GetRevision(style.Name)})
+	}
+	return profile
+}

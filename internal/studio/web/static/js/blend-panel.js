@@ -1,0 +1,97 @@
+// The blend and the pen variation with which a designer draws. The agent keeps the current ones and her named ones for each mix.
+
+import { cloneTemplate, createRowUpdater } from "../modules/dom.js";
+import { callAgent } from "./api.js";
+import { listWeights, renderBlendControl } from "./blend.js";
+import { openDialog } from "./feedback.js";
+import { formatLabel, validateName } from "./mix.js";
+import { bindIconButton } from "./tiles.js";
+import { getWorkspace, updateWorkspace, workspaceEvents } from "./workspace.js";
+
+/** A slider that has rested this long is saved. */
+const SAVE_DELAY_MS = 400;
+
+/** The current SavedBlend of each mix that the agent has not confirmed. */
+const unsavedBlends = new Map();
+let saveTimer;
+
+function saveBlends() {
+  for (const [number, blend] of unsavedBlends) {
+    updateWorkspace("SaveBlend", blend).then(() => unsavedBlends.get(number) === blend && unsavedBlends.delete(number), scheduleSave);
+  }
+}
+
+function scheduleSave() {
+  clearTimeout(saveTimer);
+  saveTimer = setTimeout(saveBlends, SAVE_DELAY_MS);
+}
+
+addEventListener("pagehide", () => {
+  for (const blend of unsavedBlends.values()) callAgent("SaveBlend", blend, { keepalive: true }).catch(() => {});
+});
+
+/** Returns the mix's active styles with the weights of a SavedBlend, or with their own if it has none for them. */
+function applyWeights(mix, blend) {
+  const saved = new Map(blend?.weights.map((entry) => [formatLabel(entry), entry.weight]));
+  const hasSavedWeight = mix.activeStyles.some((style) => saved.get(style.label) > 0);
+  const getWeight = (style) => (hasSavedWeight ? saved.get(style.label) ?? 0 : style.weight);
+  const total = mix.activeStyles.reduce((sum, style) => sum + getWeight(style), 0);
+  return mix.activeStyles.map((style) => ({ ...style, weight: getWeight(style) / total }));
+}
+
+/** Drives the parts of the template "board" that set the blend. Call showMix first, and again when the mix's styles change. */
+export function createBlendPanel(board, signal, onChange) {
+  let mix, styles, seed;
+  const listBlends = () => getWorkspace().blends.filter((blend) => blend.mix === mix?.number);
+  const buildBlend = (name) => ({ mix: mix.number, name, weights: listWeights(styles), seed });
+
+  function recordChange() {
+    unsavedBlends.set(mix.number, buildBlend(""));
+    scheduleSave();
+    onChange();
+  }
+
+  function showBlend(blend) {
+    styles = applyWeights(mix, blend);
+    seed = Number(blend?.seed ?? 0);
+    renderBlendControl(board.blend, styles, { onChange: recordChange });
+  }
+
+  function selectBlend(blend) {
+    showBlend(blend);
+    recordChange();
+  }
+
+  const updateNamedBlends = createRowUpdater(board.namedBlends, (blend) => blend.name, ({ name }) => {
+    const row = cloneTemplate("named-blend");
+    row.select.textContent = name;
+    row.select.addEventListener("click", () => selectBlend(listBlends().find((blend) => blend.name === name)));
+    bindIconButton(row.remove, `Remove the blend ${name}`, () => updateWorkspace("SaveBlend", { mix: mix.number, name }));
+    return { element: row.element, update: () => {} };
+  });
+  const renderNamedBlends = () => updateNamedBlends(listBlends().filter((blend) => blend.name));
+
+  workspaceEvents.addEventListener("change", renderNamedBlends, { signal });
+  board.reset.addEventListener("click", () => selectBlend(undefined));
+  board.vary.addEventListener("click", () => {
+    seed++;
+    recordChange();
+  });
+  board.saveBlend.addEventListener("click", () => {
+    const text = "It keeps these shares and this variation of the pen. A name that you have used before is replaced.";
+    openDialog({ title: "Name this blend", text, confirmLabel: "Save", initialValue: "" }, async (name) => {
+      validateName(name);
+      if (!name) throw new Error("Type a name.");
+      await updateWorkspace("SaveBlend", buildBlend(name));
+    });
+  });
+
+  return {
+    getSettings: () => ({ mix: mix.selector, weights: listWeights(styles), seed }),
+    showMix(latestMix) {
+      mix = latestMix;
+      showBlend(unsavedBlends.get(mix.number) ?? listBlends().find((blend) => !blend.name));
+      renderNamedBlends();
+    },
+  };
+}

@@ -1,0 +1,47 @@
+// The styles that a new mix can blend, with samples that the studio's own generators draw.
+
+import { callAgent } from "./api.js";
+import { formatLabel, parseMix } from "./mix.js";
+import { fetchSamplePhotos, selectPhotos } from "./photos.js";
+
+/** The number of recent mixes that are searched for a generator of each style. */
+const SEARCHED_MIX_COUNT = 200;
+const SAMPLE_COUNT = 3;
+const SAMPLE_FORMAT = { size: 192 };
+
+// An entry is { studio, style, label, isAvailable, detail, description, models }.
+
+export function listOwnEntries({ studio, styles = [] }) {
+  return styles.map(({ name: style, pairCount = 0, problem, activity, description }) => ({
+    studio, style, label: formatLabel({ studio, style }), isAvailable: !problem, description,
+    detail: `Your studio · ${problem ?? activity ?? `${pairCount} drawings`}`,
+  }));
+}
+
+export function listPartnerEntries({ studio, isOnline, isSharedWithCaller, requiresApproval, profile = {} }) {
+  const styles = profile.styles ?? (isSharedWithCaller ? [{ requiresApproval }] : []);
+  const { description, models } = profile;
+  if (styles.length === 0) return [{ studio, label: studio, isAvailable: false, detail: "Does not share with you", description }];
+  return styles.map((style) => ({
+    studio, style: style.style, label: formatLabel({ studio, ...style }), isAvailable: true, models,
+    description: [description, style.description].filter(Boolean).join(" · "),
+    detail: (isOnline ? "Online" : "Offline: the mix will wait for them") + (style.requiresApproval ? " · asks its owner first" : ""),
+  }));
+}
+
+/** Calls showSamples(label, pngs) for each available entry that one of the studio's generators draws. */
+export async function drawSamples(entries, signal, showSamples) {
+  const { mixes = [] } = await callAgent("ListMixes", { states: ["MIX_STATE_COMPLETE", "MIX_STATE_PARTIAL"], limit: SEARCHED_MIX_COUNT });
+  const candidates = mixes.map(parseMix).filter((mix) => mix.hasGenerator)
+    .sort((left, right) => Boolean(left.qualityProblem) - Boolean(right.qualityProblem));
+  let photos = [];
+  for (const { studio, style, label, isAvailable } of entries) {
+    const mix = candidates.find((candidate) => candidate.activeStyles.some((held) => held.label === label));
+    if (!mix || !isAvailable || signal.aborted) continue;
+    if (photos.length === 0) photos = (await fetchSamplePhotos(mix.model, mix.styles[0].style)).slice(0, SAMPLE_COUNT);
+    if (photos.length === 0) continue;
+    const request = { mix: mix.selector, ...selectPhotos(photos), weights: [{ studio, style, weight: 1 }], format: SAMPLE_FORMAT };
+    const { sketches = [] } = await callAgent("Draw", request).catch(() => ({})); // An external model may have no trainer now.
+    showSamples(label, sketches.map((sketch) => sketch.png).filter(Boolean));
+  }
+}

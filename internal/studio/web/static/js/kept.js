@@ -1,0 +1,35 @@
+// The sketches that the designer keeps in the studio.
+
+import { cloneTemplate, createRowUpdater, setMessage } from "../modules/dom.js";
+import { fetchFile } from "./api.js";
+import { openDialog } from "./feedback.js";
+import { saveFile } from "./files.js";
+import { startPolling } from "./tasks.js";
+import { bindIconButton } from "./tiles.js";
+import { getWorkspace, removeFiles, showThumbnail, updateWorkspace } from "./workspace.js";
+
+const WORKSPACE_INTERVAL_MS = 10000;
+
+function createKeptRow({ id, name, mix }) {
+  const row = cloneTemplate("kept-sketch");
+  row.name.textContent = row.name.title = row.sketch.alt = name;
+  row.name.href = `#/mixes/${mix}`;
+  bindIconButton(row.download, `Download ${name}`, async () => saveFile(name, await fetchFile(id)));
+  bindIconButton(row.remove, `Remove ${name}`, () => {
+    openDialog({ title: `Remove ${name}?`, text: "This cannot be undone.", confirmLabel: "Remove" }, () => removeFiles([id]));
+  });
+  return { element: row.element, update: () => showThumbnail(row.sketch, id) };
+}
+
+export function createKeptView(session, signal) {
+  const view = cloneTemplate("kept");
+  const updateRows = createRowUpdater(view.rows, (file) => file.id, createKeptRow);
+  async function loadSketches() {
+    await updateWorkspace("GetWorkspace");
+    const sketches = getWorkspace().files.filter((file) => file.mix).toReversed();
+    updateRows(sketches);
+    setMessage(view.message, sketches.length ? "" : "The star under a sketch keeps it here, also after its mix is deleted.");
+  }
+  startPolling(signal, () => WORKSPACE_INTERVAL_MS, loadSketches, (error) => setMessage(view.message, error.message));
+  return view.element;
+}

@@ -1,0 +1,177 @@
+package workspace
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"image"
+	"image/color"
+	"image/jpeg"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+)
+
+const (
+	// MaxFileBytes is the size of the largest file.
+	MaxFileBytes = drawing.MaxPhotoBytes
+	// thumbnailSize is the longer side of a thumbnail in pixels. It fills a tile of the page on a dense screen.
+	thumbnailSize   = 512
+	thumbnailSuffix = ".jpg"
+)
+
+// idPattern also keeps an ID from naming another path.
+var idPattern = regexp.MustCompile(`^[0-9a-f]{32}$`)
+
+func checkQuota(index *apiv1.Workspace, sizeBytes uint64) error {
+	if len(index.GetFiles()) >= maxItemCount {
+		return newQuotaError("you keep %d photos and sketches, which is the limit; remove some first", maxItemCount)
+	}
+	if index.GetUsedBytes()+sizeBytes > index.GetQuotaBytes() {
+		return newQuotaError("the file has %s, and you use %s of your %s; remove some photos or sketches first",
+			humanize.IBytes(sizeBytes), humanize.IBytes(index.GetUsedBytes()), humanize.IBytes(index.GetQuotaBytes()))
+	}
+	return nil
+}
+
+// AddFile stores file.SizeBytes of content and sets file.Id. It refuses a file above the quota before it reads it, and one
+// that is not an image. Adding the same file again changes nothing.
+func (s *Store) AddFile(ctx context.Context, accountID string, file *apiv1.WorkspaceFile, content io.Reader) error {
+	if file.GetSizeBytes() > MaxFileBytes {
+		return apiv1.NewInvalidRequest("the file exceeds %s; export a smaller copy", humanize.IBytes(MaxFileBytes))
+	}
+	index, err := s.GetWorkspace(accountID)
+	if err := errors.Join(err, checkQuota(index, file.GetSizeBytes())); err != nil {
+		return err
+	}
+	upload, err := os.CreateTemp(s.getUploadDirectory(), "")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(upload.Name())
+	hash := sha256.New()
+	fmt.Fprintf(hash, "%s %d %q", accountID, file.GetMix(), file.GetName())
+	_, err = io.CopyN(io.MultiWriter(upload, hash), content, int64(file.GetSizeBytes()))
+	if err := errors.Join(err, upload.Sync(), upload.Close()); err != nil {
+		return err
+	}
+	file.Id = hex.EncodeToString(hash.Sum(nil)[:16])
+	var thumbnail bytes.Buffer
+	if err := s.visitPath(ctx, upload.Name(), func(content []byte) error { return writeThumbnail(ctx, &thumbnail, content) }); err != nil {
+		return err
+	}
+	return s.commitFile(accountID, file, upload.Name(), thumbnail.Bytes())
+}
+
+func (s *Store) commitFile(accountID string, file *apiv1.WorkspaceFile, uploadPath string, thumbnail []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	_, err := s.updateIndex(accountID, func(index *apiv1.Workspace) error {
+		if !slices.ContainsFunc(index.GetFiles(), func(other *apiv1.WorkspaceFile) bool { return other.GetId() == file.GetId() }) {
+			if err := checkQuota(index, file.GetSizeBytes()); err != nil {
+				return err
+			}
+			index.Files = append(index.Files, file)
+		}
+		path := s.getPath(accountID, file.GetId())
+		return errors.Join(atomicfile.WriteFile(path+thumbnailSuffix, thumbnail), atomicfile.Rename(uploadPath, path))
+	})
+	return err
+}
+
+// writeThumbnail decodes content as the models do, because browsers cannot show every format that they read.
+func writeThumbnail(ctx context.Context, output io.Writer, content []byte) error {
+	photo, err := dataset.DecodePhoto(ctx, content, thumbnailSize, dataset.ColorChannelCount)
+	if err != nil {
+		return apiv1.NewInvalidRequest("%s", bytes.ToValidUTF8([]byte(err.Error()), []byte("?")))
+	}
+	computeMargin := func(length int) int {
+		return (thumbnailSize - max(1, length*thumbnailSize/max(photo.Width, photo.Height))) / 2
+	}
+	left, top := computeMargin(photo.Width), computeMargin(photo.Height)
+	thumbnail := image.NewRGBA(image.Rect(0, 0, thumbnailSize-2*left, thumbnailSize-2*top))
+	for y := range thumbnail.Rect.Dy() {
+		for x := range thumbnail.Rect.Dx() {
+			pixel := photo.Pixels[((top+y)*thumbnailSize+left+x)*dataset.ColorChannelCount:]
+			thumbnail.SetRGBA(x, y, color.RGBA{pixel[0], pixel[1], pixel[2], 0xff})
+		}
+	}
+	return jpeg.Encode(output, thumbnail, nil)
+}
+
+func (s *Store) visitPath(ctx context.Context, path string, visit func(content []byte) error) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	sizeBytes := min(info.Size(), MaxFileBytes)
+	if err := s.readBudget.Acquire(ctx, sizeBytes); err != nil {
+		return err
+	}
+	defer s.readBudget.Release(sizeBytes)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return visit(content)
+}
+
+// FindPath returns the path of one of the account's files, or of its thumbnail.
+func (s *Store) FindPath(accountID, id string, isThumbnail bool) (string, error) {
+	path := s.getPath(accountID, id)
+	if isThumbnail {
+		path += thumbnailSuffix
+	}
+	if _, err := os.Stat(path); err != nil || !idPattern.MatchString(id) {
+		return "", apiv1.NewInvalidRequest("your workspace has no file %.40q; it may have been removed", id)
+	}
+	return path, nil
+}
+
+// VisitFile calls visit with the content of a file, once there is memory for it.
+func (s *Store) VisitFile(ctx context.Context, accountID, id string, visit func(content []byte) error) error {
+	path, err := s.FindPath(accountID, id, false)
+	if err != nil {
+		return err
+	}
+	return s.visitPath(ctx, path, visit)
+}
+
+// RemoveFiles deletes files. It ignores unknown IDs.
+func (s *Store) RemoveFiles(accountID string, ids []string) (*apiv1.Workspace, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, err := s.updateIndex(accountID, func(index *apiv1.Workspace) error {
+		index.Files = slices.DeleteFunc(index.Files, func(file *apiv1.WorkspaceFile) bool { return slices.Contains(ids, file.GetId()) })
+		return nil
+	})
+	for _, id := range ids {
+		if path := s.getPath(accountID, id); err == nil && idPattern.MatchString(id) {
+			err = errors.Join(os.RemoveAll(path), os.RemoveAll(path+thumbnailSuffix))
+		}
+	}
+	return index, err
+}
+
+// listStoredFiles describes the files of an account without its index.
+func (s *Store) listStoredFiles(accountID string) (files []*apiv1.WorkspaceFile, err error) {
+	entries, err := os.ReadDir(s.getPath(accountID, ""))
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && idPattern.MatchString(entry.Name()) {
+			name := fmt.Sprint("Recovered ", len(files)+1)
+			files = append(files, &apiv1.WorkspaceFile{Id: entry.Name(), Name: name, SizeBytes: uint64(info.Size())})
+		}
+	}
+	return files, err
+}

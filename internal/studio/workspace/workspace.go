@@ -1,0 +1,152 @@
+// Package workspace keeps each account's photos, sketches and blends in the studio's home, within a quota.
+//
+//	workspaces/ACCOUNT_ID/index-1      an apiv1.Workspace
+//	workspaces/ACCOUNT_ID/ID           a file as it was uploaded
+//	workspaces/ACCOUNT_ID/ID.jpg       its thumbnail
+//
+// A file is durable before the index names it, and leaves the index before it is deleted.
+package workspace
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+)
+
+const (
+	// DefaultQuotaBytes holds 200 photos from a camera. Fifteen designers can fill 30 GiB.
+	DefaultQuotaBytes = 2 << 30
+	// maxItemCount bounds the files, and the blends, of an index that each change rewrites.
+	maxItemCount = 1000
+	indexFile    = "index-1"
+)
+
+// Store holds the workspaces of all accounts. It is safe for concurrent use.
+type Store struct {
+	directory  string
+	quotaBytes uint64
+	logger     *slog.Logger
+	// readBudget bounds the bytes of the files that are in memory.
+	readBudget *semaphore.Weighted
+	// mutex guards the indexes, and the files' presence.
+	mutex sync.Mutex
+}
+
+// Open returns the store in home, and deletes the uploads that a crash interrupted.
+func Open(home string, quotaBytes uint64, logger *slog.Logger) (*Store, error) {
+	store := &Store{
+		directory: filepath.Join(home, "workspaces"), quotaBytes: quotaBytes, logger: logger,
+		readBudget: semaphore.NewWeighted(2 * MaxFileBytes),
+	}
+	return store, errors.Join(os.RemoveAll(store.getUploadDirectory()), os.MkdirAll(store.getUploadDirectory(), 0o700))
+}
+
+func (s *Store) getUploadDirectory() string { return filepath.Join(s.directory, "uploads") }
+
+func (s *Store) getPath(accountID, name string) string {
+	return filepath.Join(s.directory, accountID, name)
+}
+
+// readIndex requires mutex.
+func (s *Store) readIndex(accountID string) (*apiv1.Workspace, error) {
+	index := &apiv1.Workspace{}
+	encoded, err := blobfile.Read(s.getPath(accountID, indexFile))
+	switch {
+	case err == nil:
+		err = proto.Unmarshal(encoded, index)
+	case errors.Is(err, blobfile.ErrDamaged):
+		s.logger.Error("a workspace's index is damaged; its files are kept, without their names and blends", "error", err)
+		if index.Files, err = s.listStoredFiles(accountID); err == nil {
+			err = s.writeIndex(accountID, index)
+		}
+	case errors.Is(err, fs.ErrNotExist):
+		err = nil
+	}
+	s.updateUsage(index)
+	return index, err
+}
+
+func (s *Store) writeIndex(accountID string, index *apiv1.Workspace) error {
+	encoded, err := proto.Marshal(index)
+	if err != nil {
+		return err
+	}
+	return blobfile.Write(s.getPath(accountID, indexFile), encoded)
+}
+
+func (s *Store) updateUsage(index *apiv1.Workspace) {
+	index.UsedBytes, index.QuotaBytes = 0, s.quotaBytes
+	for _, file := range index.GetFiles() {
+		index.UsedBytes += file.GetSizeBytes()
+	}
+}
+
+// GetWorkspace returns the index of an account.
+func (s *Store) GetWorkspace(accountID string) (*apiv1.Workspace, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.readIndex(accountID)
+}
+
+// updateIndex requires mutex.
+func (s *Store) updateIndex(accountID string, update func(*apiv1.Workspace) error) (*apiv1.Workspace, error) {
+	if err := os.Mkdir(s.getPath(accountID, ""), 0o700); !errors.Is(err, fs.ErrExist) {
+		if err := errors.Join(err, atomicfile.SyncDirectory(s.directory)); err != nil {
+			return nil, err
+		}
+	}
+	index, err := s.readIndex(accountID)
+	if err == nil {
+		err = update(index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.updateUsage(index)
+	return index, s.writeIndex(accountID, index)
+}
+
+// SaveBlend replaces the blend of the same mix and name. A blend without weights is deleted.
+func (s *Store) SaveBlend(accountID string, blend *apiv1.SavedBlend) (*apiv1.Workspace, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.updateIndex(accountID, func(index *apiv1.Workspace) error {
+		index.Blends = slices.DeleteFunc(index.Blends, func(other *apiv1.SavedBlend) bool {
+			return other.GetMix() == blend.GetMix() && other.GetName() == blend.GetName()
+		})
+		if len(blend.GetWeights()) == 0 {
+			return nil
+		}
+		if len(index.GetBlends()) >= maxItemCount {
+			oldest := slices.IndexFunc(index.GetBlends(), func(other *apiv1.SavedBlend) bool { return other.GetName() == "" })
+			if oldest < 0 {
+				return newQuotaError("you have %d named blends, which is the limit; remove one first", maxItemCount)
+			}
+			index.Blends = slices.Delete(index.Blends, oldest, oldest+1)
+		}
+		index.Blends = append(index.Blends, blend)
+		return nil
+	})
+}
+
+func newQuotaError(format string, arguments ...any) error {
+	return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_QUOTA_EXCEEDED, format, arguments...)
+}
+
+// RemoveWorkspace deletes everything of an account.
+func (s *Store) RemoveWorkspace(accountID string) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return os.RemoveAll(s.getPath(accountID, ""))
+}

@@ -1,0 +1,50 @@
+package workspace
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/drawing"
+)
+
+func TestWorkspaceKeepsFilesWithinItsQuotaAndOutlastsADamagedIndex(t *testing.T) {
+	photo, err := drawing.EncodePhoto(make([]uint8, 16), 4)
+	require.NoError(t, err)
+	store, err := Open(t.TempDir(), uint64(2*len(photo)), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	addPhoto := func(accountID, name string, content []byte) (string, error) {
+		file := &apiv1.WorkspaceFile{Name: name, SizeBytes: uint64(len(photo))}
+		err := store.AddFile(t.Context(), accountID, file, bytes.NewReader(content))
+		return file.GetId(), err
+	}
+	_, err = addPhoto("maria", "interrupted", photo[:10])
+	require.Error(t, err)
+	_, err = addPhoto("maria", "text", []byte(strings.Repeat("x", len(photo))))
+	require.NotNil(t, apiv1.FindRefusal(err))
+	var id string
+	for _, name := range []string{"coat", "coat", "dress"} {
+		id, err = addPhoto("maria", name, photo)
+		require.NoError(t, err)
+	}
+	_, err = addPhoto("maria", "unread", nil)
+	require.ErrorContains(t, err, "remove some photos")
+	_, err = addPhoto("kenji", "dress", photo)
+	require.NoError(t, err)
+	for _, foreignID := range []string{id, "../maria/" + id, indexFile} {
+		_, err = store.FindPath("kenji", foreignID, false)
+		require.Error(t, err)
+	}
+
+	require.NoError(t, os.WriteFile(store.getPath("maria", indexFile), []byte("damaged"), 0o600))
+	index, err := store.RemoveFiles("maria", []string{id})
+	require.NoError(t, err)
+	require.Len(t, index.GetFiles(), 1)
+	require.EqualValues(t, len(photo), index.GetUsedBytes())
+	require.NoFileExists(t, store.getPath("maria", id))
+}
