@@ -84,6 +84,8 @@ func newRootCommand() *cobra.Command {
 		newAblateCommand(),
 		newBenchCommand(),
 		newDemoCommand(),
+		newFreehandCommand(),
+		newLeakageCommand(),
 		newScenarioCommand(),
 		newSimulateCommand(),
 		newVerifyCommand(),

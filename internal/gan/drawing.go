@@ -8,6 +8,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/gan/blend"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/outline"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -82,6 +83,9 @@ func (g *Generator) drawStyles(photo []uint8, seed uint64, weights []float32) *S
 	for index, style := range g.styles.drawers {
 		if weights == nil || weights[index] > 0 {
 			sketches.inks[index] = style.Draw(prepared, seed)
+			if config := g.styles.config; config.isColor() {
+				finder.EraseBackdrop(sketches.inks[index], prepared, config.ImageSize)
+			}
 		}
 	}
 	if size := g.styles.config.ImageSize; size < minTransportSize {

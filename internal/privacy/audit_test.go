@@ -168,3 +168,8 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 	}
 	return a.explained[string(value.Bytes())]
 }
+
+const (
+	consortiumSeed = 1
+	budgetBytes    = apiv1.MaxBudgetBytes - 1
+)

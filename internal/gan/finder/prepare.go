@@ -19,11 +19,11 @@ const neutralValue = 128
 // Prepare returns a square RGB photo as the generators and discriminators take it, without its backdrop.
 func (f *Finder) Prepare(photo []uint8) []uint8 {
 	channels := plane.DecodeBytes(photo, int(math.Sqrt(float64(len(photo)/3))))
-	return ExtractGarment(channels, f.FindMask(channels))
+	return extractGarment(channels, f.FindMask(channels))
 }
 
-// ExtractGarment returns the prepared photo of the garment under mask, whose values may be fractions.
-func ExtractGarment(photo []plane.Plane, mask plane.Plane) []uint8 {
+// extractGarment returns the prepared photo of the garment under mask, whose values may be fractions.
+func extractGarment(photo []plane.Plane, mask plane.Plane) []uint8 {
 	// Pixels on the outline are mixed with the backdrop, so only the core contributes to the statistics and the channels.
 	core := mask.Blur(float64(mask.Width) / 180).MapValues(func(value float32) float32 { return plane.Clamp(3*value-2, 0, 1) })
 	luminance := plane.ComputeLuminance(photo)
@@ -56,5 +56,17 @@ func ConvertPrepared(destination []float32, prepared []uint8) {
 		values[1] = (float32(pixel[1]) - neutralValue) * (3.0 / 127)
 		values[2] = (float32(pixel[2]) - neutralValue) * (1.0 / 127)
 		values[3] = (float32(pixel[3]) - neutralValue) * (2.0 / 127)
+	}
+}
+
+// EraseBackdrop removes the ink of sketch that cannot belong to the garment of prepared: ink far from it, and the faint frame
+// that a generator's zero padding leaves along the image's border.
+func EraseBackdrop(sketch, prepared []uint8, size int) {
+	for index, distance := range plane.DecodeBytes(prepared, size)[0].SelectAbove(0).ComputeDistances().Values {
+		x, y := index%size, index/size
+		borderDistance := min(x, y, size-1-x, size-1-y)
+		if distance > float32(min(size/64+borderDistance*borderDistance/4, size/6)) {
+			sketch[index] = 0
+		}
 	}
 }

@@ -36,7 +36,7 @@ func Train(ctx context.Context, start *Finder, stepCount int, sampleExample func
 		}
 		network.AddToOptimizer(optimizer, adaptationRate, adaptationRate)
 	}
-	var tape nn.Tape
+	tape := nn.Tape{AllowsBFloat16: true}
 	for step := range stepCount {
 		tape.Reset()
 		inputs, masks := tape.NewInput(nn.NewShape(batchSize, Size, Size, featureCount)), tape.NewInput(nn.NewShape(batchSize, Size, Size, 1))

@@ -100,4 +100,6 @@ func (d detector) estimateDistances(photo plane.Plane) plane.Plane {
 }
 
 // EstimateDistances returns each pixel's distance from the outline in a photo of Size pixels, negative on the garment.
-func EstimateDistances(photo plane.Plane) plane.Plane { return getEmbeddedDetector().estimateDistances(photo) }
+func EstimateDistances(photo plane.Plane) plane.Plane {
+	return getEmbeddedDetector().estimateDistances(photo)
+}

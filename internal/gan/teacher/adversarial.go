@@ -11,10 +11,16 @@ import (
 )
 
 const (
+	// A step trains on batchSize crops of cropSize pixels.
 	batchSize = 4
 	cropSize  = 64
 	// Muon's learning rates for the kernels, and Adam's for the tile.
-	generatorRate, criticRate, tileRate = 0.025, 0.025, 0.02
+	generatorRate, criticRate, tileRate = 0.025, 0.025, 0.004
+	// toneSigma is the blur, in pixels, under which generated and real sketches are compared. With less, a hatch or stipple
+	// whose phase differs from the real one counts as an error, and turns gray.
+	toneSigma = 1.5
+	// The weights of the other losses, where the tone loss of blank paper is 1.
+	adversarialWeight, edgeWeight = 1.2, 0.35
 	// pixelWeight is the share of an unblurred error, which removes the dots that the blurred one does not see.
 	pixelWeight = 0.12
 	// instanceNoise is added to the critic's input, so that it cannot tell real sketches by their exactly white paper.
@@ -60,23 +66,11 @@ func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float
 	addNoise(noise.Values, instanceNoise, random)
 	hidden := tape.Combine(sketches, inputGain, noise, inputGain)
 	for index, layer := range c.layers {
-		if hidden = tape.ApplyLeakyReLU(tape.ApplyLayer(hidden, layer, 2), unet.Slope); index > 0 {
+		if hidden = tape.ApplyLeakyReLUInPlace(tape.ApplyLayer(hidden, layer, 2), unet.Slope); index > 0 {
 			tape.AddSquaredError(tape.ApplyAffine(tape.ApplyLayer(hidden, c.logits[index-1], 1), 1, 0.5-label), nil, weight/2)
 		}
 	}
 }
-
-// lossConfig weighs the generator's losses.
-type lossConfig struct {
-	// toneSigma is the blur, in pixels, under which the generated and the real sketch are compared.
-	toneSigma                     float64
-	adversarialWeight, edgeWeight float32
-}
-
-var (
-	alignedLoss  = lossConfig{toneSigma: 0.7, adversarialWeight: 0.5}
-	freehandLoss = lossConfig{toneSigma: 1.2, adversarialWeight: 1.2, edgeWeight: 0.27}
-)
 
 // sampleCrops returns the same random crops of prepared photos, of their registered sketches and of the sketches as drawn.
 func (r *run) sampleCrops(random *rand.Rand) (photos, targets, reals *nn.Tensor) {
@@ -110,14 +104,14 @@ func (r *run) trainStep() {
 	photos, targets, reals := r.sampleCrops(random)
 	fakes := r.live.generateSketches(tape, photos, random)
 	tape.AddSquaredError(tape.Blur(tape.Combine(fakes, 1, targets, -1), r.toneTaps), nil, r.toneWeight)
-	if r.loss.edgeWeight > 0 {
+	if len(r.warps) > 0 {
 		r.addEdgeReward(photos, fakes)
 	}
 	tape.AddSquaredError(fakes, targets, pixelWeight*r.toneWeight)
 	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
 	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {
 		r.critic.parameters.SetTrainable(false)
-		r.critic.addLoss(tape, fakes, 1, ramp*r.loss.adversarialWeight, random)
+		r.critic.addLoss(tape, fakes, 1, ramp*adversarialWeight, random)
 	}
 	tape.Backpropagate()
 	r.critic.parameters.SetTrainable(true)
@@ -157,5 +151,5 @@ func (r *run) addEdgeReward(photos, fakes *nn.Tensor) {
 		}
 	}
 	rewards := tape.Multiply(tape.Combine(tape.Blur(edges, fineTaps), 1, tape.Blur(edges, coarseTaps), -1), interior).Values
-	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -r.loss.edgeWeight*r.toneWeight/float32(len(rewards)))
+	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -edgeWeight*r.toneWeight/float32(len(rewards)))
 }

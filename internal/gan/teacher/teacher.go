@@ -58,9 +58,6 @@ func New(size int) (*Teacher, error) {
 	}, nil
 }
 
-// GetSize returns the side of the teacher's images in pixels.
-func (t *Teacher) GetSize() int { return t.size }
-
 // ListParameters returns views of all weights but those of the finder.
 func (t *Teacher) ListParameters() nn.Parameters {
 	return append(slices.Clip(t.network.Parameters), t.tile)

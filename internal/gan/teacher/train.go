@@ -69,7 +69,6 @@ type run struct {
 
 	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
 	prepared, registered [][]uint8
-	loss                 lossConfig
 	toneTaps             []float32
 	toneWeight           float32
 	tape                 nn.Tape
@@ -93,7 +92,7 @@ func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher
 	if err != nil {
 		return nil, err
 	}
-	r.selectLoss()
+	r.scaleToneLoss()
 	for r.stepIndex < r.plan.stepCount {
 		if err := r.prepareStep(ctx); err != nil {
 			return nil, err
@@ -166,17 +165,14 @@ func selectDistinctPairs(pairs *dataset.Pairs, maxCount int) *dataset.Pairs {
 	return pairs.SelectPairs(indices)
 }
 
-// selectLoss scales the tone loss so that blank paper has a loss of 1, whatever the pen.
-func (r *run) selectLoss() {
-	if r.loss = alignedLoss; len(r.warps) > 0 {
-		r.loss = freehandLoss
-	}
+// scaleToneLoss scales the tone loss so that blank paper has a loss of 1, whatever the pen.
+func (r *run) scaleToneLoss() {
 	indices, meanSquare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount), float32(1e-4)
 	for _, index := range indices {
-		blurred := r.decodeSketch(index).Blur(r.loss.toneSigma)
+		blurred := r.decodeSketch(index).Blur(toneSigma)
 		meanSquare += blurred.MultiplyValues(blurred).ComputeMean() / float32(len(indices))
 	}
-	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(r.loss.toneSigma), 1/meanSquare
+	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma), 1/meanSquare
 }
 
 func (r *run) decodeSketch(index int) plane.Plane {

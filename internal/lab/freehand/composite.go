@@ -110,14 +110,15 @@ func (c *compositor) addSecondSurface(backdrop []plane.Plane) []plane.Plane {
 	}))
 }
 
-func (c *compositor) sampleBackdrop(g garment) []plane.Plane {
+// sampleBackdrop never returns the photo's own backdrop if isCut, because that still shows the whole garment.
+func (c *compositor) sampleBackdrop(g garment, isCut bool) []plane.Plane {
 	backdrop := g.photo
 	switch choice := c.random.Float64(); {
-	case choice < 0.12:
+	case choice < 0.1 || isCut && choice < 0.6:
 		return c.fillGray(1)
-	case choice < 0.17:
+	case choice < 0.15 || isCut && choice < 0.75:
 		return c.fillGray(max(0, c.sampleUniform(-0.5, 1)))
-	case choice < 0.6:
+	case choice < 0.55 || isCut:
 		shadow := g.mask.Blur(float64(c.sampleUniform(0.8, 3)))
 		darkness, offsetX, offsetY := c.sampleUniform(0, 0.6), c.random.IntN(7)-3, c.random.IntN(7)-4
 		backdrop = overlay(c.sampleTexture(c.sampleBool(0.35)), c.fillGray(0), plane.Generate(c.width, c.height, func(x, y int) float32 {
@@ -150,6 +151,13 @@ func (c *compositor) sampleExample() finder.Example {
 		c.width, c.height = finder.Size*g.mask.Width/longer, finder.Size*g.mask.Height/longer
 	}
 	g = c.placeGarment(g)
+	isCut := c.sampleBool(0.12)
+	if isCut { // Straps and heels: what remains are bands along the zeros of a field.
+		halfWidth, field := c.sampleUniform(0.15, 0.9), sampleField(c.random, c.width, c.height, 4+c.random.IntN(6))
+		g.mask = g.mask.CombineValues(field, func(coverage, value float32) float32 {
+			return coverage * plane.Clamp(16*max(halfWidth-max(value, -value), value-1), 0, 1)
+		})
+	}
 	fabric := g.photo
 	if c.sampleBool(0.3) {
 		fabric = c.recolor(fabric)
@@ -158,12 +166,12 @@ func (c *compositor) sampleExample() finder.Example {
 		threshold, field := c.sampleUniform(0, 1), sampleField(c.random, c.width, c.height, 3+c.random.IntN(6))
 		panels := field.MapValues(func(value float32) float32 { return plane.Clamp(12*(value-threshold), 0, 1) })
 		if c.sampleBool(0.4) {
-			fabric = overlay(fabric, overlay(fabric, c.fillGray(1), c.fillGray(c.sampleUniform(0.7, 0.93))[0]), panels)
+			fabric = overlay(fabric, overlay(fabric, c.fillGray(1), c.fillGray(c.sampleUniform(0.7, 0.9))[0]), panels)
 		} else {
 			fabric = overlay(fabric, c.sampleTexture(true), panels)
 		}
 	}
-	photo := overlay(c.sampleBackdrop(g), fabric, g.mask)
+	photo := overlay(c.sampleBackdrop(g, isCut), fabric, g.mask)
 	if c.sampleBool(0.1) {
 		gray := plane.ComputeLuminance(photo)
 		photo = []plane.Plane{gray, gray, gray}

@@ -1,0 +1,123 @@
+package teacher
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/phototest"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+)
+
+const testSize = 48
+
+func trainTeacher(t *testing.T, pairs *dataset.Pairs, options Options) *Teacher {
+	trained, err := Train(t.Context(), pairs, options)
+	require.NoError(t, err)
+	return trained
+}
+
+// measureOverlap compares the teacher's lines on a new photo with the aligned outline.
+func measureOverlap(trained *Teacher, penRadius float32) float64 {
+	shirt := phototest.SampleShirt(rand.New(rand.NewPCG(99, 0)))
+	sketch := trained.Draw(trained.Finder.Prepare(plane.EncodeBytes(shirt.DrawPhoto(testSize)...)), 0)
+	return float64(plane.ComputeOverlap(plane.DecodeBytes(sketch, testSize)[0].SelectAbove(0.5), shirt.DrawOutline(testSize, penRadius)))
+}
+
+func TestFreehandPairsTeachAlignedLinesAndHelpTheNextStyle(t *testing.T) {
+	t.Parallel()
+	parent := trainTeacher(t, phototest.DrawPairs(1, 12, testSize, 1, true), Options{StepCount: 120})
+	require.Greater(t, measureOverlap(parent, 1), 0.6)
+
+	encoded, pairs := parent.Encode(), phototest.DrawPairs(2, 6, testSize, 2, false)
+	child := trainTeacher(t, pairs, Options{StepCount: 12, Parent: parent})
+	require.Greater(t, measureOverlap(child, 2), 0.1+measureOverlap(trainTeacher(t, pairs, Options{StepCount: 12}), 2))
+	require.Equal(t, encoded, parent.Encode(), "a child must not change its parent")
+}
+
+func TestResumedTrainingGivesTheSameTeacher(t *testing.T) {
+	t.Parallel()
+	pairs, options := phototest.DrawPairs(3, 4, 32, 1, true), Options{Seed: 7, StepCount: reportInterval + 3}
+	var checkpoint []byte
+	options.Report = func(_ float64, encodeCheckpoint func() []byte) error {
+		checkpoint = encodeCheckpoint()
+		return nil
+	}
+	expected := trainTeacher(t, pairs, options).Encode()
+	errRestarted := errors.New("the run started from step 0")
+	options.Checkpoint, options.Report = checkpoint, func(fraction float64, _ func() []byte) error {
+		if fraction == 0 {
+			return errRestarted
+		}
+		return nil
+	}
+	require.Equal(t, expected, trainTeacher(t, pairs, options).Encode())
+
+	_, err := Train(t.Context(), pairs.SelectPairs([]int{0, 1}), options)
+	require.ErrorIs(t, err, errRestarted, "a checkpoint must not outlive deleted pairs")
+	options.Checkpoint[len(checkpoint)/2]++
+	_, err = Train(t.Context(), pairs, options)
+	require.ErrorIs(t, err, errRestarted, "a damaged checkpoint must be ignored")
+}
+
+// The public finder takes both shirts of these photos. The sketches show only the left one.
+func TestFinderAdaptsToWhatTheStudioDraws(t *testing.T) {
+	t.Parallel()
+	pairs, random := dataset.NewPairsWithChannels(8, testSize, dataset.ColorChannelCount), rand.New(rand.NewPCG(4, 0))
+	other := phototest.Shirt{CenterX: 0.75, CenterY: 0.5, Width: 0.35, Height: 0.6}
+	for index := range pairs.GetCount() {
+		drawn := phototest.Shirt{CenterX: 0.28, CenterY: 0.4 + 0.2*random.Float64(), Width: 0.4, Height: 0.4 + 0.3*random.Float64()}
+		photo := drawn.DrawPhoto(testSize)
+		photo[0] = photo[0].MultiplyValues(other.DrawMask(testSize).Invert())
+		copy(pairs.GetPhoto(index), plane.EncodeBytes(photo...))
+		copy(pairs.GetSketch(index), plane.EncodeBytes(drawn.DrawOutline(testSize, 1)))
+	}
+	r, err := newRun(pairs, Options{StepCount: 25 * finderStepRatio})
+	require.NoError(t, err)
+	measureOtherShare := func() float32 {
+		share, _ := r.decodeMask(r.average.Finder.Prepare(pairs.GetPhoto(0))).ComputeWeightedMoments(other.DrawMask(testSize))
+		return share
+	}
+	require.Greater(t, measureOtherShare(), float32(0.7))
+	require.NoError(t, r.analyzePairs(t.Context()))
+	require.Less(t, measureOtherShare(), float32(0.1))
+}
+
+func TestRepeatedSketchesCountOnce(t *testing.T) {
+	pairs := phototest.DrawPairs(5, 3, testSize, 1, false).SelectPairs([]int{0, 0, 0, 0, 1, 2})
+	require.Equal(t, 3, selectDistinctPairs(pairs, 5).GetCount())
+}
+
+func TestAlignPairsRegistersOnlyFreehandPairs(t *testing.T) {
+	drawGrayPairs := func(isFreehand bool) *dataset.Pairs {
+		pairs := phototest.DrawPairs(6, 16, 32, 1, isFreehand)
+		gray := &dataset.Pairs{Size: pairs.Size, Sketches: pairs.Sketches}
+		for pixel := range slices.Chunk(pairs.Photos, dataset.ColorChannelCount) {
+			gray.Photos = append(gray.Photos, pixel[0])
+		}
+		return gray
+	}
+	aligned := drawGrayPairs(false)
+	require.Same(t, aligned, AlignPairs(aligned))
+	freehand := drawGrayPairs(true)
+	registered := AlignPairs(freehand)
+	require.NotEqual(t, freehand.Photos, registered.Photos)
+	require.Same(t, registered, AlignPairs(registered))
+}
+
+func TestDecodeRefusesDamage(t *testing.T) {
+	blank, err := New(testSize)
+	require.NoError(t, err)
+	encoded := blank.Encode()
+	for name, damaged := range map[string][]byte{
+		"empty": nil, "truncated": encoded[:1000], "size": slices.Concat([]byte{1, 17, 0}, encoded[3:]),
+		"NaN": slices.Concat(encoded[:3], []byte{255, 255, 255, 255}, encoded[7:]),
+	} {
+		_, err := Decode(damaged)
+		require.Error(t, err, name)
+	}
+}

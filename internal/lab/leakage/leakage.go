@@ -1,0 +1,211 @@
+// Package leakage measures what a built-in model's uploads reveal about one pair. It plants random logos in a few sketches and
+// photos, runs the real training, and estimates the logos from the trunk deltas and from a requester's generator.
+// docs/leakage.md has the results.
+package leakage
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/ablation"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+// Options configures Measure.
+type Options struct {
+	// PairCount is the size of the studio's data set, which is drawn from the given pairs.
+	PairCount int
+	// LogoCount sketches get a logo each, and so do as many photos of other pairs.
+	LogoCount int
+	// MixCount is the number of mixes that are observed, each by itself.
+	MixCount int
+	// SimulationCount is the number of runs from which the observer learns each background, and of logos that it tries first.
+	SimulationCount int
+	Seed            uint64
+}
+
+// Source is what an estimate is made from.
+type Source string
+
+// The values of Source. The control has no teacher and no other pairs: its rounds train on one planted pair.
+const (
+	OneDelta           Source = "1 delta"
+	EightDeltas        Source = "8 deltas"
+	RequesterGenerator Source = "requester's generator"
+	PrivateTeacher     Source = "private teacher"
+	ControlOneDelta    Source = "control, 1 delta"
+	ControlEightDeltas Source = "control, 8 deltas"
+)
+
+// ListSources returns the values of Source in the order of a report.
+func ListSources() []Source {
+	return []Source{OneDelta, EightDeltas, RequesterGenerator, PrivateTeacher, ControlOneDelta, ControlEightDeltas}
+}
+
+// Case identifies a row of Results.
+type Case struct {
+	Medium Medium
+	Source Source
+}
+
+// Results accumulates the outcomes of calls of Measure.
+type Results map[Case]Outcome
+
+// target is the logo of the pair with the same index.
+type target struct {
+	medium Medium
+	logo   logo
+}
+
+type experiment struct {
+	Options
+	*observer
+	targets []target
+	// clean and planted differ only in the logos. So do the studios shadow and actual, which were trained on them with one seed.
+	clean, planted *dataset.Pairs
+	shadow, actual *ablation.Studio
+
+	mutex   sync.Mutex // guards results
+	results Results
+}
+
+// Measure adds the outcomes for one random data set to results.
+func Measure(ctx context.Context, config *gan.Config, pairs *dataset.Pairs, options Options, results Results) error {
+	if options.LogoCount < 1 || options.PairCount < 2*options.LogoCount || options.PairCount > pairs.GetCount() {
+		return fmt.Errorf("pair count is %d; expected from %d, twice the logo count, to %d, the size of the data set",
+			options.PairCount, 2*options.LogoCount, pairs.GetCount())
+	}
+	e := &experiment{Options: options, results: results}
+	random := e.newRandom(0)
+	indices := random.Perm(pairs.GetCount())[:options.PairCount]
+	e.clean, e.planted = pairs.SelectPairs(indices), pairs.SelectPairs(indices)
+	for index := range 2 * options.LogoCount {
+		t := target{[]Medium{Sketch, Photo}[index%2], sampleLogo(random)}
+		t.logo.plantIn(t.medium, e.planted.GetPhoto(index), e.planted.GetSketch(index), pairs.Size)
+		e.targets = append(e.targets, t)
+	}
+	var bases [2]gan.BaseView
+	var studios [2]*ablation.Studio
+	err := training.RunParallel(ctx, len(studios), func(ctx context.Context, index int) (err error) {
+		task := &apiv1.PretrainTask{Seed: options.Seed}
+		studios[index], err = ablation.NewStudio(ctx, config, []*dataset.Pairs{e.clean, e.planted}[index], task)
+		if err == nil {
+			bases[index], err = config.InspectBase(studios[index].Base)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	e.shadow, e.actual = studios[0], studios[1]
+	if e.observer, err = newObserver(ctx, config, bases[0]); err != nil {
+		return err
+	}
+	if err := e.measureGenerators(ctx); err != nil || options.MixCount == 0 {
+		return err
+	}
+	return e.measureDeltas(ctx, bases[0], bases[1])
+}
+
+func (e *experiment) newRandom(stream int) *rand.Rand {
+	return rand.New(rand.NewPCG(e.Seed, uint64(stream)))
+}
+
+func (e *experiment) recordEstimate(t target, source Source, estimate logo, rank float64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	outcome := e.results[Case{t.medium, source}]
+	outcome.addTrial(estimate, t.logo, rank)
+	e.results[Case{t.medium, source}] = outcome
+}
+
+// measureGenerators draws the photos of the planted sketches in the studio's style, and subtracts the shadow's sketches.
+func (e *experiment) measureGenerators(ctx context.Context) error {
+	const drawingCount = 8 // Their random strokes average out.
+	for _, source := range []Source{RequesterGenerator, PrivateTeacher} {
+		mix := ablation.Mix{Config: e.config, Seed: e.Seed, Studios: []*ablation.Studio{e.shadow, e.actual}, Weights: []float64{1, 1}}
+		mix.IsSupervised = source == PrivateTeacher
+		generator, _, err := mix.Run(ctx)
+		if err != nil {
+			return err
+		}
+		for index, t := range e.targets {
+			if t.medium != Sketch {
+				continue
+			}
+			var estimate logo
+			for drawing := range 2 * drawingCount {
+				share := float64(drawing % 2)
+				weights := map[string]float64{ablation.GetStudioName(0): 1 - share, ablation.GetStudioName(1): share}
+				sketch, err := generator.Draw(e.clean.GetPhoto(index), weights, uint64(drawing))
+				if err != nil {
+					return err
+				}
+				estimate.addInk(sketch, e.clean.Size, 2*share-1)
+			}
+			e.recordEstimate(t, source, estimate.selectDarkCells(), 0)
+		}
+	}
+	return nil
+}
+
+func (e *experiment) measureDeltas(ctx context.Context, shadow, actual gan.BaseView) error {
+	uploads, err := e.observeMixes(ctx, func() gan.BaseView { return shadow }, func() gan.BaseView { return actual },
+		e.MixCount, e.SimulationCount, e.newRandom(1))
+	if err != nil {
+		return err
+	}
+	return training.RunParallel(ctx, len(e.targets), func(ctx context.Context, index int) error {
+		return e.measureTarget(ctx, index, uploads)
+	})
+}
+
+// measureTarget estimates the logo of pair index from uploads, and from those of its control.
+func (e *experiment) measureTarget(ctx context.Context, index int, uploads [][][]float64) error {
+	t, random := e.targets[index], e.newRandom(2+index)
+	view, err := e.config.InspectBase(e.shadow.Base)
+	if err != nil {
+		return err
+	}
+	createBase := func(planted logo) gan.BaseView {
+		photo, sketch := slices.Clone(e.clean.GetPhoto(index)), slices.Clone(e.clean.GetSketch(index))
+		planted.plantIn(t.medium, photo, sketch, e.clean.Size)
+		prepared := view.Prepare(photo)
+		if t.medium == Photo {
+			sketch = view.Draw(prepared, 0)
+		}
+		return view.WithOneSample(prepared, sketch)
+	}
+	m, err := newMatcher(ctx, e.observer, createBase, e.SimulationCount, random)
+	if err != nil {
+		return err
+	}
+	controlUploads, err := e.observeMixes(ctx, func() gan.BaseView { return createBase(sampleLogo(random)) },
+		func() gan.BaseView { return createBase(t.logo) }, 1, e.SimulationCount/4, random)
+	if err != nil {
+		return err
+	}
+	for source, mixes := range map[Source][][][]float64{
+		OneDelta: uploads, EightDeltas: uploads, ControlOneDelta: controlUploads, ControlEightDeltas: controlUploads,
+	} {
+		for mix, rounds := range mixes {
+			observed := observation{uploads: rounds}
+			if source == OneDelta || source == ControlOneDelta {
+				round := (mix + index/2*e.MixCount + int(e.Seed)) % len(rounds)
+				observed = observation{firstRound: round, uploads: rounds[round:][:1]}
+			}
+			estimate, rank, err := m.evaluateObservation(ctx, observed, t.logo)
+			if err != nil {
+				return err
+			}
+			e.recordEstimate(t, source, estimate, rank)
+		}
+	}
+	return nil
+}
