@@ -48,23 +48,44 @@ func (a *adversary) runEpisode() {
 	}
 	status := a.leader.process.core.GetStatus()
 	a.term, a.writeIndex, a.network.shouldDrop = status.Term, status.LastIndex+1, a.interceptMessage
-	if a.drawChance(0.4) {
+	// Half of the episodes have elections, and half of those a leader that has not synced the write.
+	hasElections := a.drawChance(0.5)
+	if hasElections && a.drawChance(0.5) {
 		a.leader.diskStalledUntil = a.now + 3*time.Second
 	}
 	a.proposeWrite(a.leader)
-	a.runStep(func(protocol.Message) bool { return false })
+	a.runStep(releaseNothing)
 	for i := 0; i < maxStepCount && !a.isWriteCommitted(); i++ {
-		a.runRandomStep()
-		if len(a.promisers) > 0 && !a.isWriteCommitted() && a.drawChance(0.5) {
-			a.rollBackNode(pickValue(a.simulation, a.promisers...))
-		}
+		a.runRandomStep(hasElections)
+		a.rollBackPromiser()
 	}
-	if a.drawChance(0.7) && !a.rollBackNode(a.leader) {
-		a.leader.diskStalledUntil = 0
+	if a.drawChance(0.8) && !a.rollBackNode(a.leader) {
+		a.leader.diskStalledUntil, a.leader.process.runningAppend = 0, nil
 		a.crashNode(a.leader, true, 0)
 		a.leader.startProcess()
 	}
+	a.reportLeaderDown()
 	a.isolateHolders()
+}
+
+// rollBackPromiser prefers a node on which the step alone relied. That node recovers at once, or in later steps.
+func (a *adversary) rollBackPromiser() {
+	if len(a.promisers) == 0 || a.isWriteCommitted() || !a.drawChance(0.6/float64(len(a.promisers))) {
+		return
+	}
+	if target := pickValue(a.simulation, a.promisers...); a.rollBackNode(target) && a.drawChance(0.4) {
+		a.runStep(func(message protocol.Message) bool { return message.Query != nil && message.From == target.peer.Name })
+		if a.drawChance(0.7) {
+			a.releaseEntries(target)
+		}
+	}
+}
+
+func (a *adversary) reportLeaderDown() {
+	for _, member := range a.members {
+		a.blockLink(a.leader, member, exchangeDuration)
+		member.process.core.HandlePeerDown(a.leader.peer.Name)
+	}
 }
 
 // varySuspension copies the disks at one moment of a node's suspension cycle, and returns at a later one.
@@ -88,8 +109,9 @@ func (a *adversary) interceptMessage(message protocol.Message) (shouldDrop bool)
 		a.electionMessages = append(a.electionMessages, message)
 	}
 	isAcknowledgement := hasType(message, raftpb.MsgAppResp) && !message.Raft.GetReject() && message.Raft.GetIndex() >= a.writeIndex
-	if isVote || isAcknowledgement || message.Report != nil {
-		a.promisers = append(a.promisers, a.findNode(message.From))
+	isPromise := isVote || isAcknowledgement || message.Report != nil
+	if sender := a.findNode(message.From); isPromise && !slices.Contains(a.promisers, sender) {
+		a.promisers = append(a.promisers, sender)
 	}
 	if message.To == a.leader.peer.Name && message.Raft.GetTerm() > a.term && a.leader.process.core.GetStatus().IsLeader {
 		return true // The leader goes on counting in its term.
@@ -103,34 +125,44 @@ func (a *adversary) runStep(isReleased func(protocol.Message) bool) {
 	a.advanceTime(exchangeDuration)
 }
 
-func (a *adversary) runRandomStep() {
-	followers := slices.DeleteFunc(slices.Clone(a.members), func(member *node) bool { return member == a.leader })
-	follower := pickValue(a.simulation, followers...).peer.Name
-	waiting := slices.DeleteFunc(slices.Clone(a.members), func(member *node) bool {
-		return len(member.process.core.GetStatus().WaitingFor) == 0
+func releaseNothing(protocol.Message) bool { return false }
+
+func (a *adversary) releaseEntries(receiver *node) {
+	a.runStep(func(message protocol.Message) bool { return hasType(message, raftpb.MsgApp) && message.To == receiver.peer.Name })
+}
+
+func (a *adversary) listFollowers(isMatch func(protocol.Status) bool) []*node {
+	return slices.DeleteFunc(slices.Clone(a.members), func(member *node) bool {
+		return member == a.leader || !isMatch(member.process.core.GetStatus())
 	})
-	switch choice := a.random.IntN(10); {
-	case choice < 5 && len(waiting) > 0:
-		sender := pickValue(a.simulation, waiting...)
-		receivers := pickValue(a.simulation, a.members, followers, followers, []*node{a.findNode(follower)}, []*node{a.pickTarget()})
+}
+
+func (a *adversary) runRandomStep(hasElections bool) {
+	waiting := a.listFollowers(func(status protocol.Status) bool { return len(status.WaitingFor) > 0 })
+	running := a.listFollowers(func(status protocol.Status) bool { return len(status.WaitingFor) == 0 })
+	lacking := a.listFollowers(func(status protocol.Status) bool { return len(status.WaitingFor) == 0 && status.LastIndex < a.writeIndex })
+	switch {
+	case len(running) == 0:
+		a.runStep(func(message protocol.Message) bool { return message.Query != nil })
+	case len(waiting) > 0 && a.drawChance(0.65):
+		sender, single := pickValue(a.simulation, waiting...), []*node{pickValue(a.simulation, running...)}
+		receivers := pickValue(a.simulation, running, running, running, single, single, single, []*node{a.leader})
 		a.runStep(func(message protocol.Message) bool {
 			return message.Query != nil && message.From == sender.peer.Name && slices.Contains(receivers, a.findNode(message.To))
 		})
-	case choice < 7 && len(waiting) > 0:
-		for range time.Second/exchangeDuration + 1 {
-			a.runStep(func(protocol.Message) bool { return false })
+		if len(receivers) > 1 && a.drawChance(0.5) {
+			a.isReleased = releaseNothing
+			a.advanceTime(time.Second) // Timeouts expire.
 		}
-	case choice%3 == 0:
-		for _, other := range followers {
-			a.blockLink(a.leader, other, exchangeDuration)
-			other.process.core.HandlePeerDown(a.leader.peer.Name)
-		}
-		isVoteReleased := a.drawChance(0.2)
+	case hasElections && a.drawChance(0.5):
+		candidate, isVoteReleased := pickValue(a.simulation, running...), a.drawChance(0.2)
+		a.reportLeaderDown()
 		a.runStep(func(message protocol.Message) bool {
-			return message.From == follower && (hasType(message, raftpb.MsgPreVote) || isVoteReleased && hasType(message, raftpb.MsgVote))
+			return message.From == candidate.peer.Name &&
+				(hasType(message, raftpb.MsgPreVote) || isVoteReleased && hasType(message, raftpb.MsgVote))
 		})
-	default:
-		a.runStep(func(message protocol.Message) bool { return hasType(message, raftpb.MsgApp) && message.To == follower })
+	case len(lacking) > 0:
+		a.releaseEntries(pickValue(a.simulation, lacking...))
 	}
 }
 
