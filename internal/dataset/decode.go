@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/image/bmp"
 	"golang.org/x/image/webp"
 	"golang.org/x/sync/semaphore"
 )
@@ -41,41 +40,67 @@ var decodeBudget = semaphore.NewWeighted(decodeBudgetBytes)
 
 // format is an image file format. It is recognized by its signature, whatever the file's extension.
 type format struct {
-	name         string
-	signatures   []string
+	name string
+	// hasSignature receives the file's first signatureBytes bytes.
+	hasSignature func(header string) bool
 	decodeConfig func(file *io.SectionReader) (image.Config, error)
 	decode       func(file *io.SectionReader) (rowSource, error)
-	// findExif returns the file's TIFF-structured metadata, or nil.
-	findExif func(file *io.SectionReader) *io.SectionReader
+	// readOrientation returns the EXIF orientation that decode has not applied.
+	readOrientation func(file *io.SectionReader) int
 }
+
+// signatureBytes covers the list of brands with which HEIC and AVIF files start.
+const signatureBytes = 48
 
 var formats = []format{
-	newLibraryFormat("PNG", "\x89PNG", png.DecodeConfig, png.Decode, findPNGExif),
-	newLibraryFormat("JPEG", "\xff\xd8", jpeg.DecodeConfig, jpeg.Decode, findJPEGExif),
-	newLibraryFormat("WebP", "RIFF", webp.DecodeConfig, decodeWebP, findWebPExif),
-	newLibraryFormat("BMP", "BM", bmp.DecodeConfig, bmp.Decode, func(*io.SectionReader) *io.SectionReader { return nil }),
-	{"TIFF", []string{"II*\x00", "MM\x00*"}, decodeTIFFConfig, decodeTIFF, func(file *io.SectionReader) *io.SectionReader { return file }},
+	{"PNG", matchPrefix("\x89PNG"), wrapStream(png.DecodeConfig), wrapDecoder(png.Decode), wrapExif(findPNGExif)},
+	{"JPEG", matchPrefix("\xff\xd8"), wrapStream(jpeg.DecodeConfig), wrapDecoder(jpeg.Decode), wrapExif(findJPEGExif)},
+	{"WebP", matchPrefix("RIFF"), wrapStream(webp.DecodeConfig), wrapDecoder(decodeWebP), wrapExif(findWebPExif)},
+	{"BMP", matchPrefix("BM"), decodeBMPConfig, decodeBMP, getUprightOrientation},
+	{"TIFF", matchPrefix("II*\x00", "MM\x00*", "II+\x00", "MM\x00+"), decodeTIFFConfig, decodeTIFF, readOrientation},
+	{"AVIF", matchBrand("avif", "avis"), decodeContainerConfig, decodeAVIF, readAVIFOrientation},
+	{"HEIC", matchBrand("heic", "heix"), decodeContainerConfig, decodeHEIC, getUprightOrientation},
 }
 
-func newLibraryFormat(name, signature string, decodeConfig func(io.Reader) (image.Config, error),
-	decode func(io.Reader) (image.Image, error), findExif func(*io.SectionReader) *io.SectionReader,
-) format {
-	openStream := func(file *io.SectionReader) io.Reader {
-		return bufio.NewReader(io.NewSectionReader(file, 0, file.Size()))
-	}
-	return format{
-		name: name, signatures: []string{signature}, findExif: findExif,
-		decodeConfig: func(file *io.SectionReader) (image.Config, error) { return decodeConfig(openStream(file)) },
-		decode: func(file *io.SectionReader) (rowSource, error) {
-			decoded, err := decode(openStream(file))
-			return standardImage{decoded}, err
-		},
+const formatNames = "PNG, JPEG, HEIC, AVIF, TIFF, WebP or BMP"
+
+var imageExtensions = []string{
+	".png", ".jpg", ".jpeg", ".jpe", ".jfif", ".mpo", ".heic", ".heif", ".hif", ".avif", ".tif", ".tiff", ".webp", ".bmp", ".dib",
+}
+
+func matchPrefix(prefixes ...string) func(string) bool {
+	return func(header string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(header, prefix) })
 	}
 }
 
-const formatNames = "PNG, JPEG, TIFF, WebP or BMP"
+func matchBrand(brands ...string) func(string) bool {
+	return func(header string) bool {
+		const kindOffset = 4
+		return strings.Index(header, "ftyp") == kindOffset &&
+			slices.ContainsFunc(brands, func(brand string) bool { return strings.Contains(header, brand) })
+	}
+}
 
-var imageExtensions = []string{".png", ".jpg", ".jpeg", ".jpe", ".jfif", ".tif", ".tiff", ".webp", ".bmp", ".dib"}
+func wrapStream[T any](decode func(io.Reader) (T, error)) func(*io.SectionReader) (T, error) {
+	return func(file *io.SectionReader) (T, error) {
+		return decode(bufio.NewReader(io.NewSectionReader(file, 0, file.Size())))
+	}
+}
+
+func wrapDecoder(decode func(io.Reader) (image.Image, error)) func(*io.SectionReader) (rowSource, error) {
+	return wrapStream(func(reader io.Reader) (rowSource, error) {
+		decoded, err := decode(reader)
+		return standardImage{decoded}, err
+	})
+}
+
+// wrapExif takes a function that returns a file's TIFF-structured metadata, or nil.
+func wrapExif(findExif func(*io.SectionReader) *io.SectionReader) func(*io.SectionReader) int {
+	return func(file *io.SectionReader) int { return readOrientation(findExif(file)) }
+}
+
+func getUprightOrientation(*io.SectionReader) int { return uprightOrientation }
 
 // runDecoder describes an error or a panic of decode. One malformed file must not end the agent.
 func (f *format) runDecoder(decode func() error) (err error) {
@@ -135,7 +160,7 @@ func decodeImage(ctx context.Context, file *io.SectionReader, target reduction) 
 	if err != nil {
 		return nil, err
 	}
-	return reduced.applyOrientation(readOrientation(fileFormat.findExif(file))), nil
+	return reduced.applyOrientation(fileFormat.readOrientation(file)), nil
 }
 
 func detectFormat(file *io.SectionReader) (*format, error) {
@@ -145,21 +170,19 @@ func detectFormat(file *io.SectionReader) (*format, error) {
 	if file.Size() > MaxFileBytes {
 		return nil, fmt.Errorf("file exceeds the limit of %d bytes; scale it down or compress it", MaxFileBytes)
 	}
-	header := make([]byte, min(4, file.Size()))
+	header := make([]byte, min(signatureBytes, file.Size()))
 	if _, err := file.ReadAt(header, 0); err != nil {
 		return nil, err
 	}
 	for index := range formats {
-		if slices.ContainsFunc(formats[index].signatures, func(signature string) bool { return strings.HasPrefix(string(header), signature) }) {
+		if formats[index].hasSignature(string(header)) {
 			return &formats[index], nil
 		}
 	}
 	return nil, errors.New("content is not " + formatNames + "; export it in one of these formats")
 }
 
-// decodeWebP expands the luma of lossy WebP from its range of 16 to 235. The image package assumes JPEG's range of
-// 0 to 255, which would turn white paper gray. It also reads the file to its declared end, because the orientation
-// follows the pixels and a truncated file would lose it.
+// decodeWebP reads the file to its declared end, because the orientation follows the pixels and a truncated file would lose it.
 func decodeWebP(reader io.Reader) (image.Image, error) {
 	header := make([]byte, 8) // "RIFF" and the length of the rest
 	if _, err := io.ReadFull(reader, header); err != nil {
@@ -173,15 +196,30 @@ func decodeWebP(reader io.Reader) (image.Image, error) {
 	if _, err := io.CopyN(io.Discard, rest, rest.N); err != nil {
 		return nil, io.ErrUnexpectedEOF
 	}
-	var luma []uint8
-	switch lossy := decoded.(type) {
-	case *image.YCbCr:
-		luma = lossy.Y
-	case *image.NYCbCrA:
-		luma = lossy.Y
-	}
-	for index, value := range luma {
-		luma[index] = uint8(min(255, (max(0, int(value)-16)*255+219/2)/219))
-	}
+	expandVideoRange(decoded)
 	return decoded, nil
+}
+
+// expandVideoRange expands luma from 16..235 and chroma from 16..240, as in lossy WebP. The image package assumes JPEG's
+// range of 0..255, which would turn white paper gray.
+func expandVideoRange(decoded image.Image) {
+	expandPlane := func(plane []uint8, zero, expandedZero, length float64) {
+		var table [256]uint8
+		for value := range table {
+			table[value] = roundToByte(expandedZero + (float64(value)-zero)*white/length)
+		}
+		for index, value := range plane {
+			plane[index] = table[value]
+		}
+	}
+	switch typed := decoded.(type) {
+	case *image.Gray:
+		expandPlane(typed.Pix, 16, 0, 219)
+	case *image.YCbCr:
+		expandPlane(typed.Y, 16, 0, 219)
+		expandPlane(typed.Cb, 128, 128, 224)
+		expandPlane(typed.Cr, 128, 128, 224)
+	case *image.NYCbCrA:
+		expandVideoRange(&typed.YCbCr)
+	}
 }

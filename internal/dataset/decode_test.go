@@ -68,14 +68,20 @@ func readFormatSamples(t testing.TB) map[string][]byte {
 	return samples
 }
 
-func TestEveryFormatGivesTheSketchOfTheCleanFile(t *testing.T) {
+func TestEveryFormatGivesThePixelsOfTheCleanFile(t *testing.T) {
 	samples := readFormatSamples(t)
 	for name, content := range samples {
 		t.Run(name, func(t *testing.T) {
 			picture, _, _ := strings.Cut(strings.TrimSuffix(name, ".png"), "_")
-			expected, err := readSketch(t, samples[picture+".png"], 16)
+			readPixels := func(content []byte) ([]uint8, error) {
+				if picture == "color" {
+					return ReadPhotoWithChannels(bytes.NewReader(content), 8, ColorChannelCount)
+				}
+				return readSketch(t, content, 16)
+			}
+			expected, err := readPixels(samples[picture+".png"])
 			require.NoError(t, err)
-			actual, err := readSketch(t, content, 16)
+			actual, err := readPixels(content)
 			require.NoError(t, err)
 			if strings.Contains(name, "lossy") {
 				require.InDeltaSlice(t, expected, actual, 4)
@@ -260,7 +266,7 @@ func FuzzReadOrientation(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		for _, fileFormat := range formats {
-			orientation := readOrientation(fileFormat.findExif(openBytes(content)))
+			orientation := fileFormat.readOrientation(openBytes(content))
 			require.True(t, orientation >= 1 && orientation <= 8, "orientation %d", orientation)
 		}
 	})

@@ -20,6 +20,7 @@ import (
 
 const (
 	compressionNone       = 1
+	compressionHuffman    = 2
 	compressionGroup3     = 3
 	compressionGroup4     = 4
 	compressionLZW        = 5
@@ -124,20 +125,18 @@ func (d *tiffDecoder) readBlockLayout(width, height int) error {
 }
 
 func (d *tiffDecoder) decompressBlock(blockIndex int) (io.Reader, error) {
-	compressed := bufio.NewReader(io.NewSectionReader(d.file, d.offsets[blockIndex], d.byteCounts[blockIndex]))
-	bitOrder := ccitt.MSB
+	var stored io.Reader = io.NewSectionReader(d.file, d.offsets[blockIndex], d.byteCounts[blockIndex])
 	if d.getValue(tagFillOrder, 1) == 2 {
-		bitOrder = ccitt.LSB
+		stored = reversedBitsReader{stored}
 	}
-	// A fax's "white" runs are 0 bits, whichever color the photometric interpretation gives to 0.
-	faxOptions := &ccitt.Options{Invert: true}
+	compressed := bufio.NewReader(stored)
 	switch {
-	case d.compression == compressionGroup3:
-		return ccitt.NewReader(compressed, bitOrder, ccitt.Group3, d.blockWidth, d.blockHeight, faxOptions), nil
+	case d.compression == compressionGroup3 && d.getValue(tagGroup3Options, 0)&1 != 0:
+		return nil, errors.New("two-dimensional Group 3 compression")
+	case d.compression == compressionGroup3 || d.compression == compressionHuffman:
+		return &faxRowReader{source: compressed, width: d.blockWidth, hasEndOfLine: d.compression == compressionGroup3}, nil
 	case d.compression == compressionGroup4:
-		return ccitt.NewReader(compressed, bitOrder, ccitt.Group4, d.blockWidth, d.blockHeight, faxOptions), nil
-	case bitOrder == ccitt.LSB:
-		return nil, errors.New("reversed bit order")
+		return ccitt.NewReader(compressed, ccitt.MSB, ccitt.Group4, d.blockWidth, d.blockHeight, faxOptions), nil
 	case d.compression == compressionNone:
 		return compressed, nil
 	case d.compression == compressionLZW:
@@ -178,6 +177,9 @@ func (d *tiffDecoder) decodeSampleBlock(blockIndex int, visible image.Rectangle)
 func (d *tiffDecoder) decodeJPEGBlock(blockIndex int, visible image.Rectangle) error {
 	const markerBytes, maxTableBytes = 2, 4096
 	prefix := []byte("\xff\xd8")
+	if photometric := d.pixelFormat.photometric; photometric == photometricRGB || photometric == photometricCMYK {
+		prefix = append(prefix, "\xff\xee\x00\x0eAdobe\x00\x64\x00\x00\x00\x00\x00"...) // The segment that declares no color transform.
+	}
 	if tables := d.getValues(tagJPEGTables, maxTableBytes); len(tables) > 2*markerBytes {
 		for _, value := range tables[markerBytes : len(tables)-markerBytes] {
 			prefix = append(prefix, byte(value))
@@ -196,6 +198,9 @@ func (d *tiffDecoder) decodeJPEGBlock(blockIndex int, visible image.Rectangle) e
 	block, err := jpeg.Decode(openStream())
 	if err != nil {
 		return err
+	}
+	if inks, isCMYK := block.(*image.CMYK); isCMYK {
+		inks.Pix = invertPixels(inks.Pix) // The decoder assumes Adobe's inverted samples.
 	}
 	for y := range visible.Dy() {
 		_ = standardImage{block}.readRow(y, d.band[y].selectColumns(visible.Min.X, visible.Max.X)) // It cannot fail.

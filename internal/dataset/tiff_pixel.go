@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"image/color"
 	"math"
 	"slices"
 )
@@ -44,9 +45,14 @@ func readTIFFPixelFormat(directory *tiffDirectory) (*tiffPixelFormat, error) {
 	if directory.getValue(tagPlanarLayout, 1) == 2 {
 		f.planeCount = f.sampleCount
 	}
-	colorCounts := map[int]int{photometricWhiteIsZero: 1, photometricBlackIsZero: 1, photometricRGB: 3, photometricPalette: 1, photometricCMYK: 4}
+	colorCounts := map[int]int{
+		photometricWhiteIsZero: 1, photometricBlackIsZero: 1, photometricRGB: 3, photometricPalette: 1, photometricCMYK: 4,
+	}
+	if slices.Equal(directory.getValues(tagChromaSubsampling, 2), []int64{1, 1}) {
+		colorCounts[photometricYCbCr] = 3
+	}
 	if compression == compressionJPEG {
-		colorCounts = map[int]int{photometricBlackIsZero: 1, photometricRGB: 3, photometricYCbCr: 3}
+		colorCounts = map[int]int{photometricBlackIsZero: 1, photometricRGB: 3, photometricCMYK: 4, photometricYCbCr: 3}
 	}
 	f.colorCount = colorCounts[f.photometric]
 	depths := slices.Compact(directory.getValues(tagBitsPerSample, maxSampleCount))
@@ -114,6 +120,9 @@ func (f *tiffPixelFormat) convertRow(samples []uint16, row pixelRow) {
 				value = base - min(base, value)
 			case photometricPalette:
 				value = uint32(uint16(f.colorMap[int(pixel[0])+channel*len(f.colorMap)/ColorChannelCount]))
+			case photometricYCbCr:
+				red, green, blue, _ := color.YCbCr{Y: uint8(getSample(0) >> 8), Cb: uint8(getSample(1) >> 8), Cr: uint8(getSample(2) >> 8)}.RGBA()
+				value = [...]uint32{red, green, blue}[channel]
 			case photometricCMYK:
 				value = (base - min(base, value)) * (base - min(base, getSample(3))) / max(1, base)
 			}

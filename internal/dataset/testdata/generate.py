@@ -1,6 +1,7 @@
-"""Writes formats/: one 32x24 sketch as saved by encoders other than Go's. Requires Pillow, NumPy and tiffcp.
+"""Writes formats/: one 32x24 sketch as saved by encoders other than Go's. Requires Pillow, NumPy, tiffcp,
+ImageMagick, heif-enc and avifenc.
 
-Each gray_* file shows the same picture as gray.png, and each bilevel_* file the same as bilevel.png. A name that
+Each file PICTURE_* shows the same picture as PICTURE.png. A name that
 contains "lossy" marks an encoding that changes pixel values.
 """
 
@@ -85,8 +86,42 @@ def write_tiff_layouts(bilevel: Image.Image) -> None:
         ("gray_rgb", "gray_lossy_jpeg_strips", "-r 16 -c jpeg:95"),
         ("gray_rgb", "gray_lossy_jpeg_tiles", "-t -w 16 -l 16 -c jpeg:95"),
         ("bilevel_white_is_zero", "bilevel_fax", "-r 10 -f lsb2msb -c g4"),
+        ("bilevel_white_is_zero", "bilevel_group3_strips", "-r 10 -c g3"),
+        ("bilevel_white_is_zero", "bilevel_group3_fill", "-r 10 -f lsb2msb -c g3:fill"),
+        ("gray_rgb", "gray_bigtiff", "-8 -B -r 5"),
     ):
         subprocess.run(["tiffcp", *options.split(), f"{source}.tif", f"{name}.tif"], cwd=OUTPUT_DIRECTORY, check=True)
+
+
+def write_color_files() -> None:
+    """The picture is 150x100, because HEIC needs a width of 128."""
+    color = Image.new("RGB", (150, 100), (250, 250, 250))
+    ImageDraw.Draw(color).polygon([(10, 10), (90, 20), (40, 80)], fill=(200, 40, 60))
+    ImageDraw.Draw(color).ellipse((100, 50, 140, 90), fill=(20, 90, 170))
+    save_image(color, "color.png")
+    save_image(color, "color_lossy.jpg", quality=95)
+    save_image(color, "color_lossy.webp", quality=95)
+    save_image(color.convert("CMYK"), "color_cmyk.tif", compression="tiff_lzw")
+    save_image(color.convert("YCbCr"), "color_lossy_ycbcr.tif", compression="tiff_lzw")
+    for mode in ("RGB", "CMYK"):
+        save_image(color.convert(mode), f"color_lossy_jpeg_{mode.lower()}.tif", compression="jpeg", quality=95)
+    transpose = Image.Transpose
+    for stored, command in (
+        (color, "heif-enc -q 80 stored.png -o color_lossy.heic"),
+        (color, "heif-enc -q 80 --full_range_flag 0 stored.png -o color_lossy_video_range.heic"),
+        (color, "convert stored.png PNG48:stored.png && heif-enc -q 80 -b 10 stored.png -o color_lossy_10bit.heic"),
+        (color, "avifenc stored.png color_lossy.avif"),
+        (color, "avifenc -d 10 -y 420 -r limited stored.png color_lossy_10bit.avif"),
+        (color.transpose(transpose.ROTATE_270), "avifenc --irot 1 stored.png color_lossy_rotated.avif"),
+        (color.transpose(transpose.TRANSPOSE), "avifenc --irot 1 --imir 0 stored.png color_lossy_transposed.avif"),
+        (color.transpose(transpose.FLIP_LEFT_RIGHT), "avifenc --imir 1 stored.png color_lossy_mirrored.avif"),
+        (draw_sketch(170), "convert stored.png -type Palette -compress RLE BMP3:gray_rle.bmp"),
+        (draw_sketch(170), "convert stored.png -type TrueColor -define bmp:subtype=RGB565 gray_lossy_565.bmp"),
+        (draw_sketch(170), "convert stored.png -type TrueColorAlpha gray_version_5.bmp"),
+    ):
+        save_image(stored, "stored.png")
+        subprocess.run(command, shell=True, cwd=OUTPUT_DIRECTORY, check=True, stdout=subprocess.DEVNULL)
+    (OUTPUT_DIRECTORY / "stored.png").unlink()
 
 
 def write_files() -> None:
@@ -107,10 +142,10 @@ def write_files() -> None:
         save_image(gray.convert(mode), f"gray_{mode.lower()}.tif", compression="tiff_lzw")
     for mode in ("RGBA", "LA"):
         save_image(transparent.convert(mode), f"gray_{mode.lower()}.tif", compression="tiff_lzw")
-    for mode in ("L", "RGB", "YCbCr"):
+    for mode in ("L", "RGB", "YCbCr", "CMYK"):
         save_image(gray.convert(mode), f"gray_lossy_jpeg_{mode.lower()}.tif", compression="jpeg", quality=95)
     save_image(Image.fromarray(np.asarray(gray).astype(np.uint16) * 257), "gray_16bit.tif", compression="tiff_lzw")
-    for compression in ("raw", "group3", "group4"):
+    for compression in ("raw", "group3", "group4", "tiff_ccitt"):
         save_image(bilevel, f"bilevel_{compression}.tif", compression=compression)
     save_image(gray, "gray_lossless.webp", lossless=True)
     save_image(transparent, "gray_alpha.webp", lossless=True)
@@ -120,6 +155,7 @@ def write_files() -> None:
         save_image(gray.convert(mode), f"gray_{mode.lower()}.bmp")
     save_image(bilevel, "bilevel_1bit.bmp")
     write_tiff_layouts(bilevel)
+    write_color_files()
 
 
 if __name__ == "__main__":
