@@ -1,7 +1,8 @@
 package cli
 
 import (
-	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,16 +13,40 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/gan/groups"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-// datasetReport is the JSON output of `dataset check`.
+// checkedPairCount bounds the pairs of one style that are searched for groups.
+const checkedPairCount = 768
+
+// datasetReport is the JSON output of `dataset check`. Its counts and lists cover all styles.
 type datasetReport struct {
 	PairCount           int               `json:"pair_count"`
 	DistinctSketchCount int               `json:"distinct_sketch_count"`
 	IsUsable            bool              `json:"usable"`
 	Problems            []dataset.Problem `json:"problems"`
 	Warnings            []dataset.Problem `json:"warnings"`
+	Styles              []styleReport     `json:"styles"`
 	PreviewPath         string            `json:"preview,omitempty"`
+}
+
+type styleReport struct {
+	Name                string `json:"name"`
+	PairCount           int    `json:"pair_count"`
+	DistinctSketchCount int    `json:"distinct_sketch_count"`
+	ImageSize           int    `json:"image_size"`
+	IsUsable            bool   `json:"usable"`
+	// Groups has two or more elements if the sketches form clearly different groups.
+	Groups []groupReport `json:"groups,omitempty"`
+}
+
+type groupReport struct {
+	// PairCount is estimated from a sample.
+	PairCount int `json:"pair_count"`
+	// SamplePaths are the photos of the most typical pairs.
+	SamplePaths []string `json:"samples"`
 }
 
 type datasetCheckOptions struct {
@@ -35,89 +60,90 @@ func newDatasetCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Read a data set as the agent would, name each unusable file and write a preview sheet",
-		Long: fmt.Sprintf("Reads DIR/photos and DIR/sketches as the agent would and changes nothing in them.\n"+
-			"Exits with status 0 if the usable pairs hold at least %d distinct sketches.", dataset.MinPairCount),
-		Example: "  sketchmix dataset check ~/pairs\n  sketchmix dataset check ~/pairs --size 64 --preview preview.png --json",
+		Long: fmt.Sprintf("Reads every style in DIR as the agent would and changes nothing.\n"+
+			"Exits with status 0 if the usable pairs of a style hold at least %d distinct sketches.", dataset.MinPairCount),
+		Example: "  sketchmix dataset check ~/pairs\n  sketchmix dataset check ~/pairs --size 32 --preview preview.png --json",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			report, checkErr := checkDataset(command, arguments[0], options)
+			report, checkErr := checkDataset(command.Context(), arguments[0], options)
 			if options.printsJSON {
 				return errors.Join(checkErr, writeJSON(command.OutOrStdout(), report))
 			}
 			return errors.Join(checkErr, printDatasetReport(command.OutOrStdout(), report))
 		},
 	}
-	command.Flags().IntVar(&options.size, "size", 16, "image size of the model in pixels")
-	command.Flags().StringVar(&options.previewPath, "preview", "", "PNG file for the preview sheet (default: a new temporary file)")
+	command.Flags().IntVar(&options.size, "size", 0, "image size of the model in pixels (default: the one that suits each style)")
+	command.Flags().StringVar(&options.previewPath, "preview", "", "PNG `file` for the preview sheet (default: a new temporary file)")
 	command.Flags().BoolVar(&options.printsJSON, "json", false, "print the report as JSON")
 	return command
 }
 
 // checkDataset returns a printable report together with any error.
-func checkDataset(command *cobra.Command, directory string, options datasetCheckOptions) (datasetReport, error) {
-	report := datasetReport{Problems: []dataset.Problem{}, Warnings: []dataset.Problem{}}
-	listing, err := dataset.Scan(command.Context(), directory)
+func checkDataset(ctx context.Context, directory string, options datasetCheckOptions) (datasetReport, error) {
+	report := datasetReport{Problems: []dataset.Problem{}, Warnings: []dataset.Problem{}, Styles: []styleReport{}}
+	listing, err := dataset.Scan(ctx, directory)
 	if err != nil {
 		report.Problems = append(report.Problems, dataset.Problem{Path: ".", Reason: err.Error()})
 		return report, fmt.Errorf("data set %q is not usable", directory)
 	}
-	previewDirectory := os.TempDir()
-	if options.previewPath != "" {
-		previewDirectory = filepath.Dir(options.previewPath)
-	}
-	if listing.ContainsPath(previewDirectory) || (options.previewPath != "" && listing.ContainsPath(options.previewPath)) {
+	previewPath := cmp.Or(options.previewPath, filepath.Join(os.TempDir(), previewFilePattern))
+	if listing.ContainsPath(filepath.Dir(previewPath)) || listing.ContainsPath(previewPath) {
 		return report, errors.New("the preview would be written among the data set's photos or sketches; give --preview a path outside them")
 	}
-	contents, err := listing.Load(command.Context(), options.size, "")
-	if err != nil {
-		return report, err
+	report.Problems = append(report.Problems, listing.Problems...)
+	var rows []dataset.SheetRow
+	maxDistinctCount := 0
+	for _, style := range listing.Styles {
+		styleRows, err := report.addStyle(ctx, style, options.size, max(1, previewRowCount/len(listing.Styles)))
+		if err != nil {
+			return report, err
+		}
+		rows = append(rows, styleRows...)
+		maxDistinctCount = max(maxDistinctCount, report.Styles[len(report.Styles)-1].DistinctSketchCount)
 	}
-	report.PairCount, report.DistinctSketchCount = contents.Pairs.GetCount(), contents.Pairs.CountDistinctSketches()
-	report.Problems, report.Warnings = append(report.Problems, contents.Problems...), append(report.Warnings, contents.Warnings...)
-	report.IsUsable = report.DistinctSketchCount >= dataset.MinPairCount
-	if report.PairCount > 0 {
-		if report.PreviewPath, err = writeDatasetPreview(options.previewPath, contents.Pairs); err != nil {
+	if len(rows) > 0 {
+		if report.PreviewPath, err = writeDatasetPreview(options.previewPath, rows); err != nil {
 			return report, fmt.Errorf("write the preview (choose another path with --preview): %w", err)
 		}
 	}
 	if !report.IsUsable {
-		return report, fmt.Errorf("data set %q has %d distinct sketches in usable pairs and an agent needs %d; add pairs or fix the listed files",
-			directory, report.DistinctSketchCount, dataset.MinPairCount)
+		return report, fmt.Errorf("data set %q has %d distinct sketches in the usable pairs of its largest style, and an agent "+
+			"needs %d; add pairs or fix the listed files", directory, maxDistinctCount, dataset.MinPairCount)
 	}
 	return report, nil
 }
 
-// writeDatasetPreview writes evenly spaced pairs to path, or to a temporary file if path is empty, and returns the path.
-func writeDatasetPreview(path string, pairs *dataset.Pairs) (string, error) {
-	const columnCount, maxPairCount = 16, 96
-	shownCount := min(maxPairCount, pairs.GetCount())
-	var rows []dataset.SheetRow
-	for first := 0; first < shownCount; first += columnCount {
-		var photos, sketches []uint8
-		for position := first; position < min(first+columnCount, shownCount); position++ {
-			index := position * pairs.GetCount() / shownCount
-			photos, sketches = append(photos, pairs.GetPhoto(index)...), append(sketches, pairs.GetSketch(index)...)
+// addStyle imports a style at size, or at its own size if that is 0, and returns its rows of the preview.
+func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size, rowCount int) ([]dataset.SheetRow, error) {
+	if size == 0 {
+		size = styles.SelectModelBySize(gan.ListModels(), style).ImageSize
+	}
+	options := dataset.LoadOptions{Size: size, ChannelCount: dataset.GetModelChannelCount(size)}
+	index, err := style.Import(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	sample, entries, err := style.ReadPairs(ctx, index.SelectEntries(checkedPairCount), options)
+	if err != nil {
+		return nil, err
+	}
+	checked := styleReport{
+		Name: style.Name, PairCount: len(index.Entries), DistinctSketchCount: index.DistinctSketchCount,
+		ImageSize: size, IsUsable: index.DistinctSketchCount >= dataset.MinPairCount,
+	}
+	rows := buildPreviewRows(style.Name, sample, rowCount)
+	for groupIndex, members := range groups.FindGroups(sample) {
+		group, typical := groupReport{PairCount: len(members) * checked.PairCount / len(entries)}, members[:min(len(members), previewColumnCount)]
+		for _, member := range typical {
+			group.SamplePaths = append(group.SamplePaths, entries[member].Path)
 		}
-		rows = append(rows, dataset.NewPhotoRow("photos", photos), dataset.NewSketchRow("sketches", sketches))
+		checked.Groups = append(checked.Groups, group)
+		rows = append(rows, dataset.NewPairRows(fmt.Sprint(style.Name, " group ", groupIndex+1), sample.SelectPairs(typical))[1])
 	}
-	var sheet bytes.Buffer
-	if err := dataset.WriteContactSheet(&sheet, rows, pairs.Size, columnCount); err != nil {
-		return "", err
-	}
-	if path == "" {
-		file, err := os.CreateTemp("", "sketchmix-preview-*.png")
-		if err != nil {
-			return "", err
-		}
-		path = file.Name()
-		if err := file.Close(); err != nil {
-			return "", err
-		}
-	}
-	if err := os.WriteFile(path, sheet.Bytes(), 0o600); err != nil {
-		return "", err
-	}
-	return path, nil
+	r.PairCount, r.DistinctSketchCount = r.PairCount+checked.PairCount, r.DistinctSketchCount+checked.DistinctSketchCount
+	r.Problems, r.Warnings = append(r.Problems, index.Problems...), append(r.Warnings, index.Warnings...)
+	r.Styles, r.IsUsable = append(r.Styles, checked), r.IsUsable || checked.IsUsable
+	return rows, nil
 }
 
 // printDatasetReport quotes file names, which can contain terminal control characters.
@@ -128,6 +154,20 @@ func printDatasetReport(output io.Writer, report datasetReport) error {
 	}
 	for _, warning := range report.Warnings {
 		fmt.Fprintf(&text, "warning %q: %s\n", warning.Path, warning.Reason)
+	}
+	for _, style := range report.Styles {
+		fmt.Fprintf(&text, "style %s: %d pairs at %d pixels", cmp.Or(style.Name, "(default)"), style.PairCount, style.ImageSize)
+		if !style.IsUsable {
+			fmt.Fprintf(&text, "; not usable, because it has fewer than %d distinct sketches", dataset.MinPairCount)
+		}
+		if len(style.Groups) > 0 {
+			fmt.Fprintf(&text, "; its sketches form %d clearly different groups, and only the first is learned until "+
+				"`sketchmix studio style split` makes each a style", len(style.Groups))
+		}
+		for index, group := range style.Groups {
+			fmt.Fprintf(&text, "\n  group %d: about %d pairs, such as %q", index+1, group.PairCount, group.SamplePaths[0])
+		}
+		text.WriteString("\n")
 	}
 	fmt.Fprintf(&text, "pairs: %d, distinct sketches: %d, problems: %d, warnings: %d\n",
 		report.PairCount, report.DistinctSketchCount, len(report.Problems), len(report.Warnings))

@@ -93,7 +93,29 @@ func readImageProperties(file *io.SectionReader) (primary, all []box) {
 	return primary, all
 }
 
+// isContainerComplete reports whether the file holds its whole box of media data. The decoders return a blank image otherwise.
+func isContainerComplete(file *io.SectionReader) bool {
+	const untilEndOfFile, hasLongSize = 0, 1
+	for offset, boxCount := int64(0), 0; boxCount < maxChunkCount; boxCount++ {
+		header := readBytes(file, offset, 16)
+		if header == nil {
+			break
+		}
+		size := uint64(binary.BigEndian.Uint32(header))
+		if size == hasLongSize {
+			size = binary.BigEndian.Uint64(header[8:])
+		}
+		if offset += int64(min(size, MaxFileBytes)); size == untilEndOfFile || string(header[4:8]) == "mdat" {
+			return offset <= file.Size()
+		}
+	}
+	return false
+}
+
 func decodeContainerConfig(file *io.SectionReader) (image.Config, error) {
+	if !isContainerComplete(file) {
+		return image.Config{}, io.ErrUnexpectedEOF
+	}
 	properties, _ := readImageProperties(file)
 	extents := findBox(slices.Values(properties), "ispe", fullBoxHeaderBytes+8)
 	if extents == nil {

@@ -24,8 +24,8 @@ const (
 	minSheetBorderFraction = 0.8
 	// minInvertedQuotient is how much more of an image must be lighter than darker than its border to count as inverted.
 	minInvertedQuotient = 4
-	// minInvertedContrast is the smallest luminance by which light lines exceed their paper. Uneven lighting stays below.
-	minInvertedContrast = 2 * paperTolerance
+	// minInvertedPaperFraction is the part of an inverted sketch that is bare paper. Unevenly lit paper has no tone so common.
+	minInvertedPaperFraction = 0.6
 )
 
 func computeToneFraction(luminances []float64, tone float64) float64 {
@@ -122,10 +122,10 @@ func (r *reducedImage) measurePaper(sheet image.Rectangle) (float64, error) {
 	border := computeMedian(r.listBorder(sheet, luminancePlane, white))
 	var lighterSum, darkerSum float64
 	for _, luminance := range luminances {
-		lighterSum += max(0, luminance-border-minInvertedContrast)
+		lighterSum += max(0, luminance-border-paperTolerance)
 		darkerSum += max(0, border-luminance-toneTolerance)
 	}
-	hasLightLines := lighterSum > minInvertedQuotient*darkerSum && computeToneFraction(luminances, border) >= minSheetFraction
+	hasLightLines := lighterSum > minInvertedQuotient*darkerSum && computeToneFraction(luminances, border) >= minInvertedPaperFraction
 	if paper < minPaperLuminance || border < maxInvertedBorderLuminance || hasLightLines {
 		return 0, fmt.Errorf("sketch is not dark lines on light paper (paper luminance %.0f and border luminance %.0f of 255); "+
 			"invert, brighten or crop it", paper, border)

@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"cmp"
 	"fmt"
 	"image"
 	"image/color"
@@ -26,6 +27,8 @@ type SheetRow struct {
 	label        string
 	pixels       []uint8
 	channelCount int
+	// size is 0 for images of the size that WriteContactSheet is given.
+	size int
 }
 
 // NewPhotoRow returns a row that shows the concatenated photos.
@@ -43,6 +46,25 @@ func NewSketchRow(label string, sketches []uint8) SheetRow {
 	return SheetRow{label: label, pixels: invertPixels(sketches), channelCount: 1}
 }
 
+// NewPairRows returns a row of the photos and a row of the sketches. They keep the image size of pairs.
+func NewPairRows(label string, pairs *Pairs) []SheetRow {
+	rows := []SheetRow{
+		NewPhotoRowWithChannels(label+" photos", pairs.Photos, pairs.GetChannelCount()), NewSketchRow(label+" sketches", pairs.Sketches),
+	}
+	rows[photoSide].size, rows[sketchSide].size = pairs.Size, pairs.Size
+	return rows
+}
+
+// listImages returns up to maxCount images.
+func (r SheetRow) listImages(defaultSize, maxCount int) (images []image.Image) {
+	size := cmp.Or(r.size, defaultSize)
+	length := size * size * r.channelCount
+	for index := range min(maxCount, len(r.pixels)/length) {
+		images = append(images, buildImage(r.pixels[index*length:][:length], size))
+	}
+	return images
+}
+
 // WriteContactSheet encodes rows of size×size images as one PNG. Each image is enlarged by an integer factor, and
 // each row shows at most columnCount images.
 func WriteContactSheet(writer io.Writer, rows []SheetRow, size, columnCount int) error {
@@ -53,12 +75,12 @@ func WriteContactSheet(writer io.Writer, rows []SheetRow, size, columnCount int)
 	if err != nil {
 		return err
 	}
-	labelPixels, usedColumnCount := 0, 0
+	labelPixels, usedColumnCount, maxSize := 0, 0, size
 	for _, row := range rows {
 		labelPixels = max(labelPixels, font.MeasureString(face, row.label).Ceil())
-		usedColumnCount = max(usedColumnCount, min(columnCount, len(row.pixels)/(size*size*row.channelCount)))
+		usedColumnCount, maxSize = max(usedColumnCount, len(row.listImages(size, columnCount))), max(maxSize, row.size)
 	}
-	cellPixels := size * max(1, sheetCellPixels/size)
+	cellPixels := maxSize * max(1, sheetCellPixels/maxSize)
 	pitch, left := cellPixels+sheetGapPixels, labelPixels+2*sheetMarginPixels
 	sheet := image.NewRGBA(image.Rect(0, 0, left+usedColumnCount*pitch+sheetMarginPixels, len(rows)*pitch+2*sheetMarginPixels))
 	draw.Draw(sheet, sheet.Rect, image.NewUniform(color.Gray{Y: sheetBackground}), image.Point{}, draw.Src)
@@ -66,9 +88,7 @@ func WriteContactSheet(writer io.Writer, rows []SheetRow, size, columnCount int)
 		top := sheetMarginPixels + rowIndex*pitch
 		baseline := fixed.P(sheetMarginPixels, top+cellPixels/2+sheetFontPixels/3)
 		(&font.Drawer{Dst: sheet, Src: image.Black, Face: face, Dot: baseline}).DrawString(row.label)
-		for column := range min(columnCount, len(row.pixels)/(size*size*row.channelCount)) {
-			length := size * size * row.channelCount
-			source := buildImage(row.pixels[column*length:][:length], size)
+		for column, source := range row.listImages(size, columnCount) {
 			cell := image.Rect(0, 0, cellPixels, cellPixels).Add(image.Pt(left+column*pitch, top))
 			draw.NearestNeighbor.Scale(sheet, cell, source, source.Bounds(), draw.Src, nil)
 		}

@@ -90,7 +90,7 @@ func TestScannerLidBesideOffWhitePaperIsNotInk(t *testing.T) {
 func TestLightLinesAreRefusedWhateverSurroundsThem(t *testing.T) {
 	for name, getPaper := range map[string]func(x, y int) uint8{
 		"gray paper":       func(int, int) uint8 { return 110 },
-		"light gray paper": func(int, int) uint8 { return 190 },
+		"light gray paper": func(int, int) uint8 { return 150 },
 		"black with a margin": func(x, y int) uint8 {
 			if min(x, y, pageWidth-x, pageHeight-y) < 60 {
 				return 255

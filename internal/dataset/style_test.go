@@ -134,9 +134,9 @@ func TestSymbolicLinkHidesNoRealDirectory(t *testing.T) {
 
 func TestReadErrorIsNeitherRememberedNorHidden(t *testing.T) {
 	directory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1, "%s/share/b.png": 2})
-	style, options := scanListing(t, directory).Styles[0], LoadOptions{Size: 4, Cache: NewCache(t.TempDir())}
+	style, options := scanListing(t, directory).Styles[0], LoadOptions{Size: 4, ChannelCount: 1, Cache: NewCache(t.TempDir())}
 	defer options.Cache.Close()
-	complete, err := style.Import(t.Context(), LoadOptions{Size: 4})
+	complete, err := style.Import(t.Context(), LoadOptions{Size: 4, ChannelCount: 1})
 	require.NoError(t, err)
 	mounted, unmounted := filepath.Join(directory, "sketches/share"), filepath.Join(directory, "unmounted")
 	require.NoError(t, os.Rename(mounted, unmounted))
@@ -155,7 +155,7 @@ func TestReadErrorIsNeitherRememberedNorHidden(t *testing.T) {
 func TestInterruptedImportResumes(t *testing.T) {
 	directory, cacheDirectory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1, "%s/b.png": 2}), t.TempDir()
 	// The first cache is neither closed nor flushed before the second import, as after a kill.
-	options := LoadOptions{Size: 4, Cache: NewCache(cacheDirectory)}
+	options := LoadOptions{Size: 4, ChannelCount: 1, Cache: NewCache(cacheDirectory)}
 	defer options.Cache.Close()
 	options.RunParallel = func(ctx context.Context, _ int, process func(context.Context, int) error) error {
 		require.NoError(t, process(ctx, 0))

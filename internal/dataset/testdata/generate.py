@@ -115,7 +115,7 @@ def write_color_files() -> None:
         (color.transpose(transpose.ROTATE_270), "avifenc --irot 1 stored.png color_lossy_rotated.avif"),
         (color.transpose(transpose.TRANSPOSE), "avifenc --irot 1 --imir 0 stored.png color_lossy_transposed.avif"),
         (color.transpose(transpose.FLIP_LEFT_RIGHT), "avifenc --imir 1 stored.png color_lossy_mirrored.avif"),
-        (draw_sketch(170), "convert stored.png -type Palette -compress RLE BMP3:gray_rle.bmp"),
+        (color, "convert stored.png -type Palette -compress RLE BMP3:color_rle.bmp"),
         (draw_sketch(170), "convert stored.png -type TrueColor -define bmp:subtype=RGB565 gray_lossy_565.bmp"),
         (draw_sketch(170), "convert stored.png -type TrueColorAlpha gray_version_5.bmp"),
     ):

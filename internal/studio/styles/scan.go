@@ -163,11 +163,16 @@ func (l *Library) selectDefaultModel(snapshot StyleSnapshot) training.Model {
 	if len(l.config.PreparedModels) > 0 {
 		return l.findModel(l.config.PreparedModels[0])
 	}
+	return SelectModelBySize(l.config.Models, snapshot)
+}
+
+// SelectModelBySize returns the model whose image size suits a style's files.
+func SelectModelBySize(models []training.Model, snapshot StyleSnapshot) training.Model {
 	var sizes []int
-	for _, candidate := range l.config.Models {
+	for _, candidate := range models {
 		sizes = append(sizes, candidate.ImageSize)
 	}
-	return l.config.Models[slices.Index(sizes, snapshot.SelectImageSize(sizes))]
+	return models[slices.Index(sizes, snapshot.SelectImageSize(sizes))]
 }
 
 // findModel takes the name of one of Config.Models.

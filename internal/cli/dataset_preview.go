@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"bytes"
+	"os"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+const (
+	// previewColumnCount and previewRowCount, which counts rows of pairs, fill one screen.
+	previewColumnCount, previewRowCount = 16, 6
+	previewFilePattern                  = "sketchmix-preview-*.png"
+)
+
+// buildPreviewRows shows evenly spaced pairs.
+func buildPreviewRows(label string, pairs *dataset.Pairs, rowCount int) (rows []dataset.SheetRow) {
+	indexes := make([]int, min(rowCount*previewColumnCount, pairs.GetCount()))
+	for position := range indexes {
+		indexes[position] = position * pairs.GetCount() / len(indexes)
+	}
+	for rowIndexes := range slices.Chunk(indexes, previewColumnCount) {
+		rows = append(rows, dataset.NewPairRows(label, pairs.SelectPairs(rowIndexes))...)
+	}
+	return rows
+}
+
+// writeDatasetPreview writes to path, or to a temporary file if path is empty, and returns the path.
+func writeDatasetPreview(path string, rows []dataset.SheetRow) (string, error) {
+	var sheet bytes.Buffer
+	if err := dataset.WriteContactSheet(&sheet, rows, 1, previewColumnCount); err != nil {
+		return "", err
+	}
+	if path == "" {
+		file, err := os.CreateTemp("", previewFilePattern)
+		if err != nil {
+			return "", err
+		}
+		path = file.Name()
+		if err := file.Close(); err != nil {
+			return "", err
+		}
+	}
+	return path, atomicfile.WriteFile(path, sheet.Bytes())
+}
