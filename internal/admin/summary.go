@@ -22,19 +22,19 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 	for state := apiv1.MixState_MIX_STATE_QUEUED; state <= apiv1.MixState_MIX_STATE_CANCELLED; state++ {
 		status.MixCounts[state.GetName()] = overview.GetEndedMixCounts()[state.GetName()]
 	}
-	studios, roundCounts := map[string]*StudioReport{}, map[string]uint32{}
+	studios, manifests := map[string]*StudioReport{}, map[string]*apiv1.Manifest{}
 	for _, studio := range overview.GetStudios() {
 		if time.Since(time.UnixMilli(studio.GetInstanceConflictUnixMs())) < conflictWarningPeriod {
 			status.addWarning("two agents have tried to act as studio %s: ask its owner to stop one", studio.GetId())
 		}
 		studios[studio.GetId()] = &StudioReport{
-			ID: studio.GetId(), State: describeStudioState(studio), Sharing: enrollment.DescribeSharing(studio.GetSharing()),
+			ID: studio.GetId(), State: describeStudioState(studio), Sharing: describeAllSharing(studio.GetSharing()),
 			BacklogMs: studio.GetBacklogMs(), AcceptedDeltaBytes: studio.GetAcceptedDeltaBytes(),
 			BlockedMixes: []string{}, PendingMixes: []string{},
 		}
 	}
 	for _, manifest := range overview.GetManifests() {
-		roundCounts[manifest.GetName()] = CountRounds(manifest)
+		manifests[manifest.GetName()] = manifest
 	}
 	mixes := slices.SortedFunc(slices.Values(overview.GetLiveMixes()), func(left, right *apiv1.Mix) int {
 		return cmp.Or(cmp.Compare(right.GetStatus().GetState(), left.GetStatus().GetState()),
@@ -42,7 +42,7 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 	})
 	for _, mix := range mixes {
 		report := summarizeMix(mix, studios)
-		report.PlannedRoundCount = roundCounts[mix.GetSpec().GetRequest().GetModel()]
+		report.PlannedRoundCount = countPlannedRounds(mix.GetSpec(), manifests[mix.GetSpec().GetRequest().GetModel()])
 		status.LiveMixes = append(status.LiveMixes, report)
 		status.MixCounts[report.State]++
 	}
@@ -134,6 +134,24 @@ func describeStudioState(studio *apiv1.Studio) string {
 	default:
 		return "online"
 	}
+}
+
+func describeAllSharing(sharing *apiv1.Sharing) string {
+	descriptions := []string{enrollment.DescribeSharing(sharing)}
+	for _, named := range sharing.GetStyles() {
+		descriptions = append(descriptions, named.GetStyle()+": "+enrollment.DescribeSharing(named.GetSharing()))
+	}
+	return strings.Join(descriptions, "; ")
+}
+
+// countPlannedRounds is the length of the plan of model.Layout.ResolvePlan, which needs the weights that an overview omits.
+func countPlannedRounds(spec *apiv1.MixSpec, manifest *apiv1.Manifest) uint32 {
+	roundCount, headRoundCount := CountRounds(manifest), uint32(0)
+	isPerMember := func(tensor *apiv1.Tensor) bool { return tensor.GetKind() == apiv1.TensorKind_TENSOR_KIND_PER_MEMBER }
+	if phases := manifest.GetPhases(); spec.IsSealed() && slices.ContainsFunc(manifest.GetTensors(), isPerMember) {
+		roundCount, headRoundCount = roundCount-phases[len(phases)-1].GetRoundCount(), 1
+	}
+	return cmp.Or(spec.GetRequest().GetRoundCount(), roundCount) + headRoundCount
 }
 
 // CountRounds returns the number of rounds in a model's plan.

@@ -90,6 +90,9 @@ A certificate that is issued later under that name is valid. If the name is this
 	isUnlisted := command.Flags().Bool("unlisted", false, "accept a name of which this home has no record")
 	return runWithAdminClient(command, defaultAdminTimeout,
 		func(ctx context.Context, client *admin.Client, arguments []string) error {
+			if _, err := pki.OpenAuthority(getHome(command)); err != nil {
+				return err
+			}
 			role, name := pki.Role(arguments[0]), arguments[1]
 			isSubject := func(report admin.CertificateReport) bool { return report.Subject == pki.FormatSubject(role, name) }
 			if !*isUnlisted && !slices.ContainsFunc(client.ListCertificates(), isSubject) {

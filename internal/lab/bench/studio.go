@@ -10,7 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -79,7 +79,9 @@ func (r *run) enrollStudio(ctx context.Context, id string) (*pki.Credentials, er
 	if err != nil {
 		return nil, err
 	}
-	return admin.Join(ctx, admin.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}, Dial: r.Dial})
+	return enrollment.Join(ctx, enrollment.JoinRequest{
+		Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}, Dial: r.Dial,
+	})
 }
 
 func (r *run) dialNode(ctx context.Context, address string) (net.Conn, error) {
