@@ -39,8 +39,14 @@ own authority. Old nodes that no new node can reach still serve the agents that 
 | A full backup after every change | Rejected. It costs the size of the state, and does not help with an older backup. |
 | A small roster, in the administrator's home and beside the backups | Chosen. The restore applies the newest, if that is newer than the backup. |
 
-Mix numbers came from the Unix time in milliseconds, which needs no knowledge of the lost cluster. They now skip 10,000 plus one
-per studio and minute since the roster. That is an assumption about the request rate, not a proof.
+Mix numbers came from the Unix time in milliseconds, which needs no knowledge of the lost cluster. The first replacement skipped
+10,000 plus one per studio and minute since the roster. That assumed a request rate, and two restores of one backup within a
+minute both assigned 10002. Now each restore selects other ranges of 50,000 numbers, so the rate does not matter. The count of
+restores is in the signed list and in the roster. The old margin remains for a cluster at feature level 1, and for a second
+restore that has neither record of the first.
+
+The newest roster was also wrong after a fork. An administrator restored an old backup, and then a newer one: the roster of the
+first restored cluster outranked the newer backup and brought back a removed studio. Across restores, restrictions now win.
 
 ## Offline operations
 

@@ -140,6 +140,7 @@ type Roster struct {
 	UnixMs int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The signed revocation list, or empty.
 	RevocationList []byte `protobuf:"bytes,5,opt,name=revocation_list,json=revocationList,proto3" json:"revocation_list,omitempty"`
+	RestoreCount   uint32 `protobuf:"varint,6,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -207,6 +208,13 @@ func (x *Roster) GetRevocationList() []byte {
 		return x.RevocationList
 	}
 	return nil
+}
+
+func (x *Roster) GetRestoreCount() uint32 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
 }
 
 type SetRevocationListRequest struct {
@@ -1981,13 +1989,14 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
-	"\x10GetRosterRequest\"\xce\x01\n" +
+	"\x10GetRosterRequest\"\xf3\x01\n" +
 	"\x06Roster\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x03 \x01(\x04R\x0fauditEventCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12'\n" +
-	"\x0frevocation_list\x18\x05 \x01(\fR\x0erevocationList\";\n" +
+	"\x0frevocation_list\x18\x05 \x01(\fR\x0erevocationList\x12#\n" +
+	"\rrestore_count\x18\x06 \x01(\rR\frestoreCount\";\n" +
 	"\x18SetRevocationListRequest\x12\x1f\n" +
 	"\vsigned_list\x18\x01 \x01(\fR\n" +
 	"signedList\"\x1b\n" +

@@ -4,7 +4,8 @@ import "cmp"
 
 // Compare orders two rosters by age, without a clock. Mix numbers come first, because only they increase across a restore.
 func (x *Roster) Compare(other *Roster) int {
-	return cmp.Or(cmp.Compare(x.GetLastMixNumber(), other.GetLastMixNumber()),
+	return cmp.Or(cmp.Compare(x.GetRestoreCount(), other.GetRestoreCount()),
+		cmp.Compare(x.GetLastMixNumber(), other.GetLastMixNumber()),
 		cmp.Compare(x.GetAuditEventCount(), other.GetAuditEventCount()), cmp.Compare(x.CountChanges(), other.CountChanges()))
 }
 

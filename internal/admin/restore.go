@@ -45,7 +45,9 @@ func (c *Client) RestoreCluster(ctx context.Context, request RestoreRequest) (*a
 	}
 	plan.roster = findNewestRoster(c.home, request.BackupPath)
 	_ = c.credentials.InstallRevocationList(plan.roster.GetRevocationList()) // A list of a replaced authority is void.
-	if plan.revocations, err = authority.SignRestore(c.credentials.GetRevocationList()); err != nil {
+	list := c.credentials.GetRevocationList()
+	list.RestoreCount = max(list.RestoreCount, plan.roster.GetRestoreCount()) // A new authority starts without a list.
+	if plan.revocations, err = authority.SignRestore(list); err != nil {
 		return nil, err
 	}
 	if err := plan.createHomes(); err != nil {
@@ -140,6 +142,7 @@ func (p restorePlan) encodeFirstCommand() ([]byte, error) {
 		return nil, err
 	}
 	return proto.Marshal(&statepb.Command{Operation: &statepb.Command_StartEpoch{StartEpoch: &statepb.StartEpoch{
-		UnixMs: time.Now().UnixMilli(), RevokesStudios: p.isNewAuthority, Roster: roster, KeepsMixNumbersShort: true,
+		UnixMs: time.Now().UnixMilli(), RevokesStudios: p.isNewAuthority, Roster: roster,
+		RestoreCount: max(p.revocations.RestoreCount, 1),
 	}}})
 }

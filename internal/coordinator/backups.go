@@ -25,6 +25,11 @@ func (s backupSource) GetRoster() (roster *apiv1.Roster) {
 			return err // The replica reports a failed read.
 		})
 	}
+	if roster != nil {
+		// After a restore, the home has a newer list than the replicated state.
+		_ = s.owner.credentials.InstallRevocationList(roster.RevocationList) // A list that cannot be stored is still adopted.
+		roster.RevocationList = s.owner.credentials.GetRevocationList().Signed
+	}
 	return roster
 }
 

@@ -32,6 +32,8 @@ type RevocationList struct {
 	RestoreSequence uint64       `json:"restore_sequence,omitempty"`
 	Sequence        uint64       `json:"sequence"`
 	Entries         []Revocation `json:"entries,omitempty"`
+	// RestoreCount selects the mix numbers of a restored cluster. It is here because every home keeps the newest list.
+	RestoreCount uint32 `json:"restore_count,omitempty"`
 
 	// Signed is the DER-encoded signed form. It is nil while nothing has been revoked.
 	Signed []byte `json:"-"`
@@ -79,6 +81,7 @@ func (a *Authority) SignRestore(list RevocationList) (RevocationList, error) {
 	// The Unix time exceeds any sequence that the replaced cluster has reached without this administrator's knowledge.
 	list.Sequence = max(list.Sequence+1, uint64(time.Now().Unix()))
 	list.RestoreSequence = list.Sequence
+	list.RestoreCount++
 	list.Entries = slices.DeleteFunc(slices.Clone(list.Entries), func(entry Revocation) bool { return entry.Role == RoleNode })
 	a.generation = list.Sequence
 	return a.signList(list)

@@ -192,8 +192,7 @@ func (m *Machine) checkPartners(request *apiv1.MixRequest) error {
 
 // addMix adds a queued mix.
 func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *mixEntry {
-	t.globals.LastMixNumber++
-	number := t.globals.LastMixNumber
+	number := t.assignMixNumber()
 	hash := model.HashGenesis(number, request, layout.GetDigest())
 	record := &statepb.MixRecord{
 		Spec:   &apiv1.MixSpec{Number: number, Request: request, GenesisHash: hash, CreatedUnixMs: t.globals.LastTick.GetUnixMs()},

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -12,19 +13,13 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-// A restore skips the mix numbers that the replaced cluster may have assigned after its newest known state: one full
-// default queue, and one mix per studio for each minute since then.
-const (
-	minSkippedMixCount = 10_000
-	skippedMixPeriodMs = 60_000
-)
-
 // GetRoster returns the part of the state that a restore must not take back.
 func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 	list, err := ReadRevocationList(store)
+	lastRestore, restoreErr := readRecord[statepb.StartEpoch](store, newKey(lastRestorePrefix))
 	roster := &apiv1.Roster{
 		LastMixNumber: m.globals.LastMixNumber, AuditEventCount: m.globals.AuditEventCount,
-		UnixMs: m.globals.LastTick.GetUnixMs(), RevocationList: list.GetSignedList(),
+		UnixMs: m.globals.LastTick.GetUnixMs(), RevocationList: list.GetSignedList(), RestoreCount: lastRestore.GetRestoreCount(),
 	}
 	for _, studioID := range slices.Sorted(maps.Keys(m.studios)) {
 		member := m.studios[studioID].Studio
@@ -33,7 +28,7 @@ func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 			KeyFingerprint: member.KeyFingerprint, IsRemoved: member.IsRemoved,
 		})
 	}
-	return roster, err
+	return roster, cmp.Or(err, restoreErr)
 }
 
 func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
@@ -42,13 +37,14 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 	lastMixNumber := uint64(max(epoch.UnixMs, 0))
 	var roster *apiv1.Roster
 	// Only a new cluster applies this command, so its nodes all know the fields that its author has set, at any feature level.
-	if epoch.KeepsMixNumbersShort {
+	if epoch.RestoreCount > 0 {
 		if proto.Equal(t.globals.LastTick, firstTick) {
 			return
 		}
 		roster = t.selectNewerRoster(epoch.Roster)
-		elapsedMs := uint64(max(epoch.UnixMs-roster.UnixMs, 0))
-		lastMixNumber = roster.LastMixNumber + minSkippedMixCount + uint64(len(roster.Studios))*elapsedMs/skippedMixPeriodMs
+		restoreCount := max(epoch.RestoreCount, roster.RestoreCount+1)
+		lastMixNumber = t.computeRestoredMixNumber(roster, restoreCount, epoch.UnixMs)
+		t.writeRecord(newKey(lastRestorePrefix), &statepb.StartEpoch{RestoreCount: restoreCount})
 	}
 	t.globals.LastTick = firstTick
 	if lastMixNumber != t.globals.LastMixNumber {
@@ -75,10 +71,37 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 func (t *transaction) selectNewerRoster(encoded []byte) *apiv1.Roster {
 	own, err := t.GetRoster(t.batch)
 	t.recordError(err)
-	if received := new(apiv1.Roster); proto.Unmarshal(encoded, received) == nil && received.Compare(own) > 0 {
-		return received
+	received := new(apiv1.Roster)
+	if proto.Unmarshal(encoded, received) != nil || received.Compare(own) <= 0 {
+		return own
 	}
-	return own
+	if received.RestoreCount > own.RestoreCount {
+		for _, latest := range received.Studios {
+			if stored := t.studios[latest.Id]; stored != nil {
+				mergeForkedStudio(latest, stored.Studio)
+			}
+		}
+	}
+	return received
+}
+
+// mergeForkedStudio adds to latest, which comes from a restored cluster, the restrictions that only the replaced cluster
+// has stored. If the two have different consents at the same or a higher stored revision, the owner must share again.
+func mergeForkedStudio(latest, stored *apiv1.Studio) {
+	if stored.SharingRevision < latest.SharingRevision {
+		return
+	}
+	latest.SharingRevision, latest.IsRemoved = stored.SharingRevision, latest.IsRemoved || stored.IsRemoved
+	if !bytes.Equal(latest.KeyFingerprint, stored.KeyFingerprint) {
+		latest.KeyFingerprint = nil
+	}
+	if !proto.Equal(latest.Sharing, stored.Sharing) {
+		latest.Sharing = &apiv1.Sharing{
+			RequiresApproval:       latest.Sharing.GetRequiresApproval() || stored.Sharing.GetRequiresApproval(),
+			ForbidsPrivateRequests: latest.Sharing.GetForbidsPrivateRequests() || stored.Sharing.GetForbidsPrivateRequests(),
+		}
+		latest.SharingRevision++
+	}
 }
 
 // updateRestoredStudio gives a studio the key and the consent of a roster. It also ends the studio's invitation, of

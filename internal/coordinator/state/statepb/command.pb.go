@@ -995,15 +995,16 @@ func (x *RemoveStudio) GetIsRequestedByStudio() bool {
 // StartEpoch is the first command after a restore. It fails every live mix, so that no version history forks.
 type StartEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Mix numbers continue from a value derived from this time, above any that the old cluster assigned after the backup.
+	// If restore_count is 0, mix numbers continue from this value.
 	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Invalidates every studio's key and invitation, which the holder of a stolen key may have replaced.
 	RevokesStudios bool `protobuf:"varint,2,opt,name=revokes_studios,json=revokesStudios,proto3" json:"revokes_studios,omitempty"`
 	// An encoded sketchmix.v1.Roster: the newest known removals and consents, which are applied again.
-	Roster               []byte `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
-	KeepsMixNumbersShort bool   `protobuf:"varint,4,opt,name=keeps_mix_numbers_short,json=keepsMixNumbersShort,proto3" json:"keeps_mix_numbers_short,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	Roster []byte `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The number of restores that the administrator knows of, including this one. It is 0 in logs of the first release.
+	RestoreCount  uint32 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartEpoch) Reset() {
@@ -1057,11 +1058,11 @@ func (x *StartEpoch) GetRoster() []byte {
 	return nil
 }
 
-func (x *StartEpoch) GetKeepsMixNumbersShort() bool {
+func (x *StartEpoch) GetRestoreCount() uint32 {
 	if x != nil {
-		return x.KeepsMixNumbersShort
+		return x.RestoreCount
 	}
-	return false
+	return 0
 }
 
 // RaiseLevel starts the rules of a feature level. The leader proposes it once every member supports that level.
@@ -1342,13 +1343,13 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x0e\n" +
 	"\fRevokeStudio\"C\n" +
 	"\fRemoveStudio\x123\n" +
-	"\x16is_requested_by_studio\x18\x01 \x01(\bR\x13isRequestedByStudio\"\x9d\x01\n" +
+	"\x16is_requested_by_studio\x18\x01 \x01(\bR\x13isRequestedByStudio\"\x8b\x01\n" +
 	"\n" +
 	"StartEpoch\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12'\n" +
 	"\x0frevokes_studios\x18\x02 \x01(\bR\x0erevokesStudios\x12\x16\n" +
-	"\x06roster\x18\x03 \x01(\fR\x06roster\x125\n" +
-	"\x17keeps_mix_numbers_short\x18\x04 \x01(\bR\x14keepsMixNumbersShort\"\"\n" +
+	"\x06roster\x18\x03 \x01(\fR\x06roster\x12#\n" +
+	"\rrestore_count\x18\x04 \x01(\rR\frestoreCount\"\"\n" +
 	"\n" +
 	"RaiseLevel\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"!\n" +

@@ -469,7 +469,7 @@ func (m *StartEpoch) CloneVT() *StartEpoch {
 	r := new(StartEpoch)
 	r.UnixMs = m.UnixMs
 	r.RevokesStudios = m.RevokesStudios
-	r.KeepsMixNumbersShort = m.KeepsMixNumbersShort
+	r.RestoreCount = m.RestoreCount
 	if rhs := m.Roster; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1594,13 +1594,8 @@ func (m *StartEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeepsMixNumbersShort {
-		i--
-		if m.KeepsMixNumbersShort {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.RestoreCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreCount))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -2308,8 +2303,8 @@ func (m *StartEpoch) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.KeepsMixNumbersShort {
-		n += 2
+	if m.RestoreCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4633,9 +4628,9 @@ func (m *StartEpoch) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsMixNumbersShort", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
 			}
-			var v int
+			m.RestoreCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4645,12 +4640,11 @@ func (m *StartEpoch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.RestoreCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.KeepsMixNumbersShort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7320,9 +7314,9 @@ func (m *StartEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsMixNumbersShort", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreCount", wireType)
 			}
-			var v int
+			m.RestoreCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7332,12 +7326,11 @@ func (m *StartEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.RestoreCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.KeepsMixNumbersShort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,94 @@
+package admin_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// repeatRestore replaces the node named "restored".
+func repeatRestore(t *testing.T, cluster *coordinatortest.Cluster, backupPath string) {
+	cluster.StopNode("restored")
+	require.NoError(t, os.RemoveAll(cluster.GetHome("restored")))
+	startRestoredNode(t, cluster, newRestoreRequest(cluster, backupPath))
+}
+
+func TestSecondRestoreOfABackupReusesNoMixNumber(t *testing.T) {
+	t.Parallel()
+	f := startMix(t, 1)
+	backupPath := f.writeBackup()
+	f.StopNode("node-1")
+	startRestoredNode(t, f.Cluster, newRestoreRequest(f.Cluster, backupPath))
+	lostMix := f.createMix("lost")
+	require.NoError(t, os.RemoveAll(filepath.Join(pki.GetIdentityDirectory(f.GetHome(admin.AdminHomeName)), "latest.roster")))
+	repeatRestore(t, f.Cluster, backupPath)
+	require.Greater(t, f.createMix("new"), lostMix)
+}
+
+func TestRestoreOfANewerBackupKeepsTheWithdrawalsThatAnEarlierRestoreLost(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	withdrawn := cluster.EnrollStudio("withdrawn")
+	for _, studioID := range []string{"removed", "revoked", "unchanged"} {
+		cluster.EnrollStudio(studioID)
+	}
+	olderPath, newerPath := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
+	require.NoError(t, cluster.Admin.WriteBackup(ctx, olderPath))
+	require.NoError(t, withdrawn.NewClient(t).SetSharing(ctx, &apiv1.Sharing{}))
+	require.NoError(t, cluster.Admin.RevokeStudio(ctx, "revoked"))
+	_, err := cluster.Admin.RemoveStudio(ctx, "removed")
+	require.NoError(t, err)
+	require.NoError(t, cluster.Admin.WriteBackup(ctx, newerPath))
+	cluster.StopNode("node-1")
+	adminHome := cluster.GetHome(admin.AdminHomeName)
+	require.NoError(t, os.RemoveAll(filepath.Join(pki.GetIdentityDirectory(adminHome), "latest.roster")))
+	startRestoredNode(t, cluster, newRestoreRequest(cluster, olderPath))
+	cluster.EnrollStudio("joined") // The invitation stores the restored cluster's roster in adminHome.
+	repeatRestore(t, cluster, newerPath)
+
+	reports := map[string]admin.StudioReport{}
+	for _, studio := range cluster.Admin.GetClusterStatus(ctx).Studios {
+		reports[studio.ID] = studio
+	}
+	require.Equal(t, "removed", reports["removed"].State)
+	require.Equal(t, "revoked", reports["revoked"].State)
+	require.Equal(t, "none", reports["withdrawn"].Sharing)
+	require.Equal(t, "all", reports["unchanged"].Sharing)
+	require.NoError(t, callAsStudio(t, withdrawn.Credentials))
+}
+
+// A later restore from another copy of the administrator's home learns of revocations only from this roster.
+func TestRosterOfARestoredNodeHasTheRevocationsAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	schedule := backup.Schedule{Directory: t.TempDir(), Interval: time.Hour, RetainedCount: 1}
+	cluster := coordinatortest.StartConfiguredCluster(t, 1, coordinator.Config{Backups: schedule})
+	ctx, adminHome := coordinatortest.NewContext(t), cluster.GetHome(admin.AdminHomeName)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, cluster.Admin.WriteBackup(ctx, backupPath))
+	require.NoError(t, cluster.Admin.RevokeCertificate(ctx, pki.RoleAdmin, "stolen"))
+	cluster.StopNode("node-1")
+	startRestoredNode(t, cluster, newRestoreRequest(cluster, backupPath))
+
+	var roster *apiv1.Roster
+	var err error
+	coordinatortest.WaitUntil(t, "the restored node has written its roster", func() bool {
+		roster, err = backup.ReadRoster(filepath.Join(schedule.Directory, "restored.roster"), adminHome)
+		return err == nil
+	})
+	credentials, err := pki.OpenCredentials(adminHome)
+	require.NoError(t, err)
+	list, err := credentials.VerifyRevocationList(roster.GetRevocationList())
+	require.NoError(t, err)
+	stolen := pki.Identity{Role: pki.RoleAdmin, Name: "stolen", KeyFingerprint: []byte{1}}
+	require.ErrorIs(t, list.CheckIdentity(stolen), pki.ErrRevoked)
+}

@@ -1,0 +1,35 @@
+package state
+
+import apiv1 "github.com/sketchmix/sketchmix/api/v1"
+
+// A restore cannot know how many mixes the replaced cluster created. So mix numbers are divided into ranges, a cluster uses
+// only every mixRangeStride-th range, and each restore shifts that selection by one. Clusters that are fewer than
+// mixRangeStride restores apart share no number.
+const (
+	// mixRangeSize keeps the numbers at 5 digits after one restore, and at 6 after 19.
+	mixRangeSize   = 50_000
+	mixRangeStride = 100
+	// A restore also skips minSkippedMixCount numbers of its first range, and one per studio and skippedMixPeriodMs since
+	// the roster. That is a margin for a replaced cluster at feature level 1, which continues into the next range, and for
+	// an earlier restore of which no record has survived.
+	minSkippedMixCount = 10_000
+	skippedMixPeriodMs = 60_000
+)
+
+func (t *transaction) assignMixNumber() uint64 {
+	t.globals.LastMixNumber++
+	if t.hasLevel2() && t.globals.LastMixNumber%mixRangeSize == 0 {
+		t.globals.LastMixNumber += (mixRangeStride - 1) * mixRangeSize
+	}
+	return t.globals.LastMixNumber
+}
+
+// computeRestoredMixNumber returns the LastMixNumber after a restore at unixMs. restoreCount exceeds that of roster.
+func (m *Machine) computeRestoredMixNumber(roster *apiv1.Roster, restoreCount uint32, unixMs int64) uint64 {
+	rangeIndex := roster.LastMixNumber/mixRangeSize + uint64(restoreCount-roster.RestoreCount)
+	if usedIndex := m.globals.LastMixNumber / mixRangeSize; usedIndex >= rangeIndex {
+		rangeIndex += ((usedIndex-rangeIndex)/mixRangeStride + 1) * mixRangeStride
+	}
+	skippedCount := minSkippedMixCount + uint64(len(roster.Studios))*uint64(max(unixMs-roster.UnixMs, 0))/skippedMixPeriodMs
+	return rangeIndex*mixRangeSize + min(skippedCount, mixRangeSize/2)
+}
