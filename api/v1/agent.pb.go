@@ -1308,50 +1308,6 @@ func (x *BackupChunk) GetData() []byte {
 	return nil
 }
 
-type SetStalledRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsStalled     bool                   `protobuf:"varint,1,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SetStalledRequest) Reset() {
-	*x = SetStalledRequest{}
-	mi := &file_api_v1_agent_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SetStalledRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SetStalledRequest) ProtoMessage() {}
-
-func (x *SetStalledRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SetStalledRequest.ProtoReflect.Descriptor instead.
-func (*SetStalledRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *SetStalledRequest) GetIsStalled() bool {
-	if x != nil {
-		return x.IsStalled
-	}
-	return false
-}
-
 var File_api_v1_agent_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_proto_rawDesc = "" +
@@ -1446,14 +1402,11 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x15\n" +
 	"\x13CreateBackupRequest\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"2\n" +
-	"\x11SetStalledRequest\x12\x1d\n" +
-	"\n" +
-	"is_stalled\x18\x01 \x01(\bR\tisStalled*^\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data*^\n" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +
-	"\x12ACCOUNT_ROLE_OWNER\x10\x022\xe3\x1c\n" +
+	"\x12ACCOUNT_ROLE_OWNER\x10\x022\x97\x1c\n" +
 	"\fAgentService\x12K\n" +
 	"\tGetStatus\x12#.sketchmix.v1.GetAgentStatusRequest\x1a\x19.sketchmix.v1.AgentStatus\x12H\n" +
 	"\tCreateMix\x12#.sketchmix.v1.CreateLocalMixRequest\x1a\x16.sketchmix.v1.LocalMix\x12E\n" +
@@ -1511,9 +1464,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\fRevokeWorker\x12\x1c.sketchmix.v1.WorkerSelector\x1a\x1b.sketchmix.v1.EmptyResponse\x12Q\n" +
 	"\n" +
 	"ReadLedger\x12\x1f.sketchmix.v1.ReadLedgerRequest\x1a .sketchmix.v1.ReadLedgerResponse0\x01\x12N\n" +
-	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01\x12J\n" +
-	"\n" +
-	"SetStalled\x12\x1f.sketchmix.v1.SetStalledRequest\x1a\x1b.sketchmix.v1.EmptyResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x00b\x06proto3"
+	"\fCreateBackup\x12!.sketchmix.v1.CreateBackupRequest\x1a\x19.sketchmix.v1.BackupChunk0\x01B-Z+github.com/sketchmix/sketchmix/api/v1;apiv1P\x00b\x06proto3"
 
 var (
 	file_api_v1_agent_proto_rawDescOnce sync.Once
@@ -1528,7 +1479,7 @@ func file_api_v1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_v1_agent_proto_goTypes = []any{
 	(AccountRole)(0),                 // 0: sketchmix.v1.AccountRole
 	(*EmptyResponse)(nil),            // 1: sketchmix.v1.EmptyResponse
@@ -1552,165 +1503,162 @@ var file_api_v1_agent_proto_goTypes = []any{
 	(*LedgerEntry)(nil),              // 19: sketchmix.v1.LedgerEntry
 	(*CreateBackupRequest)(nil),      // 20: sketchmix.v1.CreateBackupRequest
 	(*BackupChunk)(nil),              // 21: sketchmix.v1.BackupChunk
-	(*SetStalledRequest)(nil),        // 22: sketchmix.v1.SetStalledRequest
-	(*Sharing)(nil),                  // 23: sketchmix.v1.Sharing
-	(*LocalStyle)(nil),               // 24: sketchmix.v1.LocalStyle
-	(*StudioPolicy)(nil),             // 25: sketchmix.v1.StudioPolicy
-	(*ComputeLimits)(nil),            // 26: sketchmix.v1.ComputeLimits
-	(*LocalMix)(nil),                 // 27: sketchmix.v1.LocalMix
-	(Disclosure)(0),                  // 28: sketchmix.v1.Disclosure
-	(*CreateLocalMixRequest)(nil),    // 29: sketchmix.v1.CreateLocalMixRequest
-	(*RepeatMixRequest)(nil),         // 30: sketchmix.v1.RepeatMixRequest
-	(*MixSelector)(nil),              // 31: sketchmix.v1.MixSelector
-	(*ListLocalMixesRequest)(nil),    // 32: sketchmix.v1.ListLocalMixesRequest
-	(*WatchMixesRequest)(nil),        // 33: sketchmix.v1.WatchMixesRequest
-	(*FinishMixRequest)(nil),         // 34: sketchmix.v1.FinishMixRequest
-	(*RenameMixRequest)(nil),         // 35: sketchmix.v1.RenameMixRequest
-	(*ExportGeneratorRequest)(nil),   // 36: sketchmix.v1.ExportGeneratorRequest
-	(*DrawRequest)(nil),              // 37: sketchmix.v1.DrawRequest
-	(*ListPartnersRequest)(nil),      // 38: sketchmix.v1.ListPartnersRequest
-	(*ListSamplePhotosRequest)(nil),  // 39: sketchmix.v1.ListSamplePhotosRequest
-	(*ListLocalModelsRequest)(nil),   // 40: sketchmix.v1.ListLocalModelsRequest
-	(*ListStylesRequest)(nil),        // 41: sketchmix.v1.ListStylesRequest
-	(*ListEventsRequest)(nil),        // 42: sketchmix.v1.ListEventsRequest
-	(*GetWorkspaceRequest)(nil),      // 43: sketchmix.v1.GetWorkspaceRequest
-	(*SavedBlend)(nil),               // 44: sketchmix.v1.SavedBlend
-	(*RemoveFilesRequest)(nil),       // 45: sketchmix.v1.RemoveFilesRequest
-	(*DefineStyleRequest)(nil),       // 46: sketchmix.v1.DefineStyleRequest
-	(*SplitStyleRequest)(nil),        // 47: sketchmix.v1.SplitStyleRequest
-	(*RemoveStyleRequest)(nil),       // 48: sketchmix.v1.RemoveStyleRequest
-	(*LeaveRequest)(nil),             // 49: sketchmix.v1.LeaveRequest
-	(*ModelSelector)(nil),            // 50: sketchmix.v1.ModelSelector
-	(*WorkerSelector)(nil),           // 51: sketchmix.v1.WorkerSelector
-	(*ListWorkersRequest)(nil),       // 52: sketchmix.v1.ListWorkersRequest
-	(*MixPlan)(nil),                  // 53: sketchmix.v1.MixPlan
-	(*ListLocalMixesResponse)(nil),   // 54: sketchmix.v1.ListLocalMixesResponse
-	(*ExportGeneratorResponse)(nil),  // 55: sketchmix.v1.ExportGeneratorResponse
-	(*DrawResponse)(nil),             // 56: sketchmix.v1.DrawResponse
-	(*ListPartnersResponse)(nil),     // 57: sketchmix.v1.ListPartnersResponse
-	(*ListSamplePhotosResponse)(nil), // 58: sketchmix.v1.ListSamplePhotosResponse
-	(*ListLocalModelsResponse)(nil),  // 59: sketchmix.v1.ListLocalModelsResponse
-	(*ListStylesResponse)(nil),       // 60: sketchmix.v1.ListStylesResponse
-	(*ListEventsResponse)(nil),       // 61: sketchmix.v1.ListEventsResponse
-	(*Workspace)(nil),                // 62: sketchmix.v1.Workspace
-	(*LeaveResponse)(nil),            // 63: sketchmix.v1.LeaveResponse
-	(*LocalModel)(nil),               // 64: sketchmix.v1.LocalModel
-	(*AddWorkerResponse)(nil),        // 65: sketchmix.v1.AddWorkerResponse
-	(*ListWorkersResponse)(nil),      // 66: sketchmix.v1.ListWorkersResponse
+	(*Sharing)(nil),                  // 22: sketchmix.v1.Sharing
+	(*LocalStyle)(nil),               // 23: sketchmix.v1.LocalStyle
+	(*StudioPolicy)(nil),             // 24: sketchmix.v1.StudioPolicy
+	(*ComputeLimits)(nil),            // 25: sketchmix.v1.ComputeLimits
+	(*LocalMix)(nil),                 // 26: sketchmix.v1.LocalMix
+	(Disclosure)(0),                  // 27: sketchmix.v1.Disclosure
+	(*CreateLocalMixRequest)(nil),    // 28: sketchmix.v1.CreateLocalMixRequest
+	(*RepeatMixRequest)(nil),         // 29: sketchmix.v1.RepeatMixRequest
+	(*MixSelector)(nil),              // 30: sketchmix.v1.MixSelector
+	(*ListLocalMixesRequest)(nil),    // 31: sketchmix.v1.ListLocalMixesRequest
+	(*WatchMixesRequest)(nil),        // 32: sketchmix.v1.WatchMixesRequest
+	(*FinishMixRequest)(nil),         // 33: sketchmix.v1.FinishMixRequest
+	(*RenameMixRequest)(nil),         // 34: sketchmix.v1.RenameMixRequest
+	(*ExportGeneratorRequest)(nil),   // 35: sketchmix.v1.ExportGeneratorRequest
+	(*DrawRequest)(nil),              // 36: sketchmix.v1.DrawRequest
+	(*ListPartnersRequest)(nil),      // 37: sketchmix.v1.ListPartnersRequest
+	(*ListSamplePhotosRequest)(nil),  // 38: sketchmix.v1.ListSamplePhotosRequest
+	(*ListLocalModelsRequest)(nil),   // 39: sketchmix.v1.ListLocalModelsRequest
+	(*ListStylesRequest)(nil),        // 40: sketchmix.v1.ListStylesRequest
+	(*ListEventsRequest)(nil),        // 41: sketchmix.v1.ListEventsRequest
+	(*GetWorkspaceRequest)(nil),      // 42: sketchmix.v1.GetWorkspaceRequest
+	(*SavedBlend)(nil),               // 43: sketchmix.v1.SavedBlend
+	(*RemoveFilesRequest)(nil),       // 44: sketchmix.v1.RemoveFilesRequest
+	(*DefineStyleRequest)(nil),       // 45: sketchmix.v1.DefineStyleRequest
+	(*SplitStyleRequest)(nil),        // 46: sketchmix.v1.SplitStyleRequest
+	(*RemoveStyleRequest)(nil),       // 47: sketchmix.v1.RemoveStyleRequest
+	(*LeaveRequest)(nil),             // 48: sketchmix.v1.LeaveRequest
+	(*ModelSelector)(nil),            // 49: sketchmix.v1.ModelSelector
+	(*WorkerSelector)(nil),           // 50: sketchmix.v1.WorkerSelector
+	(*ListWorkersRequest)(nil),       // 51: sketchmix.v1.ListWorkersRequest
+	(*MixPlan)(nil),                  // 52: sketchmix.v1.MixPlan
+	(*ListLocalMixesResponse)(nil),   // 53: sketchmix.v1.ListLocalMixesResponse
+	(*ExportGeneratorResponse)(nil),  // 54: sketchmix.v1.ExportGeneratorResponse
+	(*DrawResponse)(nil),             // 55: sketchmix.v1.DrawResponse
+	(*ListPartnersResponse)(nil),     // 56: sketchmix.v1.ListPartnersResponse
+	(*ListSamplePhotosResponse)(nil), // 57: sketchmix.v1.ListSamplePhotosResponse
+	(*ListLocalModelsResponse)(nil),  // 58: sketchmix.v1.ListLocalModelsResponse
+	(*ListStylesResponse)(nil),       // 59: sketchmix.v1.ListStylesResponse
+	(*ListEventsResponse)(nil),       // 60: sketchmix.v1.ListEventsResponse
+	(*Workspace)(nil),                // 61: sketchmix.v1.Workspace
+	(*LeaveResponse)(nil),            // 62: sketchmix.v1.LeaveResponse
+	(*LocalModel)(nil),               // 63: sketchmix.v1.LocalModel
+	(*AddWorkerResponse)(nil),        // 64: sketchmix.v1.AddWorkerResponse
+	(*ListWorkersResponse)(nil),      // 65: sketchmix.v1.ListWorkersResponse
 }
 var file_api_v1_agent_proto_depIdxs = []int32{
 	4,  // 0: sketchmix.v1.AgentStatus.tasks:type_name -> sketchmix.v1.TaskStatistics
-	23, // 1: sketchmix.v1.AgentStatus.sharing:type_name -> sketchmix.v1.Sharing
+	22, // 1: sketchmix.v1.AgentStatus.sharing:type_name -> sketchmix.v1.Sharing
 	10, // 2: sketchmix.v1.AgentStatus.account:type_name -> sketchmix.v1.Account
-	24, // 3: sketchmix.v1.AgentStatus.styles:type_name -> sketchmix.v1.LocalStyle
-	25, // 4: sketchmix.v1.AgentStatus.policy:type_name -> sketchmix.v1.StudioPolicy
-	26, // 5: sketchmix.v1.AgentStatus.limits:type_name -> sketchmix.v1.ComputeLimits
-	23, // 6: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
-	27, // 7: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
-	27, // 8: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
+	23, // 3: sketchmix.v1.AgentStatus.styles:type_name -> sketchmix.v1.LocalStyle
+	24, // 4: sketchmix.v1.AgentStatus.policy:type_name -> sketchmix.v1.StudioPolicy
+	25, // 5: sketchmix.v1.AgentStatus.limits:type_name -> sketchmix.v1.ComputeLimits
+	22, // 6: sketchmix.v1.SetLocalSharingRequest.sharing:type_name -> sketchmix.v1.Sharing
+	26, // 7: sketchmix.v1.SetLocalSharingResponse.ended_mixes:type_name -> sketchmix.v1.LocalMix
+	26, // 8: sketchmix.v1.ListUsesResponse.mixes:type_name -> sketchmix.v1.LocalMix
 	9,  // 9: sketchmix.v1.ListUsesResponse.holders:type_name -> sketchmix.v1.StyleHolder
-	28, // 10: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
+	27, // 10: sketchmix.v1.StyleHolder.disclosure:type_name -> sketchmix.v1.Disclosure
 	0,  // 11: sketchmix.v1.Account.role:type_name -> sketchmix.v1.AccountRole
 	10, // 12: sketchmix.v1.ListAccountsResponse.accounts:type_name -> sketchmix.v1.Account
 	19, // 13: sketchmix.v1.ReadLedgerResponse.entries:type_name -> sketchmix.v1.LedgerEntry
 	2,  // 14: sketchmix.v1.AgentService.GetStatus:input_type -> sketchmix.v1.GetAgentStatusRequest
-	29, // 15: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	29, // 16: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
-	30, // 17: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
-	30, // 18: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
-	31, // 19: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
-	32, // 20: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
-	33, // 21: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
-	31, // 22: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
-	34, // 23: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
-	35, // 24: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
-	31, // 25: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
-	36, // 26: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	36, // 27: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
-	37, // 28: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
-	38, // 29: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
-	39, // 30: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
-	40, // 31: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
-	41, // 32: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
-	42, // 33: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
-	43, // 34: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
-	44, // 35: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
-	45, // 36: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
+	28, // 15: sketchmix.v1.AgentService.CreateMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	28, // 16: sketchmix.v1.AgentService.PlanMix:input_type -> sketchmix.v1.CreateLocalMixRequest
+	29, // 17: sketchmix.v1.AgentService.RepeatMix:input_type -> sketchmix.v1.RepeatMixRequest
+	29, // 18: sketchmix.v1.AgentService.PlanRepeatedMix:input_type -> sketchmix.v1.RepeatMixRequest
+	30, // 19: sketchmix.v1.AgentService.GetMix:input_type -> sketchmix.v1.MixSelector
+	31, // 20: sketchmix.v1.AgentService.ListMixes:input_type -> sketchmix.v1.ListLocalMixesRequest
+	32, // 21: sketchmix.v1.AgentService.WatchMixes:input_type -> sketchmix.v1.WatchMixesRequest
+	30, // 22: sketchmix.v1.AgentService.CancelMix:input_type -> sketchmix.v1.MixSelector
+	33, // 23: sketchmix.v1.AgentService.FinishMix:input_type -> sketchmix.v1.FinishMixRequest
+	34, // 24: sketchmix.v1.AgentService.RenameMix:input_type -> sketchmix.v1.RenameMixRequest
+	30, // 25: sketchmix.v1.AgentService.DeleteMix:input_type -> sketchmix.v1.MixSelector
+	35, // 26: sketchmix.v1.AgentService.ExportGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	35, // 27: sketchmix.v1.AgentService.DownloadGenerator:input_type -> sketchmix.v1.ExportGeneratorRequest
+	36, // 28: sketchmix.v1.AgentService.Draw:input_type -> sketchmix.v1.DrawRequest
+	37, // 29: sketchmix.v1.AgentService.ListPartners:input_type -> sketchmix.v1.ListPartnersRequest
+	38, // 30: sketchmix.v1.AgentService.ListSamplePhotos:input_type -> sketchmix.v1.ListSamplePhotosRequest
+	39, // 31: sketchmix.v1.AgentService.ListModels:input_type -> sketchmix.v1.ListLocalModelsRequest
+	40, // 32: sketchmix.v1.AgentService.ListStyles:input_type -> sketchmix.v1.ListStylesRequest
+	41, // 33: sketchmix.v1.AgentService.ListEvents:input_type -> sketchmix.v1.ListEventsRequest
+	42, // 34: sketchmix.v1.AgentService.GetWorkspace:input_type -> sketchmix.v1.GetWorkspaceRequest
+	43, // 35: sketchmix.v1.AgentService.SaveBlend:input_type -> sketchmix.v1.SavedBlend
+	44, // 36: sketchmix.v1.AgentService.RemoveFiles:input_type -> sketchmix.v1.RemoveFilesRequest
 	10, // 37: sketchmix.v1.AgentService.SetDefaultStyle:input_type -> sketchmix.v1.Account
 	12, // 38: sketchmix.v1.AgentService.GetSessionToken:input_type -> sketchmix.v1.GetSessionTokenRequest
 	14, // 39: sketchmix.v1.AgentService.SignOut:input_type -> sketchmix.v1.SignOutRequest
 	5,  // 40: sketchmix.v1.AgentService.SetSharing:input_type -> sketchmix.v1.SetLocalSharingRequest
-	25, // 41: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
-	26, // 42: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
-	46, // 43: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
-	47, // 44: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
-	48, // 45: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
+	24, // 41: sketchmix.v1.AgentService.UpdatePolicy:input_type -> sketchmix.v1.StudioPolicy
+	25, // 42: sketchmix.v1.AgentService.UpdateLimits:input_type -> sketchmix.v1.ComputeLimits
+	45, // 43: sketchmix.v1.AgentService.DefineStyle:input_type -> sketchmix.v1.DefineStyleRequest
+	46, // 44: sketchmix.v1.AgentService.SplitStyle:input_type -> sketchmix.v1.SplitStyleRequest
+	47, // 45: sketchmix.v1.AgentService.RemoveStyle:input_type -> sketchmix.v1.RemoveStyleRequest
 	7,  // 46: sketchmix.v1.AgentService.ListUses:input_type -> sketchmix.v1.ListUsesRequest
-	31, // 47: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
-	31, // 48: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
-	49, // 49: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
+	30, // 47: sketchmix.v1.AgentService.ApproveMix:input_type -> sketchmix.v1.MixSelector
+	30, // 48: sketchmix.v1.AgentService.VetoMix:input_type -> sketchmix.v1.MixSelector
+	48, // 49: sketchmix.v1.AgentService.Leave:input_type -> sketchmix.v1.LeaveRequest
 	10, // 50: sketchmix.v1.AgentService.AddAccount:input_type -> sketchmix.v1.Account
 	15, // 51: sketchmix.v1.AgentService.ListAccounts:input_type -> sketchmix.v1.ListAccountsRequest
 	10, // 52: sketchmix.v1.AgentService.ResetToken:input_type -> sketchmix.v1.Account
 	10, // 53: sketchmix.v1.AgentService.RemoveAccount:input_type -> sketchmix.v1.Account
-	50, // 54: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
-	50, // 55: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
-	51, // 56: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
-	52, // 57: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
-	51, // 58: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
+	49, // 54: sketchmix.v1.AgentService.EnableModel:input_type -> sketchmix.v1.ModelSelector
+	49, // 55: sketchmix.v1.AgentService.DisableModel:input_type -> sketchmix.v1.ModelSelector
+	50, // 56: sketchmix.v1.AgentService.AddWorker:input_type -> sketchmix.v1.WorkerSelector
+	51, // 57: sketchmix.v1.AgentService.ListWorkers:input_type -> sketchmix.v1.ListWorkersRequest
+	50, // 58: sketchmix.v1.AgentService.RevokeWorker:input_type -> sketchmix.v1.WorkerSelector
 	17, // 59: sketchmix.v1.AgentService.ReadLedger:input_type -> sketchmix.v1.ReadLedgerRequest
 	20, // 60: sketchmix.v1.AgentService.CreateBackup:input_type -> sketchmix.v1.CreateBackupRequest
-	22, // 61: sketchmix.v1.AgentService.SetStalled:input_type -> sketchmix.v1.SetStalledRequest
-	3,  // 62: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
-	27, // 63: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
-	53, // 64: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
-	27, // 65: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
-	53, // 66: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
-	27, // 67: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
-	54, // 68: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
-	27, // 69: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
-	27, // 70: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
-	27, // 71: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
-	27, // 72: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
-	1,  // 73: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
-	55, // 74: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	55, // 75: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
-	56, // 76: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
-	57, // 77: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
-	58, // 78: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
-	59, // 79: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
-	60, // 80: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
-	61, // 81: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
-	62, // 82: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
-	62, // 83: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
-	62, // 84: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
-	10, // 85: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
-	13, // 86: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
-	1,  // 87: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
-	6,  // 88: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
-	25, // 89: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
-	26, // 90: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
-	60, // 91: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
-	60, // 92: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
-	60, // 93: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
-	8,  // 94: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
-	27, // 95: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
-	27, // 96: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
-	63, // 97: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
-	11, // 98: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
-	16, // 99: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
-	11, // 100: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
-	1,  // 101: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
-	64, // 102: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
-	1,  // 103: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
-	65, // 104: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
-	66, // 105: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
-	1,  // 106: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
-	18, // 107: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
-	21, // 108: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
-	1,  // 109: sketchmix.v1.AgentService.SetStalled:output_type -> sketchmix.v1.EmptyResponse
-	62, // [62:110] is the sub-list for method output_type
-	14, // [14:62] is the sub-list for method input_type
+	3,  // 61: sketchmix.v1.AgentService.GetStatus:output_type -> sketchmix.v1.AgentStatus
+	26, // 62: sketchmix.v1.AgentService.CreateMix:output_type -> sketchmix.v1.LocalMix
+	52, // 63: sketchmix.v1.AgentService.PlanMix:output_type -> sketchmix.v1.MixPlan
+	26, // 64: sketchmix.v1.AgentService.RepeatMix:output_type -> sketchmix.v1.LocalMix
+	52, // 65: sketchmix.v1.AgentService.PlanRepeatedMix:output_type -> sketchmix.v1.MixPlan
+	26, // 66: sketchmix.v1.AgentService.GetMix:output_type -> sketchmix.v1.LocalMix
+	53, // 67: sketchmix.v1.AgentService.ListMixes:output_type -> sketchmix.v1.ListLocalMixesResponse
+	26, // 68: sketchmix.v1.AgentService.WatchMixes:output_type -> sketchmix.v1.LocalMix
+	26, // 69: sketchmix.v1.AgentService.CancelMix:output_type -> sketchmix.v1.LocalMix
+	26, // 70: sketchmix.v1.AgentService.FinishMix:output_type -> sketchmix.v1.LocalMix
+	26, // 71: sketchmix.v1.AgentService.RenameMix:output_type -> sketchmix.v1.LocalMix
+	1,  // 72: sketchmix.v1.AgentService.DeleteMix:output_type -> sketchmix.v1.EmptyResponse
+	54, // 73: sketchmix.v1.AgentService.ExportGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	54, // 74: sketchmix.v1.AgentService.DownloadGenerator:output_type -> sketchmix.v1.ExportGeneratorResponse
+	55, // 75: sketchmix.v1.AgentService.Draw:output_type -> sketchmix.v1.DrawResponse
+	56, // 76: sketchmix.v1.AgentService.ListPartners:output_type -> sketchmix.v1.ListPartnersResponse
+	57, // 77: sketchmix.v1.AgentService.ListSamplePhotos:output_type -> sketchmix.v1.ListSamplePhotosResponse
+	58, // 78: sketchmix.v1.AgentService.ListModels:output_type -> sketchmix.v1.ListLocalModelsResponse
+	59, // 79: sketchmix.v1.AgentService.ListStyles:output_type -> sketchmix.v1.ListStylesResponse
+	60, // 80: sketchmix.v1.AgentService.ListEvents:output_type -> sketchmix.v1.ListEventsResponse
+	61, // 81: sketchmix.v1.AgentService.GetWorkspace:output_type -> sketchmix.v1.Workspace
+	61, // 82: sketchmix.v1.AgentService.SaveBlend:output_type -> sketchmix.v1.Workspace
+	61, // 83: sketchmix.v1.AgentService.RemoveFiles:output_type -> sketchmix.v1.Workspace
+	10, // 84: sketchmix.v1.AgentService.SetDefaultStyle:output_type -> sketchmix.v1.Account
+	13, // 85: sketchmix.v1.AgentService.GetSessionToken:output_type -> sketchmix.v1.GetSessionTokenResponse
+	1,  // 86: sketchmix.v1.AgentService.SignOut:output_type -> sketchmix.v1.EmptyResponse
+	6,  // 87: sketchmix.v1.AgentService.SetSharing:output_type -> sketchmix.v1.SetLocalSharingResponse
+	24, // 88: sketchmix.v1.AgentService.UpdatePolicy:output_type -> sketchmix.v1.StudioPolicy
+	25, // 89: sketchmix.v1.AgentService.UpdateLimits:output_type -> sketchmix.v1.ComputeLimits
+	59, // 90: sketchmix.v1.AgentService.DefineStyle:output_type -> sketchmix.v1.ListStylesResponse
+	59, // 91: sketchmix.v1.AgentService.SplitStyle:output_type -> sketchmix.v1.ListStylesResponse
+	59, // 92: sketchmix.v1.AgentService.RemoveStyle:output_type -> sketchmix.v1.ListStylesResponse
+	8,  // 93: sketchmix.v1.AgentService.ListUses:output_type -> sketchmix.v1.ListUsesResponse
+	26, // 94: sketchmix.v1.AgentService.ApproveMix:output_type -> sketchmix.v1.LocalMix
+	26, // 95: sketchmix.v1.AgentService.VetoMix:output_type -> sketchmix.v1.LocalMix
+	62, // 96: sketchmix.v1.AgentService.Leave:output_type -> sketchmix.v1.LeaveResponse
+	11, // 97: sketchmix.v1.AgentService.AddAccount:output_type -> sketchmix.v1.AddAccountResponse
+	16, // 98: sketchmix.v1.AgentService.ListAccounts:output_type -> sketchmix.v1.ListAccountsResponse
+	11, // 99: sketchmix.v1.AgentService.ResetToken:output_type -> sketchmix.v1.AddAccountResponse
+	1,  // 100: sketchmix.v1.AgentService.RemoveAccount:output_type -> sketchmix.v1.EmptyResponse
+	63, // 101: sketchmix.v1.AgentService.EnableModel:output_type -> sketchmix.v1.LocalModel
+	1,  // 102: sketchmix.v1.AgentService.DisableModel:output_type -> sketchmix.v1.EmptyResponse
+	64, // 103: sketchmix.v1.AgentService.AddWorker:output_type -> sketchmix.v1.AddWorkerResponse
+	65, // 104: sketchmix.v1.AgentService.ListWorkers:output_type -> sketchmix.v1.ListWorkersResponse
+	1,  // 105: sketchmix.v1.AgentService.RevokeWorker:output_type -> sketchmix.v1.EmptyResponse
+	18, // 106: sketchmix.v1.AgentService.ReadLedger:output_type -> sketchmix.v1.ReadLedgerResponse
+	21, // 107: sketchmix.v1.AgentService.CreateBackup:output_type -> sketchmix.v1.BackupChunk
+	61, // [61:108] is the sub-list for method output_type
+	14, // [14:61] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1734,7 +1682,7 @@ func file_api_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_agent_proto_rawDesc), len(file_api_v1_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

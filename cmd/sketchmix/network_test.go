@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -116,7 +117,7 @@ func startStudioBehindProxy(t *testing.T, directory, name string, proxy *tunnelP
 	token, err := newProxiedProcess(admin.AdminHomeName, "admin", "invite", name).Output()
 	require.NoError(t, err)
 	require.NoError(t, newProxiedProcess(name, "studio", "join", string(bytes.TrimSpace(token)), "--share-with", "all").Run())
-	process = newProxiedProcess(name, "studio", "run", "--synthetic")
+	process = newProxiedProcess(name, "studio", "run", "--synthetic", "--stall-file", filepath.Join(directory, name+"-stalled"))
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { _ = process.Wait() }) // The end of the test has killed it.
 	coordinatortest.WaitUntil(t, name+" is ready", func() bool {
@@ -135,11 +136,10 @@ func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
 	require.NoError(t, err)
 	directory, proxy := startNodeBehindProxy(t, definition)
 	_, requester := startStudioBehindProxy(t, directory, "paris", proxy)
+	stallFile := filepath.Join(directory, "lagos-stalled")
+	// The stall keeps the round open, so that the laptop is suspended while it owes a delta.
+	require.NoError(t, os.WriteFile(stallFile, nil, 0o600))
 	laptopProcess, laptop := startStudioBehindProxy(t, directory, "lagos", proxy)
-	setStalled := func(isStalled bool) {
-		_, err := laptop.SetStalled(t.Context(), connect.NewRequest(&apiv1.SetStalledRequest{IsStalled: isStalled}))
-		require.NoError(t, err)
-	}
 	waitForExplanation := func(agent apiv1connect.AgentServiceClient, expected string) {
 		coordinatortest.WaitUntil(t, "the mix says "+expected, func() bool {
 			mix, err := agent.GetMix(coordinatortest.NewContext(t), connect.NewRequest(&apiv1.MixSelector{Mix: "#1"}))
@@ -147,8 +147,6 @@ func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
 		})
 	}
 
-	// The stall keeps the round open, so that the laptop is suspended while it owes a delta.
-	setStalled(true)
 	request := &apiv1.CreateLocalMixRequest{Model: definition.GetManifest().GetName(), Weights: []*apiv1.StudioWeight{{Studio: "lagos"}}}
 	_, err = requester.CreateMix(t.Context(), connect.NewRequest(request))
 	require.NoError(t, err)
@@ -158,7 +156,7 @@ func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
 	waitForExplanation(requester, "Waiting for lagos (offline)")
 
 	require.NoError(t, laptopProcess.Process.Signal(syscall.SIGCONT))
-	setStalled(false)
+	require.NoError(t, os.Remove(stallFile))
 	waitForExplanation(requester, "Complete.")
 	waitForExplanation(laptop, "Complete.")
 }

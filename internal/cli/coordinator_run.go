@@ -8,6 +8,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
@@ -45,7 +46,8 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 			dial = nil // A server's HTTPS_PROXY is meant for the Internet, and replication must not depend on it.
 		}
 		return coordinator.Run(command.Context(), coordinator.Config{
-			Home: getHome(command), Models: retired.GetModels(), Dial: dial, Logger: newLogger(command),
+			Home: getHome(command), Models: gan.ListDefinitions(), RetiredModels: retired.ListModelNames(),
+			Dial: dial, Logger: newLogger(command),
 			Release: getBuildVersion(), ShouldTuneHeap: true,
 			ClientListenAddress: *clientAddress, PeerListenAddress: *peerAddress, Backups: backups,
 		})

@@ -8,14 +8,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 )
 
 type studioRunOptions struct {
-	config                 studio.Config
-	historyPath, drawnData string
-	maxCoreCount           int
+	config       studio.Config
+	historyPath  string
+	simulation   simagent.Options
+	maxCoreCount int
 }
 
 func newStudioRunCommand() *cobra.Command {
@@ -40,10 +42,7 @@ func newStudioRunCommand() *cobra.Command {
 	flags.Var((*byteSize)(&config.WorkspaceQuotaBytes), "designer-quota", "space for each account's photos and sketches (default 2GiB)")
 	flags.StringVar(&config.WorkerListenAddress, "worker-listen", "", "`address` of the TLS port for workers, such as :7461 (default: none)")
 	flags.StringVar(&options.historyPath, "history", "", "`file` to which the traffic with the coordinator is appended, for sketchmix verify")
-	flags.Float64Var(&config.ComputeSlowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
-	flags.BoolVar(&config.SharesSlots, "shared-slots", false, "simulation: workers run the tasks of --slots instead of adding slots")
-	flags.StringVar(&options.drawnData, "drawn-data", "", "simulation: render the data set from `SEED:STUDIO_INDEX:PAIR_COUNT`")
-	flags.BoolVar(&config.IsSynthetic, "synthetic", false, "simulation: serve the synthetic-N models and load no images")
+	options.simulation.AddFlags(flags)
 	command.MarkFlagsMutuallyExclusive("data", "drawn-data")
 	return command
 }
@@ -57,10 +56,8 @@ func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 	if options.maxCoreCount > 0 {
 		runtime.GOMAXPROCS(min(options.maxCoreCount, runtime.NumCPU()))
 	}
-	if options.drawnData != "" {
-		if config.DrawnData, err = parseDrawnData(options.drawnData); err != nil {
-			return err
-		}
+	if err := options.simulation.Configure(&config); err != nil {
+		return err
 	}
 	if options.historyPath != "" {
 		recorder, openErr := openStudioRecorder(config.Home, options.historyPath)
@@ -74,7 +71,7 @@ func runStudio(command *cobra.Command, options studioRunOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	return agent.Run(command.Context())
+	return options.simulation.RunAgent(command.Context(), agent)
 }
 
 func openStudioRecorder(home, path string) (*history.Recorder, error) {
@@ -83,14 +80,4 @@ func openStudioRecorder(home, path string) (*history.Recorder, error) {
 		return nil, err
 	}
 	return history.OpenRecorder(path, credentials.GetIdentity().Name)
-}
-
-func parseDrawnData(text string) (*studio.DrawnData, error) {
-	const maxPairCount = 10_000_000
-	var drawn studio.DrawnData
-	_, err := fmt.Sscanf(text+"\n", "%d:%d:%d\n", &drawn.Seed, &drawn.StudioIndex, &drawn.PairCount)
-	if err != nil || drawn.StudioIndex < 0 || drawn.PairCount < 0 || drawn.PairCount > maxPairCount {
-		return nil, fmt.Errorf("--drawn-data is %q, expected SEED:STUDIO_INDEX:PAIR_COUNT such as 7:0:2000, with at most %d pairs", text, maxPairCount)
-	}
-	return &drawn, nil
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 )
@@ -111,6 +112,6 @@ func (n *runningNode) enrollStudio(id, home string) *pki.Credentials {
 func (n *runningNode) getAgentConfig(directory string, studioIndex int) studio.Config {
 	return studio.Config{
 		Home: filepath.Join(directory, studioIDs[studioIndex]), SlotCount: 1, ProxyURL: n.proxyURL,
-		DrawnData: &studio.DrawnData{Seed: 1, StudioIndex: studioIndex, PairCount: 256},
+		Data: simdata.NewDrawnSource(1, studioIndex, 256),
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/localapi"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
@@ -35,6 +36,7 @@ type Agent struct {
 	studio      string
 	logger      *slog.Logger
 	credentials *pki.Credentials
+	keyring     *sealing.Keyring
 	group       *lifecycle.Group
 	store       *store.Store
 	ledger      *ledger.Ledger
@@ -77,7 +79,7 @@ func (a *Agent) openComponents() error {
 	if err := os.Chmod(pki.GetStateDirectory(a.config.Home), 0o700); err != nil {
 		return err
 	}
-	for _, open := range []func() error{a.openClient, a.openConsent, a.openCompute, a.openMixes, a.openLocalAPI} {
+	for _, open := range []func() error{a.openKeyring, a.openClient, a.openConsent, a.openCompute, a.openMixes, a.openLocalAPI} {
 		if err := open(); err != nil {
 			return err
 		}
@@ -85,14 +87,24 @@ func (a *Agent) openComponents() error {
 	return nil
 }
 
-func (a *Agent) openClient() (err error) {
+func (a *Agent) openKeyring() (err error) {
+	a.keyring, err = sealing.OpenKeyring(a.config.Home)
+	return err
+}
+
+func (a *Agent) openClient() error {
+	instances, err := mixes.RegisterInstance(a.config.Home)
+	if err != nil {
+		return err
+	}
 	if a.dial, err = client.NewCountingDialer(a.config.ProxyURL, &a.byteCounts); err != nil {
 		return err
 	}
 	a.ledger = ledger.New(a.store, a.byteCounts.Sent.Load)
 	a.client, err = client.New(client.Config{
-		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Dial: a.dial, Logger: a.logger,
-		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses,
+		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Logger: a.logger,
+		Dial:     enrollment.NewSessionDialer(a.credentials, a.dial),
+		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses, Instances: instances,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8,
 	})
 	return err
@@ -112,12 +124,15 @@ func (a *Agent) openConsent() (err error) {
 func (a *Agent) openMixes() (err error) {
 	a.detector = events.NewDetector(a.studio)
 	a.mixes, err = mixes.Open(mixes.Config{
-		Home: a.config.Home, Studio: a.studio, IsSynthetic: a.config.IsSynthetic,
+		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring,
 		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
 		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange,
 	})
 	return err
 }
+
+// GetCompute returns the agent's compute engine.
+func (a *Agent) GetCompute() *compute.Engine { return a.compute }
 
 // GetURL returns the URL of the local API.
 func (a *Agent) GetURL() string { return a.localAPI.GetURL() }

@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
@@ -63,17 +64,6 @@ func TestMixCompletesWithEveryMembersRow(t *testing.T) {
 	}
 }
 
-func TestWarmStartIsPassedOnlyForMembersOfTheMix(t *testing.T) {
-	_, studios := enrollStudios(t, 3)
-	startAgents(studios...)
-	studios[0].createMix("first", "b")
-	studios[0].requireGenerator("first", "a", "b")
-	studios[0].createMix("second", "c")
-	members := studios[0].requireGenerator("second", "a", "c").GetMembers()
-	require.Equal(t, "a", string(members[0].GetWarmStart()))
-	require.Empty(t, members[1].GetWarmStart())
-}
-
 func TestCancelledMixFreesItsSlot(t *testing.T) {
 	_, studios := enrollStudios(t, 2)
 	requester, member := studios[0], studios[1]
@@ -96,7 +86,7 @@ func TestCancelledMixFreesItsSlot(t *testing.T) {
 	requester.requireFinalState("blocked", stateCancelled)
 }
 
-func TestDivergedTrainingIsRetriedWithAnotherSeedAndThenLeavesTheMix(t *testing.T) {
+func TestDivergedTrainingIsRetriedWithAnotherSeedAndPausesTheMix(t *testing.T) {
 	_, studios := enrollStudios(t, 3)
 	var roundAttemptCount, generatorAttemptCount atomic.Int32
 	studios[0].trainer.generatorHook = func(_ context.Context, _ *apiv1.GeneratorTask, result *apiv1.GeneratorResult) error {
@@ -117,8 +107,10 @@ func TestDivergedTrainingIsRetriedWithAnotherSeedAndThenLeavesTheMix(t *testing.
 	}
 	startAgents(studios...)
 	studios[0].createMix("coats", "b", "c")
-	mix := studios[0].requireFinalState("coats", statePartial)
-	require.Contains(t, mix.GetExplanation(), "Complete without c (its training failed")
+	mix := studios[0].waitForPause("coats", 2, "its training fails")
+	require.Equal(t, 3, mix.GetMix().GetStatus().CountActiveMembers())
+	callAgent(studios[0], studios[0].api.FinishMix, &apiv1.FinishMixRequest{Mix: "coats", WithoutStudios: []string{"c"}})
+	studios[0].requireFinalState("coats", statePartial)
 	require.InDelta(t, 0.5, studios[0].requireGenerator("coats", "a", "b").GetMembers()[1].GetWeight(), 1e-5)
 	require.EqualValues(t, 2, generatorAttemptCount.Load())
 	tasks, _ := studios[2].trainer.getTasks()
@@ -127,22 +119,28 @@ func TestDivergedTrainingIsRetriedWithAnotherSeedAndThenLeavesTheMix(t *testing.
 	require.Empty(t, deltas)
 }
 
-func TestAgentThatCannotTrainLeavesTheMixAndUploadsNothing(t *testing.T) {
+func TestAgentThatCannotTrainPausesTheMixAndResumes(t *testing.T) {
 	_, studios := enrollStudios(t, 5)
-	studios[2].config.DrawnData.PairCount = dataset.MinPairCount - 1
+	studios[2].config.Data = simdata.NewDrawnSource(0, 0, dataset.MinPairCount-1)
 	studios[3].config.Models[0].Definition = newTestModel(t, "other-model", time.Hour)
 	studios[4].config.Models[0].Definition = newTestModel(t, testModelName, time.Minute)
 	startAgents(studios...)
 	studios[0].createMix("coats", "b", "c", "d", "e")
-	members := studios[0].requireFinalState("coats", statePartial).GetMix().GetStatus().GetMembers()
-	for i, reason := range []string{"has too few distinct sketches", "is not enabled", "differs from the coordinator's"} {
-		require.Contains(t, members[2+i].GetDropReason(), reason)
+	for i, reason := range []string{"its data set is not usable", "is not enabled", "differs from the coordinator's"} {
+		studios[0].waitForPause("coats", 2+i, reason)
 		deltas, _ := studios[2+i].readLedger()
 		require.Empty(t, deltas)
-		coordinatortest.WaitUntil(t, "the mix is no longer held in memory", func() bool { return studios[2+i].getStatus().GetLiveMixCount() == 0 })
 	}
 	_, err := studios[2].api.CreateMix(studios[2].ctx, connect.NewRequest(newCreateRequest("own", "a")))
 	require.ErrorContains(t, err, "this studio cannot train")
+	for _, member := range studios[2:] {
+		member.stopAgent()
+		member.config.Data = simdata.NewDrawnSource(0, 0, studios[0].agent.compute.Styles.ListStyles()[0].PairCount)
+		member.config.Models[0].Definition = studios[0].config.Models[0].Definition
+		member.startAgent()
+	}
+	studios[0].requireFinalState("coats", stateComplete)
+	studios[0].requireGenerator("coats", "a", "b", "c", "d", "e")
 }
 
 func TestMemberDroppedDuringGeneratorTrainingCausesRetraining(t *testing.T) {
@@ -186,14 +184,14 @@ func TestOverloadedStudioSkipsRoundsAndStillContributesItsRow(t *testing.T) {
 	// A skip is denied unless the others have shorter backlogs, which on a loaded host takes many slots.
 	requester.config.SlotCount, studios[1].config.SlotCount = 512, 512
 	startAgents(studios...)
-	callAgent(stalled, stalled.api.SetStalled, &apiv1.SetStalledRequest{IsStalled: true})
+	stalled.agent.compute.SetSuspended(true)
 	for i := range mixCount {
 		requester.createMix(fmt.Sprint("mix-", i), "b", "c")
 	}
 	coordinatortest.WaitUntil(t, "a skip is granted", func() bool { return stalled.getStatus().GetGrantedSkipCount() > 0 })
 	tasks, _ := stalled.trainer.getTasks()
 	require.Empty(t, tasks)
-	callAgent(stalled, stalled.api.SetStalled, &apiv1.SetStalledRequest{})
+	stalled.agent.compute.SetSuspended(false)
 	for i := range mixCount {
 		requester.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
 		requester.requireGenerator(fmt.Sprint("mix-", i), "a", "b", "c")
@@ -213,7 +211,8 @@ func TestLargeSyntheticDeltasGiveVerifiedHistory(t *testing.T) {
 		recorder, err := history.OpenRecorder(paths[i], name)
 		require.NoError(t, err)
 		recorders = append(recorders, recorder)
-		studio.config.IsSynthetic, studio.config.Observer = true, recorder
+		studio.config.Models = nil
+		studio.config.ConfigureCompute, studio.config.NewCodec, studio.config.Observer = simdata.UseLoadModels, simdata.NewLoadCodec, recorder
 	}
 	startAgents(studios...)
 	request := newCreateRequest("large", "b")
@@ -235,7 +234,7 @@ func TestLargeSyntheticDeltasGiveVerifiedHistory(t *testing.T) {
 func TestChangedDataDirectoryLosesNoMix(t *testing.T) {
 	_, studios := enrollStudios(t, 2)
 	member, directory := studios[1], filepath.Join(t.TempDir(), "data")
-	member.config.DrawnData, member.config.DataDirectory = nil, directory
+	member.config.Data, member.config.DataDirectory = nil, directory
 	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount, testImageSize)))
 	blocker := member.blockRounds(1)
 	startAgents(studios...)

@@ -3,14 +3,15 @@ package studio
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -46,34 +47,19 @@ type Config struct {
 	// Logger is nil to discard logs.
 	Logger *slog.Logger
 
-	// The remaining fields are for simulation. Any of them also enables AgentService.SetStalled.
-
-	// ComputeSlowdown makes a task hold its slot for this multiple of its CPU time.
-	ComputeSlowdown float64
-	// SharesSlots makes workers run the tasks of the agent's slots instead of adding their own.
-	SharesSlots bool
-	// DrawnData replaces the data directory with rendered pairs.
-	DrawnData *DrawnData
-	// IsSynthetic serves the "synthetic-N" models instead of Models, and loads no images.
-	IsSynthetic bool
+	// Data, if set, replaces the data directory.
+	Data styles.DataSource
+	// ConfigureCompute, if set, changes the configuration of the compute engine before it is opened.
+	ConfigureCompute func(*compute.Config)
+	// NewCodec, if set, replaces mixes.NewCodec.
+	NewCodec func(plan *model.Layout) mixes.Codec
 
 	// fileSystem holds the store. Tests replace it with one that drops unsynced writes.
 	fileSystem vfs.FS
 }
 
-// DrawnData selects the pairs of one simulated studio.
-type DrawnData struct {
-	Seed        uint64
-	StudioIndex int
-	PairCount   int
-}
-
 // Model is a built-in model.
 type Model = training.Model
-
-func (c *Config) isSimulated() bool {
-	return c.ComputeSlowdown != 0 || c.SharesSlots || c.DrawnData != nil || c.IsSynthetic
-}
 
 func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	c.DataDirectory = cmp.Or(c.DataDirectory, joinedDataDirectory)
@@ -82,15 +68,16 @@ func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	if c.Observer == nil {
 		c.Observer = client.NopObserver{}
 	}
-	switch {
-	case c.ComputeSlowdown != 0 && !(c.ComputeSlowdown >= 1 && !math.IsInf(c.ComputeSlowdown, 0)):
-		return fmt.Errorf("--compute-slowdown is %g, expected a finite number of at least 1", c.ComputeSlowdown)
-	case c.IsSynthetic:
-		c.Models = nil
-	case c.DataDirectory == "" && c.DrawnData == nil:
-		return errors.New("the studio has no data directory; pass --data DIR, where DIR holds photos/ and sketches/")
-	case len(c.Models) == 0:
+	if c.NewCodec == nil {
+		c.NewCodec = mixes.NewCodec
+	}
+	if len(c.Models) == 0 {
 		c.Models = compute.ListBuiltInModels()
+	}
+	if c.Data == nil && c.DataDirectory == "" {
+		return errors.New("the studio has no data directory; pass --data DIR, where DIR holds photos/ and sketches/")
+	} else if c.Data == nil {
+		c.Data = styles.DirectorySource(c.DataDirectory)
 	}
 	return nil
 }

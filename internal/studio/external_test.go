@@ -72,12 +72,12 @@ func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
 	requester.stopAgent()
 	requester.startAgent()
 	requester.waitForMix("coats", "names the missing trainer", func(mix *apiv1.LocalMix) bool {
-		return strings.Contains(mix.GetExplanation(), "No trainer of model external-model is attached at a")
+		return strings.Contains(mix.GetExplanation(), "no trainer of model external-model is attached")
 	})
 	requester.createMix("built-in", "b")
 	requester.requireFinalState("built-in", stateComplete)
 
-	for range testRoundCount {
+	for range averagedRoundCount + perMemberRoundCount {
 		requester.completeExternalTask("")
 		member.completeExternalTask("")
 	}
@@ -93,6 +93,7 @@ func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
 
 func TestDisablingAModelLeavesItsMixes(t *testing.T) {
 	requester, member := startExternalMix(t)
+	requester.completeExternalTask("")
 	member.completeExternalTask("")
 	callAgent(member, member.api.DisableModel, &apiv1.ModelSelector{Name: externalModelName})
 	status := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus()
@@ -104,13 +105,15 @@ func TestDisablingAModelLeavesItsMixes(t *testing.T) {
 
 func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 	requester, member := startExternalMix(t)
+	requester.completeExternalTask("")
 	for range 4 {
 		member.completeExternalTask("cannot read unreleased-collection.png")
 	}
 	require.Contains(t, member.getStatus().GetProblem(), "unreleased-collection.png")
 	mix := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})
 	require.NotContains(t, mix.String(), "unreleased-collection")
-	for range testRoundCount {
+	member.completeExternalTask("")
+	for range averagedRoundCount + perMemberRoundCount - 1 {
 		requester.completeExternalTask("")
 		member.completeExternalTask("")
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -27,7 +29,8 @@ const (
 	testModelName                           = "test-model"
 	testImageSize                           = 16
 	averagedRoundCount, perMemberRoundCount = 3, 2
-	testRoundCount                          = averagedRoundCount + perMemberRoundCount
+	// The heads of a sealed mix take one round.
+	testRoundCount = averagedRoundCount + 1
 )
 
 func TestMain(m *testing.M) {
@@ -68,8 +71,12 @@ func (f *fakeTrainer) Pretrain(context.Context, *dataset.Pairs, *apiv1.PretrainT
 	return &apiv1.PretrainResult{Base: []byte("base")}, nil
 }
 
-func (f *fakeTrainer) TrainHead(context.Context, *apiv1.HeadTask) (*apiv1.HeadResult, error) {
-	return &apiv1.HeadResult{Weights: slices.Repeat([]float32{f.rowValue}, 8)}, nil
+// TrainHead counts as one more round for roundHook.
+func (f *fakeTrainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) (*apiv1.HeadResult, error) {
+	result, err := f.TrainRound(ctx, &apiv1.RoundTask{
+		Phase: 1, Version: task.GetVersion(), Shared: task.GetShared(), LocalState: task.GetLocalState(), HeadSeed: task.GetHeadSeed(),
+	})
+	return &apiv1.HeadResult{Weights: result.GetWeights()}, err
 }
 
 func (f *fakeTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {
@@ -88,6 +95,10 @@ func (f *fakeTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*a
 }
 
 func (f *fakeTrainer) TrainGenerator(ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error) {
+	if task.GetIsPreview() {
+		encoded, err := proto.Marshal(task)
+		return &apiv1.GeneratorResult{Generator: encoded, Styles: slices.Repeat([]*apiv1.StyleResult{{}}, len(task.GetMembers()))}, err
+	}
 	f.mutex.Lock()
 	f.generatorTasks = append(f.generatorTasks, proto.CloneOf(task))
 	f.mutex.Unlock()
@@ -175,19 +186,22 @@ func enrollStudios(t *testing.T, studioCount int, definitions ...*apiv1.Model) (
 func newTestStudio(t *testing.T, home string, rowValue float32, definition *apiv1.Model) *testStudio {
 	trainer := &fakeTrainer{rowValue: rowValue}
 	return &testStudio{t: t, ctx: coordinatortest.NewContext(t), trainer: trainer, config: Config{
-		Home: home, SlotCount: 1, DrawnData: &DrawnData{PairCount: dataset.MinPairCount},
+		Home: home, SlotCount: 1, Data: simdata.NewDrawnSource(0, 0, dataset.MinPairCount),
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		Models: []Model{{Definition: definition, ImageSize: testImageSize, Pretrain: trainer.Pretrain, NewTrainer: func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return trainer, nil }}},
 	}}
 }
 
-// startAgents returns once each agent is connected.
+// startAgents returns once each agent is connected, and is ready or has a problem.
 func startAgents(studios ...*testStudio) {
 	for _, studio := range studios {
 		studio.startAgent()
 	}
 	for _, studio := range studios {
-		coordinatortest.WaitUntil(studio.t, "the agent is connected", func() bool { return studio.getStatus().GetIsConnected() })
+		coordinatortest.WaitUntil(studio.t, "the agent is connected", func() bool {
+			status := studio.getStatus()
+			return status.GetIsConnected() && (status.GetIsReady() || status.GetProblem() != "")
+		})
 	}
 }
 
@@ -294,3 +308,11 @@ const (
 	stateFailed    = apiv1.MixState_MIX_STATE_FAILED
 	stateCancelled = apiv1.MixState_MIX_STATE_CANCELLED
 )
+
+// waitForPause returns the mix once the member has paused it for a reason that contains expected.
+func (s *testStudio) waitForPause(selector string, memberIndex int, expected string) *apiv1.LocalMix {
+	s.t.Helper()
+	return s.waitForMix(selector, "is paused with "+expected, func(mix *apiv1.LocalMix) bool {
+		return strings.Contains(mix.GetMix().GetStatus().GetMembers()[memberIndex].GetPauseReason(), expected)
+	})
+}

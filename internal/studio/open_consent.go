@@ -1,11 +1,9 @@
 package studio
 
-import (
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-)
+import apiv1 "github.com/sketchmix/sketchmix/api/v1"
 
 func (a *Agent) buildProfile() *apiv1.StudioProfile {
-	profile := &apiv1.StudioProfile{}
+	profile := &apiv1.StudioProfile{HeadKey: a.keyring.GetPublicKey()}
 	for _, enabled := range a.compute.ListModels() {
 		profile.Models = append(profile.Models, enabled.GetManifest().GetName())
 	}

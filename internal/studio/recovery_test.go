@@ -7,13 +7,16 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 func copyDirectory(t *testing.T, source string) string {
@@ -94,7 +97,7 @@ func TestLostStateResumesLiveMixAndRetrainsMissingGenerator(t *testing.T) {
 			requester.startAgent()
 			requester.requireFinalState("finished", stateComplete)
 			requester.stopAgent()
-			blocker = requester.blockRounds(averagedRoundCount + 1)
+			blocker = requester.blockRounds(averagedRoundCount)
 			requester.startAgent()
 			live := requester.createMix("live", "b")
 			blocker.waitUntilReached(t)
@@ -115,26 +118,90 @@ func TestLostStateResumesLiveMixAndRetrainsMissingGenerator(t *testing.T) {
 	}
 }
 
-func TestClonedAgentsCountOnceAndBothGetGenerators(t *testing.T) {
+func TestClonedAgentIsFencedUntilTheOriginalStops(t *testing.T) {
 	const mixCount = 4
 	_, studios := enrollStudios(t, 2)
-	original := studios[0]
-	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 1, original.config.Models[0].Definition)
-	clone.trainer.roundHook = func(_ context.Context, _ *apiv1.RoundTask, result *apiv1.RoundResult) error {
-		result.Weights[7] += 0.5 // The two agents' deltas conflict.
-		return nil
-	}
-	startAgents(original, clone, studios[1])
+	requester, original := studios[0], studios[1]
+	startAgents(studios...)
+	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 7, original.config.Models[0].Definition)
+	clone.startAgent()
+	coordinatortest.WaitUntil(t, "the clone reports the conflict", func() bool {
+		return strings.Contains(clone.getStatus().GetProblem(), "another agent")
+	})
 	for i := range mixCount {
-		original.createMix(fmt.Sprint("mix-", i), "b")
+		requester.createMix(fmt.Sprint("mix-", i), "b")
 	}
 	for i := range mixCount {
-		for _, studio := range []*testStudio{original, clone} {
-			mix := studio.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
-			require.EqualValues(t, testRoundCount, mix.GetMix().GetStatus().GetMembers()[0].GetContributionCount())
-			studio.requireGenerator(fmt.Sprint("mix-", i), "a", "b")
+		mix := requester.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
+		require.EqualValues(t, testRoundCount, mix.GetMix().GetStatus().GetMembers()[1].GetContributionCount())
+		requester.requireGenerator(fmt.Sprint("mix-", i), "a", "b")
+	}
+	deltas, _ := clone.readLedger()
+	require.Empty(t, deltas)
+
+	original.createMix("own", "a")
+	original.requireFinalState("own", stateComplete)
+	original.stopAgent()
+	clone.requireGenerator("own", "b", "a")
+}
+
+func TestDamagedGeneratorIsTrainedAgainAndNoOtherIs(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios...)
+	for _, id := range []string{"damaged", "intact"} {
+		requester.createMix(id, "b")
+		requester.requireFinalState(id, stateComplete)
+	}
+	requester.stopAgent()
+	require.NoError(t, os.Truncate(filepath.Join(store.GetGeneratorDirectory(store.GetDirectory(requester.config.Home)), "1"), 100))
+	requester.startAgent()
+	coordinatortest.WaitUntil(t, "the generator is stored again", func() bool {
+		generator, _ := requester.agent.mixes.ReadGenerator(1)
+		return generator != nil
+	})
+	requester.requireGenerator("damaged", "a", "b")
+	_, tasks := requester.trainer.getTasks()
+	require.Len(t, tasks, 3)
+}
+
+func TestBlockedRecoveryOfOneModelDelaysNoOther(t *testing.T) {
+	definitions := []*apiv1.Model{newTestModel(t, testModelName, time.Hour), newTestModel(t, "blocked", time.Hour)}
+	_, studios := enrollStudios(t, 2, definitions...)
+	for _, studio := range studios {
+		studio.config.Models = append(studio.config.Models, studio.config.Models[0])
+		studio.config.Models[1].Definition = definitions[1]
+	}
+	requester := studios[0]
+	requester.config.SlotCount = 2
+	startAgents(studios...)
+	for i, modelName := range []string{"blocked", testModelName, "blocked"} {
+		request := newCreateRequest(fmt.Sprint("mix-", i), "b")
+		request.Model = modelName
+		callAgent(requester, requester.api.CreateMix, request)
+		requester.requireFinalState(request.GetId(), stateComplete)
+	}
+	requester.stopAgent()
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
+	requester.trainer.generatorHook = func(ctx context.Context, task *apiv1.GeneratorTask, _ *apiv1.GeneratorResult) error {
+		if task.GetModel() == "blocked" {
+			<-ctx.Done()
 		}
+		return ctx.Err()
 	}
+	requester.startAgent()
+	requester.requireGenerator("mix-1", "a", "b")
+}
+
+func TestReusedMixNumberLeavesTheStoredMixUnchanged(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios...)
+	other := requester.createMix("coats", "b").GetMix()
+	requester.requireFinalState("coats", stateComplete)
+	other.Spec.GenesisHash[0]++
+	require.ErrorContains(t, requester.agent.mixes.RecordResponse(other), "number of an earlier one")
+	requester.requireGenerator("coats", "a", "b")
 }
 
 func TestGeneratorIsNotRetrainedWithoutDepartedMembersRow(t *testing.T) {

@@ -21,6 +21,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/worker"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -42,7 +44,8 @@ func startStudiosWithWorkerPort(t *testing.T, configure func(*testStudio), defin
 	ports, err := process.ReservePortBlock()
 	require.NoError(t, err)
 	t.Cleanup(ports.Release)
-	studios[0].config.WorkerListenAddress, studios[0].config.SharesSlots = process.FormatLoopbackAddress(ports.Ports[0]), true
+	studios[0].config.WorkerListenAddress = process.FormatLoopbackAddress(ports.Ports[0])
+	studios[0].config.ConfigureCompute = func(config *compute.Config) { config.SharesSlots = true }
 	if configure != nil {
 		configure(studios[0])
 	}
@@ -105,7 +108,7 @@ func (w *testWorker) holdTask(mixID string) {
 
 func TestWorkerAddsASlot(t *testing.T) {
 	var blocker *barrier
-	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) { studio.config.SharesSlots, blocker = false, studio.blockRounds(0) })
+	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) { studio.config.ConfigureCompute, blocker = nil, studio.blockRounds(0) })
 	studio.createMix("blocked", "b")
 	blocker.waitUntilReached(t)
 	studio.createMix("next", "b")
@@ -184,12 +187,15 @@ func TestFaultyWorkersChangeNoResult(t *testing.T) {
 		faulty.waitUntilOnline()
 		workers = append(workers, faulty)
 	}
-	studio.createMix("coats", "b")
-	studio.requireFinalState("coats", stateComplete)
-	studio.requireGenerator("coats", "a", "b")
 	for _, faulty := range workers {
-		tasks, _ := faulty.trainer.getTasks()
-		require.NotEmpty(t, tasks, faulty.name)
+		coordinatortest.WaitUntil(t, faulty.name+" has trained a round", func() bool {
+			id := agentclient.GenerateMixID()
+			studio.createMix(id, "b")
+			studio.requireFinalState(id, stateComplete)
+			studio.requireGenerator(id, "a", "b")
+			tasks, _ := faulty.trainer.getTasks()
+			return len(tasks) > 0
+		})
 	}
 }
 
@@ -200,7 +206,7 @@ func TestWorkerFollowsTheDataSet(t *testing.T) {
 	}
 	writePairs(dataset.MinPairCount)
 	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) {
-		studio.config.DrawnData, studio.config.DataDirectory = nil, directory
+		studio.config.Data, studio.config.DataDirectory = nil, directory
 		studio.config.Models[0].ImageSize = 256 // The data set then takes three pages.
 	})
 	desk := studio.addWorker("desk")

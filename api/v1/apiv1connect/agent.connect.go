@@ -147,8 +147,6 @@ const (
 	// AgentServiceCreateBackupProcedure is the fully-qualified name of the AgentService's CreateBackup
 	// RPC.
 	AgentServiceCreateBackupProcedure = "/sketchmix.v1.AgentService/CreateBackup"
-	// AgentServiceSetStalledProcedure is the fully-qualified name of the AgentService's SetStalled RPC.
-	AgentServiceSetStalledProcedure = "/sketchmix.v1.AgentService/SetStalled"
 )
 
 // AgentServiceClient is a client for the sketchmix.v1.AgentService service.
@@ -229,8 +227,6 @@ type AgentServiceClient interface {
 	ReadLedger(context.Context, *connect.Request[v1.ReadLedgerRequest]) (*connect.ServerStreamForClient[v1.ReadLedgerResponse], error)
 	// CreateBackup streams an unencrypted archive of the identity and the generators. The caller encrypts it.
 	CreateBackup(context.Context, *connect.Request[v1.CreateBackupRequest]) (*connect.ServerStreamForClient[v1.BackupChunk], error)
-	// SetStalled suspends or resumes all training while heartbeats continue. It requires a simulation flag.
-	SetStalled(context.Context, *connect.Request[v1.SetStalledRequest]) (*connect.Response[v1.EmptyResponse], error)
 }
 
 // NewAgentServiceClient constructs a client for the sketchmix.v1.AgentService service. By default,
@@ -526,12 +522,6 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("CreateBackup")),
 			connect.WithClientOptions(opts...),
 		),
-		setStalled: connect.NewClient[v1.SetStalledRequest, v1.EmptyResponse](
-			httpClient,
-			baseURL+AgentServiceSetStalledProcedure,
-			connect.WithSchema(agentServiceMethods.ByName("SetStalled")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
@@ -584,7 +574,6 @@ type agentServiceClient struct {
 	revokeWorker      *connect.Client[v1.WorkerSelector, v1.EmptyResponse]
 	readLedger        *connect.Client[v1.ReadLedgerRequest, v1.ReadLedgerResponse]
 	createBackup      *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
-	setStalled        *connect.Client[v1.SetStalledRequest, v1.EmptyResponse]
 }
 
 // GetStatus calls sketchmix.v1.AgentService.GetStatus.
@@ -822,11 +811,6 @@ func (c *agentServiceClient) CreateBackup(ctx context.Context, req *connect.Requ
 	return c.createBackup.CallServerStream(ctx, req)
 }
 
-// SetStalled calls sketchmix.v1.AgentService.SetStalled.
-func (c *agentServiceClient) SetStalled(ctx context.Context, req *connect.Request[v1.SetStalledRequest]) (*connect.Response[v1.EmptyResponse], error) {
-	return c.setStalled.CallUnary(ctx, req)
-}
-
 // AgentServiceHandler is an implementation of the sketchmix.v1.AgentService service.
 type AgentServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetAgentStatusRequest]) (*connect.Response[v1.AgentStatus], error)
@@ -905,8 +889,6 @@ type AgentServiceHandler interface {
 	ReadLedger(context.Context, *connect.Request[v1.ReadLedgerRequest], *connect.ServerStream[v1.ReadLedgerResponse]) error
 	// CreateBackup streams an unencrypted archive of the identity and the generators. The caller encrypts it.
 	CreateBackup(context.Context, *connect.Request[v1.CreateBackupRequest], *connect.ServerStream[v1.BackupChunk]) error
-	// SetStalled suspends or resumes all training while heartbeats continue. It requires a simulation flag.
-	SetStalled(context.Context, *connect.Request[v1.SetStalledRequest]) (*connect.Response[v1.EmptyResponse], error)
 }
 
 // NewAgentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -1198,12 +1180,6 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("CreateBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
-	agentServiceSetStalledHandler := connect.NewUnaryHandler(
-		AgentServiceSetStalledProcedure,
-		svc.SetStalled,
-		connect.WithSchema(agentServiceMethods.ByName("SetStalled")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/sketchmix.v1.AgentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AgentServiceGetStatusProcedure:
@@ -1300,8 +1276,6 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceReadLedgerHandler.ServeHTTP(w, r)
 		case AgentServiceCreateBackupProcedure:
 			agentServiceCreateBackupHandler.ServeHTTP(w, r)
-		case AgentServiceSetStalledProcedure:
-			agentServiceSetStalledHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1497,8 +1471,4 @@ func (UnimplementedAgentServiceHandler) ReadLedger(context.Context, *connect.Req
 
 func (UnimplementedAgentServiceHandler) CreateBackup(context.Context, *connect.Request[v1.CreateBackupRequest], *connect.ServerStream[v1.BackupChunk]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.CreateBackup is not implemented"))
-}
-
-func (UnimplementedAgentServiceHandler) SetStalled(context.Context, *connect.Request[v1.SetStalledRequest]) (*connect.Response[v1.EmptyResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.SetStalled is not implemented"))
 }

@@ -56,6 +56,8 @@ type Result struct {
 	Sources []*apiv1.PairSource
 	// IsClean is the argument that BuildTask received.
 	IsClean bool
+	// CPUTime is that of the successful attempt.
+	CPUTime time.Duration
 }
 
 // Train runs a task. It waits for the pairs, the one-time training, a trainer and a slot, and repeats a failed task with a
@@ -71,6 +73,7 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 		current.result.IsClean = isStateSuspect || e.Styles.CheckSources(ctx, request.Style, request.StateSources) != nil
 		err := e.runWithGrant(ctx, request.Job, func() (string, time.Duration, error) {
 			cpuTime, err := current.runTask(ctx)
+			current.result.CPUTime = cpuTime
 			return e.getTaskKind(current.result.Task), cpuTime, err
 		})
 		switch {

@@ -36,8 +36,6 @@ type Config struct {
 	HookCommand string
 	// WorkspaceQuotaBytes bounds each account's photos and sketches. 0 selects workspace.DefaultQuotaBytes.
 	WorkspaceQuotaBytes uint64
-	// IsSimulated enables AgentService.SetStalled.
-	IsSimulated bool
 
 	Group *lifecycle.Group
 	// Store is only read. Mix records are changed through Mixes.

@@ -51,11 +51,3 @@ func (s *agentService) ListWorkers(
 func (s *agentService) RevokeWorker(_ context.Context, request *connect.Request[apiv1.WorkerSelector]) (*emptyResponse, error) {
 	return buildResponse(&apiv1.EmptyResponse{}, s.compute.RevokeWorker(request.Msg.GetName()))
 }
-
-func (s *agentService) SetStalled(_ context.Context, request *connect.Request[apiv1.SetStalledRequest]) (*emptyResponse, error) {
-	if !s.config.IsSimulated {
-		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "SetStalled requires a simulation flag")
-	}
-	s.compute.SetSuspended(request.Msg.GetIsStalled())
-	return connect.NewResponse(&apiv1.EmptyResponse{}), nil
-}

@@ -76,7 +76,7 @@ func (s *Server) readGenerator(found foundGenerator) (*storepb.Generator, error)
 	if found.preview != nil {
 		return found.preview, nil
 	}
-	stored, err := s.store.GetGenerator(found.key.mix)
+	stored, err := s.mixes.ReadGenerator(found.key.mix)
 	if stored == nil {
 		return nil, cmp.Or(err, newAbsentGeneratorError(found.spec, "Its file is missing or damaged."))
 	}

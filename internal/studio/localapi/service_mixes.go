@@ -136,7 +136,7 @@ func (s *agentService) CancelMix(ctx context.Context, request *selectorRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.CancelMix(ctx, getMixNumber(record)) })
+	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.mixes.CancelMix(ctx, getMixNumber(record)) })
 }
 
 func (s *agentService) FinishMix(ctx context.Context, request *connect.Request[apiv1.FinishMixRequest]) (*localMixResponse, error) {

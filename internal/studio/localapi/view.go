@@ -31,7 +31,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		Mix: record.GetMix(), Name: record.GetName(), Generator: mixes.GetCurrentGenerator(record), Styles: mixes.ListStyles(record),
 		RepeatedMix: record.GetRepeatedMix(), Disclosure: s.measureDisclosure(record), IsVetoed: record.GetIsVetoed(),
 		IsChangeable:  s.hasRequested(caller, record) || (caller.IsOwner && s.isRequester(spec)),
-		NeedsApproval: s.isApprovalRequested(record) && !status.GetState().IsFinal(),
+		NeedsApproval: (s.isApprovalRequested(record) || progress.HasKeyChanged) && !status.GetState().IsFinal(),
 		HasPreview:    progress.Preview != nil, EtaMs: progress.RemainingMs,
 	}
 	if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && len(status.GetMembers()) > 1 {

@@ -3,9 +3,11 @@ package mixes
 // This file holds the changes that a person makes to the studio's mixes.
 
 import (
+	"context"
 	"errors"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -27,6 +29,7 @@ func (r *Runner) DeleteMix(number uint64) error {
 		}
 		return r.addDeletion(number)
 	})
+	lifecycle.SendTrigger(r.historyTrigger)
 	return errors.Join(err, r.store.Sync())
 }
 
@@ -49,7 +52,9 @@ func (r *Runner) EndLiveMixes(reason string) (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, mix := range r.liveMixes {
-		err = errors.Join(err, r.endLocally(mix, reason))
+		if !IsLocal(mix.spec) {
+			err = errors.Join(err, r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reason))
+		}
 	}
 	return err
 }
@@ -60,8 +65,23 @@ func (r *Runner) LeaveModelMixes(modelName string) {
 	defer r.mutex.Unlock()
 	for _, mix := range r.liveMixes {
 		if mix.spec.GetRequest().GetModel() == modelName {
-			mix.failure = withdrawal{reason: reasonModelDisabled}
+			mix.isModelDisabled = true
 			mix.reconcileWork()
 		}
 	}
+}
+
+// ApproveMix approves another studio's mix. If its requester's key has changed, the new key is pinned.
+func (r *Runner) ApproveMix(ctx context.Context, number uint64) (*apiv1.Mix, error) {
+	r.mutex.Lock()
+	mix := r.liveMixes[number]
+	hasKeyChanged := mix != nil && mix.hasKeyChanged()
+	r.mutex.Unlock()
+	if hasKeyChanged {
+		if err := r.config.Keyring.PinKey(mix.spec); err != nil {
+			return nil, err
+		}
+		r.ReconcileMixes()
+	}
+	return r.client.ApproveMix(ctx, number)
 }

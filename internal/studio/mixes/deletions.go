@@ -1,11 +1,13 @@
 package mixes
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"path/filepath"
 	"slices"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -56,7 +58,36 @@ func (r *Runner) addDeletion(number uint64) error {
 // markIfDeleted waits for the final state, because a rolled-back store can hold a deleted mix as a live one.
 func (d deletions) markIfDeleted(record *storepb.MixRecord) {
 	mix := record.GetMix()
-	if _, isDeleted := slices.BinarySearch(d.Mixes, mix.GetSpec().GetNumber()); isDeleted && mix.GetStatus().GetState().IsFinal() {
+	if _, isDeleted := slices.BinarySearch(d.Mixes, mix.GetSpec().GetNumber()); (isDeleted || mix.GetStatus().GetIsDeleted()) &&
+		mix.GetStatus().GetState().IsFinal() {
 		record.IsDeleted, record.Generator, record.Name = true, nil, ""
 	}
+}
+
+// sendDeletions tells the coordinator, so that the mixes stay deleted if the studio loses its whole home.
+func (r *Runner) sendDeletions(ctx context.Context) error {
+	r.mutex.Lock()
+	numbers := r.deletions.Mixes
+	r.mutex.Unlock()
+	for _, number := range numbers {
+		record, err := r.store.GetMix(number)
+		if err == nil && record != nil && !IsLocal(record.GetMix().GetSpec()) && !record.GetMix().GetStatus().GetIsDeleted() {
+			err = r.sendDeletion(ctx, number)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Runner) sendDeletion(ctx context.Context, number uint64) error {
+	_, err := r.client.DeleteMix(ctx, number)
+	if err != nil && apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN {
+		return err
+	}
+	return r.UpdateRecord(number, func(record *storepb.MixRecord) error {
+		record.Mix.Status.IsDeleted = true
+		return nil
+	})
 }

@@ -9,13 +9,13 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-// deliverVersion makes the chain's version available to the mix's work. After a crash, or with a lost or old state
-// directory, the chain is behind what an earlier process used. resumeVersion is not, because it comes from a linearizable
+// deliverVersion makes the weights' version available to the mix's work. After a crash, or with a lost or old state
+// directory, the weights are behind what an earlier process used. resumeVersion is not, because it comes from a linearizable
 // read of this process. So the versions below it are only replayed, and no fsync is needed. The caller holds the mutex.
 func (m *liveMix) deliverVersion() {
-	if m.isCurrent && m.chain.version >= m.resumeVersion && m.chain.version > m.deliveredVersion {
-		m.deliveredVersion = m.chain.version
-		m.runner.config.Observer.ObserveDelivery(m.spec.GetNumber(), &apiv1.Receipt{Version: m.chain.version, Hash: m.chain.hash})
+	if m.isCurrent && m.weights != nil && m.weights.GetVersion() >= m.resumeVersion && m.weights.GetVersion() > m.deliveredVersion {
+		m.deliveredVersion = m.weights.GetVersion()
+		m.runner.config.Observer.ObserveDelivery(m.spec.GetNumber(), &apiv1.Receipt{Version: m.weights.GetVersion(), Hash: m.weights.GetHash()})
 	}
 }
 

@@ -3,7 +3,6 @@ package mixes
 import (
 	"time"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -34,8 +33,8 @@ type Progress struct {
 	GeneratorFraction float64
 	// Problem says why this studio cannot advance the mix.
 	Problem string
-	// IsTrainerMissing is set if the mix needs work from an external trainer that is not attached.
-	IsTrainerMissing bool
+	// HasKeyChanged is set if the mix waits for ApproveMix because its requester's key is not the pinned one.
+	HasKeyChanged bool
 	// RemainingMs is nil if there is no estimate.
 	RemainingMs *uint64
 }
@@ -48,12 +47,11 @@ func (r *Runner) GetProgress(number uint64) Progress {
 	if mix == nil {
 		return Progress{}
 	}
-	isNeeded := mix.workKey.kind != workNone || mix.getMember().GetRole() == apiv1.MemberRole_MEMBER_ROLE_STANDBY
 	progress := Progress{
-		Preview: mix.preview, GeneratorFraction: mix.generatorFraction, Problem: r.findProblem(),
-		IsTrainerMissing: isNeeded && r.compute.IsTrainerMissing(mix.spec.GetRequest().GetModel()),
+		Preview: mix.preview, GeneratorFraction: mix.generatorFraction, Problem: mix.findProblem(),
+		HasKeyChanged: mix.decision.reason == reasonKeyChanged,
 	}
-	if progress.Problem == "" && !progress.IsTrainerMissing {
+	if progress.Problem == "" {
 		progress.RemainingMs = mix.estimateRemainingMs()
 	}
 	return progress
@@ -64,32 +62,30 @@ func (m *liveMix) estimateRemainingMs() *uint64 {
 	generatorTime := m.runner.compute.EstimateCompute(scheduler.NewGeneratorJob(m.record.GetMix(), ""))
 	remaining := time.Duration(float64(generatorTime) * (1 - m.generatorFraction))
 	if status := m.getStatus(); !status.GetHasFinishedRounds() {
-		if m.layout == nil || m.paceStart.IsZero() || status.GetVersion() <= m.paceVersion {
+		if m.plan == nil || m.getRoundDuration() == 0 {
 			return nil
 		}
-		remainingRoundCount := max(1, int(m.layout.GetRoundCount())-int(status.GetVersion()))
-		remaining += time.Since(m.paceStart) / time.Duration(status.GetVersion()-m.paceVersion) * time.Duration(remainingRoundCount)
+		remainingRoundCount := max(1, int(m.plan.GetRoundCount())-int(status.GetVersion()))
+		remaining += m.getRoundDuration() * time.Duration(remainingRoundCount)
 	}
 	return new(uint64(remaining.Milliseconds()))
 }
 
-// findProblem returns why the agent's mixes do not advance, or "". The caller holds the mutex.
-func (r *Runner) findProblem() string {
-	switch problem := r.compute.FindProblem(); {
-	case problem != "":
-		return problem
-	case r.sessionProblem != "":
-		return r.sessionProblem
-	case !r.isConnected:
+// findProblem returns Progress.Problem. The caller holds the mutex.
+func (m *liveMix) findProblem() string {
+	runner, reason := m.runner, m.decision.reason
+	switch delay := runner.compute.ExplainDelay(m.spec.GetNumber(), m.getModelName(), m.getStyle()); {
+	case reason == "" || m.decision.work.kind == workWithdrawal:
+	case reason != delay.Reason:
+		return reason
+	default:
+		return delay.Detail
+	}
+	switch {
+	case IsLocal(m.spec):
+		return ""
+	case runner.sessionProblem == "" && !runner.isConnected:
 		return "it is not connected to the coordinator, so this state may be out of date"
 	}
-	return ""
-}
-
-// GetCurrentGenerator hides a generator that still draws the style of a member that has since been dropped.
-func GetCurrentGenerator(record *storepb.MixRecord) *apiv1.GeneratorInfo {
-	if isGeneratorCurrent(record.GetGenerator(), record.GetMix().GetStatus()) {
-		return record.GetGenerator()
-	}
-	return nil
+	return runner.sessionProblem
 }

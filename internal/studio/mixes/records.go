@@ -1,6 +1,8 @@
 package mixes
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -12,6 +14,15 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
+const reasonUnknownMix = "the coordinator has no record of this mix; it was probably restored from an older backup"
+
+// errNumberReused protects a stored mix and its generator from a coordinator that was restored from a very old backup.
+var errNumberReused = errors.New("the coordinator gave this mix the number of an earlier one; request it again under another ID")
+
+func isSameMix(first, second *apiv1.MixSpec) bool {
+	return bytes.Equal(first.GetGenesisHash(), second.GetGenesisHash())
+}
+
 func (r *Runner) isRequester(spec *apiv1.MixSpec) bool { return spec.GetRequester() == r.studio }
 
 // loadLiveMixes restores the stored live mixes. None of them works until the session reports its current status.
@@ -21,9 +32,8 @@ func (r *Runner) loadLiveMixes() error {
 		return err
 	}
 	for _, record := range records {
-		mix := r.addLiveMix(record)
-		if err := r.store.VisitVersions(mix.spec.GetNumber(), mix.chain.applyLink); err != nil {
-			r.logger.Warn("stored versions are unusable and will be downloaded again", "mix", mix.spec.GetNumber(), "error", err)
+		if err := r.addLiveMix(record).loadTrainingState(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -50,6 +60,9 @@ func (r *Runner) RecordResponse(mix *apiv1.Mix) error {
 func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	number, isFinal := latest.GetSpec().GetNumber(), latest.GetStatus().GetState().IsFinal()
 	mix := r.liveMixes[number]
+	if mix != nil && !isSameMix(mix.spec, latest.GetSpec()) {
+		return nil, cmp.Or(r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reasonUnknownMix), errNumberReused)
+	}
 	if mix != nil && !isFinal {
 		return mix, nil
 	}
@@ -57,12 +70,17 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		return nil, err
 	}
 	record := &storepb.MixRecord{}
+	if r.isRequester(latest.GetSpec()) {
+		record.OwnStyles = r.ownStyles.Mixes[latest.GetSpec().GetRequest().GetId()]
+	}
 	if mix != nil {
 		record, latest = proto.CloneOf(mix.record), keepHighWaterMark(latest, mix.getStatus())
 		mix.cancel()
 		delete(r.liveMixes, number)
 		r.compute.SetForecast(number, nil)
-	} else if stored, err := r.store.GetMix(number); stored != nil || err != nil {
+	} else if stored, err := r.store.GetMix(number); stored != nil && !isSameMix(stored.GetMix().GetSpec(), latest.GetSpec()) {
+		return nil, errNumberReused
+	} else if stored != nil || err != nil {
 		return nil, err
 	}
 	record.Mix = latest
@@ -76,10 +94,10 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	return nil, err
 }
 
-// endLocally fails a mix that the coordinator will report no further state of. The caller holds the mutex.
-func (r *Runner) endLocally(mix *liveMix, reason string) error {
+// endLocally ends a mix that the coordinator will report no further state of. The caller holds the mutex.
+func (r *Runner) endLocally(mix *liveMix, state apiv1.MixState, reason string) error {
 	status := proto.CloneOf(mix.getStatus())
-	status.State, status.Reason, status.EndedUnixMs = apiv1.MixState_MIX_STATE_FAILED, reason, time.Now().UnixMilli()
+	status.State, status.Reason, status.EndedUnixMs = state, reason, time.Now().UnixMilli()
 	_, err := r.trackMix(&apiv1.Mix{Spec: mix.spec, Status: status})
 	return err
 }
@@ -94,20 +112,26 @@ func (r *Runner) validateMix(mix *apiv1.Mix) error {
 }
 
 // saveRecord stores record, which must not change afterwards, and notifies the watchers. The caller holds the mutex.
-func (r *Runner) saveRecord(record *storepb.MixRecord) error {
-	spec := record.GetMix().GetSpec()
-	isProgress := true
-	if mix := r.liveMixes[spec.GetNumber()]; mix != nil {
-		isNew := mix.record == record
-		isProgress, mix.record = isNew || record.GetMix().GetStatus().GetVersion() > mix.getStatus().GetVersion(), record
+func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
+	spec, status := record.GetMix().GetSpec(), record.GetMix().GetStatus()
+	var previous *storepb.MixRecord
+	if mix := r.liveMixes[spec.GetNumber()]; mix == nil {
+		if previous, err = r.store.GetMix(spec.GetNumber()); err != nil {
+			return err
+		}
+	} else if mix.record != record {
+		previous, mix.record = mix.record, record
 	}
 	defer r.notifyWatchers(spec)
-	r.deletions.markIfDeleted(record)
-	previous, _ := r.store.GetMix(spec.GetNumber())
-	r.config.OnChange(previous, record)
-	err := r.store.PutMix(record)
-	if isProgress {
+	if r.isRequester(spec) {
+		r.deletions.markIfDeleted(record)
+	}
+	err = r.store.PutMix(record)
+	if previous == nil || status.GetState().IsFinal() || status.GetVersion() > previous.GetMix().GetStatus().GetVersion() {
 		r.progressWriteCount = r.store.GetWriteCount()
+	}
+	if r.config.OnChange != nil {
+		r.config.OnChange(previous, record)
 	}
 	return err
 }

@@ -1,111 +1,167 @@
 package mixes
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// recoveryBatchSize bounds the records that one scan of the store keeps in memory.
-const recoveryBatchSize = 256
+const (
+	// recoveryRetryInterval follows a failure that may be temporary, such as a model that is not enabled yet.
+	recoveryRetryInterval = 5 * time.Second
+	// scrubInterval finds a damaged generator well within the 7 days for which the coordinator keeps its weights.
+	scrubInterval = 24 * time.Hour
+)
 
-// HasSucceeded reports whether a mix has ended with a generator.
-func HasSucceeded(status *apiv1.MixStatus) bool {
-	return status.GetState() == apiv1.MixState_MIX_STATE_COMPLETE || status.GetState() == apiv1.MixState_MIX_STATE_PARTIAL
-}
-
-// NeedsRecovery reports whether the mix was completed with a generator that this agent does not have, because the state
-// directory was lost or a clone trained it.
+// NeedsRecovery reports whether the mix was completed with a generator that this agent does not have.
 func (r *Runner) NeedsRecovery(record *storepb.MixRecord) bool {
 	status := record.GetMix().GetStatus()
 	return HasSucceeded(status) && r.isRequester(record.GetMix().GetSpec()) && !record.GetIsDeleted() &&
 		!isGeneratorCurrent(record.GetGenerator(), status)
 }
 
-// runRecoveryLoop trains missing generators again, newest first, one at a time and at the lowest priority. It does not
-// wait for a designer to ask, because the coordinator deletes an ended mix's weights after its retention period.
-func (r *Runner) runRecoveryLoop(ctx context.Context) error {
-	// failed holds the mixes whose failure was not a refusal. They are tried again after the next trigger.
-	failed := map[uint64]bool{}
+// runScrubLoop reads every generator, so that a damaged one is trained again while that is possible.
+func (r *Runner) runScrubLoop(ctx context.Context) error {
 	for {
-		var mixes []*apiv1.Mix
-		err := r.store.VisitMixes(func(record *storepb.MixRecord) error {
-			number := record.GetMix().GetSpec().GetNumber()
-			if len(mixes) < recoveryBatchSize && r.NeedsRecovery(record) && record.GetRecoveryError() == "" && !failed[number] {
-				mixes = append(mixes, record.GetMix())
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		if len(mixes) == 0 {
-			if err := lifecycle.WaitForTrigger(ctx, r.recoveryTrigger); err != nil {
-				return err
-			}
-			clear(failed)
-			continue
-		}
-		for _, mix := range mixes {
-			err := r.recoverGenerator(ctx, mix)
-			if ctx.Err() != nil {
-				return nil
+		err := r.store.VisitMixes(func(record *storepb.MixRecord) (err error) {
+			if record.GetRecoveryError() != "" && r.NeedsRecovery(record) {
+				_, err = r.adoptStoredGenerator(record.GetMix()) // The owner may have copied the file back.
+			} else if record.GetGenerator() != nil {
+				_, err = r.ReadGenerator(record.GetMix().GetSpec().GetNumber())
 			}
 			if err != nil {
-				failed[mix.GetSpec().GetNumber()] = true
-				r.logger.Warn("cannot train a missing generator again", "mix", mix.GetSpec().GetNumber(), "error", err)
+				r.logger.Warn("cannot read a generator", "mix", record.GetMix().GetSpec().GetNumber(), "error", err)
 			}
+			return ctx.Err()
+		})
+		if err != nil || clock.Sleep(ctx, scrubInterval) != nil {
+			return err
 		}
 	}
 }
 
-func (r *Runner) recoverGenerator(ctx context.Context, mix *apiv1.Mix) error {
-	if isStored, err := r.adoptStoredGenerator(ctx, mix); isStored || err != nil {
-		return err
-	}
-	layout, err := r.compute.FindMixLayout(mix.GetSpec())
-	if err != nil {
-		return err
-	}
-	versions := r.newChain(mix.GetSpec(), layout)
-	if versions.weights != nil {
-		err = r.client.GetVersions(ctx, versions.getKnownMix(), versions.applyLink)
-		if err == nil && versions.version != mix.GetStatus().GetVersion() {
-			err = fmt.Errorf("the coordinator served version %d, expected the final version %d", versions.version, mix.GetStatus().GetVersion())
-		}
-	}
-	if err == nil {
-		err = checkRowsAvailable(mix, layout, versions)
-	}
-	if refusal := apiv1.FindRefusal(err); refusal != nil {
-		return r.UpdateRecord(mix.GetSpec().GetNumber(), func(record *storepb.MixRecord) error {
-			record.RecoveryError = refusal.GetMessage()
+// runRecoveryLoop trains missing generators again, at the lowest priority. It does not wait for a designer to ask, because
+// the coordinator deletes an ended mix's weights after its retention period. Mixes with the same model and own styles run
+// one at a time, so a missing trainer or an unusable style delays no other mix.
+func (r *Runner) runRecoveryLoop(ctx context.Context) error {
+	var startedMixes sync.Map
+	groupMutexes := map[string]*sync.Mutex{}
+	for {
+		err := r.store.VisitMixes(func(record *storepb.MixRecord) error {
+			number := record.GetMix().GetSpec().GetNumber()
+			if !r.NeedsRecovery(record) || record.GetRecoveryError() != "" {
+				return nil
+			}
+			if _, isStarted := startedMixes.LoadOrStore(number, true); !isStarted {
+				group := getRecoveryGroup(record)
+				groupMutex := cmp.Or(groupMutexes[group], &sync.Mutex{})
+				groupMutexes[group] = groupMutex
+				r.group.StartGoroutine(func() {
+					defer startedMixes.Delete(number)
+					r.recoverWithRetry(ctx, number, groupMutex)
+				})
+			}
 			return nil
 		})
+		if err != nil || lifecycle.WaitForTrigger(ctx, r.recoveryTrigger) != nil {
+			return err
+		}
 	}
+}
+
+func getRecoveryGroup(record *storepb.MixRecord) string {
+	spec := record.GetMix().GetSpec()
+	names := []string{spec.GetRequest().GetModel()}
+	for _, style := range ListStyles(record) {
+		if style.GetStudio() == spec.GetRequester() {
+			names = append(names, style.GetStyle())
+		}
+	}
+	return strings.Join(names, "/")
+}
+
+func (r *Runner) recoverWithRetry(ctx context.Context, number uint64, groupMutex *sync.Mutex) {
+	for attempt := 1; ; attempt++ {
+		groupMutex.Lock()
+		err := r.recoverGenerator(ctx, number)
+		groupMutex.Unlock()
+		if _, isHeadError := errors.AsType[headError](err); isHeadError || isPermanentRefusal(err) {
+			cause := cmp.Or(apiv1.FindRefusal(err).GetMessage(), err.Error())
+			err = r.UpdateRecord(number, func(record *storepb.MixRecord) error {
+				record.RecoveryError = cause
+				return nil
+			})
+		}
+		if err == nil || clock.Sleep(ctx, recoveryRetryInterval) != nil {
+			return
+		}
+		if attempt == 1 {
+			r.logger.Warn("cannot train a missing generator again yet", "mix", number, "error", err)
+		}
+	}
+}
+
+func isPermanentRefusal(err error) bool {
+	code := apiv1.FindRefusal(err).GetCode()
+	return code == apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED || code == apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN ||
+		code == apiv1.RefusalCode_REFUSAL_CODE_MODEL_RETIRED
+}
+
+func (r *Runner) recoverGenerator(ctx context.Context, number uint64) error {
+	record, err := r.store.GetMix(number)
+	if err != nil || ctx.Err() != nil || !r.NeedsRecovery(record) {
+		return err
+	}
+	if isStored, err := r.adoptStoredGenerator(record.GetMix()); isStored || err != nil {
+		return err
+	}
+	spec := record.GetMix().GetSpec()
+	layout, err := r.findLayout(spec)
 	if err != nil {
 		return err
 	}
-	return r.trainGenerator(ctx, scheduler.KindRecovery, mix, buildGeneratorTask(mix, versions.weights), nil)
+	plan := layout.ResolvePlan(spec)
+	codec := r.config.NewCodec(plan)
+	weights := codec.NewWeights(spec)
+	if !IsLocal(spec) {
+		if err := r.downloadWeights(ctx, record.GetMix(), plan, weights); err != nil {
+			return err
+		}
+	}
+	return r.createGenerator(ctx, scheduler.KindRecovery, newGeneratorInputs(record, plan, codec, weights), nil)
 }
 
-// checkRowsAvailable refuses weights from which a member's row was deleted when it left the consortium. Training on the
-// initial row would put a wrong style under that member's name.
-func checkRowsAvailable(mix *apiv1.Mix, layout *model.Layout, versions *chain) error {
-	if versions.weights == nil || !layout.HasRows() {
+func (r *Runner) downloadWeights(ctx context.Context, mix *apiv1.Mix, plan *model.Layout, weights Weights) error {
+	spec, status := mix.GetSpec(), mix.GetStatus()
+	err := r.client.GetVersions(ctx, client.KnownMix{Mix: spec.GetNumber(), Hash: spec.GetGenesisHash()},
+		func(update *apiv1.GetVersionsResponse) error { return advanceWeights(weights, update) })
+	if err != nil {
+		return err
+	}
+	if weights.GetVersion() != status.GetVersion() {
+		return fmt.Errorf("the coordinator served version %d, expected the final version %d", weights.GetVersion(), status.GetVersion())
+	}
+	if spec.IsSealed() || !plan.HasRows() {
 		return nil
 	}
-	rows := versions.weights.EncodeCheckpoint().GetRows()
-	for _, style := range listStyles(mix) {
-		memberIndex := uint32(mix.GetSpec().FindMember(style.GetStudio()))
-		if !slices.ContainsFunc(rows, func(row *apiv1.Row) bool { return row.GetMemberIndex() == memberIndex }) {
-			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED, "the coordinator no longer has the style of %s", style.GetStudio())
+	// A departed member's row is deleted. Training on the initial row would put a wrong style under that member's name.
+	rows := weights.EncodeCheckpoint().GetRows()
+	for index, member := range status.GetMembers() {
+		if member.IsActive() && !slices.ContainsFunc(rows, func(row *apiv1.Row) bool { return int(row.GetMemberIndex()) == index }) {
+			return headError{spec.GetRequest().GetCohort()[index].GetStudio(), errHeadMissing}
 		}
 	}
 	return nil

@@ -2,14 +2,18 @@ package mixes
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 const (
@@ -20,114 +24,146 @@ const (
 	skipEventTimeout = time.Second
 )
 
-func (m *liveMix) getBudgetBytes() int {
-	return min(int(m.spec.GetRequest().GetBudgetBytes()), maxPayloadBytes)
-}
-
-// deliverDelta computes the delta that key identifies, unless it is stored, and uploads it to every round that asks for it.
-func (m *liveMix) deliverDelta(ctx context.Context, key workKey, job *scheduler.Job) error {
+// deliverPayload computes the delta or the final head that key identifies, unless it is stored, and uploads it to every round
+// that asks for it. It computes it again if pairs that shaped it have been deleted.
+func (m *liveMix) deliverPayload(ctx context.Context, key workKey, job *scheduler.Job) error {
 	defer m.runner.compute.RemoveJob(job)
 	delta, err := m.runner.store.GetDelta(m.spec.GetNumber())
 	if err != nil {
 		return m.runner.group.CheckStoreError(err)
 	}
-	if delta == nil || delta.GetPhase() != key.phase || delta.GetBase() != key.base {
-		m.requestSkip(ctx, job)
-		if delta, err = m.computeDelta(ctx, key, job); err != nil {
+	isStored := len(delta.GetPayload()) > 0 && delta.GetPhase() == key.phase && delta.GetBase() == key.base
+	for ; ; isStored = false {
+		if !isStored {
+			m.requestSkip(ctx, job)
+			if delta, err = m.computePayload(ctx, key, job, false); err != nil {
+				return err
+			}
+		}
+		if err = m.uploadToRounds(ctx, job, delta); !errors.Is(err, styles.ErrInvalidSources) {
 			return err
 		}
+		m.runner.compute.RemoveJob(job)
 	}
-	return m.uploadToRounds(ctx, job, delta)
 }
 
-// requestSkip asks, once per round, to be excused if the studio is overloaded. A skip that holds cancels ctx.
+// requestSkip asks, once per round, to skip it if the studio is overloaded. Meanwhile job uses only idle slots, so a denied
+// request costs no round trip. A skip that holds cancels ctx.
 func (m *liveMix) requestSkip(ctx context.Context, job *scheduler.Job) {
 	if !m.runner.compute.ShouldSkip(job) {
 		return
 	}
 	m.runner.mutex.Lock()
+	defer m.runner.mutex.Unlock()
 	round := m.getStatus().GetRound()
-	isRequested := ctx.Err() == nil && round != m.skipRound && m.getMember().GetRole() == apiv1.MemberRole_MEMBER_ROLE_EXPECTED
-	if isRequested {
-		m.skipRound = round
-	}
-	m.runner.mutex.Unlock()
-	if !isRequested {
+	if ctx.Err() != nil || round == m.skipRound || m.getMember().GetRole() != apiv1.MemberRole_MEMBER_ROLE_EXPECTED {
 		return
 	}
-	waitForAnswer := func() {
+	m.skipRound = round
+	m.runner.compute.SetSpeculative(job, true)
+	m.runner.group.StartGoroutine(func() {
 		// The event that confirms the skip may cancel ctx before the reply arrives, so the call uses the mix's context.
-		if m.runner.client.Skip(m.ctx, m.spec.GetNumber(), round) == nil {
+		if m.runner.client.SkipRounds(m.ctx, m.spec.GetNumber(), round, 1) == nil {
 			m.runner.compute.RecordGrantedSkip()
 			_ = clock.Sleep(ctx, skipEventTimeout)
 		}
-	}
-	if !job.CanSpeculate() {
-		waitForAnswer()
-		return
-	}
-	m.runner.compute.SetSpeculative(job, true)
-	m.runner.group.StartGoroutine(func() {
-		waitForAnswer()
 		if ctx.Err() == nil {
 			m.runner.compute.SetSpeculative(job, false)
 		}
 	})
 }
 
-// computeDelta trains one round and stores the delta.
-func (m *liveMix) computeDelta(ctx context.Context, key workKey, job *scheduler.Job) (*storepb.Delta, error) {
+// computePayload trains a round or a head, and stores the payload unless it is a preview.
+func (m *liveMix) computePayload(ctx context.Context, key workKey, job *scheduler.Job, isPreview bool) (*storepb.Delta, error) {
 	if err := m.waitForWeights(ctx); err != nil {
 		return nil, err
 	}
-	delta := &storepb.Delta{Phase: key.phase, Base: key.base}
-	var localState []byte
-	_, err := m.runner.compute.Train(ctx, compute.Request{
-		Job: job,
-		BuildTask: func(isClean bool) (*apiv1.TrainingTask, error) {
-			if m.runner.config.IsSynthetic {
-				return &apiv1.TrainingTask{Round: &apiv1.RoundTask{Phase: key.phase}}, nil
+	var residual []float32
+	var encoded model.Delta
+	m.runner.mutex.Lock()
+	request := compute.Request{Job: job, Style: m.getStyle(), StateSources: m.training.sources}
+	// A preview runs beside the rounds, so it takes the local state together with its sources.
+	localState := m.training.localState
+	m.runner.mutex.Unlock()
+	request.BuildTask = func(isClean bool) (task *apiv1.TrainingTask, err error) {
+		if isClean && isPreview {
+			return nil, errors.New("the local state is not usable")
+		}
+		err = m.runner.runLocked(ctx, func() error {
+			if isClean {
+				m.training, localState = trainingState{isDirty: true}, nil
 			}
-			task, err := m.buildRoundTask(ctx, key.phase, isClean)
-			return &apiv1.TrainingTask{Round: task}, err
-		},
-		CheckResult: func(result *compute.Result) (err error) {
-			if m.runner.config.IsSynthetic {
-				delta.Payload = m.layout.GenerateSyntheticDelta(key.phase, rand.Uint64())
-				return nil
+			if !isPreview {
+				m.training.alignResidual(m.getMember().GetContributionCount())
 			}
-			localState = result.Output.GetRound().GetLocalState()
-			delta.Payload, err = m.encodeDelta(result.Task.GetRound(), result.Output.GetRound())
-			return err
-		},
-	})
+			task, residual = m.buildTask(key, localState, isPreview), m.training.residual
+			return nil
+		})
+		return task, err
+	}
+	request.CheckResult = func(result *compute.Result) (err error) {
+		encoded, err = m.encodePayload(result, residual)
+		return err
+	}
+	result, err := m.runner.compute.Train(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	delta := &storepb.Delta{
+		Phase: key.phase, Base: key.base, Payload: encoded.Payload, Sources: result.Sources, Revision: result.Revisions[m.getStyle()],
+	}
+	digest := model.Digest(encoded.Payload)
 	return delta, m.runner.runLocked(ctx, func() error {
-		m.localState = localState
+		m.computeTime += result.CPUTime
+		switch {
+		case isPreview:
+			return nil
+		case key.kind == workHead:
+			m.training.setLocalState(result.Output.GetHead().GetLocalState(), result.Sources)
+		default:
+			m.training.setLocalState(result.Output.GetRound().GetLocalState(), result.Sources)
+			m.training.pendingDigest, m.training.pendingResidual = digest, encoded.Residual
+		}
 		return m.runner.store.PutDelta(m.spec.GetNumber(), delta)
 	})
 }
 
-// buildRoundTask gives each attempt a new seed. A retry starts without the local state, which may be what diverged.
-func (m *liveMix) buildRoundTask(ctx context.Context, phase uint32, isClean bool) (*apiv1.RoundTask, error) {
-	task := &apiv1.RoundTask{Model: m.spec.GetRequest().GetModel(), MixSeed: m.spec.GetSeed(), Seed: rand.Uint64(), Phase: phase}
-	return task, m.runner.runLocked(ctx, func() (err error) {
-		task.Version, task.RowCount = m.chain.version, m.getMember().GetRowCount()
-		task.Shared, task.Row = m.chain.weights.GetShared(), m.chain.weights.GetRow(m.memberIndex)
-		if !isClean {
-			task.LocalState = m.localState
-		}
-		return nil
-	})
+// buildTask gives each attempt a new seed. The caller holds the mutex.
+func (m *liveMix) buildTask(key workKey, localState []byte, isPreview bool) *apiv1.TrainingTask {
+	_, roundCount := m.plan.CountAveragedRounds()
+	headSeed, cohort := m.runner.config.Keyring.DeriveHeadSeed(m.spec), listMembers(listGeneratorStyles(&storepb.MixRecord{Mix: m.record.GetMix()}))
+	if key.kind == workHead {
+		return &apiv1.TrainingTask{Head: &apiv1.HeadTask{
+			Model: m.getModelName(), MixSeed: m.spec.GetSeed(), Seed: rand.Uint64(), HeadSeed: headSeed, IsPreview: isPreview,
+			Version: m.weights.GetVersion(), Shared: m.weights.GetShared(), LocalState: localState,
+			RoundCount: roundCount, Cohort: cohort, IsRequester: m.memberIndex == 0,
+		}}
+	}
+	return &apiv1.TrainingTask{Round: &apiv1.RoundTask{
+		Model: m.getModelName(), MixSeed: m.spec.GetSeed(), Seed: rand.Uint64(), HeadSeed: headSeed, Phase: key.phase,
+		Version: m.weights.GetVersion(), Shared: m.weights.GetShared(), LocalState: localState,
+		RowCount: m.getMember().GetRowCount(), Row: m.weights.GetRow(m.memberIndex),
+		RoundCount: roundCount, Cohort: cohort, IsRequester: m.memberIndex == 0,
+	}}
 }
 
-// encodeDelta is the only path from a trainer's output to an upload.
-func (m *liveMix) encodeDelta(task *apiv1.RoundTask, result *apiv1.RoundResult) ([]byte, error) {
-	base := task.GetShared()
-	if m.layout.IsPerMember(task.GetPhase()) {
-		base = task.GetRow()
+// encodePayload is the only path from a trainer's output to an upload. It takes the manifest's tensors and nothing else.
+func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (encoded model.Delta, err error) {
+	budgetBytes := min(int(m.spec.GetRequest().GetBudgetBytes()), maxPayloadBytes)
+	if task := result.Task.GetRound(); task != nil {
+		base := task.GetShared()
+		if m.plan.IsPerMember(task.GetPhase()) {
+			base = task.GetRow()
+		}
+		return m.codec.EncodeDeltaWithFeedback(task.GetPhase(), base, result.Output.GetRound().GetWeights(), residual, budgetBytes)
 	}
-	return m.layout.EncodeDelta(task.GetPhase(), base, result.GetWeights(), m.getBudgetBytes())
+	// A requester whose generator does not use its own head uploads an empty one.
+	var plaintext []byte
+	if head := result.Output.GetHead().GetWeights(); len(head) > 0 || m.memberIndex != 0 {
+		if plaintext, err = m.codec.EncodeHead(head, budgetBytes-sealing.OverheadBytes); err != nil {
+			return encoded, err
+		}
+	}
+	encoded.Payload, err = m.runner.config.Keyring.SealHead(m.spec, m.memberIndex, plaintext, !result.Task.GetHead().GetIsPreview())
+	return encoded, err
 }

@@ -7,14 +7,17 @@ package mixes
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/ledger"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -22,8 +25,10 @@ import (
 // Config holds the settings and dependencies of a Runner.
 type Config struct {
 	Home, Studio string
-	// IsSynthetic replaces training with random deltas.
-	IsSynthetic bool
+	// NewCodec is the function NewCodec, except in a load test.
+	NewCodec func(plan *model.Layout) Codec
+	// OnChange, if set, receives each change of a record. previous is nil for a new mix. It must not block or call the runner.
+	OnChange func(previous, current *storepb.MixRecord)
 
 	Group    *lifecycle.Group
 	Store    *store.Store
@@ -31,10 +36,9 @@ type Config struct {
 	Client   *client.Client
 	Compute  *compute.Engine
 	Consent  *consent.Registry
+	Keyring  *sealing.Keyring
 	Observer client.Observer
 	Logger   *slog.Logger
-	// OnChange receives each change of a record, and must not block. previous is nil for a new one.
-	OnChange func(previous, current *storepb.MixRecord)
 }
 
 // Runner holds the studio's session and is the only writer of its mix records. It is safe for concurrent use.
@@ -47,8 +51,10 @@ type Runner struct {
 	client  *client.Client
 	compute *compute.Engine
 	logger  *slog.Logger
-	// historyTrigger and recoveryTrigger wake the loops of the same names.
-	historyTrigger, recoveryTrigger chan struct{}
+	// The triggers wake the loops of the same names.
+	historyTrigger, recoveryTrigger, pauseTrigger chan struct{}
+	// generatorMutexes order the writes of each mix's generator file. One is taken before mutex.
+	generatorMutexes [16]sync.Mutex
 
 	// mutex guards the fields below, every liveMix, and each read-modify-write of a mix record.
 	mutex sync.Mutex
@@ -56,6 +62,9 @@ type Runner struct {
 	liveMixes map[uint64]*liveMix
 	watchers  map[*Watcher]struct{}
 	deletions deletions
+	ownStyles ownStylesFile
+	// restartSession makes the client start again from the versions that the mixes hold.
+	restartSession context.CancelFunc
 	// progressWriteCount is the store's write count after the latest record that is new, has ended or has a newer version.
 	progressWriteCount uint64
 	// hasSynchronized stays set once isConnected has been.
@@ -68,10 +77,10 @@ func Open(config Config) (*Runner, error) {
 	runner := &Runner{
 		config: config, studio: config.Studio, group: config.Group, store: config.Store, ledger: config.Ledger,
 		client: config.Client, compute: config.Compute, logger: config.Logger,
-		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1),
-		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{},
+		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
+		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{}, restartSession: func() {},
 	}
-	if err := runner.loadDeletions(); err != nil {
+	if err := errors.Join(runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
 		return nil, err
 	}
 	return runner, runner.loadLiveMixes()
@@ -81,20 +90,28 @@ func Open(config Config) (*Runner, error) {
 func (r *Runner) Run(ctx context.Context) error {
 	r.group.StartLoop(r.runHistoryLoop)
 	r.group.StartLoop(r.runRecoveryLoop)
+	r.group.StartLoop(r.runScrubLoop)
+	r.group.StartLoop(r.runStateLoop)
+	r.group.StartLoop(r.runPauseLoop)
+	r.ReconcileMixes()
 	return r.runSessionLoop(ctx)
 }
 
-// ReconcileMixes aborts, before it returns, all training and uploads that the consent or the data no longer allow.
+// ReconcileMixes aborts, before it returns, all training and uploads that the consent no longer allows. It also
+// applies changes of the data set and of the enabled models.
 func (r *Runner) ReconcileMixes() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, mix := range r.liveMixes {
+		if mix.plan == nil {
+			if mix.openModel(); mix.plan != nil && mix.getStatus().GetVersion() > 0 {
+				r.restartSession()
+			}
+		}
 		mix.reconcileWork()
+		mix.recheckUploads()
 	}
 }
-
-// RequestRecovery makes the runner look for missing generators.
-func (r *Runner) RequestRecovery() { lifecycle.SendTrigger(r.recoveryTrigger) }
 
 // runLocked calls function with the mutex held, unless ctx is done. An error of function is one of the store.
 func (r *Runner) runLocked(ctx context.Context, function func() error) error {

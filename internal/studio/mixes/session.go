@@ -2,6 +2,7 @@ package mixes
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -16,9 +17,16 @@ const sessionRetryInterval = 10 * time.Second
 
 func (r *Runner) runSessionLoop(ctx context.Context) error {
 	for {
-		err := r.client.RunSession(ctx, r)
-		if ctx.Err() != nil {
+		sessionCtx, cancel := context.WithCancel(ctx)
+		r.mutex.Lock()
+		r.restartSession = cancel
+		r.mutex.Unlock()
+		err := r.client.RunSession(sessionCtx, r)
+		isRestarted := sessionCtx.Err() != nil
+		if cancel(); ctx.Err() != nil {
 			return nil
+		} else if isRestarted {
+			continue
 		}
 		r.logger.Error("the coordinator refuses the session", "error", err)
 		r.mutex.Lock()
@@ -36,7 +44,9 @@ func (r *Runner) ListKnownMixes() []client.KnownMix {
 	defer r.mutex.Unlock()
 	known := make([]client.KnownMix, 0, len(r.liveMixes))
 	for _, mix := range r.liveMixes {
-		known = append(known, mix.chain.getKnownMix())
+		if !IsLocal(mix.spec) {
+			known = append(known, mix.getKnownMix())
+		}
 	}
 	return known
 }
@@ -48,8 +58,22 @@ func (r *Runner) HandleEvent(event client.Event) {
 	mix, err := r.trackMix(&apiv1.Mix{Spec: event.Spec, Status: event.Status})
 	if mix != nil && err == nil {
 		err = mix.applyEvent(event)
+	} else if errors.Is(err, errNumberReused) {
+		r.group.StartGoroutine(func() { r.leaveUnrecordedMix(event) })
+		return
 	}
 	r.group.StopOnError(err)
+}
+
+// leaveUnrecordedMix is repeated for each event of the mix until the studio is no member.
+func (r *Runner) leaveUnrecordedMix(event client.Event) {
+	members, index := event.Status.GetMembers(), event.Spec.FindMember(r.studio)
+	if event.Status.GetState().IsFinal() || index < 0 || index >= len(members) || !members[index].IsActive() {
+		return
+	}
+	request := &apiv1.DropMembersRequest{Mix: event.Spec.GetNumber(), Studios: []string{r.studio}, Reason: errNumberReused.Error()}
+	_, err := r.client.DropMembers(r.group.GetContext(), request)
+	r.logger.Warn("leaving a mix whose number belongs to an earlier one", "mix", request.GetMix(), "error", err)
 }
 
 // HandleSynchronized implements client.SessionHandler.
@@ -58,7 +82,7 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 	defer r.mutex.Unlock()
 	for _, number := range unknownMixes {
 		if mix := r.liveMixes[number]; mix != nil {
-			r.group.StopOnError(r.endLocally(mix, "the coordinator has no record of this mix; it was probably restored from an older backup"))
+			r.group.StopOnError(r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reasonUnknownMix))
 		}
 	}
 	r.logger.Info("session synchronized", "live_mix_count", len(r.liveMixes))
@@ -69,17 +93,22 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 }
 
 // HandleDisconnect implements client.SessionHandler.
-func (r *Runner) HandleDisconnect(error) {
+func (r *Runner) HandleDisconnect(cause error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isConnected = false
+	refusal := apiv1.FindRefusal(cause)
+	if refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED && r.sessionProblem != refusal.GetMessage() {
+		r.sessionProblem = refusal.GetMessage()
+		r.logger.Error("another agent acts as this studio, so this one uploads nothing", "error", refusal)
+	}
 }
 
 // runHistoryLoop runs after each connection. It records the mixes that the session does not
 // report: those that ended while the agent was away, or before its state directory was lost.
 func (r *Runner) runHistoryLoop(ctx context.Context) error {
 	for lifecycle.WaitForTrigger(ctx, r.historyTrigger) == nil {
-		if err := r.CopyMixList(ctx); err != nil && ctx.Err() == nil {
+		if err := errors.Join(r.CopyMixList(ctx), r.sendDeletions(ctx)); err != nil && ctx.Err() == nil {
 			r.logger.Warn("cannot synchronize with the coordinator", "error", err)
 		}
 	}
@@ -95,7 +124,7 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 			break
 		}
 		for _, mix := range page {
-			if err := r.RecordResponse(mix); err != nil {
+			if err := r.RecordResponse(mix); err != nil && !errors.Is(err, errNumberReused) {
 				return err
 			}
 		}

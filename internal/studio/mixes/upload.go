@@ -2,61 +2,79 @@ package mixes
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-const (
-	// acknowledgementTimeout bounds the wait for the reply to an upload that an event has shown to be delivered.
-	acknowledgementTimeout = 2 * time.Second
-)
+// acknowledgementTimeout bounds the wait for the reply to an upload that an event has shown to be delivered.
+const acknowledgementTimeout = 2 * time.Second
 
-// openUpload is an UploadDelta call that may still be in progress.
+// openUpload is an UploadDelta call in progress.
 type openUpload struct {
+	// round is 0 for a preview.
 	round uint32
 	// contributionCount is the member's count when the upload began.
 	contributionCount uint32
+	sources           []*apiv1.PairSource
+	ctx               context.Context
 	cancel            context.CancelFunc
 }
 
-// reconcileUpload aborts an upload that its round no longer accepts. An event can overtake the acknowledgement, so an
+// reconcileUploads aborts the uploads that the mix no longer accepts. An event can overtake the acknowledgement, so an
 // upload that was delivered is given time to receive it.
-func (m *liveMix) reconcileUpload(next workKey) {
-	upload, member := m.upload, m.getMember()
-	switch {
-	case upload == nil || (next == m.workKey && upload.round == m.getStatus().GetRound()):
-		return
-	case next.kind != workWithdrawal &&
-		(member.GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED || member.GetContributionCount() > upload.contributionCount):
-		time.AfterFunc(acknowledgementTimeout, upload.cancel)
-	default:
-		upload.cancel()
+func (m *liveMix) reconcileUploads(previous decision) {
+	member := m.getMember()
+	for upload := range m.uploads {
+		isPreview := upload.round == 0
+		isDelivered := member.GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED || member.GetContributionCount() > upload.contributionCount
+		switch {
+		case isPreview && m.decision.preview == previous.preview,
+			!isPreview && m.decision.work == previous.work && upload.round == m.getStatus().GetRound():
+			continue
+		case !isPreview && isDelivered && m.decision.work.kind != workWithdrawal:
+			time.AfterFunc(acknowledgementTimeout, upload.cancel)
+		default:
+			upload.cancel()
+		}
+		delete(m.uploads, upload)
 	}
-	m.upload = nil
+}
+
+// recheckUploads aborts the uploads whose pairs have been deleted. The client repeats an upload throughout an outage.
+func (m *liveMix) recheckUploads() {
+	for upload := range m.uploads {
+		m.runner.group.StartGoroutine(func() {
+			if m.runner.compute.Styles.CheckSources(upload.ctx, m.getStyle(), upload.sources) != nil {
+				upload.cancel()
+			}
+		})
+	}
 }
 
 // uploadToRounds uploads delta to the open round, and again to each later round for as long as ctx says that it is valid.
 func (m *liveMix) uploadToRounds(ctx context.Context, job *scheduler.Job, delta *storepb.Delta) error {
 	for {
-		header := &apiv1.DeltaHeader{Mix: m.spec.GetNumber(), Phase: delta.GetPhase()}
-		err := m.runner.compute.RunOnUplink(ctx, job, len(delta.GetPayload()), func() error {
-			return m.uploadDelta(ctx, header, delta.GetPayload())
-		})
-		hasRoundClosed := func() bool { return m.getStatus().GetRound() != header.GetRound() }
+		round, err := m.uploadPayload(ctx, job, delta, false)
+		hasRoundClosed := func() bool { return m.getStatus().GetRound() != round }
 		switch code := apiv1.FindRefusal(err).GetCode(); {
+		case errors.Is(err, styles.ErrInvalidSources):
 		case code == apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, code == apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED,
 			code == apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET:
-			return fmt.Errorf("the coordinator refused its delta: %w", err)
+			discardErr := m.runner.runLocked(ctx, func() error { return m.runner.store.PutDelta(m.spec.GetNumber(), &storepb.Delta{}) })
+			err = errors.Join(fmt.Errorf("the coordinator refused the payload: %w", err), discardErr)
 		case err == nil, code == apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, code == apiv1.RefusalCode_REFUSAL_CODE_ROUND_CLOSED:
 			err = m.waitUntil(ctx, hasRoundClosed)
 		default:
-			m.runner.logger.Debug("upload failed", "mix", header.GetMix(), "round", header.GetRound(), "error", err)
+			m.runner.logger.Debug("upload failed", "mix", m.spec.GetNumber(), "round", round, "error", err)
 			retryCtx, cancel := context.WithTimeout(ctx, lifecycle.RetryInterval)
 			_ = m.waitUntil(retryCtx, hasRoundClosed)
 			cancel()
@@ -68,33 +86,76 @@ func (m *liveMix) uploadToRounds(ctx context.Context, job *scheduler.Job, delta 
 	}
 }
 
-// uploadDelta completes header for the open round and uploads payload. One fsync, shared with other mixes, first makes the
-// delta, the mix's high-water mark and the ledger entry durable.
-func (m *liveMix) uploadDelta(ctx context.Context, header *apiv1.DeltaHeader, payload []byte) error {
-	uploadCtx, cancel := context.WithCancel(m.ctx)
-	defer cancel()
-	err := m.runner.runLocked(ctx, func() error {
-		header.Round, header.BaseVersion = m.getStatus().GetRound(), m.getStatus().GetVersion()
-		m.upload = &openUpload{round: header.GetRound(), contributionCount: m.getMember().GetContributionCount(), cancel: cancel}
-		return nil
+// uploadPayload waits for the uplink and uploads delta once. It returns the round to which it was addressed.
+func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *storepb.Delta, isPreview bool) (uint32, error) {
+	// CheckSources waits while the data set is unreadable, and must not hold the uplink for that long.
+	if err := m.runner.compute.Styles.CheckSources(ctx, m.getStyle(), delta.GetSources()); err != nil {
+		return 0, err
+	}
+	upload := &openUpload{sources: delta.GetSources()}
+	upload.ctx, upload.cancel = context.WithCancel(m.ctx)
+	defer func() {
+		upload.cancel()
+		m.runner.mutex.Lock()
+		defer m.runner.mutex.Unlock()
+		delete(m.uploads, upload)
+	}()
+	header := &apiv1.DeltaHeader{Mix: m.spec.GetNumber(), Phase: delta.GetPhase(), StyleRevision: delta.GetRevision()}
+	err := m.runner.compute.RunOnUplink(ctx, job, len(delta.GetPayload()), func() error {
+		err := m.runner.runLocked(ctx, func() error {
+			if !isPreview {
+				header.Round = m.getStatus().GetRound()
+			}
+			if header.BaseVersion = m.getStatus().GetVersion(); m.plan.IsLastOfPhase(header.GetBaseVersion()) {
+				header.ComputeMs = uint64(m.computeTime.Milliseconds())
+			}
+			upload.round, upload.contributionCount = header.GetRound(), m.getMember().GetContributionCount()
+			m.uploads[upload] = struct{}{}
+			return m.recordDisclosure(delta)
+		})
+		if err != nil {
+			return err
+		}
+		return m.sendPayload(upload, header, delta.GetPayload())
 	})
-	if err != nil {
+	return header.GetRound(), err
+}
+
+// recordDisclosure adds what delta reveals to the mix's record. The caller holds the mutex.
+func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
+	disclosure := apiv1.Disclosure_DISCLOSURE_DELTAS
+	if m.plan.IsPerMember(delta.GetPhase()) && m.memberIndex != 0 {
+		disclosure = apiv1.Disclosure_DISCLOSURE_STYLE
+	}
+	usedRevisions := mergeRevisions(m.record.GetUsedRevisions(), m.runner.studio, delta.GetSources())
+	if disclosure <= m.record.GetDisclosure() && len(usedRevisions) == len(m.record.GetUsedRevisions()) {
+		return nil
+	}
+	record := proto.CloneOf(m.record)
+	record.Disclosure, record.UsedRevisions = max(disclosure, record.GetDisclosure()), usedRevisions
+	return m.runner.saveRecord(record)
+}
+
+// sendPayload uploads payload. One fsync, shared with other mixes, first makes the delta, the mix's record and the ledger
+// entry durable.
+func (m *liveMix) sendPayload(upload *openUpload, header *apiv1.DeltaHeader, payload []byte) error {
+	// Pairs may have been deleted during the wait for the uplink.
+	checkCtx, cancel := context.WithTimeout(upload.ctx, lifecycle.RetryInterval)
+	defer cancel()
+	if err := m.runner.compute.Styles.CheckSources(checkCtx, m.getStyle(), upload.sources); err != nil {
 		return err
 	}
-	entry, err := m.runner.ledger.BeginUpload(header, getPhaseTensors(m.layout, header.GetPhase()), payload, time.Now())
+	tensors := m.plan.GetManifest().GetPhases()[header.GetPhase()].GetTensors()
+	entry, err := m.runner.ledger.BeginUpload(header, tensors, payload, time.Now())
 	if err == nil {
 		err = m.runner.store.Sync()
 	}
 	if err != nil {
 		return m.runner.group.CheckStoreError(err)
 	}
-	if err = uploadCtx.Err(); err == nil {
-		err = m.runner.client.UploadDelta(uploadCtx, header, payload)
+	if err = upload.ctx.Err(); err == nil {
+		err = m.runner.client.UploadDelta(upload.ctx, header, payload)
 	}
 	_ = m.runner.group.CheckStoreError(m.runner.ledger.EndUpload(entry))
 	return err
-}
-
-func getPhaseTensors(layout *model.Layout, phase uint32) []string {
-	return layout.GetManifest().GetPhases()[phase].GetTensors()
 }

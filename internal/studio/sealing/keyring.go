@@ -141,8 +141,8 @@ func (k *Keyring) PinKey(spec *apiv1.MixSpec) error {
 	return k.storePin(spec)
 }
 
-// PinFirstKey is PinKey for a requester without a pinned key. It returns an error if another key is pinned.
-func (k *Keyring) PinFirstKey(spec *apiv1.MixSpec) error {
+// pinFirstKey is PinKey for a requester without a pinned key. It returns an error if another key is pinned.
+func (k *Keyring) pinFirstKey(spec *apiv1.MixSpec) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if k.HasKeyChanged(spec) {
@@ -176,8 +176,10 @@ func (k *Keyring) SealHead(spec *apiv1.MixSpec, memberIndex int, plaintext []byt
 	if err != nil {
 		return nil, fmt.Errorf("head_key of mix %d: %w", spec.GetNumber(), err)
 	}
-	if err := k.PinFirstKey(spec); err != nil {
-		return nil, err
+	if !k.CanOpenHeads(spec) {
+		if err := k.pinFirstKey(spec); err != nil {
+			return nil, err
+		}
 	}
 	ciphertext, err := hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(spec, memberIndex, isFinal), plaintext)
 	return model.FrameHead(ciphertext, isFinal), err

@@ -60,19 +60,6 @@ func (s *Store) setMix(writer pebble.Writer, record *storepb.MixRecord) error {
 	return err
 }
 
-// GetRequest returns the record that PutRequest stored for a mix ID.
-func (s *Store) GetRequest(id string) (*storepb.MixRecord, error) {
-	return getMessage[storepb.MixRecord](s, makeTextKey(prefixRequest, id))
-}
-
-// PutRequest stores the fields that the record of the studio's mix with id starts from.
-func (s *Store) PutRequest(id string, record *storepb.MixRecord) error {
-	return s.putMessage(makeTextKey(prefixRequest, id), record)
-}
-
-// DeleteRequest undoes PutRequest.
-func (s *Store) DeleteRequest(id string) error { return s.deleteValue(makeTextKey(prefixRequest, id)) }
-
 // A mix of the studio's own styles has no coordinator to number it, and takes its number from this range. A coordinator
 // would reach the range after a billion mixes.
 const (

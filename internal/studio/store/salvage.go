@@ -78,7 +78,7 @@ func (s *Store) salvageRecords(directory string) (map[string]envelope, error) {
 	newest := map[string]envelope{}
 	collectRecords := func(contents []byte) {
 		for found := range findEnvelopes(contents) {
-			if prefix := found.key[0]; prefix == prefixMix || prefix == prefixLedger || prefix == prefixRequest {
+			if prefix := found.key[0]; prefix == prefixMix || prefix == prefixLedger {
 				keepNewest(newest, found)
 			}
 		}

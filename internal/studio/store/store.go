@@ -15,7 +15,6 @@
 //	c                highest mix number copied from the coordinator's list
 //	m mix            storepb.MixRecord
 //	i id             number of the studio's own mix with that ID
-//	r id             storepb.MixRecord of a request whose mix is not recorded yet
 //	l mix            present while the mix is live
 //	v mix version    apiv1.GetVersionsResponse, while the mix is live, from its latest checkpoint on
 //	d mix            storepb.Delta, while the mix is live
@@ -50,13 +49,10 @@ const (
 	prefixCursor    = 'c'
 	prefixMix       = 'm'
 	prefixID        = 'i'
-	prefixRequest   = 'r'
 	prefixLive      = 'l'
 	prefixVersion   = 'v'
 	prefixDelta     = 'd'
 	prefixTraining  = 't'
-	prefixBase      = 'b'
-	prefixWarmStart = 'w'
 	prefixLedger    = 'e'
 )
 
@@ -134,26 +130,6 @@ func (s *Store) SyncThrough(writeCount uint64) error {
 
 // GetOwner returns the owner that Open was given.
 func (s *Store) GetOwner() string { return s.owner }
-
-// GetBase returns the pretrained base generator of model.
-func (s *Store) GetBase(model string) ([]byte, error) {
-	return s.getValue(makeTextKey(prefixBase, model))
-}
-
-// PutBase stores the pretrained base generator of model.
-func (s *Store) PutBase(model string, base []byte) error {
-	return s.putValue(makeTextKey(prefixBase, model), base)
-}
-
-// GetWarmStart returns what was last learned of studio's style with model.
-func (s *Store) GetWarmStart(model, studio string) ([]byte, error) {
-	return s.getValue(makeTextKey(prefixWarmStart, model+"\x00"+studio))
-}
-
-// PutWarmStart stores what was learned of studio's style with model.
-func (s *Store) PutWarmStart(model, studio string, warmStart []byte) error {
-	return s.putValue(makeTextKey(prefixWarmStart, model+"\x00"+studio), warmStart)
-}
 
 func makeTextKey(prefix byte, text string) []byte { return append([]byte{prefix}, text...) }
 

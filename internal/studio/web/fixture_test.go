@@ -9,9 +9,11 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/studio/web"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
@@ -32,13 +34,15 @@ type testStudio struct {
 }
 
 func enrollSyntheticStudio(t *testing.T, cluster *coordinatortest.Cluster, name string) *testStudio {
-	return &testStudio{t: t, config: studio.Config{Home: cluster.EnrollStudio(name).Home, SlotCount: 1, IsSynthetic: true}}
+	return &testStudio{t: t, config: studio.Config{Home: cluster.EnrollStudio(name).Home, SlotCount: 1,
+		Data: styles.RenderedSource{}, ConfigureCompute: simdata.UseLoadModels, NewCodec: simdata.NewLoadCodec,
+	}}
 }
 
 func enrollTrainingStudio(t *testing.T, cluster *coordinatortest.Cluster, name string, styleIndex int, model studio.Model) *testStudio {
 	enrolled := enrollSyntheticStudio(t, cluster, name)
-	enrolled.config.IsSynthetic, enrolled.config.Models = false, []studio.Model{model}
-	enrolled.config.DrawnData = &studio.DrawnData{Seed: dataSeed, StudioIndex: styleIndex, PairCount: 2 * dataset.MinPairCount}
+	enrolled.config.ConfigureCompute, enrolled.config.NewCodec, enrolled.config.Models = nil, nil, []studio.Model{model}
+	enrolled.config.Data = simdata.NewDrawnSource(dataSeed, styleIndex, 2*dataset.MinPairCount)
 	return enrolled
 }
 

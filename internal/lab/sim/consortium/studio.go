@@ -59,7 +59,7 @@ func (c *Consortium) startStudio(ctx, networkCtx context.Context, studio *Studio
 	}
 	description := c.config.Scenario.Studios[studioIndex]
 	arguments := []string{
-		"studio", "run", "--listen", "127.0.0.1:0", "--history", studio.HistoryPath,
+		"studio", "run", "--listen", "127.0.0.1:0", "--history", studio.HistoryPath, "--stall-file", studio.getStallFile(),
 		"--slots", strconv.Itoa(description.ComputeSlots), "--compute-slowdown", fmt.Sprint(description.ComputeSlowdown),
 	}
 	switch {
@@ -129,18 +129,12 @@ func (s *Studio) recordExit() error {
 	return os.RemoveAll(agentclient.GetAddressPath(s.Home))
 }
 
-// setStalled retries while the agent is paused or restarting, unless the studio never returns.
-func (s *Studio) setStalled(ctx context.Context, isStalled bool) error {
-	return clock.RetryUntilSuccess(ctx, RetryInterval, func() error {
-		callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
-		defer cancel()
-		agent, err := s.OpenAgent()
-		if err == nil {
-			_, err = agent.SetStalled(callCtx, connect.NewRequest(&apiv1.SetStalledRequest{IsStalled: isStalled}))
-		}
-		if s.IsLost() {
-			return nil
-		}
-		return err
-	})
+func (s *Studio) getStallFile() string { return filepath.Join(s.Home, "stalled") }
+
+// setStalled also applies to an agent that starts later.
+func (s *Studio) setStalled(_ context.Context, isStalled bool) error {
+	if isStalled {
+		return os.WriteFile(s.getStallFile(), nil, 0o600)
+	}
+	return os.RemoveAll(s.getStallFile())
 }

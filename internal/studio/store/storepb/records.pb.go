@@ -218,8 +218,8 @@ type TrainingState struct {
 	Residual []float32 `protobuf:"fixed32,2,rep,packed,name=residual,proto3" json:"residual,omitempty"`
 	// The studio's contribution_count to which residual belongs.
 	ContributionCount uint32 `protobuf:"varint,3,opt,name=contribution_count,json=contributionCount,proto3" json:"contribution_count,omitempty"`
-	// The revisions of the studio's style that shaped local_state and residual, oldest first.
-	Revisions     []uint64 `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
+	// The pairs that shaped local_state and residual.
+	Sources       []*v1.PairSource `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,9 +275,9 @@ func (x *TrainingState) GetContributionCount() uint32 {
 	return 0
 }
 
-func (x *TrainingState) GetRevisions() []uint64 {
+func (x *TrainingState) GetSources() []*v1.PairSource {
 	if x != nil {
-		return x.Revisions
+		return x.Sources
 	}
 	return nil
 }
@@ -382,15 +382,16 @@ func (x *GeneratorHeader) GetRecord() *MixRecord {
 	return nil
 }
 
-// Delta is the latest delta that the studio computed for a live mix.
+// Delta is the latest delta or sealed head that the studio computed for a live mix.
 type Delta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Phase uint32                 `protobuf:"varint,1,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The base version in an averaged phase, and the studio's row count in the per-member phase.
 	Base    uint32 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
 	Payload []byte `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
-	// As in TrainingState.
-	Revisions     []uint64 `protobuf:"varint,4,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
+	// The pairs that shaped payload, and the revision of the studio's style among them.
+	Sources       []*v1.PairSource `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
+	Revision      uint64           `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,11 +447,18 @@ func (x *Delta) GetPayload() []byte {
 	return nil
 }
 
-func (x *Delta) GetRevisions() []uint64 {
+func (x *Delta) GetSources() []*v1.PairSource {
 	if x != nil {
-		return x.Revisions
+		return x.Sources
 	}
 	return nil
+}
+
+func (x *Delta) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // Generator is a finished generator.
@@ -651,7 +659,7 @@ var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\"\xc8\x03\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xc8\x03\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -671,25 +679,26 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\rStyleRevision\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\x99\x01\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xaf\x01\n" +
 	"\rTrainingState\x12\x1f\n" +
 	"\vlocal_state\x18\x01 \x01(\fR\n" +
 	"localState\x12\x1a\n" +
 	"\bresidual\x18\x02 \x03(\x02R\bresidual\x12-\n" +
-	"\x12contribution_count\x18\x03 \x01(\rR\x11contributionCount\x12\x1c\n" +
-	"\trevisions\x18\x04 \x03(\x04R\trevisions\"-\n" +
+	"\x12contribution_count\x18\x03 \x01(\rR\x11contributionCount\x122\n" +
+	"\asources\x18\x04 \x03(\v2\x18.sketchmix.v1.PairSourceR\asources\"-\n" +
 	"\n" +
 	"WarmStarts\x12\x1f\n" +
 	"\vwarm_starts\x18\x01 \x03(\fR\n" +
 	"warmStarts\"b\n" +
 	"\x0fGeneratorHeader\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x129\n" +
-	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"i\n" +
+	"\x06record\x18\x02 \x01(\v2!.sketchmix.studio.store.MixRecordR\x06record\"\x9b\x01\n" +
 	"\x05Delta\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\rR\x05phase\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\rR\x04base\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1c\n" +
-	"\trevisions\x18\x04 \x03(\x04R\trevisions\"Z\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x122\n" +
+	"\asources\x18\x04 \x03(\v2\x18.sketchmix.v1.PairSourceR\asources\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"Z\n" +
 	"\tGenerator\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.sketchmix.v1.GeneratorInfoR\x04info\x12\x1c\n" +
 	"\tgenerator\x18\x02 \x01(\fR\tgenerator\"]\n" +
@@ -731,7 +740,8 @@ var file_internal_studio_store_storepb_records_proto_goTypes = []any{
 	(*v1.GeneratorInfo)(nil), // 10: sketchmix.v1.GeneratorInfo
 	(*v1.StudioWeight)(nil),  // 11: sketchmix.v1.StudioWeight
 	(v1.Disclosure)(0),       // 12: sketchmix.v1.Disclosure
-	(*v1.Model)(nil),         // 13: sketchmix.v1.Model
+	(*v1.PairSource)(nil),    // 13: sketchmix.v1.PairSource
+	(*v1.Model)(nil),         // 14: sketchmix.v1.Model
 }
 var file_internal_studio_store_storepb_records_proto_depIdxs = []int32{
 	9,  // 0: sketchmix.studio.store.MixRecord.mix:type_name -> sketchmix.v1.Mix
@@ -739,15 +749,17 @@ var file_internal_studio_store_storepb_records_proto_depIdxs = []int32{
 	11, // 2: sketchmix.studio.store.MixRecord.own_styles:type_name -> sketchmix.v1.StudioWeight
 	1,  // 3: sketchmix.studio.store.MixRecord.used_revisions:type_name -> sketchmix.studio.store.StyleRevision
 	12, // 4: sketchmix.studio.store.MixRecord.disclosure:type_name -> sketchmix.v1.Disclosure
-	0,  // 5: sketchmix.studio.store.GeneratorHeader.record:type_name -> sketchmix.studio.store.MixRecord
-	10, // 6: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
-	13, // 7: sketchmix.studio.store.ModelFile.model:type_name -> sketchmix.v1.Model
-	0,  // 8: sketchmix.studio.store.BackupRecord.generator_record:type_name -> sketchmix.studio.store.MixRecord
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 5: sketchmix.studio.store.TrainingState.sources:type_name -> sketchmix.v1.PairSource
+	0,  // 6: sketchmix.studio.store.GeneratorHeader.record:type_name -> sketchmix.studio.store.MixRecord
+	13, // 7: sketchmix.studio.store.Delta.sources:type_name -> sketchmix.v1.PairSource
+	10, // 8: sketchmix.studio.store.Generator.info:type_name -> sketchmix.v1.GeneratorInfo
+	14, // 9: sketchmix.studio.store.ModelFile.model:type_name -> sketchmix.v1.Model
+	0,  // 10: sketchmix.studio.store.BackupRecord.generator_record:type_name -> sketchmix.studio.store.MixRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_studio_store_storepb_records_proto_init() }

@@ -1,0 +1,109 @@
+package studio
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+)
+
+func TestLocalStateAndHeadSeedSurviveARestart(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	member := studios[1]
+	blocker := member.blockRounds(2)
+	startAgents(studios...)
+	studios[0].createMix("coats", "b")
+	blocker.waitUntilReached(t)
+	member.stopAgent()
+	close(blocker.opened)
+	member.startAgent()
+	studios[0].requireFinalState("coats", stateComplete)
+	tasks, _ := member.trainer.getTasks()
+	for _, task := range tasks[1:] {
+		require.Equal(t, []byte{byte(task.GetVersion() - 1)}, task.GetLocalState())
+		require.Equal(t, tasks[0].GetHeadSeed(), task.GetHeadSeed())
+	}
+	requesterTasks, _ := studios[0].trainer.getTasks()
+	require.NotEqual(t, tasks[0].GetHeadSeed(), requesterTasks[0].GetHeadSeed())
+}
+
+func TestMemberThatMissedEveryRoundTrainsItsHeadOnTheFinalTrunk(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	requester, late := studios[0], studios[2]
+	startAgents(studios[:2]...)
+	requester.createMix("coats", "b", "c")
+	mix := requester.waitForMix("coats", "has a preview", (*apiv1.LocalMix).GetHasPreview)
+	require.False(t, mix.GetMix().GetStatus().GetHasFinishedRounds())
+	preview := &apiv1.GeneratorTask{}
+	require.NoError(t, proto.Unmarshal(requester.agent.mixes.GetProgress(1).Preview.GetGenerator(), preview))
+	require.True(t, preview.GetIsPreview())
+	require.Len(t, preview.GetMembers(), 2)
+
+	late.startAgent()
+	requester.requireFinalState("coats", stateComplete)
+	requester.requireGenerator("coats", "a", "b", "c")
+	tasks, _ := late.trainer.getTasks()
+	require.Len(t, tasks, 1)
+	require.InDelta(t, averagedRoundCount, tasks[0].GetShared()[0], 0.1)
+}
+
+func TestChangedKeyOfARequesterNeedsTheOwnersApproval(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	startAgents(studios...)
+	requester.createMix("first", "b")
+	requester.requireFinalState("first", stateComplete)
+	requester.stopAgent()
+	require.NoError(t, os.Remove(sealing.GetKeyringPath(requester.config.Home)))
+	startAgents(requester)
+	requester.createMix("second", "b")
+	mix := requester.waitForPause("second", 1, "key has changed")
+	deltas, _ := member.readLedger()
+	require.Len(t, deltas, testRoundCount)
+	require.True(t, callAgent(member, member.api.GetMix, getNumberSelector(mix)).GetNeedsApproval())
+	_, err := member.agent.mixes.ApproveMix(member.ctx, mix.GetMix().GetSpec().GetNumber())
+	require.NoError(t, err)
+	requester.requireFinalState("second", stateComplete)
+	requester.requireGenerator("second", "a", "b")
+}
+
+func TestPoorResultIsNotConverged(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	studios[0].trainer.generatorHook = func(_ context.Context, _ *apiv1.GeneratorTask, result *apiv1.GeneratorResult) error {
+		result.Styles[1].QualityProblem = "its sketches are blank"
+		return nil
+	}
+	startAgents(studios...)
+	studios[0].createMix("coats", "b")
+	generator := studios[0].requireFinalState("coats", stateComplete).GetGenerator()
+	require.False(t, generator.GetIsConverged())
+	require.Equal(t, "its sketches are blank", generator.GetStyles()[1].GetQualityProblem())
+}
+
+func TestWarmStartsAreUsedOnlyWithAllTheirStylesAndEndWithTheirMix(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	requester := studios[0]
+	startAgents(studios...)
+	listWarmStarts := func(id string, partners ...string) (warmStarts string) {
+		requester.createMix(id, partners...)
+		requester.requireFinalState(id, stateComplete)
+		for _, member := range requester.requireGenerator(id, append([]string{"a"}, partners...)...).GetMembers() {
+			warmStarts += string(member.GetWarmStart())
+		}
+		return warmStarts
+	}
+	require.Empty(t, listWarmStarts("first", "b", "c"))
+	require.Empty(t, listWarmStarts("second", "b"), "c has shaped the first mix")
+	callAgent(requester, requester.api.DeleteMix, &apiv1.MixSelector{Mix: "first"})
+	require.Equal(t, "ab", listWarmStarts("third", "b", "c"))
+	coordinatortest.WaitUntil(t, "the coordinator has the deletion", func() bool {
+		mix, _ := requester.agent.client.GetMix(requester.ctx, 1)
+		return mix.GetStatus().GetIsDeleted()
+	})
+}

@@ -1,0 +1,65 @@
+package mixes
+
+import (
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// matchStyles returns the index in styles of each style that shaped an earlier mix. It returns nil unless styles has all of
+// them at the same revision, because every member of that mix shaped its trunk, and so each of its warm starts.
+func matchStyles(earlierStyles, styles []*apiv1.GeneratorStyle) (indexes []int) {
+	for _, earlier := range earlierStyles {
+		index := findRevision(styles, earlier)
+		if index < 0 || earlier.GetRevision() == 0 {
+			return nil
+		}
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+// addWarmStarts gives each member of task the newest warm start that it may use. styles describes the members.
+func (r *Runner) addWarmStarts(task *apiv1.GeneratorTask, styles []*apiv1.GeneratorStyle) {
+	numbers, _ := r.store.ListWarmStartMixes() // Training works without warm starts.
+	for _, number := range numbers {
+		record, _ := r.store.GetMix(number)
+		if record.GetMix().GetSpec().GetRequest().GetModel() != task.GetModel() || hasDroppedContributor(record.GetMix().GetStatus()) {
+			continue
+		}
+		indexes := matchStyles(record.GetGenerator().GetStyles(), styles)
+		if !slices.ContainsFunc(indexes, func(index int) bool { return len(task.GetMembers()[index].GetWarmStart()) == 0 }) {
+			continue
+		}
+		warmStarts := r.store.GetWarmStarts(number)
+		for i, index := range indexes[:min(len(indexes), len(warmStarts))] {
+			if member := task.GetMembers()[index]; len(member.GetWarmStart()) == 0 {
+				member.WarmStart = warmStarts[i]
+			}
+		}
+	}
+}
+
+// hasDroppedContributor reports whether a dropped member, which the generator's styles omit, has shaped the trunk.
+func hasDroppedContributor(status *apiv1.MixStatus) bool {
+	return slices.ContainsFunc(status.GetMembers(), func(member *apiv1.MemberStatus) bool {
+		return !member.IsActive() && member.GetContributionCount() > 0
+	})
+}
+
+// storeWarmStarts keeps what was learned of each style whose result is good.
+func (r *Runner) storeWarmStarts(number uint64, result *apiv1.GeneratorResult) {
+	warmStarts, hasWarmStart := make([][]byte, len(result.GetStyles())), false
+	for i, style := range result.GetStyles() {
+		if style.GetQualityProblem() == "" && len(style.GetWarmStart()) > 0 {
+			warmStarts[i], hasWarmStart = style.GetWarmStart(), true
+		}
+	}
+	err := r.store.DeleteWarmStarts(number)
+	if hasWarmStart {
+		err = r.store.PutWarmStarts(number, warmStarts)
+	}
+	if err != nil {
+		r.logger.Warn("cannot store warm starts", "mix", number, "error", err)
+	}
+}

@@ -1,0 +1,103 @@
+package studio
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+)
+
+func startStudiosWithOwnStyles(t *testing.T) (*coordinatortest.Cluster, *testStudio) {
+	cluster, studios := enrollStudios(t, 2)
+	source, err := simdata.ParseDrawnData("1:0:0:0:anna,ben")
+	require.NoError(t, err)
+	studios[0].config.Data = source
+	startAgents(studios...)
+	return cluster, studios[0]
+}
+
+func newOwnStylesRequest(partners ...*apiv1.Share) mixes.Request {
+	cohort := append([]*apiv1.Share{{Studio: "a", Style: "anna", WeightPpm: 800_000}}, partners...)
+	return mixes.Request{
+		Mix:       &apiv1.MixRequest{Id: "coats", Model: testModelName, Cohort: cohort},
+		OwnStyles: []*apiv1.StudioWeight{{Studio: "a", Style: "anna", Weight: 3}, {Studio: "a", Style: "ben", Weight: 1}},
+	}
+}
+
+func (s *testStudio) requireBlend(selector string, expected map[string]float64) {
+	mix := s.waitForMix(selector, "has a generator", func(mix *apiv1.LocalMix) bool { return mix.GetGenerator() != nil })
+	stored, err := s.agent.mixes.ReadGenerator(mix.GetMix().GetSpec().GetNumber())
+	require.NoError(s.t, err)
+	task, actual := &apiv1.GeneratorTask{}, map[string]float64{}
+	require.NoError(s.t, proto.Unmarshal(stored.GetGenerator(), task))
+	for i, member := range task.GetMembers() {
+		actual[member.GetLabel()] = member.GetWeight()
+		require.Equal(s.t, member.GetStyle() == "ben", len(member.GetBase()) > 0)
+		require.NotZero(s.t, stored.GetInfo().GetStyles()[i].GetRevision())
+	}
+	require.InDeltaMapValues(s.t, expected, actual, 1e-6)
+	s.requireFinalState(selector, stateComplete)
+}
+
+func TestBlendOfOwnStylesNeedsNoCoordinator(t *testing.T) {
+	cluster, requester := startStudiosWithOwnStyles(t)
+	cluster.StopNode("node-1")
+	requester.agent.compute.SetSuspended(true)
+	created, err := requester.agent.mixes.CreateMix(requester.ctx, newOwnStylesRequest())
+	require.NoError(t, err)
+	requester.stopAgent()
+	requester.startAgent()
+	requester.requireBlend("coats", map[string]float64{"a/anna": 0.75, "a/ben": 0.25})
+	repeated, err := requester.agent.mixes.CreateMix(requester.ctx, newOwnStylesRequest())
+	require.NoError(t, err)
+	require.Equal(t, created.GetSpec().GetNumber(), repeated.GetSpec().GetNumber())
+	_, err = requester.agent.mixes.CreateMix(requester.ctx, newOwnStylesRequest(&apiv1.Share{Studio: "b", WeightPpm: 1}))
+	require.ErrorContains(t, err, "belongs to another request")
+	deltas, _ := requester.readLedger()
+	require.Empty(t, deltas)
+}
+
+func TestOwnStylesBesideAPartnerSurviveALostStateDirectory(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	_, err := requester.agent.mixes.CreateMix(requester.ctx, newOwnStylesRequest(&apiv1.Share{Studio: "b", WeightPpm: 200_000}))
+	require.NoError(t, err)
+	expected := map[string]float64{"a/anna": 0.6, "a/ben": 0.2, "b": 0.2}
+	requester.requireBlend("coats", expected)
+	requester.stopAgent()
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
+	requester.startAgent()
+	requester.requireBlend("coats", expected)
+}
+
+func TestNothingLearnedFromADeletedPairIsUploaded(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	member, directory := studios[1], t.TempDir()
+	member.config.Data, member.config.DataDirectory = nil, directory
+	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+5, testImageSize)))
+	blocker := member.blockRounds(2)
+	startAgents(studios...)
+	studios[0].createMix("coats", "b")
+	blocker.waitUntilReached(t)
+	oldRevision := member.agent.compute.Styles.GetRevision("")
+	sketches, err := filepath.Glob(filepath.Join(directory, "sketches", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(sketches[0]))
+	coordinatortest.WaitUntil(t, "the deletion is seen", func() bool { return member.agent.compute.Styles.GetRevision("") != oldRevision })
+	close(blocker.opened)
+
+	styles := studios[0].requireFinalState("coats", stateComplete).GetGenerator().GetStyles()
+	require.Equal(t, member.agent.compute.Styles.GetRevision(""), styles[1].GetRevision())
+	tasks, _ := member.trainer.getTasks()
+	require.EqualValues(t, 2, tasks[3].GetVersion(), "the round is trained again")
+	require.Empty(t, tasks[3].GetLocalState())
+}
