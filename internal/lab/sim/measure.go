@@ -9,7 +9,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
-	"github.com/sketchmix/sketchmix/internal/lab/sim/bound"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 )
 
@@ -118,55 +117,4 @@ func (m *mixTracker) describeOutcome(mix *apiv1.Mix) MixReport {
 		}
 	}
 	return report
-}
-
-// reportLowerBound uses the mean cost of each kind of task and payload in this run.
-func (s *Simulation) reportLowerBound(observed *traffic) {
-	workload := bound.Workload{Scenario: s.config.Scenario, HostCoreCount: s.report.HostCoreCount, GeneratorCPUSeconds: s.estimateGeneratorCosts()}
-	totals := map[string]TaskReport{}
-	for _, studio := range s.report.Studios {
-		for kind, tasks := range studio.Tasks {
-			totals[kind] = totals[kind].addTasks(tasks)
-		}
-	}
-	for i, phase := range s.Consortium.Manifest.GetPhases() {
-		phaseIndex, kind := uint32(i), apiv1.TaskAveragedRound
-		if isPerMemberPhase(s.Consortium.Manifest, phase) {
-			kind = apiv1.TaskPerMemberRound
-		}
-		workload.Phases = append(workload.Phases, bound.Phase{
-			RoundCount: int(phase.GetRoundCount()), IsPerMember: kind == apiv1.TaskPerMemberRound,
-			TaskCPUSeconds: totals[kind].computeMeanCPUSeconds(),
-			DeltaBytes:     computeMean(observed.deltaBytes[phaseIndex]), UpdateBytes: computeMean(observed.updateBytes[phaseIndex]),
-		})
-	}
-	s.report.LowerBound = bound.ComputeLowerBound(workload)
-}
-
-// estimateGeneratorCosts divides each studio's generator CPU time among its mixes, in proportion to their cohort sizes.
-func (s *Simulation) estimateGeneratorCosts() (cpuSeconds []float64) {
-	description := s.config.Scenario
-	cohortSizes := map[string][]int{}
-	for _, mix := range description.Mixes {
-		cohortSizes[mix.Requester] = append(cohortSizes[mix.Requester], len(mix.Weights))
-	}
-	for _, mix := range description.Mixes {
-		meanSeconds := s.report.Studios[description.FindStudio(mix.Requester)].Tasks[apiv1.TaskGenerator].computeMeanCPUSeconds()
-		cpuSeconds = append(cpuSeconds, meanSeconds*float64(len(mix.Weights))/computeMean(cohortSizes[mix.Requester]))
-	}
-	return cpuSeconds
-}
-
-func isPerMemberPhase(manifest *apiv1.Manifest, phase *apiv1.Phase) bool {
-	return slices.ContainsFunc(manifest.GetTensors(), func(tensor *apiv1.Tensor) bool {
-		return tensor.GetKind() == apiv1.TensorKind_TENSOR_KIND_PER_MEMBER && slices.Contains(phase.GetTensors(), tensor.GetName())
-	})
-}
-
-func computeMean(values []int) float64 {
-	sum := 0
-	for _, value := range values {
-		sum += value
-	}
-	return float64(sum) / float64(max(1, len(values)))
 }

@@ -66,7 +66,9 @@ func (t *traffic) addRecord(record *history.Record) {
 		key.digest = string(record.Payload.Digest)
 		if _, isKnown := t.uploads[key]; !isKnown {
 			t.uploads[key] = uploadTimes{startTime: time.Unix(0, record.TimeNs)}
-			t.deltaBytes[record.Header.GetPhase()] = append(t.deltaBytes[record.Header.GetPhase()], record.Payload.SizeBytes)
+			if isPreview := key.round == 0; !isPreview {
+				t.deltaBytes[record.Header.GetPhase()] = append(t.deltaBytes[record.Header.GetPhase()], record.Payload.SizeBytes)
+			}
 		}
 	case record.Kind == history.KindUploadResult && record.Refusal == nil && t.uploads[key].ackTime.IsZero():
 		t.uploads[key] = uploadTimes{t.uploads[key].startTime, time.Unix(0, record.TimeNs)}

@@ -1,8 +1,7 @@
 // Package bound computes lower bounds on the time that a scenario's mixes need on its hardware and links.
 //
-// Only required work counts: each round needs deltas from a quorum, each member contributes to the per-member phase at
-// least once, and the requester trains one generator. Which members deliver the remaining deltas is free, and the
-// bounds hold for the best such assignment.
+// Only required work counts: each round needs deltas from a quorum, each partner trains and uploads a head, and the requester
+// trains the generator. Which members form each quorum is free, and the bounds hold for the best such assignment.
 package bound
 
 import (
@@ -11,20 +10,28 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
-// Phase holds the plan and the measured cost of one phase of the model.
+// Phase holds the plan and the measured cost of one averaged phase of the model.
 type Phase struct {
-	RoundCount  int
-	IsPerMember bool
+	RoundCount int
 	// TaskCPUSeconds and DeltaBytes are the cost of one contribution.
 	TaskCPUSeconds, DeltaBytes float64
-	// UpdateBytes is the size of the update of an averaged round.
+	// UpdateBytes is the size of a round's update.
 	UpdateBytes float64
+}
+
+// Head holds the measured cost of a partner's final head.
+type Head struct {
+	// A head takes CPUSeconds, and MissedRoundCPUSeconds more for each round that its member did not train. The latter is at
+	// most a round's TaskCPUSeconds.
+	CPUSeconds, MissedRoundCPUSeconds float64
+	SizeBytes                         float64
 }
 
 // Workload is the input of ComputeLowerBound.
 type Workload struct {
 	Scenario *scenario.Scenario
 	Phases   []Phase
+	Head     Head
 	// GeneratorCPUSeconds is the cost of each mix's generator, by the index of the mix.
 	GeneratorCPUSeconds []float64
 	HostCoreCount       int
@@ -65,18 +72,31 @@ func ComputeLowerBound(workload Workload) LowerBound {
 			cohort, members = append(cohort, studioIndices[id]), append(members, studios[studioIndices[id]])
 		}
 		compute.addFixedWork(mixIndex, cohort[0], workload.GeneratorCPUSeconds[mixIndex])
-		roundCount := 0
+		// Idle slots train the partners' generators in parallel.
+		partnerCount := len(cohort) - 1
+		waveCount := (partnerCount + members[0].ComputeSlots - 1) / members[0].ComputeSlots
+		pathSeconds[mixIndex] = workload.GeneratorCPUSeconds[mixIndex] * members[0].ComputeSlowdown
+		if partnerCount == 0 {
+			continue
+		}
+		pathSeconds[mixIndex] *= float64(waveCount) / float64(partnerCount)
+		pathSeconds[mixIndex] += workload.computeExchangeSeconds(members)
+		roundCount, head := 0, workload.Head
 		for _, phase := range workload.Phases {
-			compute.addPhase(mixIndex, cohort, phase, phase.TaskCPUSeconds)
-			uplink.addPhase(mixIndex, cohort, phase, phase.DeltaBytes)
+			compute.addRounds(mixIndex, cohort, phase.RoundCount, phase.TaskCPUSeconds, phase.TaskCPUSeconds-head.MissedRoundCPUSeconds)
+			uplink.addRounds(mixIndex, cohort, phase.RoundCount, phase.DeltaBytes, phase.DeltaBytes)
 			roundCount += phase.RoundCount
-			for memberIndex, studioIndex := range cohort {
-				downlink.addFixedWork(mixIndex, studioIndex, computeDownloadBytes(phase, memberIndex, len(cohort)))
+			for _, studioIndex := range cohort {
+				downlink.addFixedWork(mixIndex, studioIndex, float64(phase.RoundCount)*phase.UpdateBytes)
 			}
+		}
+		for _, studioIndex := range cohort[1:] {
+			compute.addFixedWork(mixIndex, studioIndex, head.CPUSeconds+float64(roundCount)*head.MissedRoundCPUSeconds)
+			uplink.addFixedWork(mixIndex, studioIndex, head.SizeBytes)
+			downlink.addFixedWork(mixIndex, cohort[0], head.SizeBytes)
 		}
 		quorumRoundTripSeconds := listTaskSeconds(members, Phase{})[computeQuorum(len(members))-1]
 		result.RoundTripSeconds = max(result.RoundTripSeconds, float64(roundCount)*quorumRoundTripSeconds)
-		pathSeconds[mixIndex] = computeCriticalPathSeconds(members, workload.Phases, workload.GeneratorCPUSeconds[mixIndex])
 	}
 	// The nearest rank of p99 omits this many mixes.
 	omittedCount := len(mixes) / 100
@@ -115,17 +135,6 @@ func computeSum(values []float64) (sum float64) {
 	return sum
 }
 
-// computeDownloadBytes counts every averaged update for each member, and one row of each partner for the requester.
-func computeDownloadBytes(phase Phase, memberIndex, cohortSize int) float64 {
-	switch {
-	case !phase.IsPerMember:
-		return float64(phase.RoundCount) * phase.UpdateBytes
-	case memberIndex == 0:
-		return float64(cohortSize-1) * phase.DeltaBytes
-	}
-	return 0
-}
-
 // listTaskSeconds returns, in ascending order, the time from the opening of a round to the arrival of each member's delta.
 func listTaskSeconds(members []scenario.Studio, phase Phase) []float64 {
 	seconds := make([]float64, len(members))
@@ -136,19 +145,24 @@ func listTaskSeconds(members []scenario.Studio, phase Phase) []float64 {
 	return seconds
 }
 
-// computeCriticalPathSeconds bounds the duration of a mix that is alone. The request and the final version each take
-// half of the requester's round trip.
-func computeCriticalPathSeconds(members []scenario.Studio, phases []Phase, generatorCPUSeconds float64) float64 {
-	seconds := members[0].RoundTripMs/1000 + generatorCPUSeconds*members[0].ComputeSlowdown
-	for _, phase := range phases {
-		taskSeconds := listTaskSeconds(members, phase)
-		phaseSeconds := float64(phase.RoundCount) * taskSeconds[computeQuorum(len(members))-1]
-		if phase.IsPerMember {
-			phaseSeconds = max(phaseSeconds, taskSeconds[len(members)-1])
-		}
-		seconds += phaseSeconds
+// computeExchangeSeconds bounds the time until the requester of a mix that is alone has every head. The request and the
+// heads each take half of the requester's round trip.
+func (w Workload) computeExchangeSeconds(members []scenario.Studio) float64 {
+	var roundSeconds, headSeconds float64
+	for _, phase := range w.Phases {
+		roundSeconds += float64(phase.RoundCount) * listTaskSeconds(members, phase)[computeQuorum(len(members))-1]
 	}
-	return seconds
+	for i := 1; i < len(members); i++ {
+		partner := members[i : i+1]
+		seconds := listTaskSeconds(partner, Phase{TaskCPUSeconds: w.Head.CPUSeconds, DeltaBytes: w.Head.SizeBytes})[0]
+		for _, phase := range w.Phases {
+			// A partner outside the fastest quorum either delays a round or makes it up in its head.
+			delay := max(0, listTaskSeconds(partner, phase)[0]-listTaskSeconds(members, phase)[computeQuorum(len(members))-1])
+			seconds += float64(phase.RoundCount) * min(delay, w.Head.MissedRoundCPUSeconds*members[i].ComputeSlowdown)
+		}
+		headSeconds = max(headSeconds, seconds)
+	}
+	return members[0].RoundTripMs/1000 + roundSeconds + headSeconds
 }
 
 // windowStepCount is the number of parts into which computeQueueingSeconds divides the requests.

@@ -9,7 +9,7 @@ import (
 )
 
 // computeThreeStudioBound uses one mix of a, b and c, whose quorum is 2, with a as the requester.
-func computeThreeStudioBound(slowdownOfC, generatorCPUSeconds float64) LowerBound {
+func computeThreeStudioBound(slowdownOfC, missedRoundCPUSeconds, generatorCPUSeconds float64) LowerBound {
 	return ComputeLowerBound(Workload{
 		Scenario: &scenario.Scenario{
 			Studios: []scenario.Studio{
@@ -19,41 +19,49 @@ func computeThreeStudioBound(slowdownOfC, generatorCPUSeconds float64) LowerBoun
 			},
 			Mixes: []scenario.Mix{{Requester: "a", Weights: map[string]float64{"a": 1, "b": 1, "c": 1}}},
 		},
-		Phases: []Phase{
-			{RoundCount: 9, TaskCPUSeconds: 1, DeltaBytes: 500, UpdateBytes: 1000},
-			{RoundCount: 3, IsPerMember: true, TaskCPUSeconds: 1, DeltaBytes: 500},
-		},
+		Phases:              []Phase{{RoundCount: 9, TaskCPUSeconds: 1, DeltaBytes: 500, UpdateBytes: 1000}},
+		Head:                Head{CPUSeconds: 3, MissedRoundCPUSeconds: missedRoundCPUSeconds, SizeBytes: 1500},
 		GeneratorCPUSeconds: []float64{generatorCPUSeconds},
 		HostCoreCount:       4,
 	})
 }
 
 func TestEqualStudiosShareTheQuorumEqually(t *testing.T) {
-	result := computeThreeStudioBound(1, 0)
-	require.InDelta(t, 12*2/3.0, result.BusiestComputeSeconds, 0.08)
+	result := computeThreeStudioBound(1, 0, 0)
+	require.InDelta(t, (9*2+2*3)/3.0, result.BusiestComputeSeconds, 0.08)
 	require.LessOrEqual(t, result.BusiestComputeSeconds, 8.000001)
 	require.InDelta(t, 4, result.BusiestUplinkSeconds, 0.04)
-	require.InDelta(t, (9*1000+2*500)/2000.0, result.BusiestDownlinkSeconds, 1e-9)
-	require.InDelta(t, 12*0.04, result.RoundTripSeconds, 1e-9)
+	require.InDelta(t, (9*1000+2*1500)/2000.0, result.BusiestDownlinkSeconds, 1e-9)
+	require.InDelta(t, 9*0.04, result.RoundTripSeconds, 1e-9)
 	require.InDelta(t, 24/4.0, result.HostComputeSeconds, 1e-9)
 	require.Equal(t, result.BusiestComputeSeconds, result.Seconds)
 }
 
-func TestSlowStudioContributesOnlyOneRow(t *testing.T) {
-	require.InDelta(t, 100, computeThreeStudioBound(100, 0).BusiestComputeSeconds, 1)
+func TestSlowStudioTrainsOnlyItsHead(t *testing.T) {
+	require.InDelta(t, 100*3, computeThreeStudioBound(100, 0, 0).BusiestComputeSeconds, 1)
+	require.InDelta(t, 100*(3+9*0.5), computeThreeStudioBound(100, 0.5, 0).BusiestComputeSeconds, 1)
+}
+
+func TestHeadCostIsRecoveredFromTheStudiosTotals(t *testing.T) {
+	head := FitHeadCost([]HeadTotals{{10, 0, 20}, {5, 40, 30}, {8, 4, 18}}, 1)
+	require.InDelta(t, 2, head.CPUSeconds, 1e-9)
+	require.InDelta(t, 0.5, head.MissedRoundCPUSeconds, 1e-9)
+	require.Equal(t, Head{CPUSeconds: 2}, FitHeadCost([]HeadTotals{{10, 0, 20}, {}}, 1))
+	require.Zero(t, FitHeadCost(nil, 1))
 }
 
 func TestRequesterWithGeneratorTakesFewerRounds(t *testing.T) {
-	// 24 round tasks and 6 s for the generator, over 3 studios.
-	result := computeThreeStudioBound(1, 6)
+	// 18 round tasks, 6 s for the heads and 6 s for the generator, over 3 studios.
+	result := computeThreeStudioBound(1, 0, 6)
 	require.InDelta(t, 10, result.BusiestComputeSeconds, 0.1)
 	require.LessOrEqual(t, result.BusiestComputeSeconds, 10.000001)
 }
 
-func TestCriticalPathWaitsForQuorumAndForEveryRow(t *testing.T) {
-	// A task takes its member 1.5 s plus the round trip. With a slowdown of 100, c takes 100.5 s plus its round trip.
-	require.InDelta(t, 0.02+12*1.54+6, computeThreeStudioBound(1, 6).P99CriticalPathSeconds, 1e-9)
-	require.InDelta(t, 0.02+9*1.7+100.54, computeThreeStudioBound(100, 0).P99CriticalPathSeconds, 1e-9)
+func TestCriticalPathWaitsForQuorumAndForEveryHead(t *testing.T) {
+	// A round takes its member 1.5 s plus the round trip, and a head 4.5 s. With a slowdown of 100, c's head takes 301.5 s.
+	require.InDelta(t, 0.02+9*1.54+4.7+6, computeThreeStudioBound(1, 0, 6).P99CriticalPathSeconds, 1e-9)
+	require.InDelta(t, 0.02+9*1.7+4.7, computeThreeStudioBound(1, 0.5, 0).P99CriticalPathSeconds, 1e-9)
+	require.InDelta(t, 0.02+9*1.7+301.54+9*50, computeThreeStudioBound(100, 0.5, 0).P99CriticalPathSeconds, 1e-9)
 }
 
 func TestQueueingBoundUsesBusiestWindowAndOmitsLargestMixes(t *testing.T) {

@@ -15,35 +15,39 @@ type resource struct {
 	demands        []demand
 }
 
-// demand is taskCount equal tasks of one mix that any of some studios may run, each at most maxTasksPerMember of them.
+// demand is taskCount tasks of one mix that any of some studios may run, each at most maxTasksPerMember of them.
 type demand struct {
 	mixIndex                     int
-	studioIndices                []int
+	members                      []taskCost
 	taskCount, maxTasksPerMember int
-	unitsPerTask                 float64
+}
+
+// taskCost is the work that one task adds at a studio.
+type taskCost struct {
+	studioIndex int
+	units       float64
 }
 
 func (r *resource) addFixedWork(mixIndex, studioIndex int, units float64) {
-	r.demands = append(r.demands, demand{mixIndex, []int{studioIndex}, 1, 1, units})
+	r.demands = append(r.demands, demand{mixIndex, []taskCost{{studioIndex, units}}, 1, 1})
 }
 
-func (r *resource) addPhase(mixIndex int, cohort []int, phase Phase, unitsPerTask float64) {
-	taskCount, maxTasksPerMember := phase.RoundCount*computeQuorum(len(cohort)), phase.RoundCount
-	if phase.IsPerMember {
-		for _, studioIndex := range cohort {
-			r.addFixedWork(mixIndex, studioIndex, unitsPerTask)
-		}
-		taskCount, maxTasksPerMember = max(0, taskCount-len(cohort)), maxTasksPerMember-1
+// addRounds requires a quorum of the cohort, whose first member is the requester, in each round.
+func (r *resource) addRounds(mixIndex int, cohort []int, roundCount int, requesterUnits, partnerUnits float64) {
+	members := []taskCost{{cohort[0], requesterUnits}}
+	for _, studioIndex := range cohort[1:] {
+		members = append(members, taskCost{studioIndex, partnerUnits})
 	}
-	r.demands = append(r.demands, demand{mixIndex, slices.Clone(cohort), taskCount, maxTasksPerMember, unitsPerTask})
+	r.demands = append(r.demands, demand{mixIndex, members, roundCount * computeQuorum(len(cohort)), roundCount})
 }
 
 // computePooledShares returns each mix's time if all work were spread over serverCount servers of one unit per second.
 func (r *resource) computePooledShares(mixCount, serverCount int) []float64 {
-	shares := make([]float64, mixCount)
-	for _, next := range r.demands {
-		shares[next.mixIndex] += float64(next.taskCount) * next.unitsPerTask / float64(serverCount)
+	weights := make([]float64, len(r.secondsPerUnit))
+	for i, seconds := range r.secondsPerUnit {
+		weights[i] = 1 / (seconds * float64(serverCount))
 	}
+	_, shares := r.assignToCheapestMembers(weights, mixCount)
 	return shares
 }
 
@@ -86,15 +90,16 @@ func (r *resource) computeBottleneckShares(mixCount int) []float64 {
 // weighted sum of times.
 func (r *resource) assignToCheapestMembers(weights []float64, mixCount int) (studioSeconds, shares []float64) {
 	studioSeconds, shares = make([]float64, len(weights)), make([]float64, mixCount)
+	computeSeconds := func(member taskCost) float64 { return member.units * r.secondsPerUnit[member.studioIndex] }
 	for _, next := range r.demands {
-		slices.SortFunc(next.studioIndices, func(first, second int) int {
-			return cmp.Compare(weights[first]*r.secondsPerUnit[first], weights[second]*r.secondsPerUnit[second])
+		slices.SortFunc(next.members, func(first, second taskCost) int {
+			return cmp.Compare(weights[first.studioIndex]*computeSeconds(first), weights[second.studioIndex]*computeSeconds(second))
 		})
-		for _, studioIndex := range next.studioIndices {
+		for _, member := range next.members {
 			assignedCount := min(next.taskCount, next.maxTasksPerMember)
-			seconds := float64(assignedCount) * next.unitsPerTask * r.secondsPerUnit[studioIndex]
-			studioSeconds[studioIndex] += seconds
-			shares[next.mixIndex] += weights[studioIndex] * seconds
+			seconds := float64(assignedCount) * computeSeconds(member)
+			studioSeconds[member.studioIndex] += seconds
+			shares[next.mixIndex] += weights[member.studioIndex] * seconds
 			next.taskCount -= assignedCount
 		}
 	}

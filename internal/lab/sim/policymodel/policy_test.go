@@ -27,12 +27,11 @@ func measureScenario(t testing.TB, config scenario.GeneratorConfig, plan workloa
 	for _, mix := range description.Mixes {
 		required.GeneratorCPUSeconds = append(required.GeneratorCPUSeconds, float64(len(mix.Weights)-1)*plan.partnerCPUSeconds)
 	}
-	for phase, roundCount := range plan.roundCounts {
-		sizeBytes := float64(plan.deltaBytes[phase])
-		required.Phases = append(required.Phases, bound.Phase{
-			RoundCount: int(roundCount), IsPerMember: phase == 1, TaskCPUSeconds: plan.roundCPUSeconds[phase], DeltaBytes: sizeBytes, UpdateBytes: sizeBytes,
-		})
+	sizeBytes := float64(plan.deltaBytes[0])
+	required.Phases = []bound.Phase{
+		{RoundCount: int(plan.roundCounts[0]), TaskCPUSeconds: plan.roundCPUSeconds[0], DeltaBytes: sizeBytes, UpdateBytes: sizeBytes},
 	}
+	required.Head = bound.Head{CPUSeconds: plan.roundCPUSeconds[1], SizeBytes: float64(plan.deltaBytes[1])}
 	durations := runScenario(t, description, plan)
 	return durations[(len(durations)-1)/2], durations[len(durations)-1-len(durations)/100], bound.ComputeLowerBound(required)
 }
