@@ -51,14 +51,21 @@ func (l *Layout) EncodeDeltaWithFeedback(phase uint32, base, trained, residual [
 	for i, value := range residual {
 		targets[i] += float64(value)
 	}
-	for _, tensor := range set.tensors {
+	squareSums := make([]uint64, len(set.tensors))
+	for i, tensor := range set.tensors {
 		if convertClipped(tensor.sliceValues(vector), targets[tensor.start:][:tensor.size], tensor.Tensor) {
 			delta.ClippedTensors = append(delta.ClippedTensors, tensor.GetName())
 		}
+		squareSums[i] = sumSquares(tensor.sliceValues(vector))
 	}
-	remainder := slices.Clone(vector)
-	delta.Payload = set.quantizeVector(remainder, 1, budgetBytes, tensorRange.GetMaxDeltaNorm)
-	for _, tensor := range set.tensors {
+	var fits []stepFit
+	delta.Payload, fits = set.quantizeVector(quantization{vector: vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: budgetBytes})
+	remainder, coder := slices.Clone(vector), blockCoderPool.Get().(*blockCoder)
+	defer blockCoderPool.Put(coder)
+	for tensorIndex, tensor := range set.tensors {
+		for block := range slices.Chunk(tensor.sliceValues(remainder), blockSize) {
+			fits[tensorIndex].subtractLevels(coder, block)
+		}
 		unit := math.Ldexp(1, -int(tensor.GetFractionBits()))
 		for i := tensor.start; i < tensor.start+tensor.size; i++ {
 			delta.Residual[i] = float32(targets[i] - float64(vector[i]-remainder[i])*unit)

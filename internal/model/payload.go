@@ -150,10 +150,10 @@ func (s *tensorSet) readHeader(payload []byte, kind payloadKind) (payloadDecoder
 	return decoder, nil
 }
 
-// addBlock decodes the block at index start of a tensor, and adds its values to vector unless that is nil.
-func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step int32, start int, vector []int32) *apiv1.Refusal {
+// addBlock decodes the block at index start of a tensor, and adds its values to target unless that is nil.
+func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step int32, start int, target []int32) *apiv1.Refusal {
 	levelCount := min(blockSize, tensor.size-start)
-	summary, err := coder.readBlock(&d.reader, levelCount, vector != nil)
+	summary, err := coder.readBlock(&d.reader, levelCount, target != nil)
 	if err != nil {
 		return refuseMalformed("tensor %q, block at index %d: %v", tensor.GetName(), start, err)
 	}
@@ -171,8 +171,8 @@ func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step in
 				tensor.GetName(), maxNorm, step, d.squareSum)
 		}
 	}
-	if vector != nil && summary.squareSum > 0 {
-		kernels.addScaled(tensor.sliceValues(vector)[start:start+levelCount], coder.front[:levelCount], step)
+	if target != nil && summary.squareSum > 0 {
+		kernels.addScaled(target[:levelCount], coder.front[:levelCount], step)
 	}
 	return nil
 }
@@ -195,12 +195,16 @@ func (s *tensorSet) addPayloads(vector []int32, kind payloadKind, payloads ...[]
 	defer blockCoderPool.Put(coder)
 	for tensorIndex, tensor := range s.tensors {
 		for start := 0; start < tensor.size; start += blockSize {
+			var target []int32
+			if vector != nil {
+				target = vector[tensor.start+start:]
+			}
 			for i := range decoders {
 				code := decoders[i].stepCodes[tensorIndex]
 				if code == 0 {
 					continue
 				}
-				if refusal := decoders[i].addBlock(coder, tensor, decodeStep(code), start, vector); refusal != nil {
+				if refusal := decoders[i].addBlock(coder, tensor, decodeStep(code), start, target); refusal != nil {
 					return nil, refusal
 				}
 			}

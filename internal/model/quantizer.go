@@ -1,6 +1,8 @@
 package model
 
 import (
+	"bytes"
+	"cmp"
 	"math/bits"
 	"slices"
 )
@@ -18,9 +20,9 @@ const (
 
 // stepFit describes the levels of one tensor at one step.
 type stepFit struct {
-	// stepCode is the step at which the values are rounded.
-	stepCode       int
-	levelSquareSum uint64
+	// The values are rounded at the step of roundingCode, and the levels decode at that of decodingCode.
+	roundingCode, decodingCode     int
+	valueSquareSum, levelSquareSum uint64
 	// product is the inner product of the levels and the values.
 	product uint64
 }
@@ -31,47 +33,78 @@ func (f stepFit) getFittedStep() uint64 {
 	return (f.product + f.levelSquareSum/2) / max(f.levelSquareSum, 1)
 }
 
-// quantizeVector encodes vector in fewer than budgetBytes and leaves the error in vector. The preferred step of a tensor
-// is its manifest's, divided by stepDivisor. Each tensor must be within its getMaxNorm, and so is its decoded value.
-func (s *tensorSet) quantizeVector(vector []int32, stepDivisor uint64, budgetBytes int, getMaxNorm func(tensorRange) uint64) []byte {
-	fits, preferredCodes := make([]stepFit, len(s.tensors)), make([]int, len(s.tensors))
-	for i, tensor := range s.tensors {
-		fits[i] = chooseStep(tensor.sliceValues(vector), max(uint64(tensor.GetQuantizerStepPermille())/stepDivisor, 1))
-		preferredCodes[i] = fits[i].stepCode
-	}
-	payload, stepCodes := s.encodeUnderBudget(vector, roundToNearest, preferredCodes, budgetBytes)
-	for i, tensor := range s.tensors {
-		if stepCodes[i] == 0 {
-			continue
-		}
-		fit, values := fits[i], tensor.sliceValues(vector)
-		if stepCodes[i] != fit.stepCode {
-			fit = fitStep(values, sumSquares(values), stepCodes[i])
-		}
-		stepCodes[i] = findNearestStepCode(fit.getFittedStep())
-		for stepCodes[i] > 1 && !isWithinNorm(fit.levelSquareSum, decodeStep(stepCodes[i]), getMaxNorm(tensor)) {
-			stepCodes[i]--
-		}
-		visitLevels(values, fit.stepCode, func(block, levels, _ []int32) {
-			kernels.addScaled(block, levels, -decodeStep(stepCodes[i]))
-		})
-	}
-	copy(payload, s.appendHeader(nil, stepCodes))
-	return payload
+func (f stepFit) isAcceptable() bool {
+	fittedStep := f.getFittedStep()
+	return f.roundingCode <= 1 ||
+		f.product*fittedStep > f.valueSquareSum/minEnergyDivisor && 100*fittedStep >= minFittedStepPercent*uint64(decodeStep(f.roundingCode))
 }
 
-// chooseStep returns the fit at the largest suitable step up to stepPermille of the RMS. Its code is 0 for zero values.
-func chooseStep(values []int32, stepPermille uint64) stepFit {
-	squareSum := sumSquares(values)
+// computeErrorSquareSum returns the squared norm of the values less the decoded levels.
+func (f stepFit) computeErrorSquareSum() uint64 {
+	step := uint64(decodeStep(f.decodingCode))
+	return f.valueSquareSum + f.levelSquareSum*step*step - 2*f.product*step
+}
+
+// subtractLevels replaces one block of the values with its error.
+func (f stepFit) subtractLevels(coder *blockCoder, block []int32) {
+	if f.roundingCode != 0 {
+		levels := coder.front[:len(block)]
+		kernels.divideRounded(levels, block, roundToNearest.newDivisor(decodeStep(f.roundingCode)))
+		kernels.addScaled(block, levels, -decodeStep(f.decodingCode))
+	}
+}
+
+// quantization is the input of quantizeVector.
+type quantization struct {
+	vector []int32
+	// squareSums is by tensor.
+	squareSums []uint64
+	// The preferred step of a tensor is its manifest's, divided by stepDivisor.
+	stepDivisor uint64
+	budgetBytes int
+	// maxNorm, or else max_delta_norm, must bound each tensor. It then bounds the decoded one too.
+	maxNorm uint64
+}
+
+// quantizeVector returns a payload of fewer than input.budgetBytes, and the fit of each tensor.
+func (s *tensorSet) quantizeVector(input quantization) ([]byte, []stepFit) {
+	buffer := payloadBufferPool.Get().(*[]byte)
+	defer payloadBufferPool.Put(buffer)
+	fits, stepCodes := make([]stepFit, len(s.tensors)), make([]int, len(s.tensors))
+	*buffer = s.appendHeader((*buffer)[:0], stepCodes)
+	for i, tensor := range s.tensors {
+		stepPermille := max(uint64(tensor.GetQuantizerStepPermille())/input.stepDivisor, 1)
+		*buffer, fits[i] = appendAtAcceptableStep(*buffer, tensor.sliceValues(input.vector), input.squareSums[i], stepPermille)
+		stepCodes[i] = fits[i].roundingCode
+	}
+	if len(*buffer) >= input.budgetBytes {
+		_, stepCodes = s.encodeUnderBudget(input.vector, roundToNearest, raiseStepCodes(stepCodes, 1), input.budgetBytes)
+		*buffer = (*buffer)[:s.getHeaderBytes()]
+		for i, tensor := range s.tensors {
+			*buffer, fits[i] = appendAndFit(*buffer, tensor.sliceValues(input.vector), input.squareSums[i], stepCodes[i])
+		}
+	}
+	for i, tensor := range s.tensors {
+		if fit := &fits[i]; fit.roundingCode != 0 {
+			code, maxNorm := findNearestStepCode(fit.getFittedStep()), cmp.Or(input.maxNorm, tensor.GetMaxDeltaNorm())
+			for code > 1 && !isWithinNorm(fit.levelSquareSum, decodeStep(code), maxNorm) {
+				code--
+			}
+			stepCodes[i], fit.decodingCode = code, code
+		}
+	}
+	copy(*buffer, s.appendHeader(nil, stepCodes))
+	return bytes.Clone(*buffer), fits
+}
+
+// appendAtAcceptableStep is appendAndFit at the largest acceptable step up to stepPermille of the RMS.
+func appendAtAcceptableStep(data []byte, values []int32, squareSum, stepPermille uint64) ([]byte, stepFit) {
 	if squareSum == 0 {
-		return stepFit{}
+		return data, stepFit{}
 	}
 	for code := findRelativeStepCode(squareSum, len(values), stepPermille); ; code = max(code-stepCodeStride, 1) {
-		fit := fitStep(values, squareSum, code)
-		fittedStep := fit.getFittedStep()
-		hasEnergy := fit.product*fittedStep > squareSum/minEnergyDivisor
-		if code == 1 || hasEnergy && 100*fittedStep >= minFittedStepPercent*uint64(decodeStep(code)) {
-			return fit
+		if extended, fit := appendAndFit(data, values, squareSum, code); fit.isAcceptable() {
+			return extended, fit
 		}
 	}
 }
@@ -89,30 +122,26 @@ func findNearestStepCode(step uint64) int {
 	return code
 }
 
-// fitStep derives the inner product from three squared norms, which have a vector kernel.
-func fitStep(values []int32, squareSum uint64, stepCode int) stepFit {
-	fit, step := stepFit{stepCode: stepCode}, decodeStep(stepCode)
-	var errorSquareSum uint64
-	visitLevels(values, stepCode, func(block, levels, scratch []int32) {
-		fit.levelSquareSum += kernels.sumSquares(levels)
-		copy(scratch, block)
-		kernels.addScaled(scratch, levels, -step)
-		errorSquareSum += kernels.sumSquares(scratch)
-	})
-	fit.product = (squareSum + fit.levelSquareSum*uint64(step)*uint64(step) - errorSquareSum) / uint64(2*step)
-	return fit
-}
-
-// visitLevels visits each block of values with its nearest levels and a scratch buffer of the same length.
-func visitLevels(values []int32, stepCode int, visit func(block, levels, scratch []int32)) {
+// appendAndFit appends the blocks of values, rounded to nearest, and measures their levels in the same pass. It derives
+// the inner product from three squared norms, which have a vector kernel.
+func appendAndFit(data []byte, values []int32, squareSum uint64, stepCode int) ([]byte, stepFit) {
+	fit, step := stepFit{roundingCode: stepCode, valueSquareSum: squareSum}, decodeStep(stepCode)
+	if stepCode == 0 {
+		return data, fit
+	}
 	coder := blockCoderPool.Get().(*blockCoder)
 	defer blockCoderPool.Put(coder)
-	by := roundToNearest.newDivisor(decodeStep(stepCode))
+	writer, by, errorSquareSum := bitWriter{data: data}, roundToNearest.newDivisor(step), uint64(0)
 	for block := range slices.Chunk(values, blockSize) {
-		levels := coder.front[:len(block)]
-		kernels.divideRounded(levels, block, by)
-		visit(block, levels, coder.back[:len(block)])
+		levels, remainders := coder.front[:len(block)], coder.back[:copy(coder.back[:], block)]
+		kernels.divideRounded(levels, remainders, by)
+		kernels.addScaled(remainders, levels, -step)
+		fit.levelSquareSum += kernels.sumSquares(levels)
+		errorSquareSum += kernels.sumSquares(remainders)
+		coder.writeBlock(&writer, levels)
 	}
+	fit.product = (squareSum + fit.levelSquareSum*uint64(step)*uint64(step) - errorSquareSum) / uint64(2*step)
+	return writer.data, fit
 }
 
 // sumSquares saturates at maxSquareSum.

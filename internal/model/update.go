@@ -1,6 +1,9 @@
 package model
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -57,10 +60,10 @@ func findLowerMedian(norms []uint64) uint64 {
 
 var vectorPool = sync.Pool{New: func() any { return new([]int32) }}
 
-// getZeroVector returns a vector that the caller puts back into vectorPool.
-func (s *tensorSet) getZeroVector() *[]int32 {
+// getVector returns a vector with undefined values, which the caller puts back into vectorPool.
+func (s *tensorSet) getVector() *[]int32 {
 	vector := vectorPool.Get().(*[]int32)
-	*vector = append((*vector)[:0], make([]int32, s.vectorSize)...)
+	*vector = slices.Grow((*vector)[:0], s.vectorSize)[:s.vectorSize]
 	return vector
 }
 
@@ -77,80 +80,98 @@ func checkDeltaCount(count int) error {
 func (l *Layout) ComputeUpdate(round Round) (update, residual []byte, err error) {
 	phase := l.FindPhase(round.BaseVersion)
 	set, err := l.getTensorSet(phase, round.BudgetBytes)
-	if err != nil {
+	if err = cmp.Or(err, checkDeltaCount(len(round.Payloads))); err != nil {
 		return nil, nil, err
 	}
-	pooled := set.getZeroVector()
-	defer vectorPool.Put(pooled)
-	vector := *pooled
-	if err := set.addClippedDeltas(vector, round); err != nil {
-		return nil, nil, err
+	vector := set.getVector()
+	defer vectorPool.Put(vector)
+	squareSums, refusal := set.computeMean(*vector, round)
+	if refusal != nil {
+		// The message alone is returned, because a caller would take a refusal for the fault of one request.
+		return nil, nil, errors.New(refusal.GetMessage())
 	}
-	dither := rounding{
-		count: uint32(len(round.Payloads)), firstDither: round.BaseVersion * plasticRatioFraction, ditherIncrement: goldenRatioFraction,
+	for i, tensor := range set.tensors {
+		for values := tensor.sliceValues(*vector); squareSums[i] > maxUpdateNorm*maxUpdateNorm; squareSums[i] = sumSquares(values) {
+			kernels.divideRounded(values, values, rounding{count: 2}.newDivisor(1))
+		}
 	}
-	for _, tensor := range set.tensors {
-		divideValues(tensor.sliceValues(vector), dither.newDivisor(1))
+	input := quantization{vector: *vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: round.BudgetBytes, maxNorm: maxUpdateNorm}
+	isLast := l.IsLastOfPhase(round.BaseVersion)
+	if isLast {
+		input.stepDivisor = 2
 	}
+	update, fits := set.quantizeVector(input)
+	if isLast {
+		return update, nil, nil
+	}
+	return update, set.encodeResidual(*vector, fits, round.newDither(1), l.roundCounts[phase]), nil
+}
+
+func (r Round) newDither(count int) rounding {
+	return rounding{count: uint32(count), firstDither: r.BaseVersion * plasticRatioFraction, ditherIncrement: goldenRatioFraction}
+}
+
+// computeMean sets vector to the mean of the clipped deltas plus the residual, and returns each tensor's squared norm. It
+// finishes one block before the next, because a large vector does not fit the processor's cache.
+func (s *tensorSet) computeMean(vector []int32, round Round) (squareSums []uint64, refusal *apiv1.Refusal) {
+	residual, deltas := payloadDecoder{stepCodes: make([]int, len(s.tensors))}, make([]payloadDecoder, len(round.Payloads))
 	if round.Residual != nil {
-		if _, refusal := set.addPayloads(vector, updatePayload, round.Residual); refusal != nil {
-			return nil, nil, fmt.Errorf("decode the residual: %s", refusal.GetMessage())
+		residual, refusal = s.readHeader(round.Residual, updatePayload)
+	}
+	for i := 0; i < len(deltas) && refusal == nil; i++ {
+		deltas[i], refusal = s.readHeader(round.Payloads[i], deltaPayload)
+	}
+	coder := blockCoderPool.Get().(*blockCoder)
+	defer blockCoderPool.Put(coder)
+	squareSums, byCount := make([]uint64, len(s.tensors)), round.newDither(len(deltas)).newDivisor(1)
+	for tensorIndex, tensor := range s.tensors {
+		for start := 0; start < tensor.size && refusal == nil; start += blockSize {
+			addBlock := func(decoder *payloadDecoder, target []int32) {
+				if code := decoder.stepCodes[tensorIndex]; code != 0 && refusal == nil {
+					refusal = decoder.addBlock(coder, tensor, decodeStep(code), start, target)
+				}
+			}
+			block := tensor.sliceValues(vector)[start:min(start+blockSize, tensor.size)]
+			clear(block)
+			for i := range deltas {
+				if round.NormLimit == 0 || round.Norms[i] <= round.NormLimit {
+					addBlock(&deltas[i], block)
+					continue
+				}
+				unclipped := make([]int32, len(block))
+				addBlock(&deltas[i], unclipped)
+				for index, value := range unclipped {
+					block[index] += int32(int64(value) * int64(round.NormLimit) / int64(round.Norms[i]))
+				}
+			}
+			kernels.divideRounded(block, block, byCount)
+			addBlock(&residual, block)
+			squareSums[tensorIndex] = min(squareSums[tensorIndex]+kernels.sumSquares(block), maxSquareSum)
 		}
 	}
-	for _, tensor := range set.tensors {
-		for values := tensor.sliceValues(vector); sumSquares(values) > maxUpdateNorm*maxUpdateNorm; {
-			divideValues(values, rounding{count: 2}.newDivisor(1))
-		}
-	}
-	getMaxNorm := func(tensorRange) uint64 { return maxUpdateNorm }
-	if l.IsLastOfPhase(round.BaseVersion) {
-		return set.quantizeVector(vector, 2, round.BudgetBytes, getMaxNorm), nil, nil
-	}
-	update = set.quantizeVector(vector, 1, round.BudgetBytes, getMaxNorm)
-	dither.count = 1
-	return update, set.encodeResidual(vector, dither, l.roundCounts[phase]), nil
+	return squareSums, refusal
 }
 
-func divideValues(values []int32, by divisor) {
-	for block := range slices.Chunk(values, blockSize) {
-		kernels.divideRounded(block, block, by)
-	}
-}
-
-func (s *tensorSet) addClippedDeltas(sums []int32, round Round) error {
-	if err := checkDeltaCount(len(round.Payloads)); err != nil {
-		return err
-	}
-	unclipped := make([][]byte, 0, apiv1.MaxCohortSize)
-	for i, payload := range round.Payloads {
-		if round.NormLimit == 0 || round.Norms[i] <= round.NormLimit {
-			unclipped = append(unclipped, payload)
-			continue
-		}
-		values := make([]int32, s.vectorSize)
-		if _, refusal := s.addPayloads(values, deltaPayload, payload); refusal != nil {
-			return refusal
-		}
-		for index, value := range values {
-			sums[index] += int32(int64(value) * int64(round.NormLimit) / int64(round.Norms[i]))
-		}
-	}
-	if _, refusal := s.addPayloads(sums, deltaPayload, unclipped...); refusal != nil {
-		return refusal
-	}
-	return nil
-}
-
-// encodeResidual rounds without bias at a step of about 3 RMS / sqrt(roundCount). Each rounding has a variance of about
-// step² / 6, so all those of a phase add about as much error as one residual has.
-func (s *tensorSet) encodeResidual(vector []int32, dither rounding, roundCount uint32) []byte {
+// encodeResidual encodes what fits leave of vector, rounded without bias at a step of about 3 RMS / sqrt(roundCount). Each
+// rounding has a variance of about step² / 6, so all those of a phase add about as much error as one residual has.
+func (s *tensorSet) encodeResidual(vector []int32, fits []stepFit, dither rounding, roundCount uint32) []byte {
 	stepCodes := make([]int, len(s.tensors))
 	for i, tensor := range s.tensors {
-		if squareSum := sumSquares(tensor.sliceValues(vector)); squareSum > 0 {
+		if squareSum := fits[i].computeErrorSquareSum(); squareSum > 0 {
 			stepCodes[i] = findRelativeStepCode(squareSum, tensor.size, 3000/computeSquareRoot(uint64(roundCount)))
 		}
 	}
-	return s.encodePayload(vector, dither, stepCodes)
+	buffer, coder := payloadBufferPool.Get().(*[]byte), blockCoderPool.Get().(*blockCoder)
+	defer payloadBufferPool.Put(buffer)
+	defer blockCoderPool.Put(coder)
+	*buffer = s.appendHeader((*buffer)[:0], stepCodes)
+	for i, tensor := range s.tensors {
+		for block := range slices.Chunk(tensor.sliceValues(vector), blockSize) {
+			fits[i].subtractLevels(coder, block)
+			*buffer = appendTensor(*buffer, block, dither, stepCodes[i])
+		}
+	}
+	return bytes.Clone(*buffer)
 }
 
 // Averager computes the updates of one mix as a coordinator at feature level 2 does, for use without a coordinator.

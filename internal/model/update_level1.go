@@ -13,8 +13,9 @@ func (l *Layout) AverageDeltas(phase uint32, payloads [][]byte, budgetBytes int)
 	if err := checkDeltaCount(len(payloads)); err != nil {
 		return nil, err
 	}
-	sums := set.getZeroVector()
+	sums := set.getVector()
 	defer vectorPool.Put(sums)
+	clear(*sums)
 	decoders, refusal := set.addPayloads(*sums, deltaPayload, payloads...)
 	if refusal != nil {
 		return nil, refusal

@@ -41,7 +41,14 @@ func TestTransfersResumeOnALinkThatBreaksBeforeEachEnds(t *testing.T) {
 	receiver.link.limitConnections(false, limitBytes)
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
-	require.EqualValues(t, sender.getSentBytes()/deltaBytes, 1)
+
+	// A break loses at most the node's receive window of 128 KiB, and one chunk.
+	const lateLimitBytes, maxLostBytes = 320_000, 170_000
+	sender.link.limitConnections(true, lateLimitBytes)
+	sentBytes := sender.getSentBytes()
+	mix.runRounds(2, 2)
+	require.Less(t, sender.getSentBytes()-sentBytes, deltaBytes+maxLostBytes)
+	mix.requireFullRounds(2)
 
 	manifest, values := mix.layout.GetManifest().CloneVT(), make([]float32, 4*deltaBytes)
 	random := rand.New(rand.NewPCG(1, 1))

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,6 +13,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
+
+// recordsPerWorker take about 100 µs to encode, several times the cost of waking another core.
+const recordsPerWorker = 32
 
 var errUnknownCommand = errors.New("the log holds a command that this build does not know: " +
 	"install the release that the other nodes run")
@@ -194,35 +199,43 @@ func (t *transaction) markChanged(changed *mixEntry) {
 
 func (t *transaction) markStudioDirty(changed *studio) { t.dirtyStudios[changed] = struct{}{} }
 
+// writeChanges computes the pending versions and encodes the records on all cores. Only the writes to the batch are
+// serial. Every mix with a pending version is dirty.
 func (t *transaction) writeChanges() Changes {
-	changes := Changes{RekeyedStudios: t.rekeyedStudios, StateHashes: t.stateHashes}
-	mixRecords := make([][]byte, len(t.dirtyMixes))
-	t.finishVersionsDuring(func() {
-		for index, dirty := range t.dirtyMixes {
-			if dirty.isChanged {
-				changes.Mixes = append(changes.Mixes, dirty.takeSnapshot())
-			}
-			if !dirty.hasPendingVersion {
-				mixRecords[index] = t.encodeRecord(dirty)
-			}
-			dirty.isDirty, dirty.isChanged = false, false
+	studios := slices.Collect(maps.Keys(t.dirtyStudios))
+	mixCount := len(t.dirtyMixes)
+	records, snapshots := make([][]byte, mixCount+len(studios)), make([]*apiv1.Mix, mixCount)
+	t.recordError(runInParallel(len(records), len(t.pendingVersions)+len(records)/recordsPerWorker, func(index int) (err error) {
+		if index >= mixCount {
+			records[index], err = studios[index-mixCount].MarshalVT()
+			return err
 		}
-	})
+		dirty := t.dirtyMixes[index]
+		if dirty.isChanged {
+			snapshots[index] = dirty.takeSnapshot()
+		}
+		if dirty.isDirty, dirty.isChanged = false, false; dirty.pendingVersion != nil {
+			err = dirty.pendingVersion.computeVersion(t.batch)
+		}
+		if err == nil && !dirty.Status.State.IsFinal() {
+			records[index], err = dirty.MarshalVT()
+		}
+		return err
+	}))
+	t.storeVersions()
 	for index, dirty := range t.dirtyMixes {
-		switch liveKey := newKey(livePrefix, dirty.Spec.Number); {
-		case dirty.Status.State.IsFinal():
+		if records[index] == nil {
 			t.removeLiveMix(dirty)
-		case mixRecords[index] != nil:
-			t.batch.Set(liveKey, mixRecords[index])
-		default:
-			t.batch.Set(liveKey, t.encodeRecord(dirty))
+		} else {
+			t.batch.Set(newKey(livePrefix, dirty.Spec.Number), records[index])
 		}
 	}
-	for dirty := range t.dirtyStudios {
-		t.batch.Set(dirty.recordKey, t.encodeRecord(dirty))
+	for index, dirty := range studios {
+		t.batch.Set(dirty.recordKey, records[mixCount+index])
 	}
 	t.batch.Set(newKey(globalsPrefix), t.encodeRecord(t.globals))
-	return changes
+	snapshots = slices.DeleteFunc(snapshots, func(snapshot *apiv1.Mix) bool { return snapshot == nil })
+	return Changes{Mixes: snapshots, RekeyedStudios: t.rekeyedStudios, StateHashes: t.stateHashes}
 }
 
 type record interface{ MarshalVT() ([]byte, error) }

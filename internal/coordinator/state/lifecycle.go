@@ -154,7 +154,7 @@ func (t *transaction) completeMix(mix *mixEntry, callerIndex int, request *apiv1
 
 // endMix moves a live mix to a final state and starts its retention periods.
 func (t *transaction) endMix(mix *mixEntry, state apiv1.MixState, reason string) {
-	if mix.hasPendingVersion {
+	if mix.pendingVersion != nil {
 		t.finishVersions()
 	}
 	if mix.hasOpenRound() {

@@ -34,8 +34,8 @@ type mixEntry struct {
 	layout *model.Layout
 	// studios is by member index.
 	studios []*studio
-	// hasPendingVersion is true while Hash lags Status.Version, until finishVersions runs. It is false between batches.
-	hasPendingVersion bool
+	// pendingVersion is set while Hash lags Status.Version, until finishVersions runs. It is nil between batches.
+	pendingVersion *pendingVersion
 	// isDirty and isChanged record markDirty and markChanged. They are false between batches.
 	isDirty, isChanged bool
 	// idleUntilMs is a logical time before which a tick cannot change the mix. It is not stored, and 0 is always correct.

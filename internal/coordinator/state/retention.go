@@ -17,7 +17,7 @@ func (t *transaction) sweepExpiredMixes() {
 	}
 	t.globals.NextSweepMs = t.globals.NowMs + sweepIntervalMs
 	t.sweepQueue(weightExpiryPrefix, t.globals.Settings.WeightRetentionMs, func(mix *mixEntry, queueKey key) {
-		t.deleteVersions(mix, mix.Status.Version)
+		t.deleteVersions(mix, mix.CheckpointVersion+1, mix.Status.Version)
 		for index := range mix.studios {
 			t.deleteHead(mix, index)
 		}

@@ -50,7 +50,7 @@ func (t *transaction) findAcceptedDigest(mix *mixEntry, round uint32, index int)
 	if mix.hasOpenRound() && round == mix.Status.Round {
 		return mix.Slots[index].Digest, nil
 	}
-	if mix.hasPendingVersion {
+	if mix.pendingVersion != nil {
 		t.finishVersions()
 	}
 	receipt, err := readRecord[apiv1.Receipt](t.batch, mix.getReceiptKey(round))
@@ -98,7 +98,7 @@ func (t *transaction) acceptDelta(caller *studio, upload *statepb.Upload, norm u
 		return err
 	}
 	mix := slot.mix
-	if mix.hasPendingVersion {
+	if mix.pendingVersion != nil {
 		t.finishVersions()
 	}
 	caller.Studio.AcceptedDeltaBytes += uint64(len(upload.Payload))

@@ -33,12 +33,13 @@ type pendingVersion struct {
 	// heads are the final heads of a sealed mix, which are stored outside the version.
 	heads []*apiv1.Row
 	// checkpoint is the new checkpoint, or nil if the version folds nothing.
-	checkpoint *apiv1.Checkpoint
+	checkpoint         *apiv1.Checkpoint
+	firstFoldedVersion uint32
 }
 
 // scheduleVersion queues the version that receipt describes for finishVersions.
 func (t *transaction) scheduleVersion(mix *mixEntry, receipt *apiv1.Receipt) {
-	if mix.hasPendingVersion {
+	if mix.pendingVersion != nil {
 		t.finishVersions()
 	}
 	pending := &pendingVersion{mix: mix, version: &apiv1.Version{Receipt: receipt}}
@@ -62,44 +63,50 @@ func (t *transaction) scheduleVersion(mix *mixEntry, receipt *apiv1.Receipt) {
 			mix.RecentNorms = nil
 		}
 	}
-	mix.hasPendingVersion = true
+	mix.pendingVersion = pending
 	t.pendingVersions = append(t.pendingVersions, pending)
 }
 
 // finishVersions computes and stores every pending version. It must run before anything reads a mix's hash, receipts or
 // versions, or writes one of its deltas.
-func (t *transaction) finishVersions() { t.finishVersionsDuring(func() {}) }
+func (t *transaction) finishVersions() {
+	t.recordError(runInParallel(len(t.pendingVersions), len(t.pendingVersions), func(index int) error {
+		return t.pendingVersions[index].computeVersion(t.batch)
+	}))
+	t.storeVersions()
+}
 
-// finishVersionsDuring calls work while other cores compute. work must not write to the batch or to a mix with a pending version.
-func (t *transaction) finishVersionsDuring(work func()) {
-	versions := t.pendingVersions
-	t.pendingVersions = nil
-	if t.err != nil {
-		return
-	}
-	errs := make([]error, len(versions))
+// runInParallel calls work for each index below count, on at most workerCount cores.
+func runInParallel(count, workerCount int, work func(index int) error) error {
+	errs := make([]error, count)
 	var takenCount atomic.Int64
 	runWorker := func() {
-		for index := takenCount.Add(1) - 1; index < int64(len(versions)); index = takenCount.Add(1) - 1 {
-			errs[index] = versions[index].computeVersion(t.batch)
+		for index := int(takenCount.Add(1)) - 1; index < count; index = int(takenCount.Add(1)) - 1 {
+			if err := work(index); err != nil {
+				errs[index] = err
+			}
 		}
 	}
 	var workers sync.WaitGroup
-	for range min(len(versions), runtime.GOMAXPROCS(0)) - 1 {
+	for range min(workerCount, runtime.GOMAXPROCS(0)) - 1 {
 		workers.Go(runWorker)
 	}
-	work()
 	runWorker()
 	workers.Wait()
-	if t.recordError(errors.Join(errs...)); t.err != nil {
-		return
-	}
-	for _, pending := range versions {
-		t.storeVersion(pending)
-	}
+	return errors.Join(errs...)
 }
 
-// computeVersion writes only to p.
+// storeVersions writes the pending versions, which have been computed.
+func (t *transaction) storeVersions() {
+	for _, pending := range t.pendingVersions {
+		if t.err == nil {
+			t.storeVersion(pending)
+		}
+	}
+	t.pendingVersions = nil
+}
+
+// computeVersion writes only to p and to its mix.
 func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 	mix, receipt := p.mix, p.version.Receipt
 	var deltas [][]byte
@@ -124,6 +131,7 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 		p.heads, p.version.Rows = p.version.Rows, nil
 	}
 	receipt.Hash = model.HashReceipt(mix.Hash, receipt)
+	mix.Hash = receipt.Hash
 	if p.encodedReceipt, err = receipt.MarshalVT(); err != nil {
 		return err
 	}
@@ -171,6 +179,7 @@ func (p *pendingVersion) foldVersions(store kv.Reader) error {
 		}
 	}
 	p.checkpoint = weights.EncodeCheckpoint()
+	p.firstFoldedVersion, p.mix.CheckpointVersion = p.mix.CheckpointVersion+1, weights.GetVersion()
 	return nil
 }
 
@@ -189,14 +198,11 @@ func (mix *mixEntry) readVersion(store kv.Reader, version uint32) (*apiv1.Versio
 
 func (t *transaction) storeVersion(pending *pendingVersion) {
 	mix, receipt := pending.mix, pending.version.Receipt
-	mix.Hash, mix.hasPendingVersion = receipt.Hash, false
+	mix.pendingVersion = nil
 	t.deleteDeltas(mix, receipt)
 	t.batch.Set(mix.getReceiptKey(receipt.Round), pending.encodedReceipt)
 	t.batch.Set(mix.getVersionKey(receipt.Version), pending.encodedVersion)
 	t.addToStateHash(pending.encodedReceipt)
-	if t.hasLevel2() {
-		mix.VersionSizeBytes = max(mix.VersionSizeBytes, uint32(len(pending.encodedVersion)))
-	}
 	if pending.residual != nil {
 		t.batch.Set(mix.getResidualKey(), pending.residual)
 	} else if pending.norms != nil {
@@ -206,15 +212,13 @@ func (t *transaction) storeVersion(pending *pendingVersion) {
 		t.batch.Set(mix.getHeadKey(int(head.MemberIndex)), bytes.Clone(head.Payload))
 	}
 	if pending.checkpoint != nil {
-		t.deleteVersions(mix, pending.checkpoint.Receipt.Version)
-		mix.CheckpointVersion = pending.checkpoint.Receipt.Version
+		t.deleteVersions(mix, pending.firstFoldedVersion, mix.CheckpointVersion)
 		t.writeRecord(newKey(checkpointPrefix, mix.Spec.Number), pending.checkpoint)
 	}
 }
 
-// deleteVersions deletes the stored versions up to lastVersion.
-func (t *transaction) deleteVersions(mix *mixEntry, lastVersion uint32) {
-	for version := mix.CheckpointVersion + 1; version <= lastVersion; version++ {
+func (t *transaction) deleteVersions(mix *mixEntry, firstVersion, lastVersion uint32) {
+	for version := firstVersion; version <= lastVersion; version++ {
 		t.batch.Delete(mix.getVersionKey(version))
 	}
 }

@@ -436,10 +436,8 @@ type MixRecord struct {
 	QuorumMs *uint64 `protobuf:"varint,11,opt,name=quorum_ms,json=quorumMs,proto3,oneof" json:"quorum_ms,omitempty"`
 	// The nonzero norms of the phase's latest committed deltas, oldest first.
 	RecentNorms []uint64 `protobuf:"varint,12,rep,packed,name=recent_norms,json=recentNorms,proto3" json:"recent_norms,omitempty"`
-	// The size of the latest stored version, as an estimate for the deletion of any.
-	VersionSizeBytes uint32 `protobuf:"varint,13,opt,name=version_size_bytes,json=versionSizeBytes,proto3" json:"version_size_bytes,omitempty"`
 	// Nil below feature level 2.
-	Usage         *v1.MixUsage `protobuf:"bytes,14,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage         *v1.MixUsage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,13 +554,6 @@ func (x *MixRecord) GetRecentNorms() []uint64 {
 		return x.RecentNorms
 	}
 	return nil
-}
-
-func (x *MixRecord) GetVersionSizeBytes() uint32 {
-	if x != nil {
-		return x.VersionSizeBytes
-	}
-	return 0
 }
 
 func (x *MixRecord) GetUsage() *v1.MixUsage {
@@ -975,7 +966,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x17removed_key_fingerprint\x18\x06 \x01(\fR\x15removedKeyFingerprint\x12#\n" +
 	"\rstyle_holders\x18\a \x03(\tR\fstyleHolders\x127\n" +
 	"\x17administration_revision\x18\b \x01(\x04R\x16administrationRevision\x12\x1a\n" +
-	"\binstance\x18\t \x01(\x06R\binstance\"\xf1\x04\n" +
+	"\binstance\x18\t \x01(\x06R\binstance\"\xc3\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -990,8 +981,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	" \x03(\v2 .sketchmix.state.v1.MemberRecordR\rmemberRecords\x12 \n" +
 	"\tquorum_ms\x18\v \x01(\x04H\x00R\bquorumMs\x88\x01\x01\x12!\n" +
 	"\frecent_norms\x18\f \x03(\x04R\vrecentNorms\x12,\n" +
-	"\x12version_size_bytes\x18\r \x01(\rR\x10versionSizeBytes\x12,\n" +
-	"\x05usage\x18\x0e \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usageB\f\n" +
+	"\x05usage\x18\r \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usageB\f\n" +
 	"\n" +
 	"_quorum_ms\"\xbf\x02\n" +
 	"\fMemberRecord\x12\x1b\n" +

@@ -155,7 +155,6 @@ func (m *MixRecord) CloneVT() *MixRecord {
 	r.RoundStartMs = m.RoundStartMs
 	r.LastCommitMs = m.LastCommitMs
 	r.AreWeightsExpired = m.AreWeightsExpired
-	r.VersionSizeBytes = m.VersionSizeBytes
 	r.Usage = m.Usage.CloneVT()
 	if rhs := m.Slots; rhs != nil {
 		tmpContainer := make([]*Slot, len(rhs))
@@ -683,12 +682,7 @@ func (m *MixRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x72
-	}
-	if m.VersionSizeBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionSizeBytes))
-		i--
-		dAtA[i] = 0x68
+		dAtA[i] = 0x6a
 	}
 	if len(m.RecentNorms) > 0 {
 		var pksize2 int
@@ -1298,9 +1292,6 @@ func (m *MixRecord) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.VersionSizeBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionSizeBytes))
 	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
@@ -2756,25 +2747,6 @@ func (m *MixRecord) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecentNorms", wireType)
 			}
 		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VersionSizeBytes", wireType)
-			}
-			m.VersionSizeBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.VersionSizeBytes |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
 			}
@@ -4878,25 +4850,6 @@ func (m *MixRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecentNorms", wireType)
 			}
 		case 13:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field VersionSizeBytes", wireType)
-			}
-			m.VersionSizeBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.VersionSizeBytes |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
 			}
