@@ -22,6 +22,9 @@ func formatNumberSelector(mix *apiv1.LocalMix) string {
 // waitAndPrintMix shows progress until mix ends. It returns a mixFailure unless the mix ends with a generator.
 func waitAndPrintMix(call agentCall, mix *apiv1.LocalMix) error {
 	id := mix.GetMix().GetSpec().GetRequest().GetId()
+	if !mix.GetMix().GetStatus().GetState().IsFinal() && !call.printsJSON() {
+		call.printNotice("Waiting for mix %s. Interrupting this does not cancel it.", id)
+	}
 	var latest atomic.Pointer[apiv1.LocalMix]
 	latest.Store(mix)
 	if err := repeatAcrossOutages(call, func(call agentCall) error { return watchMixProgress(call, &latest) }); err != nil {

@@ -85,6 +85,12 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, tensors)
 
+	pureExport, offline := filepath.Join(directory, "pure.safetensors"), filepath.Join(directory, "offline")
+	requester.requireSuccess("mix", "export", "coats", pureExport, "--weights", "studio-a=1,studio-b=6", "--seed", "3")
+	requester.requireSuccess("draw", "coats", photo, "--output", sketches, "--weights", "studio-a=1,studio-b=6", "--seed", "3")
+	testHome{t, t.TempDir()}.requireSuccess("draw", pureExport, photo, "--output", offline)
+	require.Equal(t, readTestFile(t, sketches, "000256.png"), readTestFile(t, offline, "000256.png"))
+
 	scryptWorkFactor = 10
 	archive, passphrase := filepath.Join(directory, "studio.age"), filepath.Join(directory, "passphrase.txt")
 	require.NoError(t, os.WriteFile(passphrase, []byte("\ufeffa long passphrase\r\n"), 0o600))

@@ -64,7 +64,8 @@ func (s *agentService) SetSharing(
 // listForbiddenMixes returns the live mixes that the studio would leave under state.
 func (s *Server) listForbiddenMixes(ctx context.Context, state consent.State) (views []*apiv1.LocalMix, err error) {
 	err = s.visitLiveRecords(func(record *storepb.MixRecord) error {
-		if mix := record.GetMix(); s.getOwnMember(mix).IsActive() && state.DecideMix(s.studio, mix.GetSpec()).Refusal != "" {
+		mix := record.GetMix()
+		if s.getOwnMember(mix).IsActive() && !record.GetIsVetoed() && state.DecideMix(s.studio, mix.GetSpec()).Refusal != "" {
 			views = append(views, s.buildView(getCaller(ctx), record))
 		}
 		return nil

@@ -1,30 +1,19 @@
 package web_test
 
 import (
-	"archive/zip"
-	"bytes"
 	"context"
-	"encoding/base64"
 	"fmt"
-	"image"
-	"image/jpeg"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/image/draw"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
-	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
@@ -44,22 +33,6 @@ func (p pausingTrainer) TrainGenerator(ctx context.Context, task *apiv1.Generato
 			}
 		}
 	})
-}
-
-// encodePhoto returns a garment photo as a JPEG file that is larger than the model's input and not square.
-func encodePhoto(t *testing.T, index int) []byte {
-	const size = 64
-	garment := synthetic.NewStudio(dataSeed, 0).RenderEvaluationGarments(index+1, size)[index]
-	source := &image.Gray{Pix: garment.Photo, Stride: size, Rect: image.Rect(0, 0, size, size)}
-	photo := image.NewGray(image.Rect(0, 0, 300, 330))
-	draw.BiLinear.Scale(photo, photo.Rect, source, source.Rect, draw.Src, nil)
-	var encoded bytes.Buffer
-	require.NoError(t, jpeg.Encode(&encoded, photo, nil))
-	return encoded.Bytes()
-}
-
-func formatSketchCheck(index int, png []byte) string {
-	return fmt.Sprintf(`document.querySelectorAll(".tile .sketch")[%d].src.endsWith(%q)`, index, base64.StdEncoding.EncodeToString(png))
 }
 
 func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
@@ -105,11 +78,18 @@ func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
 	tensors, err := safetensors.DecodeTensors(exported)
 	require.NoError(t, err)
 	require.NotEmpty(t, tensors)
-	require.Contains(t, string(exported), "sketchmix_weights")
+	require.Contains(t, string(exported), `"sketchmix_weights":"paris=0,lagos=1"`)
+	page.Click("a", "New mix")
+	page.WaitForCount(".partner:has([value=lagos]) .sketch", "", 3)
+	page.CheckLayout("catalogue")
+	page.Click(".mix-row", "Spring coats")
 
 	page.Click("button", "Delete")
 	page.Click("dialog button", "Delete")
 	page.WaitForText("aside", "No mixes yet")
+	page.Click("nav a", "Kept sketches")
+	page.WaitForText(".tile", "robe été-sketch.png")
+	page.CheckLayout("kept")
 	page.Navigate(paris.URL + "/#/mixes/1")
 	page.WaitForText("main", "does not exist")
 	require.Empty(t, browsertest.Evaluate[[]string](page,
@@ -124,18 +104,25 @@ func signInWithKey(page *browsertest.Page, host *testStudio) {
 	page.TypeInto("[name=token]", " "+strings.ToLower(host.addDesigner(markup))+" "+kb.Enter)
 	page.WaitForText(".account", markup)
 	page.WaitForText("aside", "No mixes yet")
-	page.WaitForCount("nav", "", 0)
+	page.WaitForCount("nav a", "Our styles", 0)
 	page.CheckLayout("welcome")
 }
 
-// requestMix uses the keyboard alone from the form on.
+func formatShareCheck(expected string) string {
+	return fmt.Sprintf(`[...document.querySelectorAll(".share input")].map((input) => input.value).join(" ") === %q`, expected)
+}
+
 func requestMix(page *browsertest.Page) {
 	page.Click("a", "New mix")
 	page.WaitForText(".partner:has(:disabled)", "Does not share with you")
-	page.PressKeys(kb.Tab + " " + kb.Tab + " " + kb.Tab + strings.Repeat(kb.PageUp, 2) + strings.Repeat(kb.ArrowLeft, 4))
-	page.WaitForText(".slider", "50%")
-	page.WaitForCount(".slider", "25%", 2)
-	page.PressKeys(strings.Repeat(kb.Tab, 3) + markup)
+	page.PressKeys(kb.Tab + " ")
+	page.TypeInto(".share input", "75"+kb.Enter)
+	page.Click(".partner", "seoul")
+	page.WaitUntil(formatShareCheck("50 17 33"))
+	page.Click(".slider .lock", "")
+	page.TypeInto("[aria-label='Percentage of lagos']", "25"+kb.Enter)
+	page.WaitUntil(formatShareCheck("50 25 25"))
+	page.TypeInto("[name=name]", markup)
 	page.CheckLayout("new-mix")
 	page.PressKeys(kb.Enter)
 	page.WaitForText("h1", markup)
@@ -149,57 +136,4 @@ func finishWithoutOfflineStudio(page *browsertest.Page) {
 	page.CheckLayout("waiting")
 	page.Click("button", "Finish without seoul")
 	page.Click("dialog button", "Finish without them")
-}
-
-// drawPhotos requires that the page shows and downloads exactly what the agent draws from the original files.
-func drawPhotos(t *testing.T, page *browsertest.Page, host *testStudio) {
-	photos := [][]byte{encodePhoto(t, 0), encodePhoto(t, 1), encodePhoto(t, 2)}
-	drawExpected := func(weights ...*apiv1.StudioWeight) []*apiv1.Sketch {
-		return studiotest.CallMethod(t, host.Draw, &apiv1.DrawRequest{Mix: markup, Photos: photos, Weights: weights}).GetSketches()
-	}
-	directory := t.TempDir()
-	paths := []string{filepath.Join(directory, "robe été.jpg"), filepath.Join(directory, "Robe été.jpeg"), filepath.Join(directory, "notes.jpg")}
-	for i, content := range [][]byte{photos[0], photos[1], []byte("not an image")} {
-		require.NoError(t, os.WriteFile(paths[i], content, 0o644))
-	}
-	page.ChooseFiles("input[type=file]", paths...)
-	dropFiles := func(count int) {
-		browsertest.Evaluate[bool](page, fmt.Sprintf(`{
-			const dataTransfer = new DataTransfer();
-			for (let i = 0; i < %d; i++) dataTransfer.items.add(new File([Uint8Array.from(atob(%q), (c) => c.charCodeAt(0))], %q));
-			document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true, cancelable: true }));
-		}`, count, base64.StdEncoding.EncodeToString(photos[2]), markup+".jpg"))
-	}
-	dropFiles(200)
-	page.WaitForText("[role=alert]", "203 photos")
-	dropFiles(1)
-	page.WaitForText(".tile", markup)
-	page.WaitForText(".tile.unreadable", "notes.jpg")
-	page.WaitForCount(".tile .sketch", "", 3)
-	page.CheckLayout("sketches")
-
-	page.TypeInto(".slider [name=lagos]", kb.End)
-	lagosSketches := drawExpected(&apiv1.StudioWeight{Studio: "lagos", Weight: 1})
-	page.WaitUntil(formatSketchCheck(0, lagosSketches[0].GetPng()))
-	page.Click(".tile .download", "")
-	downloaded := page.ReadDownload("robe été-sketch.png")
-	require.Equal(t, lagosSketches[0].GetPng(), downloaded)
-	require.Contains(t, string(downloaded), "sketchmix_weights\x00paris=0,lagos=1")
-
-	page.TypeInto(".slider [name=lagos]", kb.Home)
-	parisSketches := drawExpected(&apiv1.StudioWeight{Studio: "paris", Weight: 1})
-	page.WaitUntil(formatSketchCheck(0, parisSketches[0].GetPng()))
-	page.Click("button", "Download all")
-	encoded := page.ReadDownload("_img src=x onerror=_throw 1___b_&amp;'.zip")
-	archive, err := zip.NewReader(bytes.NewReader(encoded), int64(len(encoded)))
-	require.NoError(t, err)
-	require.Len(t, archive.File, len(photos))
-	for i, name := range []string{"robe été-sketch.png", "Robe été-sketch-2.png", "_img src=x onerror=_throw 1___b_&amp;'-sketch.png"} {
-		content, err := fs.ReadFile(archive, name)
-		require.NoError(t, err)
-		require.Equal(t, parisSketches[i].GetPng(), content, name)
-	}
-
-	page.Click("button", "Reset")
-	page.WaitUntil(formatSketchCheck(0, drawExpected()[0].GetPng()))
 }

@@ -3,7 +3,6 @@ package web_test
 import (
 	"crypto/sha256"
 	"crypto/tls"
-	"encoding/base64"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
-	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -64,25 +62,58 @@ func TestOwnerControlsTheUseOfTheStudiosStyle(t *testing.T) {
 	page.Click("dialog button", "Veto")
 	page.WaitForText(".style-use:first-child", "its owner vetoed the mix")
 	page.Click("button", "Approve")
+	page.WaitForText("dialog", "Approve mix #1 of lagos?")
+	require.False(t, browsertest.Evaluate[bool](page, `document.querySelector("dialog .primary")
+		.dispatchEvent(new MouseEvent("click", { detail: 2, cancelable: true }))`), "the second click of a double click confirms")
+	page.Click("dialog button", "Approve")
+	page.WaitForText(".style-use:last-child", "Sent: the style")
 	page.WaitForText(".style-use:last-child", "Ready")
-	page.WaitForCount("nav .count", "", 0)
+	page.WaitForText(".style-use:first-child", "Nothing was sent")
+	page.WaitForCount("nav .count", "to approve", 0)
+
+	page.Click("nav a", "What has left")
+	page.WaitForText("tr", "lagosDefault styleCan draw in it1")
+	page.WaitForText("tr", "Mix #1")
+	page.CheckLayout("records")
+	page.Click("nav a", "Activity")
+	page.WaitForCount("li", "waits for your approval", 2)
+	page.CheckLayout("events")
+	page.Click("nav a", "Our styles")
+	createSyntheticMix(t, designer, "forbidden", "paris")
+	createSyntheticMix(t, designer, "vetoed-offline", "paris")
+	page.WaitForText("nav", "2 to approve")
 
 	cluster.StopNode("node-1")
 	page.WaitForText(".banner", "not connected to the consortium")
+	page.WaitForCount(".style-use", "", 4)
+	page.Click("button", "Veto")
+	page.Click("dialog button", "Veto")
+	page.WaitForText(".style-use:first-child", "already enforces the veto")
+	page.WaitForCount("dialog", "", 0)
 	page.Click("label", "No other studio")
 	page.Click("button", "Save")
+	page.WaitForText("dialog", "would leave #3 of lagos.")
+	page.Click("dialog button", "Save and leave")
 	page.WaitForText("#toast", "in force in your studio")
 	require.Empty(t, paris.getStatus().GetSharing().GetStudios())
 }
 
-// readCertificate returns the fingerprint that a browser shows for url, and the flag that makes Chromium accept that key.
-func readCertificate(t *testing.T, url string) (fingerprint string, option chromedp.ExecAllocatorOption) {
+// readFingerprint returns the fingerprint that a browser shows for url.
+func readFingerprint(t *testing.T, url string) string {
 	connection, err := tls.Dial("tcp", strings.TrimPrefix(url, "https://"), &tls.Config{InsecureSkipVerify: true})
 	require.NoError(t, err)
 	defer connection.Close()
-	certificate := connection.ConnectionState().PeerCertificates[0]
-	keyHash := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
-	return fmt.Sprintf("% X", sha256.Sum256(certificate.Raw)), chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyHash[:]))
+	return fmt.Sprintf("% X", sha256.Sum256(connection.ConnectionState().PeerCertificates[0].Raw))
+}
+
+// requireSignOut requires that the token which the page has stored stops working.
+func requireSignOut(t *testing.T, page *browsertest.Page) {
+	token := browsertest.Evaluate[string](page, `localStorage.getItem("sketchmix-token")`)
+	page.Click("button", "Sign out")
+	page.WaitForText("button", "Sign in")
+	require.Zero(t, browsertest.Evaluate[int](page, "localStorage.length"))
+	page.TypeInto("[name=token]", token+kb.Enter)
+	page.WaitForText("[role=alert]", "belongs to no account")
 }
 
 func TestOwnerGivesADesignerALinkThatWorksOverTLSUntilRemoval(t *testing.T) {
@@ -93,7 +124,7 @@ func TestOwnerGivesADesignerALinkThatWorksOverTLSUntilRemoval(t *testing.T) {
 	paris := enrollSyntheticStudio(t, cluster, "paris")
 	paris.config.LANListenAddress = "127.0.0.1:0"
 	lanURL := paris.startAgent().getStatus().GetPageUrls()[0]
-	fingerprint, trustOption := readCertificate(t, lanURL)
+	fingerprint := readFingerprint(t, lanURL)
 	createSyntheticMix(t, paris, "of-the-owner", "lagos")
 
 	ownerPage.Navigate(paris.getOwnerLink())
@@ -105,7 +136,10 @@ func TestOwnerGivesADesignerALinkThatWorksOverTLSUntilRemoval(t *testing.T) {
 	link := browsertest.Evaluate[string](ownerPage, `document.querySelector(".invitation input").value`)
 	require.True(t, strings.HasPrefix(link, lanURL+"/#token="), link)
 
-	page := browsertest.OpenPage(t, trustOption)
+	page := browsertest.OpenPage(t)
+	page.Navigate(link)
+	page.WaitForText(".account", markup)
+	requireSignOut(t, page)
 	page.Navigate(link)
 	page.Click(".mix-row", "of-the-owner")
 	page.WaitForText("h2", "Waiting for lagos")
@@ -125,9 +159,10 @@ func TestOwnerGivesADesignerALinkThatWorksOverTLSUntilRemoval(t *testing.T) {
 	ownerPage.Click("button", "Cancel mix")
 	ownerPage.Click("dialog button", "Cancel mix")
 	ownerPage.WaitForText(".mix-view .state", "Cancelled")
-	ownerPage.Click("button", "Sign out")
-	ownerPage.WaitForText("button", "Sign in")
-	require.Zero(t, browsertest.Evaluate[int](ownerPage, "localStorage.length"))
+	ownerPage.Click("button", "Try again")
+	ownerPage.Click("dialog button", "Start mixing")
+	ownerPage.WaitForCount(".mix-row", "of-the-owner", 2)
+	requireSignOut(t, ownerPage)
 }
 
 func TestListenersRefuseAForeignOrigin(t *testing.T) {
@@ -187,8 +222,10 @@ func TestPageFindsOneOfTenThousandMixesAndStoresNoTokenThatOutlivesTheAgent(t *t
 	page.Click("button", "Mine")
 	page.WaitForText("aside", "You have not started a mix yet")
 	page.Click("button", "All")
-	page.TypeInto("aside input", "LOOK 123")
-	page.WaitForCount(".mix-row", "", 11)
+	page.TypeInto("aside input", "LÓOK 999")
+	page.WaitForCount(".mix-row", "", 19)
+	page.TypeInto("aside input", "#123")
+	page.WaitForCount(".mix-row", "", 1)
 	page.Click("aside li:last-child a", "")
 	page.WaitForText("h1", "Look 123")
 

@@ -1,20 +1,15 @@
-// Package browsertest drives a page in headless Chromium, as a user would.
+// Package browsertest drives a page in headless Chromium or Firefox, as a user would.
 package browsertest
 
 import (
-	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/browser"
-	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 )
 
@@ -31,70 +26,51 @@ const (
 	// stepTimeout only ends a test that would otherwise hang.
 	stepTimeout          = 2 * time.Minute
 	pollInterval         = 20 * time.Millisecond
-	height               = 800
+	viewportHeight       = 800
 	maxClickAttemptCount = 10
 )
+
+// driver controls one tab of a browser.
+type driver interface {
+	// evaluateString awaits a promise.
+	evaluateString(expression string) (string, error)
+	loadURL(url string) error
+	setWidth(width int64) error
+	clickPoint(x, y int) error
+	pressKeys(keys string) error
+	chooseFiles(selector string, paths []string) error
+	captureScreenshot() ([]byte, error)
+}
 
 // Page is a tab of its own browser. Each method fails the test on an error.
 type Page struct {
 	t                 *testing.T
-	ctx               context.Context
+	driver            driver
 	downloadDirectory string
 }
 
-// OpenPage starts a browser that stops with the test. Without chromium on PATH the test is skipped, or fails if CI=true.
-// The test also fails on an uncaught exception and on a violation of the Content-Security-Policy.
-func OpenPage(t *testing.T, options ...chromedp.ExecAllocatorOption) *Page {
-	executable, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("chromium is not on PATH")
-	}
-	require.NoError(t, err, "CI=true requires chromium on PATH")
+// OpenPage starts a browser that accepts any certificate and stops with the test. The test fails on an uncaught exception, and
+// in Chromium on a violation of the Content-Security-Policy.
+//
+// If the variable FIREFOX names an executable, that is the browser. Otherwise, without chromium on PATH the test is skipped, or
+// fails if CI=true.
+func OpenPage(t *testing.T) *Page {
 	page := &Page{t: t, downloadDirectory: t.TempDir()}
-	options = slices.Concat(chromedp.DefaultExecAllocatorOptions[:], options, []chromedp.ExecAllocatorOption{
-		chromedp.ExecPath(executable), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-proxy-server", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-	})
-	allocatorCtx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	ctx, closeTab := chromedp.NewContext(allocatorCtx)
-	page.ctx = ctx
-	var consoleReader sync.WaitGroup
-	t.Cleanup(func() {
-		closeTab()
-		stopBrowser()
-		consoleReader.Wait()
-	})
-	messages := chromedp.Console(ctx)
-	consoleReader.Go(func() {
-		for message, err := range messages {
-			if err != nil {
-				return
-			}
-			// The source "network" reports each refused request, which tests cause on purpose.
-			if message.IsException() || (message.Type == "error" && message.Source != "network") {
-				t.Errorf("browser console: %s (%s:%d)", message.Text, message.URL, message.Line+1)
-			}
-		}
-	})
-	_, err = chromedp.CallBrowser(ctx, browser.SetDownloadBehavior, browser.SetDownloadBehaviorParams{
-		Behavior: browser.SetDownloadBehaviorBehaviorAllow, DownloadPath: page.downloadDirectory,
-	})
-	require.NoError(t, err)
+	if executable := os.Getenv("FIREFOX"); executable != "" {
+		page.driver = startFirefox(t, executable, page.downloadDirectory)
+	} else {
+		page.driver = startChromium(t, page.downloadDirectory)
+	}
 	page.SetWidth(LaptopWidth)
 	return page
 }
 
-func runAction[T any](page *Page, action chromedp.Action[T]) (T, error) {
-	ctx, cancel := context.WithTimeout(page.ctx, stepTimeout)
-	defer cancel()
-	return chromedp.Run(ctx, action)
-}
-
-func (p *Page) runSteps(steps ...chromedp.Action[chromedp.Void]) {
-	p.t.Helper()
-	_, err := runAction(p, chromedp.Steps(steps...))
-	require.NoError(p.t, err)
+func tryEvaluate[T any](page *Page, expression string) (value T, err error) {
+	encoded, err := page.driver.evaluateString("(async () => JSON.stringify((await (" + expression + ")) ?? null))()")
+	if err == nil {
+		err = json.Unmarshal([]byte(encoded), &value)
+	}
+	return value, err
 }
 
 // quoteString returns text as a JavaScript literal.
@@ -105,14 +81,15 @@ func quoteString(text string) string {
 
 // formatQuery returns an expression for the visible elements that match selector and contain text.
 func formatQuery(selector, text string) string {
-	return fmt.Sprintf(`[...document.querySelectorAll(%s)].filter((element) => element.checkVisibility() && element.textContent.includes(%s))`,
+	return fmt.Sprintf(`[...document.querySelectorAll(%s)]
+		.filter((element) => element.checkVisibility() && element.textContent.includes(%s))`,
 		quoteString(selector), quoteString(text))
 }
 
 // Evaluate returns the value of a JavaScript expression. It awaits a promise.
 func Evaluate[T any](page *Page, expression string) T {
 	page.t.Helper()
-	value, err := runAction(page, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
+	value, err := tryEvaluate[T](page, expression)
 	require.NoError(page.t, err, expression)
 	return value
 }
@@ -121,12 +98,13 @@ func Evaluate[T any](page *Page, expression string) T {
 func (p *Page) WaitUntil(expression string) {
 	p.t.Helper()
 	for deadline := time.Now().Add(stepTimeout); ; time.Sleep(pollInterval) {
-		isTrue, err := runAction(p, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+		isTrue, err := tryEvaluate[bool](p, "Boolean("+expression+")")
 		if isTrue {
 			return
 		}
 		if time.Now().After(deadline) || p.t.Failed() {
-			p.t.Fatalf("waiting until %s (last error: %v); the page shows:\n%s", expression, err, Evaluate[string](p, "document.body.innerText"))
+			p.t.Fatalf("waiting until %s (last error: %v); the page shows:\n%s",
+				expression, err, Evaluate[string](p, "document.body.innerText"))
 		}
 	}
 }
@@ -134,11 +112,11 @@ func (p *Page) WaitUntil(expression string) {
 // Navigate loads url as a new document, also if it differs from the current one only in its fragment.
 func (p *Page) Navigate(url string) {
 	p.t.Helper()
-	p.runSteps(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
+	require.NoError(p.t, errors.Join(p.driver.loadURL("about:blank"), p.driver.loadURL(url)))
 }
 
 // SetWidth resizes the viewport.
-func (p *Page) SetWidth(width int64) { p.runSteps(chromedp.EmulateViewport(width, height)) }
+func (p *Page) SetWidth(width int64) { require.NoError(p.t, p.driver.setWidth(width)) }
 
 // WaitForText waits for a visible element that matches selector and contains text.
 func (p *Page) WaitForText(selector, text string) {
@@ -160,16 +138,16 @@ func (p *Page) Click(selector, text string) {
 		p.WaitUntil(fmt.Sprintf(`((element) => {
 			element.scrollIntoView({ block: "center", inline: "center" });
 			const box = element.getBoundingClientRect();
-			globalThis.plannedClick = { element, point: [box.x + box.width / 2, box.y + box.height / 2], hasMissed: true };
+			globalThis.plannedClick = { element, point: [box.x + box.width / 2, box.y + box.height / 2].map(Math.round), hasMissed: true };
 			return !element.disabled && !element.ariaBusy && element.contains(document.elementFromPoint(...plannedClick.point));
 		})(%s[0])`, formatQuery(selector, text)))
-		point := Evaluate[[2]float64](p, `addEventListener("click", (event) => {
+		point := Evaluate[[2]int](p, `addEventListener("click", (event) => {
 			plannedClick.hasMissed &&= !plannedClick.element.contains(event.target);
 			if (plannedClick.hasMissed) event.preventDefault(), event.stopImmediatePropagation();
 		}, { capture: true, once: true }), plannedClick.point`)
-		p.runSteps(chromedp.MouseClickXY(point[0], point[1]))
+		require.NoError(p.t, p.driver.clickPoint(point[0], point[1]))
 		// An error means that the click has replaced the document.
-		if hasMissed, _ := runAction(p, chromedp.Evaluate[bool]("plannedClick.hasMissed")); !hasMissed {
+		if hasMissed, _ := tryEvaluate[bool](p, "plannedClick.hasMissed"); !hasMissed {
 			return
 		}
 	}
@@ -179,7 +157,7 @@ func (p *Page) Click(selector, text string) {
 // PressKeys sends keys to the focused element. Package kb names the special keys.
 func (p *Page) PressKeys(keys string) {
 	p.t.Helper()
-	p.runSteps(chromedp.KeyEvent(keys))
+	require.NoError(p.t, p.driver.pressKeys(keys))
 }
 
 // TypeInto focuses the first visible input that matches selector, selects its text and sends keys.
@@ -192,7 +170,7 @@ func (p *Page) TypeInto(selector, keys string) {
 // ChooseFiles answers the file input that matches selector.
 func (p *Page) ChooseFiles(selector string, paths ...string) {
 	p.t.Helper()
-	p.runSteps(chromedp.SetUploadFiles(chromedp.CSS(selector), paths))
+	require.NoError(p.t, p.driver.chooseFiles(selector, paths))
 }
 
 // ReadDownload waits for the download of a file with this name, and returns its content.
@@ -211,9 +189,9 @@ func (p *Page) CheckLayout(name string) {
 	p.t.Helper()
 	for _, width := range []int64{PhoneWidth, LaptopWidth} {
 		p.SetWidth(width)
-		p.WaitUntil(fmt.Sprintf("innerWidth === %d", width))
+		p.WaitUntil(fmt.Sprintf("(scrollTo(0, 0), innerWidth === %d)", width))
 		if directory := os.Getenv("SCREENSHOT_DIRECTORY"); directory != "" {
-			screenshot, err := runAction(p, chromedp.FullScreenshot(100))
+			screenshot, err := p.driver.captureScreenshot()
 			require.NoError(p.t, err)
 			require.NoError(p.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", name, width)), screenshot, 0o644))
 		}

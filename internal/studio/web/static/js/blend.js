@@ -32,12 +32,14 @@ export function setShare(styles, target, share, minShare, getProportion = (style
   const others = styles.filter((style) => style !== target);
   const unlocked = others.filter((style) => !style.isLocked);
   const available = Math.max(0, 1 - sumValues(others.filter((style) => style.isLocked).map((style) => style.weight)));
-  const freeShare = available - unlocked.length * minShare;
-  const proportions = unlocked.map((style) => Math.max(0, getProportion(style) - minShare));
-  const total = sumValues(proportions);
-  target.weight = unlocked.length ? Math.min(Math.max(share, minShare), freeShare) : available;
+  target.weight = unlocked.length ? Math.min(Math.max(share, minShare), available - unlocked.length * minShare) : available;
+  // The smallest come first, so that what minShare adds to them is taken from the larger ones.
+  const proportions = unlocked.sort((left, right) => getProportion(left) - getProportion(right)).map(getProportion);
+  let remainder = available - target.weight;
   unlocked.forEach((style, position) => {
-    style.weight = minShare + (freeShare - target.weight) * (total > 0 ? proportions[position] / total : 1 / unlocked.length);
+    const total = sumValues(proportions.slice(position));
+    style.weight = Math.max(minShare, remainder * (total > 0 ? proportions[position] / total : 1 / (unlocked.length - position)));
+    remainder -= style.weight;
   });
 }
 
@@ -73,11 +75,6 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
     slider.lock.hidden = styles.length < 3;
     slider.input.disabled = slider.share.disabled = styles.length === 1;
     slider.input.addEventListener("input", () => changeShare(style, slider.input.valueAsNumber));
-    slider.share.addEventListener("keydown", (event) => {
-      if (event.key !== "Enter") return;
-      event.preventDefault(); // It would submit the form around the sliders.
-      slider.share.dispatchEvent(new Event("change"));
-    });
     slider.share.addEventListener("change", () => {
       // A typed share is meant exactly, so it is locked while two others can still move.
       style.isLocked ||= styles.filter((other) => other !== style && !other.isLocked).length >= 2;

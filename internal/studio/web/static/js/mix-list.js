@@ -66,7 +66,7 @@ export function createMixList(signal, { scopes, includesForeign, holdsRowsUnderP
     });
     list.scopes.append(button);
   }
-  list.rows.addEventListener("pointermove", () => (isHeld = Boolean(holdsRowsUnderPointer)));
+  for (const type of ["pointermove", "pointerdown"]) list.rows.addEventListener(type, () => (isHeld = Boolean(holdsRowsUnderPointer)));
   list.rows.addEventListener("pointerleave", () => {
     if (isHeld) refreshPage();
     isHeld = false;

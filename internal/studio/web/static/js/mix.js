@@ -27,7 +27,7 @@ export function parseMix({ mix: { spec, status }, ...local }) {
     id: spec.request.id,
     model: spec.request.model,
     designer: spec.request.designer ?? "",
-    createdUnixMs: spec.createdUnixMs,
+    createdUnixMs: spec.createdUnixMs ?? 0,
     title: local.name || `With ${formatList(styles.slice(1).map((style) => style.label))}`,
     state,
     isLive: ["queued", "running", "waiting"].includes(state),

@@ -1,0 +1,50 @@
+package web_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
+	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
+)
+
+// setNetworkFailure makes the page's calls fail as they do without a network, or work again.
+func setNetworkFailure(page *browsertest.Page, isFailing bool) {
+	browsertest.Evaluate[any](page, fmt.Sprintf(`globalThis.originalFetch ??= fetch,
+		globalThis.fetch = %t ? () => Promise.reject(new TypeError("no network")) : originalFetch, null`, isFailing))
+}
+
+func TestSharingFormRecoversAndNeverUndoesAnotherOwnersChange(t *testing.T) {
+	t.Parallel()
+	page := browsertest.OpenPage(t)
+	cluster := startSyntheticCluster(t)
+	paris, lagos := enrollSyntheticStudio(t, cluster, "paris").startAgent(), enrollSyntheticStudio(t, cluster, "lagos").startAgent()
+	page.Navigate(paris.getOwnerLink())
+	page.WaitForText(".account", "owner")
+	setNetworkFailure(page, true)
+	page.Click("nav a", "Our styles")
+	page.WaitForText("[role=alert]", "This page keeps trying")
+	setNetworkFailure(page, false)
+
+	page.Click("label", "Ask me before each mix")
+	studiotest.CallMethod(t, paris.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
+	page.Click("button", "Save")
+	page.WaitForText("[role=alert]", "Someone has changed")
+	require.False(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
+	page.WaitForText("label:has(:checked)", "No other studio")
+
+	page.Click("label", "Every studio")
+	page.Click("label", "Ask me before each mix")
+	page.Click("button", "Save")
+	page.WaitForText("#toast", "It applies from now on")
+	createSyntheticMix(t, lagos, "first", "paris")
+	page.Click(".style-use strong", "#1")
+	createSyntheticMix(t, lagos, "second", "paris")
+	studiotest.CallMethod(t, lagos.CancelMix, &apiv1.MixSelector{Mix: "first"})
+	page.WaitForText(".style-use:only-child", "Cancelled") // The row under the pointer has been updated, and has not moved.
+	page.Click("h1", "")
+	page.WaitForCount(".style-use", "", 2)
+}
