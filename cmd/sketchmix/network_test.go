@@ -150,7 +150,7 @@ func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
 	request := &apiv1.CreateLocalMixRequest{Model: definition.GetManifest().GetName(), Weights: []*apiv1.StudioWeight{{Studio: "lagos"}}}
 	_, err = requester.CreateMix(t.Context(), connect.NewRequest(request))
 	require.NoError(t, err)
-	waitForExplanation(laptop, "Round 1 is training")
+	waitForExplanation(laptop, "Round 1 waits for")
 	require.NoError(t, laptopProcess.Process.Signal(syscall.SIGSTOP))
 	proxy.epoch.Add(1)
 	waitForExplanation(requester, "Waiting for lagos (offline)")
@@ -163,8 +163,8 @@ func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
 
 func TestAgentLogsWhyItExits(t *testing.T) {
 	t.Parallel()
-	home, missingDirectory := coordinatortest.StartCluster(t, 1).EnrollStudio("paris").Home, filepath.Join(t.TempDir(), "unmounted")
-	output, err := newProcess(t, "studio", "run", "--home", home, "--data", missingDirectory, "--log-format", "json").CombinedOutput()
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("paris").Home
+	output, err := newProcess(t, "studio", "run", "--home", home, "--log-format", "json").CombinedOutput()
 	require.EqualError(t, err, "exit status 1")
-	require.Contains(t, string(output), `"level":"ERROR","msg":"exiting","reason":"read the data directory `+missingDirectory)
+	require.Contains(t, string(output), `"level":"ERROR","msg":"exiting","reason":"the studio has no data directory`)
 }

@@ -20,8 +20,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio"
 )
 
@@ -51,7 +53,8 @@ func startNode(t *testing.T, directory string, models ...*apiv1.Model) *runningN
 	result := make(chan error, 1)
 	go func() {
 		result <- coordinator.Run(ctx, coordinator.Config{
-			Home: filepath.Join(directory, node.Name), Models: models, Listen: func(address string) (net.Listener, error) { return listeners[address], nil },
+			Home: filepath.Join(directory, node.Name), Models: models, RetiredModels: retired.ListModelNames(),
+			Listen: func(address string) (net.Listener, error) { return listeners[address], nil },
 			Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		})
 	}()
@@ -112,6 +115,6 @@ func (n *runningNode) enrollStudio(id, home string) *pki.Credentials {
 func (n *runningNode) getAgentConfig(directory string, studioIndex int) studio.Config {
 	return studio.Config{
 		Home: filepath.Join(directory, studioIDs[studioIndex]), SlotCount: 1, ProxyURL: n.proxyURL,
-		Data: simdata.NewDrawnSource(1, studioIndex, 256),
+		Data: simdata.NewDrawnSource(1, studioIndex, 256), Models: gan.ListTestModels(),
 	}
 }

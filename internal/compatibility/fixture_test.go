@@ -23,8 +23,10 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -32,7 +34,7 @@ import (
 )
 
 // fixture is an extracted archive. An archive holds no key or certificate, so nothing in it is secret or can expire: each
-// test issues new ones under a new authority.
+// test issues new ones under a new authority. The sealing keys come from a constant.
 type fixture struct {
 	t         *testing.T
 	directory string
@@ -119,6 +121,7 @@ func (f *fixture) requireMixes(running *runningNode) *apiv1.MixStatus {
 	mixes, err := running.admin.ListMixes(ctx, 0)
 	require.NoError(f.t, err)
 	require.Len(f.t, mixes, 2)
+	mixes[0].Usage = nil // An agent does not store it.
 	requireMessage(f.t, readMessage(f, expectedMixFile, &apiv1.LocalMix{}).GetMix(), mixes[0])
 	for _, mix := range mixes {
 		receipts, err := running.admin.ListReceipts(ctx, mix.GetSpec().GetNumber())
@@ -128,15 +131,23 @@ func (f *fixture) requireMixes(running *runningNode) *apiv1.MixStatus {
 	return mixes[1].GetStatus()
 }
 
-func TestDataDirectoriesOpenAndTheUnfinishedMixContinues(t *testing.T) {
+func TestDataDirectoriesOpenAndTheUnfinishedMixContinuesUnlessItsModelIsRetired(t *testing.T) {
 	runOnEachFixture(t, func(t *testing.T, f *fixture) {
-		running := startNode(t, f.directory)
-		require.Equal(t, apiv1.MemberRole_MEMBER_ROLE_DELIVERED, f.requireMixes(running).GetMembers()[0].GetRole())
+		running := startNode(t, f.directory, gan.ListDefinitions()[0])
+		unfinished, expectedState := f.requireMixes(running), apiv1.MixState_MIX_STATE_COMPLETE
+		modelName := readMessage(f, expectedMixFile, &apiv1.LocalMix{}).GetMix().GetSpec().GetRequest().GetModel()
+		if slices.Contains(retired.ListModelNames(), modelName) {
+			expectedState = apiv1.MixState_MIX_STATE_FAILED
+		} else {
+			require.Equal(t, apiv1.MemberRole_MEMBER_ROLE_DELIVERED, unfinished.GetMembers()[0].GetRole())
+		}
 		requester := f.startAgent(running, 0)
 		f.requireRequesterData(requester)
 		f.startAgent(running, 1)
-		requester.RequireFinalState(unfinishedMixID, apiv1.MixState_MIX_STATE_COMPLETE)
-		require.NotEmpty(t, drawSketch(t, requester, unfinishedMixID, f.readFile(photoFile)))
+		requester.RequireFinalState(unfinishedMixID, expectedState)
+		requester.RequestMix("new", "", studioIDs[1])
+		requester.RequireFinalState("new", apiv1.MixState_MIX_STATE_COMPLETE)
+		require.NotEmpty(t, drawSketch(t, requester, "new", f.readFile(photoFile)))
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -22,13 +23,14 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
-	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -51,14 +53,16 @@ const (
 
 const finishedMixID, unfinishedMixID = "finished", "unfinished"
 
-// blockingTrainer computes no head while isBlocking is set.
+const blockedVersion = 2
+
+// blockingTrainer stops at blockedVersion while isBlocking is set.
 type blockingTrainer struct {
 	training.StyleTrainer
 	isBlocking *atomic.Bool
 }
 
 func (b blockingTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {
-	if task.GetPhase() > 0 && b.isBlocking.Load() {
+	if task.GetVersion() >= blockedVersion && b.isBlocking.Load() {
 		<-ctx.Done()
 	}
 	return b.StyleTrainer.TrainRound(ctx, task)
@@ -82,11 +86,11 @@ func TestWriteNewFixture(t *testing.T) {
 	require.NoError(t, file.Close())
 }
 
-// writeConsortium finishes one mix, and stops everything while a second one has only the requester's head.
+// writeConsortium finishes one mix, and stops everything while a second one has only the requester's delta of a round.
 func writeConsortium(t *testing.T, directory string) {
 	_, err := admin.InitCluster(directory, []pki.Node{node})
 	require.NoError(t, err)
-	models := compute.ListBuiltInModels()
+	models := gan.ListTestModels()
 	running := startNode(t, directory, models[0].Definition)
 	var isBlocking atomic.Bool
 	blockingModel := models[0]
@@ -99,6 +103,8 @@ func writeConsortium(t *testing.T, directory string) {
 	for index, id := range studioIDs {
 		config := running.getAgentConfig(directory, index)
 		running.enrollStudio(id, config.Home)
+		keyring := fmt.Appendf(nil, `{"format_version": 1, "secrets": ["AAA%d"]}`, index)
+		require.NoError(t, os.WriteFile(sealing.GetKeyringPath(config.Home), keyring, 0o600))
 		historyPaths = append(historyPaths, filepath.Join(t.TempDir(), historyFile))
 		recorder, err := history.OpenRecorder(historyPaths[index], id)
 		require.NoError(t, err)
@@ -118,10 +124,20 @@ func writeConsortium(t *testing.T, directory string) {
 	requester.RequestMix(unfinishedMixID, "", studioIDs[1])
 	require.Eventually(t, func() bool {
 		mixes, _ := running.admin.ListMixes(t.Context(), 0)
-		return len(mixes) == 2 && mixes[1].GetStatus().GetPhase() > 0 && mixes[1].GetStatus().GetMembers()[0].GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED
+		return len(mixes) == 2 && mixes[1].GetStatus().GetVersion() == blockedVersion &&
+			mixes[1].GetStatus().GetMembers()[0].GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED
 	}, coordinatortest.Timeout, 20*time.Millisecond)
-	for _, agent := range agents {
+	time.Sleep(3 * time.Second) // The agents write their local states every 2 seconds.
+	for index, agent := range agents {
+		// Like a SIGKILL, a copy of the running agent's directory has no effect of its shutdown.
+		stateDirectory, killed := pki.GetStateDirectory(filepath.Join(directory, studioIDs[index])), t.TempDir()
+		require.NoError(t, os.CopyFS(killed, os.DirFS(stateDirectory)))
 		agent.Stop()
+		require.NoError(t, os.RemoveAll(stateDirectory))
+		// The one-time training is left out for its size.
+		for _, name := range []string{"store", "generators"}[:2-index] {
+			require.NoError(t, os.CopyFS(filepath.Join(stateDirectory, name), os.DirFS(filepath.Join(killed, name))))
+		}
 	}
 	require.NoError(t, history.Merge(filepath.Join(directory, historyFile), historyPaths...))
 	require.NoError(t, running.admin.WriteBackup(coordinatortest.NewContext(t), filepath.Join(directory, clusterBackupFile)))

@@ -18,11 +18,13 @@ const (
 	reasonInvalidHead     = "the requester cannot decrypt or decode its head"
 	reasonModelNotEnabled = "the model is not enabled there; see `sketchmix studio model enable`"
 	reasonModelDiffers    = "its model differs from the coordinator's; it needs the consortium's release of sketchmix"
-	reasonKeyChanged      = "the requester's key has changed, so its owner must approve the mix"
 	reasonKeyMissing      = "it lacks the key with which it requested the mix; restore a backup or request the mix again"
 	reasonInvalidVersion  = "it received a version that does not verify"
 	reasonWorkFailed      = "its training fails and is being retried; its agent's log has the error"
 )
+
+// ReasonKeyChanged is the pause_reason of a mix that waits for ApproveMix although the coordinator requires no approval.
+const ReasonKeyChanged = "the requester's key has changed, so its owner must approve the mix"
 
 // minPreviewRemainingTime is the remaining time of the averaged rounds from which a preview is worth its cost: one more head
 // per member, and a short training at the requester.

@@ -140,7 +140,7 @@ func (m *liveMix) collectInputs() mixInputs {
 	case m.isModelDisabled:
 		inputs.ownerRefusal = reasonModelDisabled
 	case m.hasKeyChanged():
-		inputs.blockingReason = reasonKeyChanged
+		inputs.blockingReason = ReasonKeyChanged
 	case m.memberIndex == 0 && m.spec.IsSealed() && !runner.config.Keyring.CanOpenHeads(m.spec):
 		inputs.blockingReason = reasonKeyMissing
 	case m.hasWorkFailed:

@@ -49,7 +49,7 @@ func (r *Runner) GetProgress(number uint64) Progress {
 	}
 	progress := Progress{
 		Preview: mix.preview, GeneratorFraction: mix.generatorFraction, Problem: mix.findProblem(),
-		HasKeyChanged: mix.decision.reason == reasonKeyChanged,
+		HasKeyChanged: mix.decision.reason == ReasonKeyChanged,
 	}
 	if progress.Problem == "" {
 		progress.RemainingMs = mix.estimateRemainingMs()
