@@ -21,6 +21,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
@@ -36,7 +37,7 @@ type mixFixture struct {
 }
 
 func startMix(t *testing.T, nodeCount int) *mixFixture {
-	synthetic, err := model.NewSyntheticModel(1000)
+	synthetic, err := loadmodel.NewModel(1000)
 	require.NoError(t, err)
 	f := &mixFixture{Cluster: coordinatortest.StartCluster(t, nodeCount, synthetic), t: t}
 	f.layout, err = model.NewLayout(synthetic)
@@ -76,7 +77,7 @@ func (f *mixFixture) commitRound() {
 	}
 	for i, studioClient := range f.clients {
 		require.NoError(f.t, studioClient.UploadDelta(coordinatortest.NewContext(f.t), header,
-			f.layout.GenerateSyntheticDelta(header.GetPhase(), uint64(i))))
+			loadmodel.GenerateDelta(f.layout, header.GetPhase(), uint64(i))))
 	}
 	require.Equal(f.t, status.GetVersion()+1, f.getStatus().GetVersion())
 }

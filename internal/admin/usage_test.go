@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 )
 
 func TestUsageSumsTheMixesOfAPeriod(t *testing.T) {
@@ -20,7 +21,7 @@ func TestUsageSumsTheMixesOfAPeriod(t *testing.T) {
 		{Studio: "studio-b", PartnerMixCount: 1, ContributionCount: 1, ComputeMs: 70},
 	}
 	for i, studioClient := range f.clients {
-		payload := f.layout.GenerateSyntheticDelta(0, uint64(i))
+		payload := loadmodel.GenerateDelta(f.layout, 0, uint64(i))
 		expected[i].AcceptedBytes = uint64(len(payload))
 		require.NoError(t,
 			studioClient.UploadDelta(ctx, &apiv1.DeltaHeader{Mix: f.mix, Round: 1, ComputeMs: expected[i].ComputeMs}, payload))

@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -104,11 +105,11 @@ func TestConcurrentEventsHaveConsecutiveSequenceNumbers(t *testing.T) {
 }
 
 func generateSyntheticDelta(t testing.TB, deltaBytes int) []byte {
-	synthetic, err := model.NewSyntheticModel(deltaBytes)
+	synthetic, err := loadmodel.NewModel(deltaBytes)
 	require.NoError(t, err)
 	layout, err := model.NewLayout(synthetic)
 	require.NoError(t, err)
-	return layout.GenerateSyntheticDelta(0, 1)
+	return loadmodel.GenerateDelta(layout, 0, 1)
 }
 
 func TestLargePayloadIsStoredOnceAndFollowsTheMerge(t *testing.T) {

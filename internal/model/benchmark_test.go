@@ -62,14 +62,3 @@ func BenchmarkCodec(b *testing.B) {
 		})
 	}
 }
-
-func BenchmarkGenerateSyntheticDelta(b *testing.B) {
-	for _, deltaBytes := range []int{16_000, 390_000} {
-		layout := newSyntheticLayout(b, deltaBytes)
-		b.Run(fmt.Sprint(deltaBytes), func(b *testing.B) {
-			for seed := uint64(0); b.Loop(); seed++ {
-				layout.GenerateSyntheticDelta(0, seed)
-			}
-		})
-	}
-}

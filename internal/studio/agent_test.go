@@ -19,9 +19,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/model"
 )
 
 func TestMixCompletesWithEveryMembersRow(t *testing.T) {
@@ -199,7 +199,7 @@ func TestOverloadedStudioSkipsRoundsAndStillContributesItsRow(t *testing.T) {
 }
 
 func TestLargeSyntheticDeltasGiveVerifiedHistory(t *testing.T) {
-	definition, err := model.NewSyntheticModel(apiv1.MaxInlineBytes + 1000)
+	definition, err := loadmodel.NewModel(apiv1.MaxInlineBytes + 1000)
 	require.NoError(t, err)
 	_, studios := enrollStudios(t, 2, definition)
 	directory := t.TempDir()

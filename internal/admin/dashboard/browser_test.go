@@ -11,13 +11,13 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	page := browsertest.OpenPage(t)
-	definition, err := model.NewSyntheticModel(2000)
+	definition, err := loadmodel.NewModel(2000)
 	require.NoError(t, err)
 	cluster := coordinatortest.StartCluster(t, 3, definition)
 	cluster.EnrollStudio("lagos")

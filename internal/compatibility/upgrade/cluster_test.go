@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -138,7 +139,7 @@ func (c *cluster) startClient(id string, observer client.Observer) *client.Clien
 
 // registerModel registers a model with enough rounds for a checkpoint.
 func (c *cluster) registerModel() *model.Layout {
-	definition, err := model.NewSyntheticModel(300)
+	definition, err := loadmodel.NewModel(300)
 	require.NoError(c.t, err)
 	definition.Manifest.Name, definition.Manifest.Phases[0].RoundCount = "long", 40
 	require.NoError(c.t, c.admin.RegisterModel(coordinatortest.NewContext(c.t), definition))
@@ -175,7 +176,7 @@ func (c cohort) uploadDeltas(ctx context.Context, number uint64, deltaCount int)
 			index = 1
 		}
 		header := &apiv1.DeltaHeader{Mix: number, Round: status.GetRound(), BaseVersion: status.GetVersion(), Phase: status.GetPhase()}
-		payload := c.layout.GenerateSyntheticDelta(header.Phase, number<<32+uint64(header.Round)<<1+uint64(index))
+		payload := loadmodel.GenerateDelta(c.layout, header.Phase, number<<32+uint64(header.Round)<<1+uint64(index))
 		if err := c.clients[index].UploadDelta(ctx, header, payload); err != nil {
 			return nil, err
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
-	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 )
 
 // releasedCommit is the last one with only feature level 1.
@@ -22,7 +22,7 @@ const releasedCommit = "1dd2685"
 
 // startReleasedAgents starts two agents of the released binary, and returns a function that runs one mix between them.
 func (c *cluster) startReleasedAgents(binary string) (runMix func()) {
-	definition, err := model.NewSyntheticModel(400)
+	definition, err := loadmodel.NewModel(400)
 	require.NoError(c.t, err)
 	require.NoError(c.t, c.admin.RegisterModel(coordinatortest.NewContext(c.t), definition))
 	for _, id := range []string{"old-1", "old-2"} {

@@ -14,6 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
 )
 
@@ -184,7 +185,7 @@ func BenchmarkLargeUploads(b *testing.B) {
 	const studioCount, workstationCount, cohortSize = 40, 15, 4
 	cluster := startCluster(b, 3)
 	studios, layout := cluster.startStudios(studioCount), cluster.registerModel(390_000)
-	payload := layout.GenerateSyntheticDelta(0, 1)
+	payload := loadmodel.GenerateDelta(layout, 0, 1)
 	var uploads []func(round uint32) error
 	for cohort := range slices.Chunk(studios, cohortSize) {
 		for range workstationCount {

@@ -26,6 +26,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
@@ -211,7 +212,7 @@ func (c *testCluster) proposeCommand(command *statepb.Command) {
 
 // registerModel registers a synthetic model after applying edits to its manifest.
 func (c *testCluster) registerModel(deltaBytes int, edits ...func(*apiv1.Manifest)) *model.Layout {
-	registered, err := model.NewSyntheticModel(deltaBytes)
+	registered, err := loadmodel.NewModel(deltaBytes)
 	require.NoError(c.t, err)
 	for _, edit := range edits {
 		edit(registered.Manifest)

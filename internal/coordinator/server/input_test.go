@@ -16,6 +16,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -117,7 +118,7 @@ func TestBadInputInvalidDeltaIsRefused(t *testing.T) {
 			"empty":          {},
 			"truncated":      valid[:len(valid)-20],
 			"trailing bytes": append(slices.Clone(valid), 1, 2, 3),
-			"wrong shape":    otherShape.GenerateSyntheticDelta(0, 1),
+			"wrong shape":    loadmodel.GenerateDelta(otherShape, 0, 1),
 			// Zero bytes are the cheapest encoding of blocks, far more of them than the manifest has.
 			"decompression bomb": append(slices.Clone(valid[:4]), make([]byte, deltaBytes)...),
 		} {

@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -238,7 +239,7 @@ func TestPromise4DeltaOfExactlyTheBudgetIsRefused(t *testing.T) {
 	runForBothSizes(t, func(t *testing.T, deltaBytes int) {
 		cluster := startCluster(t, 1)
 		layout, studios := cluster.registerModel(deltaBytes), cluster.startStudios(2)
-		payload := layout.GenerateSyntheticDelta(0, 1)
+		payload := loadmodel.GenerateDelta(layout, 0, 1)
 		uploadWithBudget := func(budgetBytes int) error {
 			header, _ := cluster.createMix(layout, budgetBytes, studios...).newDelta(1, 0)
 			return studios[0].UploadDelta(cluster.ctx, header, payload)

@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/history"
 	"github.com/sketchmix/sketchmix/internal/lab/checker"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -220,7 +221,7 @@ func (c *testCluster) createMix(layout *model.Layout, budgetBytes int, cohort ..
 // newDelta returns a valid delta for a mix in which no round was refused.
 func (m *testMix) newDelta(round uint32, seed int) (*apiv1.DeltaHeader, []byte) {
 	header := &apiv1.DeltaHeader{Mix: m.number, Round: round, BaseVersion: round - 1, Phase: m.layout.FindPhase(round - 1)}
-	return header, m.layout.GenerateSyntheticDelta(header.Phase, m.number<<32+uint64(round)<<16+uint64(seed))
+	return header, loadmodel.GenerateDelta(m.layout, header.Phase, m.number<<32+uint64(round)<<16+uint64(seed))
 }
 
 func (m *testMix) uploadDelta(memberIndex int, round uint32) error {

@@ -18,6 +18,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -152,7 +153,7 @@ func runConcurrently(ctx context.Context, count int, action func(ctx context.Con
 }
 
 func (r *run) prepareCluster(ctx context.Context, _ int) error {
-	synthetic, err := model.NewSyntheticModel(r.DeltaBytes)
+	synthetic, err := loadmodel.NewModel(r.DeltaBytes)
 	if err != nil {
 		return err
 	}

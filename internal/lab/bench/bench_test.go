@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -42,7 +43,7 @@ func TestRunChecksItsUploadsAndRemovesItsStudios(t *testing.T) {
 }
 
 func TestEachCheckDetectsItsFault(t *testing.T) {
-	synthetic, err := model.NewSyntheticModel(200)
+	synthetic, err := loadmodel.NewModel(200)
 	require.NoError(t, err)
 	layout, err := model.NewLayout(synthetic)
 	require.NoError(t, err)

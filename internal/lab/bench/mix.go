@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -90,7 +91,7 @@ type mix struct {
 }
 
 func (m *mix) generateDelta(buffer []byte, layout *model.Layout, phase uint32, slot slotKey) []byte {
-	payload := layout.WriteSyntheticDelta(buffer, phase, m.seed+uint64(slot.round)*apiv1.MaxCohortSize+uint64(slot.memberIndex))
+	payload := loadmodel.WriteDelta(buffer, layout, phase, m.seed+uint64(slot.round)*apiv1.MaxCohortSize+uint64(slot.memberIndex))
 	if layout.IsPerMember(phase) {
 		copy(payload, model.FrameHead(nil, true))
 	}

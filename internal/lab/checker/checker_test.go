@@ -15,6 +15,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -339,7 +340,7 @@ func TestCheckerDoesNotImportTheModelPackage(t *testing.T) {
 
 // BenchmarkCheckSyntheticMix checks one mix of 12 rounds with four deltas of 390,000 bytes each.
 func BenchmarkCheckSyntheticMix(b *testing.B) {
-	synthetic, err := model.NewSyntheticModel(390_000)
+	synthetic, err := loadmodel.NewModel(390_000)
 	require.NoError(b, err)
 	s := newScript(b, synthetic, apiv1.MaxBudgetBytes)
 	for range 12 {

@@ -13,6 +13,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/history"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -127,7 +128,7 @@ func (s *script) getHeader() *apiv1.DeltaHeader {
 
 func (s *script) generateDelta() []byte {
 	if s.layout.GetManifest().GetName() != "test" {
-		return s.layout.GenerateSyntheticDelta(s.status.GetPhase(), s.random.Uint64())
+		return loadmodel.GenerateDelta(s.layout, s.status.GetPhase(), s.random.Uint64())
 	}
 	base := s.weights.GetShared()
 	if s.layout.IsPerMember(s.status.GetPhase()) {

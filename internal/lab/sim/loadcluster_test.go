@@ -15,6 +15,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
@@ -63,7 +64,7 @@ func startLoadCluster(t *testing.T, deltaBytes int, roundCount uint32) *loadClus
 	})
 	require.NoError(t, err)
 	t.Cleanup(started.Stop)
-	registered, err := model.NewSyntheticModel(deltaBytes)
+	registered, err := loadmodel.NewModel(deltaBytes)
 	require.NoError(t, err)
 	registered.Manifest.Name, registered.Manifest.Phases[0].RoundCount = "load", roundCount
 	require.NoError(t, started.Admin.RegisterModel(t.Context(), registered))
@@ -156,7 +157,7 @@ func (c *loadCluster) createMixes(count int) []uint64 {
 
 // newDelta returns a valid delta for an averaged round of a mix in which no round was refused.
 func (c *loadCluster) newDelta(mix uint64, round uint32, variant int) (*apiv1.DeltaHeader, []byte) {
-	return &apiv1.DeltaHeader{Mix: mix, Round: round, BaseVersion: round - 1}, c.layout.GenerateSyntheticDelta(0, mix<<32+uint64(round)<<8+uint64(variant))
+	return &apiv1.DeltaHeader{Mix: mix, Round: round, BaseVersion: round - 1}, loadmodel.GenerateDelta(c.layout, 0, mix<<32+uint64(round)<<8+uint64(variant))
 }
 
 // listFullReceipts requires roundCount rounds, each committed with a delta of every member.

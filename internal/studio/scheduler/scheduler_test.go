@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -85,7 +86,7 @@ func TestUrgentRoundPreemptsGeneratorWhoseEstimateOmitsTheWait(t *testing.T) {
 }
 
 func TestForecastCountsOnlyWorkThatNoOtherMemberCanDo(t *testing.T) {
-	definition, err := model.NewSyntheticModel(125_000)
+	definition, err := loadmodel.NewModel(125_000)
 	require.NoError(t, err)
 	layout, err := model.NewLayout(definition)
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -25,7 +25,7 @@ import (
 )
 
 func startSyntheticCluster(t *testing.T) *coordinatortest.Cluster {
-	definition, err := model.NewSyntheticModel(2000)
+	definition, err := loadmodel.NewModel(2000)
 	require.NoError(t, err)
 	return coordinatortest.StartCluster(t, 1, definition)
 }

@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
@@ -25,7 +26,7 @@ func findLoadModel(name string) (training.Model, bool) {
 	if !hasPrefix || err != nil || strconv.Itoa(deltaBytes) != suffix {
 		return training.Model{}, false
 	}
-	definition, err := model.NewSyntheticModel(deltaBytes)
+	definition, err := loadmodel.NewModel(deltaBytes)
 	newTrainer := func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return loadTrainer{}, nil }
 	return training.Model{Definition: definition, NewTrainer: newTrainer}, err == nil
 }
@@ -57,11 +58,11 @@ func (loadCodec) NewWeights(spec *apiv1.MixSpec) mixes.Weights {
 }
 
 func (c loadCodec) EncodeDeltaWithFeedback(phase uint32, _, _, _ []float32, _ int) (model.Delta, error) {
-	return model.Delta{Payload: c.plan.GenerateSyntheticDelta(phase, rand.Uint64())}, nil
+	return model.Delta{Payload: loadmodel.GenerateDelta(c.plan, phase, rand.Uint64())}, nil
 }
 
 func (c loadCodec) EncodeHead(_ []float32, budgetBytes int) ([]byte, error) {
-	payload := c.plan.GenerateSyntheticDelta(0, rand.Uint64())
+	payload := loadmodel.GenerateDelta(c.plan, 0, rand.Uint64())
 	return payload[:max(1, min(len(payload)-sealing.OverheadBytes, budgetBytes-1))], nil
 }
 

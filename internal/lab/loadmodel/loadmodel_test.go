@@ -1,4 +1,4 @@
-package model
+package loadmodel
 
 import (
 	"testing"
@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
 )
 
-func newSyntheticLayout(t testing.TB, deltaBytes int) *Layout {
-	model, err := NewSyntheticModel(deltaBytes)
+func newSyntheticLayout(t testing.TB, deltaBytes int) *model.Layout {
+	definition, err := NewModel(deltaBytes)
 	require.NoError(t, err)
-	layout, err := NewLayout(model)
+	layout, err := model.NewLayout(definition)
 	require.NoError(t, err)
 	return layout
 }
@@ -22,11 +23,11 @@ func TestSyntheticDeltasAreValidAndCloseToTheirSize(t *testing.T) {
 		require.EqualValues(t, 12, layout.GetRoundCount())
 		var payloads [][]byte
 		for seed := range uint64(3) {
-			payload := layout.GenerateSyntheticDelta(0, seed)
+			payload := GenerateDelta(layout, 0, seed)
 			require.Nil(t, layout.ValidateDelta(0, payload))
 			require.LessOrEqual(t, len(payload), deltaBytes)
 			require.Greater(t, len(payload), deltaBytes*97/100-12)
-			require.Equal(t, payload, layout.GenerateSyntheticDelta(0, seed))
+			require.Equal(t, payload, GenerateDelta(layout, 0, seed))
 			require.NotContains(t, payloads, payload)
 			payloads = append(payloads, payload)
 		}
@@ -34,21 +35,21 @@ func TestSyntheticDeltasAreValidAndCloseToTheirSize(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, len(update), apiv1.MaxBudgetBytes)
 		t.Logf("deltaBytes %d: deltas of %d, %d and %d bytes, update of %d", deltaBytes, len(payloads[0]), len(payloads[1]), len(payloads[2]), len(update))
-		require.Nil(t, layout.ValidateDelta(1, layout.GenerateSyntheticDelta(1, 0)))
+		require.Nil(t, layout.ValidateDelta(1, GenerateDelta(layout, 1, 0)))
 	}
 }
 
 func TestSyntheticModelRefusesTheBudget(t *testing.T) {
-	_, err := NewSyntheticModel(apiv1.MaxBudgetBytes)
+	_, err := NewModel(apiv1.MaxBudgetBytes)
 	require.ErrorContains(t, err, "is 400000, expected 32 to 399999")
 }
 
 func TestSyntheticDeltasDoNotRepeat(t *testing.T) {
-	for _, deltaBytes := range []int{minSyntheticDeltaBytes, 1000} {
+	for _, deltaBytes := range []int{minDeltaBytes, 1000} {
 		layout, seen := newSyntheticLayout(t, deltaBytes), map[string]bool{}
 		var payload []byte
 		for seed := range uint64(30 * templateCount) {
-			payload = layout.WriteSyntheticDelta(payload, 0, seed)
+			payload = WriteDelta(payload, layout, 0, seed)
 			require.Nil(t, layout.ValidateDelta(0, payload))
 			require.False(t, seen[string(payload)])
 			seen[string(payload)] = true
