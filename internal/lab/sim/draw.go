@@ -22,12 +22,16 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/blendscore"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 )
 
 const (
 	// ImageSize is the width and height of the default model's images, in pixels.
 	ImageSize = 16
+	// A blend passes if its error is below half of that of the requester's own style.
+	maxPassingBlendError = 0.5
 	// sketchesName is the directory of the sketches in the output directory.
 	sketchesName = "mixes"
 	// A Draw call carries at most maxBatchPhotos photos, and stops adding photos at maxBatchBytes.
@@ -126,6 +130,9 @@ func (s *Simulation) drawResults(ctx context.Context) {
 	for _, mix := range s.report.Mixes {
 		if mix.Score != nil {
 			blendErrors, retrievals = append(blendErrors, mix.BlendError), append(retrievals, mix.Retrieval)
+			if mix.BlendError < maxPassingBlendError {
+				s.report.PassingBlendCount++
+			}
 		}
 	}
 	s.report.MedianBlendError, s.report.MedianRetrieval = computePercentiles(blendErrors).P50, computePercentiles(retrievals).P50
@@ -140,9 +147,12 @@ func (s *Simulation) scoreBlend(ctx context.Context, mixIndex int) (*blendscore.
 	var styles []synthetic.Style
 	var weights []float64
 	for _, share := range s.mixes[mixIndex].shares {
-		styles, weights = append(styles, s.GetDrawnStudio(share.Studio).Style), append(weights, share.Weight)
+		isNamed := func(style scenario.Style) bool { return style.Name == share.Style }
+		styleNumber := 1 + slices.IndexFunc(s.Consortium.FindStudio(share.Studio).Styles, isNamed)
+		source := synthetic.NewStudio(uint64(s.config.Scenario.Seed), s.config.Scenario.FindStudio(share.Studio)+simdata.StyleIndexStride*styleNumber)
+		styles, weights = append(styles, source.Style), append(weights, share.Weight)
 	}
-	evaluator, err := blendscore.NewEvaluator(styles, weights, ImageSize)
+	evaluator, err := blendscore.NewEvaluator(styles, weights, s.imageSize)
 	if err != nil {
 		return nil, err
 	}
@@ -154,13 +164,13 @@ func (s *Simulation) scoreBlend(ctx context.Context, mixIndex int) (*blendscore.
 	return &score, err
 }
 
-// DrawPixels draws concatenated photos of ImageSize×ImageSize luminance values with a mix's generator, and returns
+// DrawPixels draws concatenated photos of the drawn data's size with a mix's generator, and returns
 // the concatenated ink values.
 func (s *Simulation) DrawPixels(ctx context.Context, mixIndex int, photos []uint8) ([]uint8, error) {
 	var files [][]byte
-	for pixels := range slices.Chunk(photos, ImageSize*ImageSize) {
+	for pixels := range slices.Chunk(photos, s.imageSize*s.imageSize) {
 		var file bytes.Buffer
-		if err := dataset.WritePhoto(&file, pixels, ImageSize); err != nil {
+		if err := dataset.WritePhoto(&file, pixels, s.imageSize); err != nil {
 			return nil, err
 		}
 		files = append(files, file.Bytes())
@@ -175,8 +185,8 @@ func (s *Simulation) DrawPixels(ctx context.Context, mixIndex int, photos []uint
 		if err != nil {
 			return nil, fmt.Errorf("decode a sketch with error text %q: %w", sketch.GetError(), err)
 		}
-		// An external model may draw larger sketches. At ImageSize, scaling changes no pixel.
-		gray := image.NewGray(image.Rect(0, 0, ImageSize, ImageSize))
+		// An external model may draw larger sketches. At the same size, scaling changes no pixel.
+		gray := image.NewGray(image.Rect(0, 0, s.imageSize, s.imageSize))
 		draw.BiLinear.Scale(gray, gray.Bounds(), decoded, decoded.Bounds(), draw.Src, nil)
 		for _, luminance := range gray.Pix {
 			ink = append(ink, 255-luminance)

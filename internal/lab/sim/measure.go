@@ -99,7 +99,8 @@ func (m *mixTracker) describeOutcome(mix *apiv1.Mix) MixReport {
 		State:  status.GetState().GetName(),
 		Reason: status.GetReason(), MissingStudios: []string{},
 		CommittedRoundCount: status.GetVersion(), RefusedRoundCount: status.GetRefusedRoundCount(),
-		HasLostStudio: slices.ContainsFunc(m.cohort, (*consortium.Studio).IsLost),
+		QualityProblem: m.latest.Load().GetQualityProblem(),
+		HasLostStudio:  slices.ContainsFunc(m.cohort, (*consortium.Studio).IsLost),
 	}
 	if mix == nil {
 		report.State, report.Reason = "failed", "the request did not reach the coordinator"

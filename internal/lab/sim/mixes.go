@@ -102,7 +102,7 @@ func (m *mixTracker) createAndWatch(ctx context.Context, processes *consortium.C
 	if err != nil {
 		return err
 	}
-	request := &apiv1.CreateLocalMixRequest{Id: m.id, Model: processes.Manifest.GetName(), Style: &m.shares[0].Style}
+	request := &apiv1.CreateLocalMixRequest{Id: m.id, Model: processes.GetRequestedModel(), Style: &m.shares[0].Style}
 	for _, share := range m.shares {
 		name := processes.FindStudio(share.Studio).Name
 		request.Weights = append(request.Weights, &apiv1.StudioWeight{Studio: name, Style: share.Style, Weight: share.Weight})

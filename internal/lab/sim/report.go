@@ -36,6 +36,7 @@ type Report struct {
 	MaxUploadBytes      int                 `json:"max_upload_bytes"`
 	ElectionCount       uint64              `json:"elections"`
 	MedianBlendError    *float64            `json:"median_blend_error,omitempty"`
+	PassingBlendCount   int                 `json:"passing_blends,omitempty"`
 	MedianRetrieval     *float64            `json:"median_retrieval,omitempty"`
 	Violations          []checker.Violation `json:"violations"`
 	Errors              []string            `json:"errors"`
@@ -55,10 +56,12 @@ type Percentiles struct {
 
 // MixReport is the outcome of one mix.
 type MixReport struct {
-	Index               int      `json:"index"`
-	State               string   `json:"state"`
-	Reason              string   `json:"reason,omitempty"`
-	DurationSeconds     *float64 `json:"duration_s"`
+	Index           int      `json:"index"`
+	State           string   `json:"state"`
+	Reason          string   `json:"reason,omitempty"`
+	DurationSeconds *float64 `json:"duration_s"`
+	// QualityProblem is the requester's own verdict on a poor generator.
+	QualityProblem      string   `json:"quality_problem,omitempty"`
 	MissingStudios      []string `json:"missing_studios"`
 	CommittedRoundCount uint32   `json:"committed_rounds"`
 	RefusedRoundCount   uint32   `json:"refused_rounds"`
@@ -156,16 +159,20 @@ func (r *Report) writeFile(path string) error {
 
 // WriteSummary writes the main figures as text. The last line holds the p99 mix duration.
 func (r *Report) WriteSummary(writer io.Writer) error {
-	var completeCount, committedCount, refusedCount uint32
+	var completeCount, poorCount, committedCount, refusedCount uint32
 	for _, mix := range r.Mixes {
 		if mix.State == stateComplete {
 			completeCount++
+		}
+		if mix.QualityProblem != "" {
+			poorCount++
 		}
 		committedCount += mix.CommittedRoundCount
 		refusedCount += mix.RefusedRoundCount
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "mixes        %d of %d complete, %d rounds committed, %d refused\n", completeCount, len(r.Mixes), committedCount, refusedCount)
+	fmt.Fprintf(&text, "mixes        %d of %d complete, %d reported as poor, %d rounds committed, %d refused\n",
+		completeCount, len(r.Mixes), poorCount, committedCount, refusedCount)
 	fmt.Fprintf(&text, "history      %d violations, %d accepted uploads, largest %d bytes\n", len(r.Violations), r.AcceptedUploadCount, r.MaxUploadBytes)
 	fmt.Fprintf(&text, "upload ack   %s\n", r.UploadAckMs.formatValues("%.0f ms"))
 	fmt.Fprintf(&text, "elections    %d\n", r.ElectionCount)
@@ -180,7 +187,8 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 			workers.ProcessCount, workers.KilledCount, workers.CompletedTaskCount, workers.FailedTaskCount, workers.LostTaskCount)
 	}
 	if r.MedianBlendError != nil {
-		fmt.Fprintf(&text, "blend        median error %.3f, median retrieval %.3f\n", *r.MedianBlendError, *r.MedianRetrieval)
+		fmt.Fprintf(&text, "blend        median error %.3f, %d below %g, median retrieval %.3f\n",
+			*r.MedianBlendError, r.PassingBlendCount, maxPassingBlendError, *r.MedianRetrieval)
 	}
 	limit := r.LowerBound
 	fmt.Fprintf(&text, "lower bound  %.2f s (compute %.2f, uplink %.2f, downlink %.2f, round trips %.2f, host %.2f)\n", limit.Seconds,

@@ -3,16 +3,19 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/consortium"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
@@ -37,6 +40,9 @@ type Config struct {
 	OutputDirectory string
 	// DataDirectory holds one data set per studio ID. If it is empty, the data is drawn from the scenario's seed.
 	DataDirectory string
+	// Model is the built-in model of all mixes, and sets the size of drawn data. If it is empty, each requester chooses
+	// the one that suits its data.
+	Model string
 	// PhotosDirectory, if set, holds the photos that each finished generator draws.
 	PhotosDirectory string
 	// SyntheticDeltaBytes, if positive, replaces training with synthetic deltas of that size.
@@ -62,7 +68,9 @@ type Simulation struct {
 
 	config Config
 	photos []photo
-	mixes  []*mixTracker
+	// imageSize is that of the drawn data, in pixels.
+	imageSize int
+	mixes     []*mixTracker
 	// startTime is second 0 of the scenario.
 	startTime time.Time
 	report    Report
@@ -75,7 +83,15 @@ type Simulation struct {
 // Run runs a simulation and writes its output. It returns a report if the timed part ended, also by the timeout; see
 // Report.FindFailure for the verdict. No process is left running when it returns.
 func Run(ctx context.Context, config Config) (report *Report, err error) {
-	simulation := &Simulation{config: config}
+	model, isBuiltIn := gan.GetConfig(cmp.Or(config.Model, gan.DefaultModelName))
+	if !isBuiltIn {
+		var names []string
+		for _, definition := range gan.ListDefinitions() {
+			names = append(names, definition.GetManifest().GetName())
+		}
+		return nil, fmt.Errorf("--model is %q, expected one of %s", config.Model, strings.Join(names, ", "))
+	}
+	simulation := &Simulation{config: config, imageSize: model.ImageSize}
 	if err := simulation.prepareFiles(); err != nil {
 		return nil, err
 	}
@@ -158,7 +174,7 @@ func (s *Simulation) runProcesses(ctx context.Context, stateDirectory string, fa
 		Scenario: s.config.Scenario, Executable: s.config.Executable,
 		StateDirectory: stateDirectory, LogDirectory: filepath.Join(s.config.OutputDirectory, "logs"),
 		DataDirectory: s.config.DataDirectory, SyntheticDeltaBytes: s.config.SyntheticDeltaBytes, OnFailure: fail,
-		Executors: s.config.Executors,
+		Executors: s.config.Executors, Model: s.config.Model, DrawnImageSize: s.imageSize,
 	})
 	if err != nil {
 		return fmt.Errorf("setup: %w", err)

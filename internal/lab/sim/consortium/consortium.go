@@ -41,6 +41,10 @@ type Config struct {
 	StateDirectory, LogDirectory string
 	// DataDirectory holds one data set per studio ID. If it is empty, the data is drawn from the scenario's seed.
 	DataDirectory string
+	// Model is the built-in model of all mixes. If it is empty, each requester chooses the one that suits its data.
+	Model string
+	// DrawnImageSize is the size of drawn data, in pixels.
+	DrawnImageSize int
 	// SyntheticDeltaBytes, if positive, replaces training with synthetic deltas of that size.
 	SyntheticDeltaBytes int
 	Executors           Executors
@@ -55,7 +59,7 @@ type Consortium struct {
 	Studios []*Studio
 	// Admin connects to the nodes directly, without a shaped link.
 	Admin *admin.Client
-	// Manifest is that of the model that all mixes use.
+	// Manifest is that of the mixes' model, or of one studio's if their data suits different ones.
 	Manifest *apiv1.Manifest
 
 	config      Config
@@ -114,6 +118,14 @@ func (c *Consortium) Stop() {
 	}
 }
 
+// GetRequestedModel returns the model that a request must name, or "" if the requester chooses it.
+func (c *Consortium) GetRequestedModel() string {
+	if c.config.SyntheticDeltaBytes > 0 || c.config.Executors.ExternalModel != nil {
+		return c.Manifest.GetName()
+	}
+	return c.config.Model
+}
+
 // FindStudio returns the studio with the given scenario ID, or nil.
 func (c *Consortium) FindStudio(id string) *Studio {
 	if index := c.config.Scenario.FindStudio(id); index >= 0 {
@@ -155,8 +167,10 @@ func (c *Consortium) startStudios(ctx, networkCtx context.Context) error {
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentEnrollments)
+	styles := c.config.Scenario.ListNamedStyles()
 	for i, name := range assignStudioNames(c.config.Scenario.Studios) {
 		studio := c.newStudio(i, name)
+		studio.Styles = styles[studio.Target]
 		c.Studios = append(c.Studios, studio)
 		group.Go(func() error { return c.startStudio(groupCtx, networkCtx, studio, i) })
 	}
@@ -169,6 +183,13 @@ func (c *Consortium) startStudios(ctx, networkCtx context.Context) error {
 		if status, err = studio.waitUntilReady(ctx); err != nil {
 			return fmt.Errorf("wait for %s: %w", studio.Target, err)
 		}
+	}
+	var sharing errgroup.Group
+	for _, studio := range c.Studios {
+		sharing.Go(func() error { return studio.shareStyles(ctx) })
+	}
+	if err := sharing.Wait(); err != nil {
+		return err
 	}
 	if c.Manifest != nil {
 		return nil

@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
+	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
@@ -27,6 +28,8 @@ type Studio struct {
 	Member
 	// HistoryPath is the file in which the agent records what it sends and receives. No fault changes it.
 	HistoryPath string
+	// Styles are the named styles that the scenario gives the studio.
+	Styles []scenario.Style
 	// Workers and trainers do not change after Start.
 	Workers, trainers []*process.Process
 
@@ -68,7 +71,15 @@ func (c *Consortium) startStudio(ctx, networkCtx context.Context, studio *Studio
 	case c.config.DataDirectory != "":
 		arguments = append(arguments, "--data", filepath.Join(c.config.DataDirectory, description.ID))
 	default:
-		arguments = append(arguments, "--drawn-data", fmt.Sprintf("%d:%d:%d", uint64(c.config.Scenario.Seed), studioIndex, description.Pairs))
+		drawnData := fmt.Sprintf("%d:%d:%d:%d", uint64(c.config.Scenario.Seed), studioIndex, description.Pairs, c.config.DrawnImageSize)
+		separator := ":"
+		for _, style := range studio.Styles {
+			drawnData, separator = drawnData+separator+style.Name, ","
+		}
+		arguments = append(arguments, "--drawn-data", drawnData)
+	}
+	if c.config.Model != "" {
+		arguments = append(arguments, "--models", c.config.Model)
 	}
 	if c.config.Executors.HasWorkers {
 		arguments = append(arguments, "--shared-slots", "--worker-listen", process.FormatLoopbackAddress(c.workerPorts[studioIndex]))
@@ -76,6 +87,24 @@ func (c *Consortium) startStudio(ctx, networkCtx context.Context, studio *Studio
 	// One thread per slot, and one for the network and the local API.
 	threadCount := min(description.ComputeSlots, runtime.NumCPU()) + 1
 	return c.startProcess(networkCtx, &studio.Member, filepath.Join("studios", studio.Name), arguments, "GOMAXPROCS="+strconv.Itoa(threadCount))
+}
+
+// shareStyles shares, with all studios, each named style that a partner's mix uses.
+func (s *Studio) shareStyles(ctx context.Context) error {
+	agent, err := s.OpenAgent()
+	if err != nil {
+		return err
+	}
+	for _, style := range s.Styles {
+		if !style.IsShared {
+			continue
+		}
+		request := &apiv1.SetLocalSharingRequest{Style: style.Name, Sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+		if _, err := agent.SetSharing(ctx, connect.NewRequest(request)); err != nil {
+			return fmt.Errorf("share style %s of %s: %w", style.Name, s.Target, err)
+		}
+	}
+	return nil
 }
 
 // OpenAgent returns a client of the agent's current start, or an error while the agent is down.
