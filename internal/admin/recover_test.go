@@ -74,7 +74,7 @@ func TestConcurrentRemovalsLeaveAHealthyMajority(t *testing.T) {
 	}
 	group.Wait()
 	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
-	require.Len(t, errs, 1)
+	require.Len(t, errs, 2)
 	require.ErrorContains(t, errs[0], "no majority")
 	_, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{OfflineTimeoutMs: 12_345})
 	require.NoError(t, err)

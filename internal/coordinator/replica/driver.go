@@ -199,6 +199,7 @@ func (d *driver) runEventLoop(ctx, backgroundCtx context.Context) (err error) {
 				d.core.SetMetadata(*metadata)
 			}
 			d.core.SetDiverged(d.node.isDiverged.Load())
+			d.node.transport.TakeSegmentCounts(d.core.AddSegmentCounts)
 			d.core.Tick()
 		}
 		if isBatchDue {

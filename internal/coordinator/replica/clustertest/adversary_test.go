@@ -128,7 +128,9 @@ func (a *adversary) runStep(isReleased func(protocol.Message) bool) {
 func releaseNothing(protocol.Message) bool { return false }
 
 func (a *adversary) releaseEntries(receiver *node) {
-	a.runStep(func(message protocol.Message) bool { return hasType(message, raftpb.MsgApp) && message.To == receiver.peer.Name })
+	a.runStep(func(message protocol.Message) bool {
+		return hasType(message, raftpb.MsgApp) && message.To == receiver.peer.Name
+	})
 }
 
 func (a *adversary) listFollowers(isMatch func(protocol.Status) bool) []*node {
@@ -140,7 +142,9 @@ func (a *adversary) listFollowers(isMatch func(protocol.Status) bool) []*node {
 func (a *adversary) runRandomStep(hasElections bool) {
 	waiting := a.listFollowers(func(status protocol.Status) bool { return len(status.WaitingFor) > 0 })
 	running := a.listFollowers(func(status protocol.Status) bool { return len(status.WaitingFor) == 0 })
-	lacking := a.listFollowers(func(status protocol.Status) bool { return len(status.WaitingFor) == 0 && status.LastIndex < a.writeIndex })
+	lacking := a.listFollowers(func(status protocol.Status) bool {
+		return len(status.WaitingFor) == 0 && status.LastIndex < a.writeIndex
+	})
 	switch {
 	case len(running) == 0:
 		a.runStep(func(message protocol.Message) bool { return message.Query != nil })

@@ -5,12 +5,13 @@ set -euo pipefail
 directory=$(dirname "$(realpath "$0")")
 selection=${1:?usage: check.sh quick|full|CASE_NAME}
 if [[ $selection == quick || $selection == full ]]; then
-  awk -v tier="$selection" '$1 == "quick" || $1 == tier { print $2 }' "$directory/cases.txt" |
+  awk -v tier="$selection" '$1 == "quick" || $1 == tier { print $2; if (tier == "full" && $3 == "violation") print $2 "-control" }' \
+    "$directory/cases.txt" |
     IS_QUIET=1 xargs -P "${JOBS:-2}" -n 1 "$directory/check.sh"
   exit
 fi
 
-if ! read -r tier name expected overrides < <(awk -v name="$selection" '$2 == name' "$directory/cases.txt"); then
+if ! read -r tier name expected overrides < <(awk -v name="${selection%-control}" '$2 == name' "$directory/cases.txt"); then
   echo "cases.txt has no case named $selection" >&2
   exit 2
 fi
@@ -19,6 +20,7 @@ declare -A parameters=(
   [MAX_TERM]=2 [MAX_ENTRIES]=1 [MAX_CAMPAIGNS]=1 [MAX_DISK_FAULTS]=1 [MAX_RESTARTS]=0
 )
 for override in $overrides; do parameters[${override%=*}]=${override#*=}; done
+if [[ $selection != "$name" ]]; then name=$selection expected=safe tier=full parameters[REMOVED]=0; fi
 : "${parameters[VOTERS]:=${parameters[NODES]}}"
 definitions=()
 for parameter in "${!parameters[@]}"; do definitions+=("-D$parameter=${parameters[$parameter]}"); done

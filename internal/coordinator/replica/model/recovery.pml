@@ -92,6 +92,8 @@ inline take_reports(peers) {
 }
 
 inline finish_round() {
+  self.report_log = (HAS(KNOWN_AS_REPORT) && IS_BEFORE(self.report_log, self.known) -> self.known : self.report_log);
+  self.report_term = (entries[self.report_log].term > self.report_term -> entries[self.report_log].term : self.report_term);
   value = (HAS(WAIVE_BY_LATEST_LOG) && IS_BEFORE(self.log, self.report_log) -> self.report_log : self.log);
   set = (HAS(LEARNER_REPORTS) -> entries[self.known].members : entries[self.known].voters);
   set = set & ~BIT(me) & ~self.reporters & ~WAIVED(value, self.known);

@@ -19,7 +19,8 @@
 #define WAIVE_BY_LATEST_LOG 16  /* The most current log decides who is waived. */
 #define ONE_CHANGE          17  /* A leader changes the membership only after it has applied the previous change. */
 #define NEW_ID              18  /* An empty node skips recovery only under a new Raft ID. */
-#define EXCLUDE_LEAVING     19  /* One of an odd number of voters stops counting when its removal is appended. */
+#define EXCLUDE_LEAVING     19  /* A voter stops counting when its removal is appended. */
+#define KNOWN_AS_REPORT     20  /* The membership that says who must report counts as a reported log. */
 #define HAS(rule) (REMOVED != rule)
 
 #define BIT(i)        (1 << (i))
@@ -84,7 +85,7 @@ hidden byte j, k, set, value;
 #define EXCLUDED(i) (HAS(EXCLUDE_SUSPENDED) * (HAS(EXCLUDE_ON_APPEND) \
   -> INACTIVE(nodes[i].log) | (INACTIVE(nodes[i].applied) & (CONFIG(i).readmitted ^ entries[nodes[i].log].readmitted)) \
   : INACTIVE(nodes[i].applied)))
-#define LEAVING(i) (HAS(EXCLUDE_LEAVING) * (COUNT(CONFIG(i).voters) % 2) * (ALL_NODES & ~entries[nodes[i].log].voters))
+#define LEAVING(i) (HAS(EXCLUDE_LEAVING) * (COUNT(CONFIG(i).voters) > 2) * (ALL_NODES & ~entries[nodes[i].log].voters))
 #define COUNTS_FOR(i, peer) (IS_MEMBER(peer, nodes[i].applied) && IS_IN(peer, CONFIG(i).voters & ~EXCLUDED(i) & ~LEAVING(i)))
 
 #define WAIVED(e, known) ( \

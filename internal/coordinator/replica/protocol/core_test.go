@@ -215,11 +215,11 @@ func TestLogGrowsToTheSizeOfTheStoreOnlyForARunningPeer(t *testing.T) {
 
 func TestRemovalIsRefusedOnlyIfNewerPingsShowNoHealthyMajority(t *testing.T) {
 	for _, doPeersRecover := range []bool{false, true} {
-		node := newRestartedNode(t, "abcd")
+		node := newRestartedNode(t, "abcde")
 		node.RemoveMember(&Request{}, "b", 0)
 		require.Empty(t, node.effects.Completions)
 		for range healthTicks {
-			for _, peer := range []string{"c", "d"} {
+			for _, peer := range []string{"c", "d", "e"} {
 				node.HandleMessage(Message{From: peer, ClusterID: "test", Ping: &Ping{CanServe: doPeersRecover}})
 			}
 			node.Tick()

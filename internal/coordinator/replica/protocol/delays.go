@@ -13,6 +13,8 @@ const (
 	maxBaselineTicks = 15
 	// baselineDriftTicks is the period at which the baseline rises by one tick, so that it follows a change of route.
 	baselineDriftTicks = 10 * ticksPerSecond
+	// priorSegmentCount is added to the sent segments, so that two retransmissions on an idle connection are no evidence.
+	priorSegmentCount = 20
 	// writeSampleCount is the number of log writes whose median is the disk's delay. Two outliers do not move it.
 	writeSampleCount = 5
 	// writeSampleTicks is how long those samples describe an idle disk.
@@ -26,6 +28,8 @@ type Delays struct {
 	// Control and Bulk are the mean delays beyond the usual round trip with which it reaches a majority on each kind of
 	// connection. One bad peer does not raise them.
 	Control, Bulk float64
+	// Loss is, likewise, the share of TCP segments that it retransmits.
+	Loss float64
 }
 
 // delayEstimator measures one connection by the age of its oldest unanswered probe.
@@ -45,13 +49,17 @@ func (e *delayEstimator) recordAnswer(sentTick, tick uint64) {
 }
 
 // updateMean must be called once per tick.
-func (e *delayEstimator) updateMean(tick uint64) {
+func (e *delayEstimator) updateMean(tick uint64) float64 {
+	if e.answeredTick == 0 {
+		return 0
+	}
 	if tick%baselineDriftTicks == 0 {
 		e.baselineTicks = min(e.baselineTicks+1, maxBaselineTicks)
 	}
 	// One tick of slack hides the quantization of the round trip.
 	dueTick := min(e.answeredTick+probeTicks+e.baselineTicks+1, tick)
 	e.meanTicks += (float64(min(tick-dueTick, maxDelayTicks)) - e.meanTicks) / smoothingTicks
+	return e.meanTicks
 }
 
 func (p *peerState) getDelayEstimator(isBulk bool) *delayEstimator {
@@ -70,26 +78,42 @@ func (c *Core) handleProbe(from string, probe Probe) {
 	}
 }
 
-// measureMajorityDelay probes the other voters on one kind of connection. It must be called once per tick and kind.
-func (c *Core) measureMajorityDelay(isBulk bool) float64 {
-	means, voterCount := make([]float64, 0, maxMemberCount), 1
+// AddSegmentCounts reports TCP segments that were sent to a peer, and those of them that were retransmissions.
+func (c *Core) AddSegmentCounts(peerName string, sentCount, retransmittedCount uint32) {
+	peer := c.getPeer(peerName)
+	peer.sentSegments += float64(sentCount)
+	peer.retransmittedSegments += float64(retransmittedCount)
+}
+
+// measureDelays probes the other voters. It must be called once per tick.
+func (c *Core) measureDelays() Delays {
+	var control, bulk, loss []float64
 	for _, member := range c.membership.Members {
 		if !member.IsVoter || member.ID == c.identity.ID {
 			continue
 		}
-		voterCount++
 		if c.tick%probeTicks == 0 {
-			c.sendMessage(Message{To: member.Name, Probe: &Probe{Incarnation: c.incarnation, SentTick: c.tick, IsBulk: isBulk}})
+			for _, isBulk := range []bool{false, true} {
+				c.sendMessage(Message{To: member.Name, Probe: &Probe{Incarnation: c.incarnation, SentTick: c.tick, IsBulk: isBulk}})
+			}
 		}
-		if estimator := c.getPeer(member.Name).getDelayEstimator(isBulk); estimator.answeredTick > 0 {
-			estimator.updateMean(c.tick)
-			means = append(means, estimator.meanTicks)
-		}
+		peer := c.getPeer(member.Name)
+		peer.sentSegments *= 1 - 1/smoothingTicks
+		peer.retransmittedSegments *= 1 - 1/smoothingTicks
+		loss = append(loss, peer.retransmittedSegments/(peer.sentSegments+priorSegmentCount))
+		control, bulk = append(control, peer.controlDelay.updateMean(c.tick)), append(bulk, peer.bulkDelay.updateMean(c.tick))
 	}
-	if slices.Sort(means); voterCount == 1 || len(means) < voterCount/2 {
+	return Delays{
+		Disk: c.measureDiskDelay(), Control: selectMajorityValue(control), Bulk: selectMajorityValue(bulk), Loss: selectMajorityValue(loss),
+	}
+}
+
+// selectMajorityValue returns the highest value among the best peers that form a majority with this node.
+func selectMajorityValue(peerValues []float64) float64 {
+	if slices.Sort(peerValues); len(peerValues) == 0 {
 		return 0
 	}
-	return means[voterCount/2-1]
+	return peerValues[(len(peerValues)-1)/2]
 }
 
 func (c *Core) recordWriteDuration() {

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // A degraded node runs, but so slowly that the cluster is better off without it. It gives up leadership and its clients,
 // and keeps voting and storing entries. Every test is relative to the peers, so a cluster that is slow everywhere has no
 // degraded node. journal/degraded-nodes.md has the measurements.
@@ -17,7 +19,9 @@ const (
 	slowDiskTicks = 5
 	// slowNetworkTicks (60 ms) is reached by one stall of 0.3 s, or by repeated TCP retransmission timeouts of 0.2 s.
 	slowNetworkTicks = 3
-	// networkHysteresis divides slowNetworkTicks for a degraded node. Without clients it sends and loses far fewer packets.
+	// highLoss is far above what congestion control causes. From there, TCP often waits for retransmission timeouts.
+	highLoss = 0.1
+	// networkHysteresis divides the two limits for a degraded node. Without clients it sends far fewer packets.
 	networkHysteresis = 6
 	// delayRatio is the factor by which a node must be slower than its peers.
 	delayRatio = 4
@@ -51,7 +55,7 @@ func (c *Core) SetDiverged(isDiverged bool) { c.health.isDiverged = isDiverged }
 
 func (c *Core) tickHealth() {
 	health := &c.health
-	health.delays = Delays{Disk: c.measureDiskDelay(), Control: c.measureMajorityDelay(false), Bulk: c.measureMajorityDelay(true)}
+	health.delays = c.measureDelays()
 	peerAges := make([]uint64, 0, maxMemberCount)
 	for _, member := range c.latestMembership.Members {
 		if member.Name != c.config.Name && c.isHealthy(member.Name) {
@@ -81,9 +85,9 @@ func (c *Core) tickHealth() {
 
 // findExcessiveDelay returns the cause for which a majority without this node would commit much sooner, or "".
 func (c *Core) findExcessiveDelay() string {
-	own, networkLimit := c.health.delays, float64(slowNetworkTicks)
+	own, delayLimit, lossLimit := c.health.delays, float64(slowNetworkTicks), highLoss
 	if c.health.degradation == DegradedNetwork {
-		networkLimit /= networkHysteresis
+		delayLimit, lossLimit = delayLimit/networkHysteresis, lossLimit/networkHysteresis
 	}
 	hasFasterMajority := func(isFaster func(Delays) bool) bool {
 		return c.membership.hasMajority(func(member Member) bool {
@@ -97,8 +101,9 @@ func (c *Core) findExcessiveDelay() string {
 	// A write of 0 ticks took up to 1.
 	case own.Disk >= slowDiskTicks && hasFasterMajority(func(peer Delays) bool { return (peer.Disk+1)*delayRatio < own.Disk }):
 		return DegradedDisk
-	case own.Control >= networkLimit && hasFasterMajority(func(peer Delays) bool { return peer.Control*delayRatio < own.Control }),
-		own.Bulk >= networkLimit && hasFasterMajority(func(peer Delays) bool { return peer.Bulk*delayRatio < own.Bulk }):
+	case own.Loss >= lossLimit && hasFasterMajority(func(peer Delays) bool { return peer.Loss*delayRatio < own.Loss }),
+		own.Control >= delayLimit && hasFasterMajority(func(peer Delays) bool { return peer.Control*delayRatio < own.Control }),
+		own.Bulk >= delayLimit && hasFasterMajority(func(peer Delays) bool { return peer.Bulk*delayRatio < own.Bulk }):
 		return DegradedNetwork
 	}
 	return ""
@@ -112,10 +117,19 @@ func (c *Core) recordDegradation(cause string) {
 		}
 		health.degradation, health.holdTicks = cause, min(max(2*health.holdTicks, minHoldTicks), maxHoldTicks)
 		c.effects.IsStatusChanged = true
-		c.config.Logger.Warn("this node is degraded: it "+cause, "delay_ticks", health.delays, "tick", TickInterval)
+		c.config.Logger.Warn("this node is degraded: it "+cause, "log_write", time.Duration(health.delays.Disk)*TickInterval,
+			"network_delay", time.Duration(max(health.delays.Control, health.delays.Bulk))*TickInterval,
+			"loss_percent", int(100*health.delays.Loss))
 		c.sendPings()
 	}
 	health.releaseTick = c.tick + health.holdTicks
+}
+
+// forgetLag discards a follower's evidence of lag when its leader goes, which may have been the cause.
+func (c *Core) forgetLag() {
+	if c.health.lag.slowTicks = 0; c.health.degradation == DegradedApply {
+		c.health.releaseTick = c.tick
+	}
 }
 
 func (c *Core) isDegraded() bool { return c.health.degradation != "" }

@@ -112,6 +112,8 @@ func (m Membership) applyChange(change MemberChange) (next Membership, isEffecti
 	return next, change.BaseIndex == m.Position.Index && next.hasMajority(isActive)
 }
 
+func (m Membership) countVoters() int { return len(m.buildConfState().GetVoters()) }
+
 // hasMajority reports whether isMatch holds for more than half of the voters.
 func (m Membership) hasMajority(isMatch func(Member) bool) bool {
 	balance := 0

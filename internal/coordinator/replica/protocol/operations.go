@@ -81,7 +81,6 @@ func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 	decisionTick, isRequested := c.tick+healthTicks, false
 	c.startOperation(request, func() (*Message, error) {
 		member, isMember := c.latestMembership.FindByName(name)
-		err := c.checkRemoval(c.latestMembership, name)
 		switch {
 		case !wasMember:
 			return nil, fmt.Errorf("%q is not a member of the cluster", name)
@@ -91,7 +90,7 @@ func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 			return nil, errUndecided // The leader takes the second step.
 		case c.latestMembership.Position.Index != baseIndex:
 			return nil, ErrMembershipChanged
-		case err == nil:
+		case canRemoveMember(c.latestMembership, name, func(other Member) bool { return c.isHealthy(other.Name) }):
 			decisionTick, isRequested = c.tick+healthTicks, true
 			return &Message{Change: &MemberChange{BaseIndex: baseIndex, Member: Member{Peer: member.Peer, IsLeaving: true}}}, nil
 		case c.tick < decisionTick:
@@ -100,25 +99,9 @@ func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 		case isRequested:
 			return nil, ErrOutcomeUnknown // The leader may have accepted the request.
 		}
-		return nil, err
+		return nil, fmt.Errorf("without %q, no majority of the %d voters is healthy; first start or remove the nodes that are down",
+			name, c.latestMembership.countVoters())
 	})
-}
-
-func (c *Core) checkRemoval(membership Membership, name string) error {
-	voterCount, healthyCount := 0, 0
-	for _, member := range membership.Members {
-		if member.IsVoter && member.Name != name {
-			voterCount++
-			if c.isHealthy(member.Name) && member.Stage == StageActive {
-				healthyCount++
-			}
-		}
-	}
-	if healthyCount <= voterCount/2 {
-		return fmt.Errorf("removing %q would leave %d healthy of %d voters, which is no majority; start or add a node first",
-			name, healthyCount, voterCount)
-	}
-	return nil
 }
 
 // TransferLeadership makes the named voter the leader. With an empty name, the leader transfers leadership to its

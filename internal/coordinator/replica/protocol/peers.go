@@ -16,6 +16,8 @@ type peerState struct {
 	responseTick uint64
 	// controlDelay and bulkDelay measure the two connections to the peer.
 	controlDelay, bulkDelay delayEstimator
+	// sentSegments and retransmittedSegments decay over smoothingTicks.
+	sentSegments, retransmittedSegments float64
 }
 
 func (c *Core) getPeer(name string) *peerState {

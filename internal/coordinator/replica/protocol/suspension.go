@@ -44,9 +44,8 @@ func (c *Core) isCounted(id uint64) bool {
 	}
 	isInactive := func(membership Membership) bool {
 		member, isMember := membership.FindByID(id)
-		// A removal waives the report too, so it must commit on a majority of the remaining voters. Of an even number of
-		// voters, every majority includes one.
-		return member.Stage != StageActive || !isMember && len(c.membership.buildConfState().GetVoters())%2 == 1
+		// A removal waives the report too, so it must commit without the member. Of two voters, one is no quorum.
+		return member.Stage != StageActive || !isMember && c.membership.countVoters() > 2
 	}
 	applied, isMember := c.membership.FindByID(id)
 	return !isMember || applied.Stage == StageActive && !slices.ContainsFunc(c.members.unapplied, isInactive)
@@ -59,10 +58,10 @@ func (c *Core) hasUncountedVoter() bool {
 	return isFound
 }
 
-// listSuspendedIDs returns the members whose last step in this node's log is StageSuspended.
-func (c *Core) listSuspendedIDs() []uint64 {
+// listSuspendedIDs returns the members whose last step in a sequence of memberships is StageSuspended.
+func listSuspendedIDs(first Membership, later ...Membership) []uint64 {
 	var ids []uint64
-	for _, membership := range append([]Membership{c.membership}, c.members.unapplied...) {
+	for _, membership := range append([]Membership{first}, later...) {
 		for _, member := range membership.Members {
 			if ids = slices.DeleteFunc(ids, func(id uint64) bool { return id == member.ID }); member.Stage == StageSuspended {
 				ids = append(ids, member.ID)

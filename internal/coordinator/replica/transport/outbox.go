@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/clock"
@@ -19,6 +20,8 @@ const (
 	maxQueuedBytes    = 96 << 20
 	minRedialDelay    = 10 * time.Millisecond
 	maxRedialDelay    = 160 * time.Millisecond
+	// segmentSampleInterval is half of TCP's shortest retransmission timeout.
+	segmentSampleInterval = 100 * time.Millisecond
 )
 
 // outbox is the bounded queue of one outbound connection.
@@ -28,6 +31,8 @@ type outbox struct {
 	messages    []protocol.Message
 	queuedBytes int
 	wakeup      chan struct{}
+	// sentSegments and retransmittedSegments accumulate until TakeSegmentCounts.
+	sentSegments, retransmittedSegments atomic.Uint32
 }
 
 func newOutbox() *outbox { return &outbox{wakeup: make(chan struct{}, 1)} }
@@ -87,6 +92,24 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 	}
 }
 
+// countSegments samples a connection until done is closed. It runs beside the writer, which packet loss can block.
+func (o *outbox) countSegments(connection net.Conn, done <-chan struct{}) {
+	ticker := time.NewTicker(segmentSampleInterval)
+	defer ticker.Stop()
+	for previousSent, previousRetransmitted := uint32(0), uint32(0); ; {
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+		}
+		if sent, retransmitted := readSegmentCounts(connection); sent != 0 {
+			o.sentSegments.Add(sent - previousSent)
+			o.retransmittedSegments.Add(retransmitted - previousRetransmitted)
+			previousSent, previousRetransmitted = sent, retransmitted
+		}
+	}
+}
+
 // drainOutbox writes until the connection fails, and closes it.
 func drainOutbox(queue *outbox, connection *peerConnection, encoder *sharing.Encoder) error {
 	readFailure := make(chan error, 1)
@@ -95,6 +118,9 @@ func drainOutbox(queue *outbox, connection *peerConnection, encoder *sharing.Enc
 		connection.closeConnection()
 		readFailure <- err
 	}()
+	done := make(chan struct{})
+	defer close(done)
+	go queue.countSegments(connection.tls.NetConn(), done)
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	writer := bufio.NewWriterSize(connection, bufferBytes)

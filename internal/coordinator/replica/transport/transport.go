@@ -51,7 +51,7 @@ type Config struct {
 	OnPeerDown func(name string)
 }
 
-// Transport is the peer network of one node. SetPeers, SendMessage and GetPeer belong to one goroutine.
+// Transport is the peer network of one node. The methods that name a peer, except SendSnapshot, belong to one goroutine.
 type Transport struct {
 	config     Config
 	outboxes   map[string]*peerOutboxes
@@ -112,6 +112,15 @@ func (t *Transport) GetPeer(name string) protocol.Peer {
 		return existing.peer
 	}
 	return protocol.Peer{Name: name}
+}
+
+// TakeSegmentCounts visits, for each peer, the TCP segments that were sent and retransmitted since the previous call.
+func (t *Transport) TakeSegmentCounts(visit func(peerName string, sentCount, retransmittedCount uint32)) {
+	for name, peer := range t.outboxes {
+		for _, queue := range []*outbox{peer.control, peer.bulk} {
+			visit(name, queue.sentSegments.Swap(0), queue.retransmittedSegments.Swap(0))
+		}
+	}
 }
 
 // SendMessage queues message without blocking. It drops a message to an unknown peer or a full queue.
