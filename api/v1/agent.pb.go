@@ -548,7 +548,7 @@ func (x *SetLocalSharingResponse) GetEndedMixes() []*LocalMix {
 
 type ListUsesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Paths of photos, sketches or their directories, relative to the data directory. They need not exist any more.
+	// Paths of photos or their directories, absolute or relative to the data directory. They need not exist any more.
 	// Empty selects all pairs.
 	Paths []string `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
 	// Absent selects all styles.

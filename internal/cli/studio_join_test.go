@@ -15,8 +15,8 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
 func TestJoinNamesOnlyTheStudiosThatAreNeitherMembersNorInvited(t *testing.T) {
@@ -55,7 +55,7 @@ func TestJoinWithANewTokenKeepsTheNeedForApproval(t *testing.T) {
 }
 
 func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
-	cluster, backupPath := coordinatortest.StartCluster(t, 1, retired.GetModels()...), filepath.Join(t.TempDir(), "backup")
+	cluster, backupPath := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...), filepath.Join(t.TempDir(), "backup")
 	owners := []testHome{{t, cluster.EnrollStudio("studio-0").Home}, {t, cluster.EnrollStudio("studio-1").Home}}
 	startAgent := func(index int) func() {
 		return owners[index].startAgent("--drawn-data", fmt.Sprintf("1:%d:200", index))

@@ -75,7 +75,7 @@ func newStudioUsesCommand() *cobra.Command {
 	command := attachAgentQuery(&cobra.Command{
 		Use:   "uses [PATH...]",
 		Short: "List the mixes that used some pairs, and the studios that hold what was learned from them",
-		Long: "Each PATH is a photo, a sketch or a directory of the data set, absolute or relative to the data directory. It may\n" +
+		Long: "Each PATH is a photo or a directory of photos, absolute or relative to the data directory. It may\n" +
 			"have been deleted. Without a PATH, the command covers all pairs.",
 		Example: "  sketchmix studio uses photos/client-a\n  sketchmix studio uses --style flats",
 	}, func(call agentCall) error {

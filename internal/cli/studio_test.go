@@ -16,8 +16,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
-	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 )
 
@@ -28,7 +28,7 @@ func readTestFile(t *testing.T, elements ...string) []byte {
 }
 
 func TestDesignerAndOwnerCommands(t *testing.T) {
-	cluster := coordinatortest.StartCluster(t, 1, retired.GetModels()...)
+	cluster := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...)
 	requester, member := testHome{t, cluster.EnrollStudio("studio-a").Home}, testHome{t, cluster.EnrollStudio("studio-b").Home}
 	directory := t.TempDir()
 	data, sketches := filepath.Join(directory, "data"), filepath.Join(directory, "drawn")
@@ -109,14 +109,14 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 
 func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for _, path := range []string{"in/coat.jpg", "in/Coat.png", "in/fall/dress.JPG", "in/out/old.png", "in/phone.heic", "in/.DS_Store", "other/dress.jpg", "other/coat.jpg"} {
+	for _, path := range []string{"in/coat.jpg", "in/Coat.png", "in/fall/dress.JPG", "in/out/old.png", "in/notes.psd", "in/.DS_Store", "other/dress.jpg", "other/coat.jpg"} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte("image"), 0o600))
 	}
 	var warnings strings.Builder
 	items, err := listDrawItems([]string{"in/", "other/dress.jpg", "./in/coat.jpg"}, "in/out", ".png", &warnings)
 	require.NoError(t, err)
-	require.Regexp(t, `^ignored in.phone\.heic: extension ".heic" .*\n$`, warnings.String())
+	require.Regexp(t, `^ignored in.notes\.psd: extension ".psd" .*\n$`, warnings.String())
 	var paths []string
 	for _, item := range items {
 		paths = append(paths, filepath.ToSlash(item.sketchPath))

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -80,17 +81,21 @@ func (d *Detector) getOwnMember(record *storepb.MixRecord) *apiv1.MemberStatus {
 	return record.GetMix().GetStatus().GetMembers()[record.GetMix().GetSpec().FindMember(d.studio)]
 }
 
+func needsApproval(member *apiv1.MemberStatus) bool {
+	return member.GetNeedsApproval() || member.GetPauseReason() == mixes.ReasonKeyChanged
+}
+
 // classifyChange returns the kind of event that a change of a mix is, or "".
 func (d *Detector) classifyChange(previous, current *storepb.MixRecord) string {
 	state, member, previousMember := current.GetMix().GetStatus().GetState(), d.getOwnMember(current), d.getOwnMember(previous)
 	switch {
 	case previous.GetMix().GetStatus().GetState().IsFinal() || current.GetIsVetoed() || !previousMember.IsActive():
 		return ""
-	case (member.GetNeedsApproval() && state.IsFinal()) || (cmp.Or(previousMember, member).GetNeedsApproval() && !member.IsActive()):
+	case (needsApproval(member) && state.IsFinal()) || (needsApproval(cmp.Or(previousMember, member)) && !member.IsActive()):
 		return kindApprovalExpired
 	case previous == nil && state.IsFinal():
 		return "" // The record is copied from the coordinator's history.
-	case member.GetNeedsApproval() && !previousMember.GetNeedsApproval():
+	case needsApproval(member) && !needsApproval(previousMember):
 		return kindApprovalRequested
 	case state.IsFinal() && current.GetMix().GetSpec().GetRequester() == d.studio:
 		return "mix_" + state.GetName()

@@ -29,6 +29,9 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 	addSentence("It is outdated: the drawings of %s have changed since.", strings.Join(outdated, ", "))
 	addSentence("The updates of %s were unusually large and were scaled down.", describeMembers(mix, (*apiv1.MemberStatus).IsOutlier))
 	addSentence("This studio cannot work on it now: %s.", progress.Problem)
+	if progress.HasKeyChanged {
+		addSentence("Before you approve, ask the owner of %s whether it has joined again.", mix.GetSpec().GetRequester())
+	}
 	if view.GetIsVetoed() && s.getOwnMember(mix).IsActive() && !mix.GetStatus().GetState().IsFinal() {
 		sentences = []string{"Vetoed. The agent already enforces the veto, and sends it to the coordinator when it reconnects."}
 	}
@@ -56,7 +59,7 @@ func explainState(mix *apiv1.Mix) string {
 		return member.GetRole() == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || member.GetIsAwaited()
 	})
 	switch {
-	case len(status.GetMembers()) == 1:
+	case mixes.IsLocal(mix.GetSpec()):
 		return "This studio is blending its own styles."
 	case status.GetHasFinishedRounds():
 		return fmt.Sprintf("All rounds are done. %s is training the generator.", mix.GetSpec().GetRequester())

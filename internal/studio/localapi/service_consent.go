@@ -96,7 +96,7 @@ func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest)
 	if err != nil {
 		return nil, err
 	}
-	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.ApproveMix(ctx, getMixNumber(record)) })
+	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.mixes.ApproveMix(ctx, getMixNumber(record)) })
 }
 
 // VetoMix records the veto first, so that uploads stop at once and the veto reaches a coordinator that is unreachable now.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 )
 
 // maxCachedTimingCount is above the number of mixes that a studio's pages show at once.
@@ -14,7 +15,7 @@ const maxCachedTimingCount = 256
 
 // describeTiming says where an ended mix's time went, which only the coordinator records. It returns "" if that is unknown.
 func (s *Server) describeTiming(ctx context.Context, mix *apiv1.Mix) string {
-	if status := mix.GetStatus(); !status.GetState().IsFinal() || len(status.GetMembers()) == 1 || !s.mixes.GetSessionStatus().IsConnected {
+	if !mix.GetStatus().GetState().IsFinal() || mixes.IsLocal(mix.GetSpec()) || !s.mixes.GetSessionStatus().IsConnected {
 		return ""
 	}
 	timing, _ := s.timings.LoadValue(mix.GetSpec().GetNumber(), func() (string, int, error) {

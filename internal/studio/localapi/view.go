@@ -34,7 +34,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		NeedsApproval: (s.isApprovalRequested(record) || progress.HasKeyChanged) && !status.GetState().IsFinal(),
 		HasPreview:    progress.Preview != nil, EtaMs: progress.RemainingMs,
 	}
-	if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && len(status.GetMembers()) > 1 {
+	if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && !mixes.IsLocal(spec) {
 		view.PlannedRoundCount = layout.ResolvePlan(spec).GetRoundCount()
 	}
 	view.CompletedFraction = roundsFraction*min(1, float64(status.GetVersion())/float64(max(1, view.GetPlannedRoundCount()))) +
@@ -54,7 +54,7 @@ func (s *Server) getOwnMember(mix *apiv1.Mix) *apiv1.MemberStatus {
 
 // isApprovalRequested reports whether the owner was asked to approve the mix and has not answered. The mix may have ended.
 func (s *Server) isApprovalRequested(record *storepb.MixRecord) bool {
-	return record != nil && !record.GetIsVetoed() && s.getOwnMember(record.GetMix()).GetNeedsApproval() &&
+	return !record.GetIsVetoed() && s.getOwnMember(record.GetMix()).GetNeedsApproval() &&
 		s.getOwnMember(record.GetMix()).IsActive()
 }
 

@@ -63,7 +63,6 @@ func startFirefox(t *testing.T, executable, downloadDirectory string) driver {
 		published, _ := os.ReadFile(filepath.Join(profile, "WebDriverBiDiServer.json"))
 		return json.Unmarshal(published, &server) == nil
 	}, stepTimeout, pollInterval)
-	//nolint:bodyclose // Dial closes it.
 	connection, _, err := websocket.Dial(t.Context(), fmt.Sprintf("ws://127.0.0.1:%d/session", server.Port), nil)
 	require.NoError(t, err)
 	connection.SetReadLimit(-1)

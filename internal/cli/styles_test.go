@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
+)
+
+// startStyledStudio runs an agent of quickly trained models on a default style and the named ones. It returns its data directory.
+func startStyledStudio(t *testing.T, cluster *coordinatortest.Cluster, id string, styles ...string) (testHome, string) {
+	home, data := testHome{t, cluster.EnrollStudio(id).Home}, t.TempDir()
+	for i, style := range append([]string{".."}, styles...) {
+		pairs := synthetic.NewStudio(uint64(id[0]), i).RenderPairs(dataset.MinPairCount+8, 16)
+		require.NoError(t, dataset.WritePairs(filepath.Join(data, dataset.StylesDirectory, style), pairs))
+	}
+	studiotest.StartAgent(t, studio.Config{Home: home.path, DataDirectory: data, SlotCount: 1, Models: gan.ListTestModels()})
+	return home, data
+}
+
+func (s testHome) waitForOutput(expected string, arguments ...string) {
+	s.t.Helper()
+	coordinatortest.WaitUntil(s.t, strings.Join(arguments, " ")+" prints "+expected, func() bool {
+		output, _ := s.executeCommand(s.t.Context(), arguments...)
+		return strings.Contains(output, expected)
+	})
+}
+
+func TestNamedStylesAreSharedBlendedAndRefreshed(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...)
+	requester, _ := startStyledStudio(t, cluster, "a", "Maria", "kenji")
+	partner, partnerData := startStyledStudio(t, cluster, "b", "flats", "private")
+	maria := "--token=" + strings.TrimSpace(requester.requireSuccess("studio", "account", "add", "maria", "--style", "maria"))
+
+	create := []string{"mix", "create", maria, "--with", "b/flats=30%,a/kenji", "--name", "spring", "--id", "first", "--wait"}
+	requester.requireFailure("see `sketchmix mix partners`", create...)
+	require.NotContains(t, requester.requireSuccess("mix", "partners"), "flats")
+	partner.requireSuccess("studio", "share", "a", "--style", "flats")
+	partner.requireSuccess("studio", "describe", "Flats in ink", "--style", "flats")
+	requester.waitForOutput("Flats in ink", "mix", "partners")
+	requester.requireSuccess("studio", "policy", "--forbid-unshared-requests")
+	requester.requireFailure("owner forbids such mixes", create...)
+	requester.requireSuccess("studio", "policy", "--forbid-unshared-requests=false")
+	require.Contains(t, requester.requireWarnings(create...), "a/Maria is not shared with b")
+	require.Regexp(t, `(?s)Model +sketch16.*a/Maria +35.0% +35.0%.*b/flats +30.0% +30.0%.* \d+\na/kenji +35.0% +35.0%`,
+		requester.requireSuccess("mix", "status", "spring"))
+	require.NotContains(t, requester.requireSuccess("mix", "list", "--outdated"), "spring")
+
+	deleted := filepath.Join(dataset.StylesDirectory, "flats", dataset.PhotosDirectory, "000001.png")
+	require.NoError(t, os.Remove(filepath.Join(partnerData, deleted)))
+	requester.waitForOutput("spring", "mix", "list", "--outdated")
+	requester.requireSuccess("mix", "refresh", maria, "spring", "--id", "second", "--wait")
+	requester.requireSuccess("mix", "refresh", maria, "spring", "--id", "second")
+	require.Regexp(t, `^ID.*\nfirst .*outdated.*\n$`, requester.requireSuccess("mix", "list", "--outdated"))
+	require.Regexp(t, `(?s)^Mix +second.*a/Maria +35.0%`, requester.requireSuccess("mix", "status", "spring"))
+	requester.requireFailure("2 mixes are named", "mix", "delete", "spring")
+	requester.requireSuccess("mix", "export", "first", filepath.Join(t.TempDir(), "old.safetensors"))
+	require.Regexp(t, `^NUMBER.*\n1 +a +maria .*the style.*\n\nHOLDER.*\na +flats +the style +1 `,
+		partner.requireSuccess("studio", "uses", deleted))
+	require.NotContains(t, partner.requireSuccess("studio", "uses", "styles/private"), "maria")
+	partner.requireFailure("never trained on a pair at", "studio", "uses", "photos/misspelled")
+
+	cluster.StopNode("node-1")
+	require.Regexp(t, `(?s)State +complete.*a/kenji +50.0%.*a/Maria +50.0%`,
+		requester.requireSuccess("mix", "create", "--style", "kenji", "--with", "a/maria", "--wait"))
+}
