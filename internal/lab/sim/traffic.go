@@ -62,13 +62,12 @@ func readTraffic(ctx context.Context, path string) (*traffic, error) {
 func (t *traffic) addRecord(record *history.Record) {
 	key := uploadKey{roundKey{record.Mix, record.Header.GetRound()}, record.Studio, string(record.Digest)}
 	switch {
+	case record.Header != nil && key.round == 0: // A preview head belongs to no round, and the final head replaces it.
 	case record.Kind == history.KindUploadStart:
 		key.digest = string(record.Payload.Digest)
 		if _, isKnown := t.uploads[key]; !isKnown {
 			t.uploads[key] = uploadTimes{startTime: time.Unix(0, record.TimeNs)}
-			if isPreview := key.round == 0; !isPreview {
-				t.deltaBytes[record.Header.GetPhase()] = append(t.deltaBytes[record.Header.GetPhase()], record.Payload.SizeBytes)
-			}
+			t.deltaBytes[record.Header.GetPhase()] = append(t.deltaBytes[record.Header.GetPhase()], record.Payload.SizeBytes)
 		}
 	case record.Kind == history.KindUploadResult && record.Refusal == nil && t.uploads[key].ackTime.IsZero():
 		t.uploads[key] = uploadTimes{t.uploads[key].startTime, time.Unix(0, record.TimeNs)}
