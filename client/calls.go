@@ -13,9 +13,12 @@ import (
 
 type service = apiv1connect.CoordinatorServiceClient
 
-type unaryMethod[Request, Response any] = func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+type unaryMethod[Request, Response any] = func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response],
+	error)
 
-func callUnary[Request, Response any](ctx context.Context, client *Client, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+func callUnary[Request, Response any](
+	ctx context.Context, client *Client, method unaryMethod[Request, Response], request *Request,
+) (*Response, error) {
 	var message *Response
 	err := client.callWithFailover(ctx, func(ctx context.Context, conn *connection) error {
 		if needsLevel2(request) {
@@ -44,7 +47,9 @@ func needsLevel2(request any) bool {
 	return false
 }
 
-func callForMix[Request any](ctx context.Context, client *Client, method unaryMethod[Request, apiv1.MixResponse], request *Request) (*apiv1.Mix, error) {
+func callForMix[Request any](
+	ctx context.Context, client *Client, method unaryMethod[Request, apiv1.MixResponse], request *Request,
+) (*apiv1.Mix, error) {
 	requestTime := time.Now()
 	response, err := callUnary(ctx, client, method, request)
 	if err != nil {
@@ -127,7 +132,8 @@ func (c *Client) SetSharing(ctx context.Context, sharing *apiv1.Sharing) error {
 	for {
 		current, err := c.GetSharing(ctx)
 		if err == nil {
-			_, err = callUnary(ctx, c, service.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing, BaseRevision: new(current.GetRevision())})
+			_, err = callUnary(ctx, c, service.SetSharing,
+				&apiv1.SetSharingRequest{Sharing: sharing, BaseRevision: new(current.GetRevision())})
 		}
 		if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
 			return err

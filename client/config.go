@@ -80,7 +80,8 @@ var (
 	// ErrNotAuthorized reports that the coordinator rejects the studio's certificate or key.
 	ErrNotAuthorized = errors.New("the coordinator rejects this studio's certificate; ask the administrator for a new invitation")
 	// ErrWrongAuthority reports that no node presents a certificate of the configured authority.
-	ErrWrongAuthority = errors.New("the nodes' certificates do not verify against the cluster's authority; check the coordinator addresses, " +
+	ErrWrongAuthority = errors.New("the nodes' certificates do not verify against the cluster's authority; check " +
+		"the coordinator addresses, " +
 		"or run `sketchmix studio join --new-authority` if the administrator has replaced the authority")
 	// ErrClosed reports a call on a closed Client.
 	ErrClosed = errors.New("the client is closed")

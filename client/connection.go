@@ -67,21 +67,26 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 	if err != nil {
 		return nil, err
 	}
-	conn := &connection{address: address, startTime: time.Now(), instanceHeader: c.instanceHeader, isLevelKnown: make(chan struct{})}
+	conn := &connection{
+		address: address, startTime: time.Now(), instanceHeader: c.instanceHeader, isLevelKnown: make(chan struct{}),
+	}
 	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
 	socket = &countedSocket{Conn: socket, counts: &c.byteCounts}
 	c.goroutines.Go(func() {
 		<-conn.ctx.Done()
 		_ = socket.Close()
 	})
-	if err := conn.performHandshake(ctx, &meteredSocket{Conn: socket, client: c, connection: conn}, c.config.TLS, pingInterval); err != nil {
+	if err := conn.performHandshake(ctx, &meteredSocket{Conn: socket, client: c, connection: conn}, c.config.TLS,
+		pingInterval); err != nil {
 		conn.fail(err)
 		return nil, err
 	}
 	return conn, nil
 }
 
-func (c *connection) performHandshake(ctx context.Context, socket net.Conn, config *tls.Config, pingInterval time.Duration) error {
+func (c *connection) performHandshake(
+	ctx context.Context, socket net.Conn, config *tls.Config, pingInterval time.Duration,
+) error {
 	config = config.Clone()
 	config.NextProtos = []string{"h2"}
 	if config.ServerName == "" {
@@ -101,8 +106,9 @@ func (c *connection) performHandshake(ctx context.Context, socket net.Conn, conf
 		Protocols:          new(http.Protocols),
 		DisableCompression: true,
 		HTTP2: &http.HTTP2Config{
-			MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: streamWindowBytes, MaxReadFrameSize: maxFrameBytes,
-			SendPingTimeout: pingInterval,
+			MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: streamWindowBytes,
+			MaxReadFrameSize: maxFrameBytes,
+			SendPingTimeout:  pingInterval,
 		},
 		DialContext: func(context.Context, string, string) (net.Conn, error) {
 			return &securedSocket{Conn: secured, connection: c}, nil
@@ -125,7 +131,9 @@ func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	return c.http.RoundTrip(request)
 }
 
-func (c *connection) openStream(ctx context.Context, procedure string, getNext func(context.Context) (rpc.Message, error)) (*rpc.ClientStream, error) {
+func (c *connection) openStream(
+	ctx context.Context, procedure string, getNext func(context.Context) (rpc.Message, error),
+) (*rpc.ClientStream, error) {
 	return rpc.OpenStream(ctx, c, baseURL+procedure, maxResponseBytes, getNext)
 }
 

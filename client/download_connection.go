@@ -42,7 +42,8 @@ func (c *Client) prepareLargeDownloads(conn *connection, response *apiv1.GetVers
 	route := &conn.downloads
 	route.mutex.Lock()
 	defer route.mutex.Unlock()
-	if route.isDialing || (route.connection != nil && route.connection.ctx.Err() == nil) || proto.Size(response) <= apiv1.MaxInlineBytes {
+	if route.isDialing || (route.connection != nil && route.connection.ctx.Err() == nil) ||
+		proto.Size(response) <= apiv1.MaxInlineBytes {
 		return
 	}
 	// The client's mutex orders the start of the goroutine with Close.

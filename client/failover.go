@@ -49,7 +49,9 @@ func (c *Client) startSupervisor() *supervisor {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.supervisor == nil || c.supervisor.ctx.Err() != nil {
-		started := &supervisor{client: c, reconnected: make(chan struct{}), failures: map[string]error{}, roundTripTime: initialRoundTrip}
+		started := &supervisor{
+			client: c, reconnected: make(chan struct{}), failures: map[string]error{}, roundTripTime: initialRoundTrip,
+		}
 		started.ctx, started.stop = context.WithCancelCause(c.ctx)
 		c.supervisor = started
 		if c.ctx.Err() == nil {

@@ -21,7 +21,9 @@ func recordDialTimes(t *testing.T, duration time.Duration, dial DialFunc) map[st
 	dialTimes := map[string][]time.Duration{}
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
-		client, err := New(Config{Addresses: testAddresses, TLS: new(tls.Config), Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		client, err := New(Config{Addresses: testAddresses, TLS: new(tls.Config), Dial: func(
+			ctx context.Context, address string,
+		) (net.Conn, error) {
 			mutex.Lock()
 			dialTimes[address] = append(dialTimes[address], time.Since(startTime))
 			mutex.Unlock()

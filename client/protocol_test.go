@@ -23,7 +23,9 @@ type upgradedNodes struct {
 	refusalCount atomic.Int64
 }
 
-func (n *upgradedNodes) OpenSession(_ context.Context, stream *connect.BidiStream[apiv1.SessionRequest, apiv1.SessionResponse]) error {
+func (n *upgradedNodes) OpenSession(
+	_ context.Context, stream *connect.BidiStream[apiv1.SessionRequest, apiv1.SessionResponse],
+) error {
 	if n.refusalCount.Add(-1) >= 0 {
 		return rpc.EncodeRefusal(apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL, "install protocol version 2"))
 	}

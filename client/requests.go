@@ -44,7 +44,9 @@ type requestQueue struct {
 }
 
 func newRequestQueue() *requestQueue {
-	return &requestQueue{capacity: semaphore.NewWeighted(maxPendingBytes), hasUnsent: make(chan struct{}, 1), pending: map[uint64]*request{}}
+	return &requestQueue{
+		capacity: semaphore.NewWeighted(maxPendingBytes), hasUnsent: make(chan struct{}, 1), pending: map[uint64]*request{},
+	}
 }
 
 func (q *requestQueue) addRequest(entry request) (uint64, <-chan *apiv1.Refusal) {

@@ -71,7 +71,9 @@ func (c *Client) RunSession(ctx context.Context, handler SessionHandler) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if handler != nil {
-		started := &subscription{client: c, handler: handler, ctx: ctx, mixes: map[uint64]*trackedMix{}, queuedMixes: map[uint64]*trackedMix{}}
+		started := &subscription{
+			client: c, handler: handler, ctx: ctx, mixes: map[uint64]*trackedMix{}, queuedMixes: map[uint64]*trackedMix{},
+		}
 		if !c.swapSubscription(nil, started) {
 			return errors.New("RunSession is already running with a handler")
 		}
@@ -323,7 +325,8 @@ func (s *subscription) downloadMix(mix *trackedMix, download *versionDownload) {
 		s.startDownloads()
 	})
 	if (err != nil || download.known.Version == position.Version) && s.ctx.Err() == nil {
-		s.client.config.Logger.Error("cannot download the versions of a mix; retrying", "mix", position.Mix, "after_version", position.Version, "error", err)
+		s.client.config.Logger.Error("cannot download the versions of a mix; retrying", "mix", position.Mix, "after_version",
+			position.Version, "error", err)
 		_ = clock.Sleep(s.ctx, downloadRetryDelay)
 	}
 	s.runLocked(func() {
@@ -335,7 +338,8 @@ func (s *subscription) downloadMix(mix *trackedMix, download *versionDownload) {
 
 func (s *subscription) deliverResponse(mix *trackedMix, response *apiv1.GetVersionsResponse) {
 	// A version ahead of the status arrives again with its own event, or with the download that follows that event.
-	if s.mixes[mix.position.Mix] != mix || getReceipt(response).GetVersion() > mix.status.GetVersion() || !s.acceptResponse(mix, response) {
+	if s.mixes[mix.position.Mix] != mix || getReceipt(response).GetVersion() > mix.status.GetVersion() ||
+		!s.acceptResponse(mix, response) {
 		return
 	}
 	delivery := Event{Spec: mix.spec, Status: mix.status, Checkpoint: response.GetCheckpoint()}

@@ -46,7 +46,8 @@ func (d *versionDownload) run(ctx context.Context) error {
 
 func (d *versionDownload) runAttempt(ctx context.Context, conn, route *connection) error {
 	request := &apiv1.GetVersionsRequest{
-		After: &apiv1.VersionReference{Mix: d.known.Mix, Version: d.known.Version}, LastVersion: d.lastVersion, Resume: d.chunks.getPosition(),
+		After: &apiv1.VersionReference{Mix: d.known.Mix, Version: d.known.Version}, LastVersion: d.lastVersion,
+		Resume: d.chunks.getPosition(),
 	}
 	d.chunks = cmp.Or(d.chunks, new(chunkBuffer))
 	stream, err := route.service.GetVersions(ctx, connect.NewRequest(request))

@@ -60,13 +60,20 @@ func writeBenchReport(output io.Writer, report *bench.Report) error {
 	checks := report.Checks
 	rows := [][]any{
 		{"throughput", fmt.Sprintf("%.0f uploads/s, %.1f MB/s", report.UploadsPerSecond, report.MegabytesPerSecond)},
-		{"acknowledgement", fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms", report.Latency.P50Ms, report.Latency.P99Ms, report.Latency.MaxMs)},
-		{"interruptions", fmt.Sprintf("longest gap %.0f ms, %d dials, %d refused rounds, %d late uploads", report.LongestGapMs, report.DialCount, checks.RefusedRoundCount, checks.LateUploadCount)},
-		{"verified", fmt.Sprintf("%d acknowledged deltas, %d versions (%d recomputed), %d completed mixes", checks.AcknowledgedCount, checks.VersionCount, checks.RecomputedCount, checks.CompletedMixCount)},
+		{
+			"acknowledgement",
+			fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.1f ms", report.Latency.P50Ms, report.Latency.P99Ms, report.Latency.MaxMs),
+		},
+		{"interruptions", fmt.Sprintf("longest gap %.0f ms, %d dials, %d refused rounds, %d late uploads",
+			report.LongestGapMs, report.DialCount, checks.RefusedRoundCount, checks.LateUploadCount)},
+		{"verified", fmt.Sprintf("%d acknowledged deltas, %d versions (%d recomputed), %d completed mixes",
+			checks.AcknowledgedCount, checks.VersionCount, checks.RecomputedCount, checks.CompletedMixCount)},
 		{"node CPU", fmt.Sprintf("%.0f µs per upload", report.CPUMicrosecondsPerUpload)},
 	}
 	for _, node := range report.Nodes {
-		rows = append(rows, []any{node.Name, fmt.Sprintf("%.2f cores, %.0f MiB resident, %d sessions", node.CoreCount, node.ResidentMiB, node.SessionCount)})
+		rows = append(rows, []any{
+			node.Name, fmt.Sprintf("%.2f cores, %.0f MiB resident, %d sessions", node.CoreCount, node.ResidentMiB, node.SessionCount),
+		})
 	}
 	return writeTable(output, "MEASURE\tRESULT", rows)
 }

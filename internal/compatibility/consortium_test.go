@@ -107,7 +107,8 @@ func (n *runningNode) enrollStudio(id, home string) *pki.Credentials {
 	ctx := coordinatortest.NewContext(n.t)
 	invitation, err := n.admin.InviteAgain(ctx, id, time.Hour)
 	require.NoError(n.t, err)
-	credentials, err := enrollment.Join(ctx, enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{Studios: studioIDs}, Dial: n.dialNode})
+	credentials, err := enrollment.Join(ctx,
+		enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{Studios: studioIDs}, Dial: n.dialNode})
 	require.NoError(n.t, err)
 	return credentials
 }

@@ -103,12 +103,15 @@ func readMessage[Message proto.Message](f *fixture, name string, message Message
 // requireRequesterData checks the finished mix, its generator, the accounts and the ledger.
 func (f *fixture) requireRequesterData(requester *studiotest.Agent) {
 	t := f.t
-	expected, actual := readMessage(f, expectedMixFile, &apiv1.LocalMix{}), studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: "Spring coats"})
+	expected, actual := readMessage(f, expectedMixFile, &apiv1.LocalMix{}),
+		studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: "Spring coats"})
 	requireMessage(t, expected.GetMix(), actual.GetMix())
 	requireMessage(t, expected.GetGenerator(), actual.GetGenerator()) // One that was trained again has another time.
 	const maxRoundingError = 2
-	require.InDeltaSlice(t, decodeSketch(t, f.readFile(expectedSketchFile)), decodeSketch(t, drawSketch(t, requester, finishedMixID, f.readFile(photoFile))), maxRoundingError)
-	requireMessage(t, readMessage(f, expectedAccountsFile, &apiv1.ListAccountsResponse{}), studiotest.CallMethod(t, requester.ListAccounts, &apiv1.ListAccountsRequest{}))
+	require.InDeltaSlice(t, decodeSketch(t, f.readFile(expectedSketchFile)),
+		decodeSketch(t, drawSketch(t, requester, finishedMixID, f.readFile(photoFile))), maxRoundingError)
+	requireMessage(t, readMessage(f, expectedAccountsFile, &apiv1.ListAccountsResponse{}),
+		studiotest.CallMethod(t, requester.ListAccounts, &apiv1.ListAccountsRequest{}))
 	expectedLedger, ledger := readMessage(f, expectedLedgerFile, &apiv1.ReadLedgerResponse{}), readDeltaLedger(t, requester)
 	require.Greater(t, len(ledger.GetEntries()), len(expectedLedger.GetEntries()))
 	ledger.Entries = ledger.GetEntries()[:len(expectedLedger.GetEntries())]
@@ -224,5 +227,7 @@ func readDeltaLedger(t *testing.T, agent *studiotest.Agent) *apiv1.ReadLedgerRes
 		entries = append(entries, stream.Msg().GetEntries()...)
 	}
 	require.NoError(t, stream.Err())
-	return &apiv1.ReadLedgerResponse{Entries: slices.DeleteFunc(entries, func(entry *apiv1.LedgerEntry) bool { return entry.GetMix() == 0 })}
+	return &apiv1.ReadLedgerResponse{Entries: slices.DeleteFunc(entries, func(entry *apiv1.LedgerEntry) bool {
+		return entry.GetMix() == 0
+	})}
 }

@@ -29,8 +29,9 @@ func (n *node) tuneHeap(ctx context.Context) error {
 	defer ticker.Stop()
 	for currentPercent := 100; ; {
 		metrics.Read(samples)
-		growthBytes := min(baseGrowthBytes+growthBytesPerMix*uint64(n.stateMachine.CountLiveMixes())+growthBytesPerStackByte*samples[1].Value.Uint64(), maxGrowthBytes)
-		liveBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64() + 1
+		mixCount, stackBytes := uint64(n.stateMachine.CountLiveMixes()), samples[1].Value.Uint64()
+		growthBytes := min(baseGrowthBytes+growthBytesPerMix*mixCount+growthBytesPerStackByte*stackBytes, maxGrowthBytes)
+		liveBytes := samples[0].Value.Uint64() + stackBytes + 1
 		// Each change stops the world briefly, so the percentage moves in steps of 20.
 		if percent := int(min(max(5*growthBytes/liveBytes*20, minGCPercent), maxGCPercent)); percent != currentPercent {
 			debug.SetGCPercent(percent)

@@ -86,14 +86,17 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the client port of node %q; check that the node is not running already: %w", name, err)
 	}
 	defer clientListener.Close()
-	clientListener = descriptors.LimitListener(clientListener, func() int { return descriptors.GetBudget().ClientCount }, config.Logger)
+	clientListener = descriptors.LimitListener(clientListener, func() int { return descriptors.GetBudget().ClientCount },
+		config.Logger)
 	peerListener, err := config.openPort(config.PeerListenAddress, nodes[index].PeerAddress)
 	if err != nil {
 		return fmt.Errorf("open the peer port of node %q: %w", name, err)
 	}
 	defer peerListener.Close()
 
-	n := &node{config: config, credentials: credentials, stateMachine: server.NewStateMachine(), statusChanged: make(chan struct{}, 1)}
+	n := &node{
+		config: config, credentials: credentials, stateMachine: server.NewStateMachine(), statusChanged: make(chan struct{}, 1),
+	}
 	if err := n.openReplica(revocableListener{Listener: peerListener, credentials: credentials}); err != nil {
 		return err
 	}
@@ -133,14 +136,17 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.server = server.New(server.Config{Node: n.replica, StateMachine: n.stateMachine, Logger: n.config.Logger, Registerer: registry})
+	n.server = server.New(server.Config{
+		Node: n.replica, StateMachine: n.stateMachine, Logger: n.config.Logger, Registerer: registry,
+	})
 	n.backups = n.newBackupScheduler()
 	initialized := make(chan struct{})
 	mux := http.NewServeMux()
 	n.server.Register(mux)
 	adminserver.New(adminserver.Config{
 		Credentials: n.credentials, Node: n.replica, StateMachine: n.stateMachine, Proposer: n.server,
-		Initialized: initialized, Registry: registry, Logger: n.config.Logger, Release: n.config.Release, AddTaskStatus: n.addTaskStatus,
+		Initialized: initialized, Registry: registry, Logger: n.config.Logger, Release: n.config.Release,
+		AddTaskStatus: n.addTaskStatus,
 	}).Register(mux)
 	httpServer := &http.Server{
 		Handler: mux, TLSConfig: n.credentials.GetServerTLS(), ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelInfo),

@@ -19,7 +19,8 @@ func TestDecodeLinesKeepsOrderAndLocationsAcrossBatches(t *testing.T) {
 		visitedCount++
 		require.EqualValues(t, visitedCount, envelope.Sequence)
 		require.EqualValues(t, visitedCount, location.Number)
-		require.Equal(t, fmt.Sprintf("{\"sequence\": %d}", visitedCount), strings.TrimSpace(text.String()[location.Offset:][:location.SizeBytes]))
+		require.Equal(t, fmt.Sprintf("{\"sequence\": %d}", visitedCount),
+			strings.TrimSpace(text.String()[location.Offset:][:location.SizeBytes]))
 		return nil
 	})
 	require.ErrorContains(t, err, "line 101 is not a valid record")

@@ -86,7 +86,8 @@ func (s PayloadStore) LoadPayload(payload *Payload) ([]byte, error) {
 		}
 	}
 	if digest := sha256.Sum256(data); len(data) != payload.SizeBytes || !bytes.Equal(digest[:], payload.Digest) {
-		return nil, fmt.Errorf("the payload has %d bytes and digest %x, but its record says %d and %x", len(data), digest, payload.SizeBytes, payload.Digest)
+		return nil, fmt.Errorf("the payload has %d bytes and digest %x, but its record says %d and %x",
+			len(data), digest, payload.SizeBytes, payload.Digest)
 	}
 	return data, nil
 }

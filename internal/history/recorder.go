@@ -50,7 +50,9 @@ func OpenRecorder(path, studio string) (*Recorder, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	recorder := &Recorder{studio: studio, source: rand.Text()[:10], payloads: NewPayloadStore(path), file: file, liveSpecs: map[uint64]*apiv1.MixSpec{}}
+	recorder := &Recorder{
+		studio: studio, source: rand.Text()[:10], payloads: NewPayloadStore(path), file: file, liveSpecs: map[uint64]*apiv1.MixSpec{},
+	}
 	recorder.writeRecord(KindOpen, 0, &Record{Envelope: Envelope{FormatVersion: FormatVersion}})
 	if recorder.err != nil {
 		return nil, recorder.Close()

@@ -21,7 +21,8 @@ func BenchmarkCodec(b *testing.B) {
 		layout := newFlatLayout(b, regime.size, regime.stepPermille)
 		var payloads [][]byte
 		for seed := range cohortSize * max(1, 1_000_000/regime.size) {
-			payloads = append(payloads, encodeValues(b, layout, 0, generateNormalValues(regime.size, 0.01+float64(seed%5)/3000, uint64(seed)), apiv1.MaxBudgetBytes))
+			payloads = append(payloads, encodeValues(b, layout, 0,
+				generateNormalValues(regime.size, 0.01+float64(seed%5)/3000, uint64(seed)), apiv1.MaxBudgetBytes))
 		}
 		runBenchmark := func(operation string, deltaCount int, run func(cohort [][]byte)) {
 			b.Run(fmt.Sprint(regime.name, "/", operation), func(b *testing.B) {

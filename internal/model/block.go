@@ -106,7 +106,8 @@ func (c *blockCoder) readLevels(reader *bitReader, levelCount int, needsLevels b
 	}
 	values, maxQuotient := c.readQuotients(reader, setCounts)
 	if maxQuotient >= maxMagnitude>>lowBitCount {
-		return summary, fmt.Errorf("quotient %d with %d low bits overflows the largest level, %d", maxQuotient, lowBitCount, maxMagnitude)
+		return summary, fmt.Errorf("quotient %d with %d low bits overflows the largest level, %d",
+			maxQuotient, lowBitCount, maxMagnitude)
 	}
 	summary.magnitudeBound = (maxQuotient + 1) << lowBitCount
 	for range lowBitCount {

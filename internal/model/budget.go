@@ -21,7 +21,8 @@ func (s *tensorSet) getMinBudgetBytes() int {
 
 func (s *tensorSet) checkBudget(budgetBytes int) error {
 	if budgetBytes < s.getMinBudgetBytes() {
-		return fmt.Errorf("a delta of %d weights needs a budget of at least %d bytes (1/8 bit per weight), and the budget is %d: raise the budget or train fewer weights per phase",
+		return fmt.Errorf("a delta of %d weights needs a budget of at least %d bytes (1/8 bit per weight), and the "+
+			"budget is %d: raise the budget or train fewer weights per phase",
 			s.weightCount, s.getMinBudgetBytes(), budgetBytes)
 	}
 	return nil

@@ -109,11 +109,13 @@ func HashReceipt(previousHash []byte, receipt *apiv1.Receipt) []byte {
 func VerifyVersion(previousHash []byte, version *apiv1.Version) error {
 	receipt := version.GetReceipt()
 	if expected := HashReceipt(previousHash, receipt); !bytes.Equal(receipt.GetHash(), expected) {
-		return fmt.Errorf("version %d has hash %x, expected %x after hash %x", receipt.GetVersion(), receipt.GetHash(), expected, previousHash)
+		return fmt.Errorf("version %d has hash %x, expected %x after hash %x",
+			receipt.GetVersion(), receipt.GetHash(), expected, previousHash)
 	}
 	hasUpdate := len(receipt.GetUpdateDigest()) > 0 || len(version.GetUpdate()) > 0
 	if hasUpdate && !bytes.Equal(Digest(version.GetUpdate()), receipt.GetUpdateDigest()) {
-		return fmt.Errorf("the update of version %d has digest %x, expected %x", receipt.GetVersion(), Digest(version.GetUpdate()), receipt.GetUpdateDigest())
+		return fmt.Errorf("the update of version %d has digest %x, expected %x",
+			receipt.GetVersion(), Digest(version.GetUpdate()), receipt.GetUpdateDigest())
 	}
 	unmatched := slices.Concat(receipt.GetContributions(), receipt.GetPreviews())
 	for _, row := range version.GetRows() {
@@ -122,7 +124,8 @@ func VerifyVersion(previousHash []byte, version *apiv1.Version) error {
 			return contribution.GetMemberIndex() == row.GetMemberIndex() && bytes.Equal(contribution.GetDigest(), digest)
 		})
 		if index < 0 {
-			return fmt.Errorf("version %d has a row of member %d with digest %x that is repeated or not in its receipt", receipt.GetVersion(), row.GetMemberIndex(), digest)
+			return fmt.Errorf("version %d has a row of member %d with digest %x that is repeated or not in its receipt",
+				receipt.GetVersion(), row.GetMemberIndex(), digest)
 		}
 		unmatched = slices.Delete(unmatched, index, index+1)
 	}

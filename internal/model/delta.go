@@ -59,7 +59,9 @@ func (l *Layout) EncodeDeltaWithFeedback(phase uint32, base, trained, residual [
 		squareSums[i] = sumSquares(tensor.sliceValues(vector))
 	}
 	var fits []stepFit
-	delta.Payload, fits = set.quantizeVector(quantization{vector: vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: budgetBytes})
+	delta.Payload, fits = set.quantizeVector(quantization{
+		vector: vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: budgetBytes,
+	})
 	remainder, coder := slices.Clone(vector), blockCoderPool.Get().(*blockCoder)
 	defer blockCoderPool.Put(coder)
 	for tensorIndex, tensor := range set.tensors {
@@ -78,13 +80,15 @@ func (l *Layout) EncodeDeltaWithFeedback(phase uint32, base, trained, residual [
 func (l *Layout) CheckTrainedWeights(phase uint32, base, trained []float32) error {
 	kind := l.getKindSet(l.IsPerMember(phase))
 	if len(base) != kind.vectorSize || len(trained) != kind.vectorSize {
-		return fmt.Errorf("phase %d has a vector of %d weights, but base has %d and trained has %d", phase, kind.vectorSize, len(base), len(trained))
+		return fmt.Errorf("phase %d has a vector of %d weights, but base has %d and trained has %d",
+			phase, kind.vectorSize, len(base), len(trained))
 	}
 	for _, tensor := range kind.tensors {
 		isTrainable := slices.Contains(l.manifest.GetPhases()[phase].GetTensors(), tensor.GetName())
 		for i := tensor.start; i < tensor.start+tensor.size; i++ {
 			if difference := float64(trained[i]) - float64(base[i]); !isFinite(difference) {
-				return fmt.Errorf("tensor %q is not finite at index %d (base %v, trained %v): training has diverged", tensor.GetName(), i-tensor.start, base[i], trained[i])
+				return fmt.Errorf("tensor %q is not finite at index %d (base %v, trained %v): training has diverged",
+					tensor.GetName(), i-tensor.start, base[i], trained[i])
 			} else if !isTrainable && difference != 0 {
 				return fmt.Errorf("tensor %q changed at index %d, but phase %d does not train it", tensor.GetName(), i-tensor.start, phase)
 			}

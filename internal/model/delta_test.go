@@ -32,7 +32,8 @@ func TestExactEncodingRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		size := rapid.OneOf(rapid.IntRange(1, 600), rapid.IntRange(blockSize-70, blockSize+70)).Draw(t, "size")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		density, magnitudeBits := rapid.Float64Range(0, 1.2).Draw(t, "density"), rapid.IntRange(0, maxMagnitudeBits).Draw(t, "magnitudeBits")
+		density, magnitudeBits := rapid.Float64Range(0, 1.2).Draw(t, "density"),
+			rapid.IntRange(0, maxMagnitudeBits).Draw(t, "magnitudeBits")
 		vector := make([]int32, size)
 		for i := range vector {
 			if random.Float64() < density {
@@ -55,7 +56,8 @@ func TestSizeIsCloseToTheEntropy(t *testing.T) {
 		layout := newFlatLayout(t, size, stepPermille)
 		payload := encodeValues(t, layout, 0, generateNormalValues(size, 0.01, 1), apiv1.MaxBudgetBytes)
 		entropyBits := measureEntropyBits(decodeValues(t, layout, 0, payload))
-		t.Logf("step %.2f RMS: %.4f bits per weight, entropy %.4f", float64(stepPermille)/1000, 8*float64(len(payload))/size, entropyBits/size)
+		t.Logf("step %.2f RMS: %.4f bits per weight, entropy %.4f",
+			float64(stepPermille)/1000, 8*float64(len(payload))/size, entropyBits/size)
 		require.Less(t, 8*float64(len(payload)), 1.05*entropyBits)
 	}
 }
@@ -92,7 +94,8 @@ func TestEncoderUsesMostOfATightBudget(t *testing.T) {
 
 func TestDecodedDeltaIsWithinHalfAStep(t *testing.T) {
 	layout, values := newFlatLayout(t, 5000, 100), generateNormalValues(5000, 0.01, 1)
-	for i, value := range layout.shared.convertToFloat(decodeValues(t, layout, 0, encodeValues(t, layout, 0, values, apiv1.MaxBudgetBytes))) {
+	for i, value := range layout.shared.convertToFloat(decodeValues(t, layout, 0,
+		encodeValues(t, layout, 0, values, apiv1.MaxBudgetBytes))) {
 		require.InDelta(t, values[i], value, 0.01*0.1/2*1.06)
 	}
 }
@@ -173,8 +176,10 @@ func TestNormBoundIsExactAndCannotOverflow(t *testing.T) {
 	require.Equal(t, exceeded, validateLevels(1, MaxDeltaNorm, 1))
 	require.Equal(t, exceeded, validateLevels(maxStepCode, 1, 1))
 	require.Equal(t, exceeded, validateLevels(maxStepCode, maxMagnitude))
-	require.Equal(t, exceeded, validateLevels(1, slices.Repeat([]int32{maxMagnitude}, blockSize)...), "the squares sum to 0 modulo 2^64")
-	require.Equal(t, exceeded, validateLevels(1, slices.Repeat([]int32{MaxDeltaNorm / 128}, 2*blockSize+1)...), "each block alone is within the bound")
+	require.Equal(t, exceeded, validateLevels(1, slices.Repeat([]int32{maxMagnitude}, blockSize)...),
+		"the squares sum to 0 modulo 2^64")
+	require.Equal(t, exceeded, validateLevels(1, slices.Repeat([]int32{MaxDeltaNorm / 128}, 2*blockSize+1)...),
+		"each block alone is within the bound")
 }
 
 func TestAverageIsUnbiasedAndIndependentOfOrder(t *testing.T) {
@@ -184,7 +189,8 @@ func TestAverageIsUnbiasedAndIndependentOfOrder(t *testing.T) {
 		var payloads [][]byte
 		means := make([]float64, size)
 		for seed := range uint64(4) {
-			payloads = append(payloads, encodeValues(t, layout, 0, generateNormalValues(size, 0.01*(1+float64(seed)/10), seed), apiv1.MaxBudgetBytes))
+			payloads = append(payloads,
+				encodeValues(t, layout, 0, generateNormalValues(size, 0.01*(1+float64(seed)/10), seed), apiv1.MaxBudgetBytes))
 			for i, value := range decodeValues(t, layout, 0, payloads[seed]) {
 				means[i] += float64(value) / 4
 			}
@@ -217,7 +223,8 @@ func TestAverageIsUnbiasedAndIndependentOfOrder(t *testing.T) {
 func TestAverageOfZeroOrOppositeDeltasIsZero(t *testing.T) {
 	layout := newFlatLayout(t, 2, 100)
 	for _, value := range []float32{0, 100} {
-		update, err := layout.AverageDeltas(0, [][]byte{encodeValues(t, layout, 0, []float32{value, 0}, 20), encodeValues(t, layout, 0, []float32{-value, 0}, 20)}, 7)
+		update, err := layout.AverageDeltas(0,
+			[][]byte{encodeValues(t, layout, 0, []float32{value, 0}, 20), encodeValues(t, layout, 0, []float32{-value, 0}, 20)}, 7)
 		require.NoError(t, err)
 		require.Equal(t, []int32{0, 0}, decodeValues(t, layout, 0, update))
 	}

@@ -98,7 +98,9 @@ func TestGapKernelsMatchThePlainOnes(t *testing.T) {
 }
 
 func drawDivisor(t *rapid.T) divisor {
-	mode := rounding{rapid.Uint32Range(1, 6).Draw(t, "count"), rapid.Uint32().Draw(t, "firstDither"), rapid.Uint32().Draw(t, "ditherIncrement")}
+	mode := rounding{
+		rapid.Uint32Range(1, 6).Draw(t, "count"), rapid.Uint32().Draw(t, "firstDither"), rapid.Uint32().Draw(t, "ditherIncrement"),
+	}
 	return mode.newDivisor(decodeStep(rapid.IntRange(1, maxStepCode).Draw(t, "stepCode")))
 }
 

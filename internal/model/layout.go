@@ -47,7 +47,10 @@ func NewModel(manifest *apiv1.Manifest, shared, row []float32) (*apiv1.Model, er
 	if err != nil {
 		return nil, fmt.Errorf("model %q, per-member tensors: %w", manifest.GetName(), err)
 	}
-	return &apiv1.Model{Manifest: layout.manifest, InitialShared: layout.shared.encodeExact(sharedVector), InitialRow: layout.row.encodeExact(rowVector)}, nil
+	return &apiv1.Model{
+		Manifest: layout.manifest, InitialShared: layout.shared.encodeExact(sharedVector),
+		InitialRow: layout.row.encodeExact(rowVector),
+	}, nil
 }
 
 // NewLayout validates the manifest and the initial weights of model.

@@ -32,10 +32,12 @@ var (
 	modelNamePattern  = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 	tensorNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._/:-]{0,127}$`)
 	// The names that PyTorch, Keras, Flax and PaddlePaddle give to the statistics of a normalization layer.
-	normalizationBufferPattern = regexp.MustCompile(`(?i)(running|moving)[_.-]?(mean|var|std)|num_?batches_?tracked|batch_?stats|(^|\.)_(mean|variance)$`)
+	normalizationBufferPattern = regexp.MustCompile(
+		`(?i)(running|moving)[_.-]?(mean|var|std)|num_?batches_?tracked|batch_?stats|(^|\.)_(mean|variance)$`)
 	// The names that common GAN code gives to its generator. A lone "g" counts only at the start, because attention
 	// layers and weight normalization use it too.
-	generatorPattern = regexp.MustCompile(`(?i)generator|(^|[./:])(gen|net_?g)[._/:-]|^((module|model)[./])?g(_ema|_[ab]{1,2})?[./]`)
+	generatorPattern = regexp.MustCompile(
+		`(?i)generator|(^|[./:])(gen|net_?g)[._/:-]|^((module|model)[./])?g(_ema|_[ab]{1,2})?[./]`)
 )
 
 // CheckTensorNames returns an error if a tensor is named like a part of a generator. NewLayout omits this rule, because
@@ -52,7 +54,8 @@ func CheckTensorNames(manifest *apiv1.Manifest) error {
 
 func validateManifest(manifest *apiv1.Manifest) error {
 	if !modelNamePattern.MatchString(manifest.GetName()) {
-		return fmt.Errorf("name %.80q must be 1 to 64 letters, digits, '.', '_' or '-', beginning with a letter or digit", manifest.GetName())
+		return fmt.Errorf("name %.80q must be 1 to 64 letters, digits, '.', '_' or '-', beginning with a letter or digit",
+			manifest.GetName())
 	}
 	if err := errors.Join(
 		checkRange("the tensor count", len(manifest.GetTensors()), 1, maxTensorCount),
@@ -73,7 +76,8 @@ func validateManifest(manifest *apiv1.Manifest) error {
 		}
 		kinds[tensor.GetName()] = tensor.GetKind()
 		if weightCount += countWeights(tensor); weightCount > MaxWeightCount {
-			return fmt.Errorf("with tensor %q of shape %v the model has more than %d weights, whose deltas cannot fit the budget of %d bytes",
+			return fmt.Errorf("with tensor %q of shape %v the model has more than %d weights, whose deltas cannot fit "+
+				"the budget of %d bytes",
 				tensor.GetName(), tensor.GetShape(), MaxWeightCount, apiv1.MaxBudgetBytes)
 		}
 	}

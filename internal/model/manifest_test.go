@@ -13,7 +13,10 @@ import (
 const testFractionBits = 20
 
 func newTestTensor(name string, kind apiv1.TensorKind, stepPermille uint32, shape ...uint32) *apiv1.Tensor {
-	return &apiv1.Tensor{Name: name, Shape: shape, Kind: kind, FractionBits: testFractionBits, MaxDeltaNorm: MaxDeltaNorm, QuantizerStepPermille: stepPermille}
+	return &apiv1.Tensor{
+		Name: name, Shape: shape, Kind: kind, FractionBits: testFractionBits, MaxDeltaNorm: MaxDeltaNorm,
+		QuantizerStepPermille: stepPermille,
+	}
 }
 
 // newTestManifest returns a manifest with the sizes of the built-in model. Phase 1 trains only a part of the trunk.
@@ -49,8 +52,9 @@ func newZeroLayout(t require.TestingT, manifest *apiv1.Manifest) *Layout {
 // newFlatLayout returns a layout with one averaged tensor.
 func newFlatLayout(t require.TestingT, size int, stepPermille uint32) *Layout {
 	return newZeroLayout(t, &apiv1.Manifest{
-		Name: "flat", Tensors: []*apiv1.Tensor{newTestTensor("weight", apiv1.TensorKind_TENSOR_KIND_AVERAGED, stepPermille, uint32(size))},
-		Phases: []*apiv1.Phase{{RoundCount: 100, Tensors: []string{"weight"}}}, RoundTimeoutMs: 1000,
+		Name:    "flat",
+		Tensors: []*apiv1.Tensor{newTestTensor("weight", apiv1.TensorKind_TENSOR_KIND_AVERAGED, stepPermille, uint32(size))},
+		Phases:  []*apiv1.Phase{{RoundCount: 100, Tensors: []string{"weight"}}}, RoundTimeoutMs: 1000,
 	})
 }
 
@@ -96,7 +100,10 @@ func TestInvalidManifestIsRefusedWithItsCause(t *testing.T) {
 }
 
 func TestNormalizationBuffersAreRefused(t *testing.T) {
-	for _, name := range []string{"bn1.running_mean", "model.2.running_var", "bn.num_batches_tracked", "batch_normalization/moving_variance:0", "RunningMean", "batch_stats/norm/mean", "bn._variance"} {
+	for _, name := range []string{
+		"bn1.running_mean", "model.2.running_var", "bn.num_batches_tracked", "batch_normalization/moving_variance:0", "RunningMean",
+		"batch_stats/norm/mean", "bn._variance",
+	} {
 		manifest := newTestManifest()
 		manifest.Tensors[0].Name = name
 		require.ErrorContains(t, validateManifest(manifest), "normalization buffer", name)

@@ -127,12 +127,15 @@ func (s *tensorSet) readHeader(payload []byte, kind payloadKind) (payloadDecoder
 	decoder := payloadDecoder{reader: bitReader{data: payload, position: 16}, kind: kind}
 	switch {
 	case len(payload) > 0 && payload[0] != formatVersion:
-		return decoder, refuseMalformed("the payload has format version %d, and this build reads version %d", payload[0], formatVersion)
+		return decoder, refuseMalformed("the payload has format version %d, and this build reads version %d",
+			payload[0], formatVersion)
 	case len(payload) > 1 && payload[1] != s.shapeTag:
-		return decoder, refuseMalformed("the payload has shape tag %d, expected %d for %d weights in %d tensors: check the model and the phase",
+		return decoder, refuseMalformed("the payload has shape tag %d, expected %d for %d weights in %d tensors: "+
+			"check the model and the phase",
 			payload[1], s.shapeTag, s.weightCount, len(s.tensors))
 	case len(payload) < s.getHeaderBytes():
-		return decoder, refuseMalformed("the payload is truncated after %d bytes of a %d-byte header", len(payload), s.getHeaderBytes())
+		return decoder, refuseMalformed("the payload is truncated after %d bytes of a %d-byte header",
+			len(payload), s.getHeaderBytes())
 	}
 	maxCode := maxStepCode
 	if kind == checkpointPayload {
@@ -141,7 +144,8 @@ func (s *tensorSet) readHeader(payload []byte, kind payloadKind) (payloadDecoder
 	decoder.stepCodes = make([]int, len(s.tensors))
 	for i, tensor := range s.tensors {
 		if decoder.stepCodes[i] = int(decoder.reader.readBits(stepCodeBits)); decoder.stepCodes[i] > maxCode {
-			return decoder, refuseMalformed("tensor %q has step code %d, above the limit of %d", tensor.GetName(), decoder.stepCodes[i], maxCode)
+			return decoder, refuseMalformed("tensor %q has step code %d, above the limit of %d",
+				tensor.GetName(), decoder.stepCodes[i], maxCode)
 		}
 	}
 	if !decoder.reader.skipPadding() {
@@ -161,7 +165,8 @@ func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step in
 		d.squareSum = 0
 	}
 	if d.kind == updatePayload && summary.magnitudeBound*int64(step) >= maxMagnitude {
-		return refuseMalformed("tensor %q has levels of up to %d at step %d, which could overflow a weight", tensor.GetName(), summary.magnitudeBound, step)
+		return refuseMalformed("tensor %q has levels of up to %d at step %d, which could overflow a weight",
+			tensor.GetName(), summary.magnitudeBound, step)
 	}
 	if d.kind == deltaPayload {
 		maxNorm := tensor.GetMaxDeltaNorm()

@@ -36,7 +36,8 @@ func (f stepFit) getFittedStep() uint64 {
 func (f stepFit) isAcceptable() bool {
 	fittedStep := f.getFittedStep()
 	return f.roundingCode <= 1 ||
-		f.product*fittedStep > f.valueSquareSum/minEnergyDivisor && 100*fittedStep >= minFittedStepPercent*uint64(decodeStep(f.roundingCode))
+		f.product*fittedStep > f.valueSquareSum/minEnergyDivisor &&
+			100*fittedStep >= minFittedStepPercent*uint64(decodeStep(f.roundingCode))
 }
 
 // computeErrorSquareSum returns the squared norm of the values less the decoded levels.

@@ -24,17 +24,23 @@ const (
 // NewSyntheticModel returns the model "synthetic-<deltaBytes>" for load tests: 11 averaged rounds and 1 per-member
 // round, each with deltas of 4 weights per byte.
 func NewSyntheticModel(deltaBytes int) (*apiv1.Model, error) {
-	if err := checkRange("the synthetic delta size in bytes", deltaBytes, minSyntheticDeltaBytes, apiv1.MaxBudgetBytes-1); err != nil {
+	if err := checkRange("the synthetic delta size in bytes",
+		deltaBytes, minSyntheticDeltaBytes, apiv1.MaxBudgetBytes-1); err != nil {
 		return nil, err
 	}
 	weightCount := deltaBytes * syntheticWeightsPerByte
 	newTensor := func(name string, kind apiv1.TensorKind) *apiv1.Tensor {
-		return &apiv1.Tensor{Name: name, Shape: []uint32{uint32(weightCount)}, Kind: kind, FractionBits: 16, MaxDeltaNorm: 1 << 20, QuantizerStepPermille: 1130}
+		return &apiv1.Tensor{
+			Name: name, Shape: []uint32{uint32(weightCount)}, Kind: kind, FractionBits: 16, MaxDeltaNorm: 1 << 20,
+			QuantizerStepPermille: 1130,
+		}
 	}
 	zeros := make([]float32, weightCount)
 	return NewModel(&apiv1.Manifest{
-		Name:           fmt.Sprintf("synthetic-%d", deltaBytes),
-		Tensors:        []*apiv1.Tensor{newTensor("trunk", apiv1.TensorKind_TENSOR_KIND_AVERAGED), newTensor("head", apiv1.TensorKind_TENSOR_KIND_PER_MEMBER)},
+		Name: fmt.Sprintf("synthetic-%d", deltaBytes),
+		Tensors: []*apiv1.Tensor{
+			newTensor("trunk", apiv1.TensorKind_TENSOR_KIND_AVERAGED), newTensor("head", apiv1.TensorKind_TENSOR_KIND_PER_MEMBER),
+		},
 		Phases:         []*apiv1.Phase{{RoundCount: 11, Tensors: []string{"trunk"}}, {RoundCount: 1, Tensors: []string{"head"}}},
 		RoundTimeoutMs: 60_000,
 	}, zeros, zeros)

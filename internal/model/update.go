@@ -95,7 +95,9 @@ func (l *Layout) ComputeUpdate(round Round) (update, residual []byte, err error)
 			kernels.divideRounded(values, values, rounding{count: 2}.newDivisor(1))
 		}
 	}
-	input := quantization{vector: *vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: round.BudgetBytes, maxNorm: maxUpdateNorm}
+	input := quantization{
+		vector: *vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: round.BudgetBytes, maxNorm: maxUpdateNorm,
+	}
 	isLast := l.IsLastOfPhase(round.BaseVersion)
 	if isLast {
 		input.stepDivisor = 2

@@ -38,7 +38,9 @@ func newTrunkManifest(size int, stepPermille, roundCount uint32) *apiv1.Manifest
 
 func newSimulatedMix(t require.TestingT, manifest *apiv1.Manifest) *simulatedMix {
 	layout := newZeroLayout(t, manifest).ResolvePlan(sealedSpec)
-	return &simulatedMix{t: t, layout: layout, averager: layout.NewAverager(apiv1.MaxBudgetBytes), weights: layout.NewWeights(sealedSpec)}
+	return &simulatedMix{
+		t: t, layout: layout, averager: layout.NewAverager(apiv1.MaxBudgetBytes), weights: layout.NewWeights(sealedSpec),
+	}
 }
 
 func (m *simulatedMix) commitRound(deltas ...[]float32) *apiv1.Version {

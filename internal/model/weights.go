@@ -62,7 +62,8 @@ func (w *Weights) ApplyVersion(version *apiv1.Version) error {
 	receipt := version.GetReceipt()
 	phase := w.layout.FindPhase(w.GetVersion())
 	if receipt.GetVersion() != w.GetVersion()+1 || receipt.GetPhase() != phase {
-		return fmt.Errorf("got version %d of phase %d, expected version %d of phase %d", receipt.GetVersion(), receipt.GetPhase(), w.GetVersion()+1, phase)
+		return fmt.Errorf("got version %d of phase %d, expected version %d of phase %d",
+			receipt.GetVersion(), receipt.GetPhase(), w.GetVersion()+1, phase)
 	}
 	if err := VerifyVersion(w.GetHash(), version); err != nil {
 		return err
@@ -168,11 +169,13 @@ func (w *Weights) LoadCheckpoint(checkpoint *apiv1.Checkpoint) error {
 	receipt := checkpoint.GetReceipt()
 	switch {
 	case len(receipt.GetHash()) != sha256.Size:
-		return fmt.Errorf("the checkpoint of version %d has a hash of %d bytes, expected %d", receipt.GetVersion(), len(receipt.GetHash()), sha256.Size)
+		return fmt.Errorf("the checkpoint of version %d has a hash of %d bytes, expected %d",
+			receipt.GetVersion(), len(receipt.GetHash()), sha256.Size)
 	case receipt.GetVersion() < w.GetVersion():
 		return fmt.Errorf("the checkpoint of version %d is older than version %d", receipt.GetVersion(), w.GetVersion())
 	case receipt.GetVersion() == w.GetVersion() && !slices.Equal(receipt.GetHash(), w.GetHash()):
-		return fmt.Errorf("the checkpoint of version %d has hash %x, expected %x", receipt.GetVersion(), receipt.GetHash(), w.GetHash())
+		return fmt.Errorf("the checkpoint of version %d has hash %x, expected %x",
+			receipt.GetVersion(), receipt.GetHash(), w.GetHash())
 	}
 	loaded := Weights{
 		layout: w.layout, receipt: receipt.CloneVT(), rows: make([][]int32, len(w.rows)), heads: make([][]byte, len(w.rows)),

@@ -13,16 +13,22 @@ import (
 )
 
 func newTestWeights(layout *Layout) *Weights {
-	request := &apiv1.MixRequest{Id: "mix", Model: "test", Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 1}, {Studio: "b", WeightPpm: 2}}, BudgetBytes: 1000, Designer: "designer"}
+	request := &apiv1.MixRequest{
+		Id: "mix", Model: "test",
+		Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 1}, {Studio: "b", WeightPpm: 2}}, BudgetBytes: 1000, Designer: "designer",
+	}
 	return layout.NewWeights(&apiv1.MixSpec{Number: 3, Request: request, GenesisHash: HashGenesis(3, request, layout.GetDigest())})
 }
 
 // buildNextVersion returns the version that payloads, by member index, create on top of weights.
 func buildNextVersion(t testing.TB, weights *Weights, payloads ...[]byte) *apiv1.Version {
 	phase := weights.layout.FindPhase(weights.GetVersion())
-	version := &apiv1.Version{Receipt: &apiv1.Receipt{Round: weights.GetVersion() + 2, Version: weights.GetVersion() + 1, Phase: phase, Quorum: 2}}
+	version := &apiv1.Version{Receipt: &apiv1.Receipt{
+		Round: weights.GetVersion() + 2, Version: weights.GetVersion() + 1, Phase: phase, Quorum: 2,
+	}}
 	for i, payload := range payloads {
-		version.Receipt.Contributions = append(version.Receipt.Contributions, &apiv1.Contribution{MemberIndex: uint32(i), Digest: Digest(payload)})
+		version.Receipt.Contributions = append(version.Receipt.Contributions,
+			&apiv1.Contribution{MemberIndex: uint32(i), Digest: Digest(payload)})
 		version.Rows = append(version.Rows, &apiv1.Row{MemberIndex: uint32(i), Payload: payload})
 	}
 	if !weights.layout.IsPerMember(phase) {
@@ -59,17 +65,23 @@ func applyRandomRound(t *testing.T, weights *Weights) *apiv1.Version {
 // Replicas hash these bytes, so a change here splits a cluster that is being upgraded. It needs a new format version.
 func TestEncodingMatchesGoldenValues(t *testing.T) {
 	small := newFlatLayout(t, 12, 1000)
-	require.Equal(t, "010c2400665a22f9019408", hex.EncodeToString(small.shared.encodePayload([]int32{0, 40, -40, 0, 0, 80, 0, 20, 60, 0, -1000, 0}, roundToNearest, []int{36})))
+	require.Equal(t, "010c2400665a22f9019408", hex.EncodeToString(small.shared.encodePayload([]int32{
+		0, 40, -40, 0, 0, 80, 0, 20, 60, 0, -1000, 0,
+	}, roundToNearest, []int{36})))
 
 	weights := newTestWeights(newZeroLayout(t, newTestManifest()))
 	for range 5 {
 		applyRandomRound(t, weights)
 	}
 	require.Equal(t, "ba92a350b6304b0c1625f1e529bd4d93ac6ba57d55514d44e0ea7a4a5f30d029", hex.EncodeToString(weights.GetHash()))
-	require.Equal(t, "805c1bc9b1a0e2aaeec4f7450824dd4724f60b1c6bb66ba0b25a36f37100c83c", hex.EncodeToString(Digest(weights.EncodeCheckpoint().GetShared())))
+	require.Equal(t, "805c1bc9b1a0e2aaeec4f7450824dd4724f60b1c6bb66ba0b25a36f37100c83c",
+		hex.EncodeToString(Digest(weights.EncodeCheckpoint().GetShared())))
 
 	large := newFlatLayout(t, 70_001, 1000)
-	payloads := [][]byte{generateIntegerDelta(&large.shared, 80, 1), generateIntegerDelta(&large.shared, 97, 2), generateIntegerDelta(&large.shared, 110, 3)}
+	payloads := [][]byte{
+		generateIntegerDelta(&large.shared, 80, 1), generateIntegerDelta(&large.shared, 97, 2),
+		generateIntegerDelta(&large.shared, 110, 3),
+	}
 	var updates []byte
 	for _, budgetBytes := range []int{1500, 9000, 20_000, apiv1.MaxBudgetBytes} {
 		update, err := large.AverageDeltas(0, payloads, budgetBytes)
@@ -126,7 +138,9 @@ func TestInvalidVersionLeavesWeightsUnchanged(t *testing.T) {
 		applyRandomRound(t, weights)
 	}
 	requireRefusal("repeated or not in its receipt", func(version *apiv1.Version) { version.Rows[1] = version.Rows[0] })
-	requireRefusal("repeated or not in its receipt", func(version *apiv1.Version) { version.Rows[1].Payload = version.Rows[0].GetPayload() })
+	requireRefusal("repeated or not in its receipt", func(version *apiv1.Version) {
+		version.Rows[1].Payload = version.Rows[0].GetPayload()
+	})
 }
 
 func TestWeightsSaturate(t *testing.T) {

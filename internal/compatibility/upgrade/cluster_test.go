@@ -44,7 +44,8 @@ func buildBinary(t *testing.T, sourceDirectory string) string {
 func buildCommit(t *testing.T, commit string) string {
 	directory := t.TempDir()
 	archivePath := filepath.Join(directory, "source.tar")
-	if err := exec.CommandContext(t.Context(), "git", "-C", repositoryDirectory, "archive", "-o", archivePath, commit).Run(); err != nil {
+	if err := exec.CommandContext(t.Context(), "git", "-C", repositoryDirectory, "archive", "-o",
+		archivePath, commit).Run(); err != nil {
 		t.Skipf("this checkout lacks commit %s: %v", commit, err)
 	}
 	runCommand(t, directory, "tar", "-xf", archivePath)
@@ -71,7 +72,8 @@ func initCluster(t *testing.T, binary string, nodeCount int) *cluster {
 	for i := range nodeCount {
 		node := pki.Node{
 			Name:          fmt.Sprint("node-", i+1),
-			ClientAddress: process.FormatLoopbackAddress(ports.Ports[2*i]), PeerAddress: process.FormatLoopbackAddress(ports.Ports[2*i+1]),
+			ClientAddress: process.FormatLoopbackAddress(ports.Ports[2*i]),
+			PeerAddress:   process.FormatLoopbackAddress(ports.Ports[2*i+1]),
 		}
 		c.nodes = append(c.nodes, node)
 		arguments = append(arguments, fmt.Sprintf("--node=%s=%s:%d", node.Name, node.ClientAddress, ports.Ports[2*i+1]))

@@ -35,7 +35,8 @@ func (c *cluster) startReleasedAgents(binary string) (runMix func()) {
 		return len(studios) == 2 && studios[0].GetIsOnline() && studios[1].GetIsOnline()
 	})
 	return func() {
-		runCommand(c.t, c.directory, binary, "mix", "create", "--model", "synthetic-400", "--with", "old-2", "--wait", "--home", "old-1")
+		runCommand(c.t, c.directory, binary, "mix", "create", "--model", "synthetic-400", "--with", "old-2", "--wait", "--home",
+			"old-1")
 	}
 }
 
@@ -102,5 +103,6 @@ func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, result.Violations)
 	require.EqualValues(t, completedCount.Load()*int64(studios.layout.GetRoundCount()), result.RecomputedVersionCount)
-	t.Logf("%d mixes, %d at level 2; %d versions recomputed", completedCount.Load(), level2Count.Load(), result.RecomputedVersionCount)
+	t.Logf("%d mixes, %d at level 2; %d versions recomputed",
+		completedCount.Load(), level2Count.Load(), result.RecomputedVersionCount)
 }

@@ -34,7 +34,8 @@ func (p *memoryPool) reserveBytes(owner *studio, sizeBytes int) *apiv1.Refusal {
 	defer p.mutex.Unlock()
 	switch studioBytes := p.studioBytes[owner]; {
 	case studioBytes >= p.studioLimitBytes:
-		return newOverloadRefusal("studio %q has %d bytes of %s in progress, and the limit is %d", owner.id, studioBytes, p.name, p.studioLimitBytes)
+		return newOverloadRefusal("studio %q has %d bytes of %s in progress, and the limit is %d",
+			owner.id, studioBytes, p.name, p.studioLimitBytes)
 	// The last quarter is for studios that hold nothing, so that several busy studios cannot exclude them.
 	case p.usedBytes >= p.limitBytes, studioBytes > 0 && p.usedBytes >= p.limitBytes/4*3:
 		return newOverloadRefusal("the node has %d bytes of %s in progress, and the limit is %d", p.usedBytes, p.name, p.limitBytes)

@@ -193,7 +193,8 @@ func BenchmarkLargeUploads(b *testing.B) {
 			for _, studio := range cohort {
 				workstation := studio.connectWorkstations(1)[0]
 				uploads = append(uploads, func(round uint32) error {
-					return workstation.UploadDelta(cluster.ctx, &apiv1.DeltaHeader{Mix: mix.number, Round: round, BaseVersion: round - 1}, payload)
+					return workstation.UploadDelta(cluster.ctx, &apiv1.DeltaHeader{Mix: mix.number, Round: round, BaseVersion: round - 1},
+						payload)
 				})
 			}
 		}

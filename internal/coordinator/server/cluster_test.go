@@ -130,7 +130,8 @@ func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *t
 	for i := range nodeCount {
 		peerListeners, clientListeners = append(peerListeners, listenOnLoopback(t)), append(clientListeners, listenOnLoopback(t))
 		peers = append(peers, replica.Peer{
-			Name: fmt.Sprintf("node-%d", i), PeerAddress: peerListeners[i].Addr().String(), ClientAddress: clientListeners[i].Addr().String(),
+			Name: fmt.Sprintf("node-%d", i), PeerAddress: peerListeners[i].Addr().String(),
+			ClientAddress: clientListeners[i].Addr().String(),
 		})
 	}
 	for i := range nodeCount {
@@ -152,15 +153,20 @@ func startCluster(t testing.TB, nodeCount int, options ...func(*testCluster)) *t
 func (c *testCluster) startNode(peers []replica.Peer, peer replica.Peer, peerListener, clientListener net.Listener) *testNode {
 	directory, credentials := c.t.TempDir(), c.authority.IssueNode(peer.Name)
 	require.NoError(c.t, replica.Bootstrap(directory, peer.Name, "test", peers))
-	node := &testNode{peer: peer, stateMachine: server.NewStateMachine(), registry: prometheus.NewRegistry(), peerLink: new(faultyLink)}
+	node := &testNode{
+		peer: peer, stateMachine: server.NewStateMachine(), registry: prometheus.NewRegistry(), peerLink: new(faultyLink),
+	}
 	var err error
 	node.Node, err = replica.Open(replica.Config{
-		Name: peer.Name, DataDirectory: directory, Seeds: peers, Listener: faultyListener{peerListener, node.peerLink}, Dial: node.peerLink.dialAddress,
+		Name: peer.Name, DataDirectory: directory, Seeds: peers, Listener: faultyListener{peerListener, node.peerLink},
+		Dial:      node.peerLink.dialAddress,
 		ServerTLS: credentials.GetServerTLS(), GetClientTLS: credentials.GetNodeClientTLS, GetPeerName: pki.GetNodeName,
 		StateMachine: gatedStateMachine{node.stateMachine, node}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(c.t, err)
-	node.server = server.New(server.Config{Node: node, StateMachine: node.stateMachine, Registerer: node.registry, BodyTimeout: c.bodyTimeout})
+	node.server = server.New(server.Config{
+		Node: node, StateMachine: node.stateMachine, Registerer: node.registry, BodyTimeout: c.bodyTimeout,
+	})
 	mux := http.NewServeMux()
 	node.server.Register(mux)
 	httpServer := &http.Server{Handler: mux, TLSConfig: credentials.GetServerTLS(), ErrorLog: log.New(io.Discard, "", 0)}
@@ -227,7 +233,9 @@ func (c *testCluster) registerModel(deltaBytes int, edits ...func(*apiv1.Manifes
 func (c *testCluster) enrollKey(id string) *tls.Config {
 	credentials := c.authority.IssueStudio(id)
 	fingerprint := credentials.GetIdentity().KeyFingerprint
-	c.proposeCommand(&statepb.Command{Studio: id, Operation: &statepb.Command_Invite{Invite: &statepb.Invite{InvitationFingerprint: fingerprint, ExpiresUnixMs: 1}}})
+	c.proposeCommand(&statepb.Command{
+		Studio: id, Operation: &statepb.Command_Invite{Invite: &statepb.Invite{InvitationFingerprint: fingerprint, ExpiresUnixMs: 1}},
+	})
 	c.proposeCommand(&statepb.Command{Studio: id, Operation: &statepb.Command_Enroll{Enroll: &statepb.Enroll{
 		InvitationFingerprint: fingerprint, KeyFingerprint: fingerprint, Sharing: &apiv1.Sharing{IsSharedWithAll: true},
 	}}})

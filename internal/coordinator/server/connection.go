@@ -103,7 +103,7 @@ func (l securedListener) Accept() (net.Conn, error) {
 	accepted := &connection{Conn: socket}
 	accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
 	secured := rpc.NewSocket(accepted, tls.Server, l.config)
-	return &securedConnection{Socket: secured, connection: accepted, getState: sync.OnceValues(func() (*tls.ConnectionState, error) {
+	getState := sync.OnceValues(func() (*tls.ConnectionState, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 		defer cancel()
 		if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
@@ -116,7 +116,8 @@ func (l securedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		return new(secured.GetTLS().ConnectionState()), nil
-	})}, nil
+	})
+	return &securedConnection{Socket: secured, connection: accepted, getState: getState}, nil
 }
 
 // ServeTLS is http.Server.ServeTLS with the limits, the timeouts and the connections that Register's handlers require.

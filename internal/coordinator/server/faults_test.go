@@ -197,7 +197,8 @@ func TestReplyIsNoLaterThanItsEvent(t *testing.T) {
 	for round := uint32(1); round <= 12; round++ {
 		require.NoError(t, mix.uploadDelta(1, round))
 		header, payload := mix.newDelta(round, 0)
-		require.NoError(t, stream.Send(&apiv1.SessionRequest{Uploads: []*apiv1.Upload{{RequestId: uint64(round), Header: header, Payload: payload}}}))
+		require.NoError(t,
+			stream.Send(&apiv1.SessionRequest{Uploads: []*apiv1.Upload{{RequestId: uint64(round), Header: header, Payload: payload}}}))
 		hasReply := false
 		response := receiveUntil(t, stream, func(response *apiv1.SessionResponse) bool {
 			hasReply = hasReply || len(response.GetReplies()) > 0

@@ -27,7 +27,9 @@ func TestRevocationCutsLiveConnections(t *testing.T) {
 	upload := sendOffer(cluster.ctx, revoked.newRawClient(cluster.nodes[1]), newOffer(header, payload, 1))
 	requireBodyRequest(t, upload)
 
-	cluster.proposeCommand(&statepb.Command{Studio: revoked.id, Operation: &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{}}})
+	cluster.proposeCommand(&statepb.Command{
+		Studio: revoked.id, Operation: &statepb.Command_RevokeStudio{RevokeStudio: &statepb.RevokeStudio{}},
+	})
 	require.ErrorIs(t, <-revoked.sessionResult, client.ErrNotAuthorized)
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(receiveError(session)))
 	_, err := upload.Receive()
@@ -116,7 +118,9 @@ func TestClientLearnsAddressesAndExplainsOutage(t *testing.T) {
 	cluster := startCluster(t, 3)
 	announced := make(chan []string, 1)
 	seeded := cluster.newClient(client.Config{
-		Addresses: cluster.listAddresses()[:1], TLS: cluster.enrollKey("seeded"), OnAddressesChanged: func(addresses []string) { announced <- addresses },
+		Addresses: cluster.listAddresses()[:1], TLS: cluster.enrollKey("seeded"), OnAddressesChanged: func(addresses []string) {
+			announced <- addresses
+		},
 	})
 	go func() { _ = seeded.RunSession(cluster.ctx, nil) }()
 	require.ElementsMatch(t, cluster.listAddresses(), <-announced)

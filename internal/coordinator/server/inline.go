@@ -41,7 +41,9 @@ type deferredRequests struct {
 
 func (s *session) submitBatch(message *apiv1.SessionRequest) error {
 	for _, upload := range message.GetUploads() {
-		request := &inlineRequest{id: upload.GetRequestId(), mix: upload.GetHeader().GetMix(), upload: upload, payloadBytes: len(upload.GetPayload())}
+		request := &inlineRequest{
+			id: upload.GetRequestId(), mix: upload.GetHeader().GetMix(), upload: upload, payloadBytes: len(upload.GetPayload()),
+		}
 		if !s.admitRequest(request) {
 			continue
 		}
@@ -87,7 +89,8 @@ func (r *inlineRequest) validateAndPropose(definition *mixDefinition) {
 	header, payload := r.upload.GetHeader(), r.upload.GetPayload()
 	refusal := definition.checkBudget(uint64(len(payload)))
 	if refusal == nil && len(payload) > apiv1.MaxInlineBytes {
-		refusal = newInvalidRefusal("an upload in a session has %d bytes, expected at most %d; use UploadDelta", len(payload), apiv1.MaxInlineBytes)
+		refusal = newInvalidRefusal("an upload in a session has %d bytes, expected at most %d; use UploadDelta",
+			len(payload), apiv1.MaxInlineBytes)
 	}
 	var norm uint64
 	if refusal == nil {

@@ -126,8 +126,11 @@ func TestBadInputInvalidDeltaIsRefused(t *testing.T) {
 			requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, mix.cohort[0].UploadDelta(cluster.ctx, header, payload))
 		}
 		requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED, mix.cohort[0].UploadDelta(cluster.ctx, header, hugeNorm))
-		requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET, mix.cohort[0].UploadDelta(cluster.ctx, header, make([]byte, apiv1.MaxBudgetBytes)))
-		for _, wrong := range []*apiv1.DeltaHeader{{Mix: mix.number, Round: 1, BaseVersion: 3}, {Mix: mix.number, Round: 1, Phase: 9}} {
+		requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET,
+			mix.cohort[0].UploadDelta(cluster.ctx, header, make([]byte, apiv1.MaxBudgetBytes)))
+		for _, wrong := range []*apiv1.DeltaHeader{
+			{Mix: mix.number, Round: 1, BaseVersion: 3}, {Mix: mix.number, Round: 1, Phase: 9},
+		} {
 			requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_WRONG_BASE_VERSION, mix.cohort[0].UploadDelta(cluster.ctx, wrong, valid))
 		}
 		requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_ROUND_CLOSED, mix.uploadDelta(0, 2))
@@ -152,7 +155,8 @@ func TestBadInputInvalidBodyIsRefused(t *testing.T) {
 		stream := sendOffer(cluster.ctx, service, newOffer(header, payload, 1))
 		requireBodyRequest(t, stream)
 		go send(stream)
-		require.Contains(t, requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, receiveResult(t, stream)), expectedMessage)
+		require.Contains(t, requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, receiveResult(t, stream)),
+			expectedMessage)
 		_ = stream.CloseResponse()
 	}
 	for _, offer := range []*apiv1.Offer{nil, {Header: header, SizeBytes: 5}} {
@@ -200,7 +204,8 @@ func postOpenEnded(t *testing.T, studio *testStudio, procedure, contentType stri
 	reader, writer := io.Pipe()
 	defer writer.Close()
 	go func() { _, _ = writer.Write(prefix) }()
-	request, err := http.NewRequestWithContext(studio.cluster.ctx, http.MethodPost, "https://"+studio.cluster.nodes[0].peer.ClientAddress+procedure, reader)
+	request, err := http.NewRequestWithContext(studio.cluster.ctx, http.MethodPost,
+		"https://"+studio.cluster.nodes[0].peer.ClientAddress+procedure, reader)
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", contentType)
 	response, err := studio.newHTTPClient().Do(request)
@@ -215,14 +220,19 @@ func TestBadInputOversizedOrCompressedMessageIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster, mix := startMix(t, 1, 2, largeDeltaBytes)
 	studio := mix.cohort[0]
-	for _, procedure := range []string{apiv1connect.CoordinatorServiceOpenSessionProcedure, apiv1connect.CoordinatorServiceUploadDeltaProcedure} {
-		_, body := postOpenEnded(t, studio, procedure, "application/connect+proto", binary.BigEndian.AppendUint32([]byte{0}, math.MaxUint32))
+	for _, procedure := range []string{
+		apiv1connect.CoordinatorServiceOpenSessionProcedure, apiv1connect.CoordinatorServiceUploadDeltaProcedure,
+	} {
+		_, body := postOpenEnded(t, studio, procedure, "application/connect+proto",
+			binary.BigEndian.AppendUint32([]byte{0}, math.MaxUint32))
 		require.Contains(t, body, "4294967295 bytes, expected at most 262144")
 	}
-	status, _ := postOpenEnded(t, studio, apiv1connect.CoordinatorServiceCreateMixProcedure, "application/proto", bytes.Repeat([]byte{1}, 2*apiv1.MaxRequestBytes))
+	status, _ := postOpenEnded(t, studio, apiv1connect.CoordinatorServiceCreateMixProcedure, "application/proto",
+		bytes.Repeat([]byte{1}, 2*apiv1.MaxRequestBytes))
 	require.Equal(t, http.StatusTooManyRequests, status)
 
-	_, err := studio.newRawClient(cluster.nodes[0], connect.WithSendGzip()).GetMix(cluster.ctx, connect.NewRequest(&apiv1.MixReference{Mix: mix.number}))
+	_, err := studio.newRawClient(cluster.nodes[0], connect.WithSendGzip()).GetMix(cluster.ctx,
+		connect.NewRequest(&apiv1.MixReference{Mix: mix.number}))
 	require.Equal(t, connect.CodeUnimplemented, connect.CodeOf(err))
 	require.ErrorContains(t, err, "gzip")
 
@@ -237,9 +247,11 @@ func TestBadInputOversizedOrCompressedMessageIsRefused(t *testing.T) {
 func TestBadInputInvalidHelloIsRefused(t *testing.T) {
 	t.Parallel()
 	studio := startCluster(t, 1).startStudios(1)[0]
-	message := requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL, receiveError(openRawSession(t, studio, &apiv1.Hello{ProtocolVersion: 7})))
+	message := requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
+		receiveError(openRawSession(t, studio, &apiv1.Hello{ProtocolVersion: 7})))
 	require.Contains(t, message, "install a sketchmix release with protocol version 1")
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, receiveError(openRawSession(t, studio, nil)))
 	tooMany := slices.Repeat([]*apiv1.VersionReference{{Mix: 1}}, 20_000)
-	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, receiveError(openRawSession(t, studio, &apiv1.Hello{KnownMixes: tooMany})))
+	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST,
+		receiveError(openRawSession(t, studio, &apiv1.Hello{KnownMixes: tooMany})))
 }

@@ -60,7 +60,9 @@ func TestSealedMixHasAVerifiedHistory(t *testing.T) {
 	require.NoError(t, err)
 	_, err = studios[0].GetModel(cluster.ctx, layout.GetManifest().GetName())
 	require.NoError(t, err)
-	mix := &testMix{cluster: cluster, number: created.GetSpec().GetNumber(), layout: layout.ResolvePlan(created.GetSpec()), cohort: studios}
+	mix := &testMix{
+		cluster: cluster, number: created.GetSpec().GetNumber(), layout: layout.ResolvePlan(created.GetSpec()), cohort: studios,
+	}
 	uploadHead := func(index int, header *apiv1.DeltaHeader) []byte {
 		head := model.FrameHead(bytes.Repeat([]byte{7}, []int{smallDeltaBytes, largeDeltaBytes}[index]), !header.IsPreview())
 		require.NoError(t, studios[index].UploadDelta(cluster.ctx, header, head))
@@ -68,7 +70,9 @@ func TestSealedMixHasAVerifiedHistory(t *testing.T) {
 	}
 	readHeads := func(reader *testStudio) [][]byte {
 		weights := layout.NewWeights(created.GetSpec())
-		require.NoError(t, reader.GetVersions(cluster.ctx, client.KnownMix{Mix: mix.number}, func(response *apiv1.GetVersionsResponse) error {
+		require.NoError(t, reader.GetVersions(cluster.ctx, client.KnownMix{Mix: mix.number}, func(
+			response *apiv1.GetVersionsResponse,
+		) error {
 			if response.GetCheckpoint() != nil {
 				return weights.LoadCheckpoint(response.GetCheckpoint())
 			}
@@ -142,7 +146,8 @@ func TestHalfClosedSessionReceivesItsReplies(t *testing.T) {
 func TestSilentTLSConnectionIsClosed(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1)
-	conn, err := (&tls.Dialer{Config: cluster.enrollKey("silent")}).DialContext(cluster.ctx, "tcp", cluster.nodes[0].peer.ClientAddress)
+	conn, err := (&tls.Dialer{Config: cluster.enrollKey("silent")}).DialContext(cluster.ctx, "tcp",
+		cluster.nodes[0].peer.ClientAddress)
 	require.NoError(t, err)
 	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	_, err = io.ReadAll(conn)

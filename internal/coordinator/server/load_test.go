@@ -156,7 +156,8 @@ func TestFloodOfSmallUploadsIsLimitedToItsStudio(t *testing.T) {
 	}))
 	stream := openRawSession(t, flooded.cohort[0], &apiv1.Hello{})
 	for range 15 {
-		require.NoError(t, stream.Send(&apiv1.SessionRequest{Uploads: slices.Repeat([]*apiv1.Upload{{Header: header, Payload: payload}}, 10)}))
+		require.NoError(t,
+			stream.Send(&apiv1.SessionRequest{Uploads: slices.Repeat([]*apiv1.Upload{{Header: header, Payload: payload}}, 10)}))
 	}
 	response := receiveUntil(t, stream, func(response *apiv1.SessionResponse) bool { return len(response.GetReplies()) > 0 })
 	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, response.GetReplies()[0].GetRefusal())
@@ -183,7 +184,9 @@ func TestFloodOfCallsAndConnectionsIsLimitedToItsStudio(t *testing.T) {
 	}
 	shared := studios[0].newRawClient(node)
 	require.Contains(t, floodUntilRefused(func() apiv1connect.CoordinatorServiceClient { return shared }), "512 calls")
-	require.Contains(t, floodUntilRefused(func() apiv1connect.CoordinatorServiceClient { return studios[1].newRawClient(node) }), "128 connections")
+	require.Contains(t, floodUntilRefused(func() apiv1connect.CoordinatorServiceClient {
+		return studios[1].newRawClient(node)
+	}), "128 connections")
 
 	studios[2].moveToNode(node)
 	mix := cluster.createMix(cluster.registerModel(smallDeltaBytes), 0, studios[2:]...)
@@ -199,8 +202,10 @@ func TestClientThatDoesNotReadDelaysNoMix(t *testing.T) {
 	mix := cluster.createMix(layout, 0, cluster.startStudios(2)...)
 	httpClient := mix.cohort[0].newHTTPClient()
 	httpClient.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 1024}
-	stream := apiv1connect.NewCoordinatorServiceClient(httpClient, "https://"+cluster.nodes[0].peer.ClientAddress).OpenSession(cluster.ctx)
-	require.NoError(t, stream.Send(&apiv1.SessionRequest{Hello: &apiv1.Hello{ProtocolVersion: apiv1.ProtocolVersion, IsSubscribed: true}}))
+	stream := apiv1connect.NewCoordinatorServiceClient(httpClient,
+		"https://"+cluster.nodes[0].peer.ClientAddress).OpenSession(cluster.ctx)
+	require.NoError(t,
+		stream.Send(&apiv1.SessionRequest{Hello: &apiv1.Hello{ProtocolVersion: apiv1.ProtocolVersion, IsSubscribed: true}}))
 	receiveUntil(t, stream, (*apiv1.SessionResponse).GetIsSynchronized)
 
 	mix.runRounds(1, roundCount)

@@ -47,7 +47,8 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		lastApplied := time.Duration(s.lastApplied.Load())
 		hasApplied := lastApplied > 0 && time.Since(s.startTime)-lastApplied < stallTimeout
-		s.setCanServe(!status.IsRecovering && !status.IsDraining && s.GetDivergence() == "" && (hasApplied || s.CanServe() && status.IsKeepingUp))
+		s.setCanServe(!status.IsRecovering && !status.IsDraining && s.GetDivergence() == "" &&
+			(hasApplied || s.CanServe() && status.IsKeepingUp))
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -80,7 +81,8 @@ func (s *Server) explainUnavailability() error {
 	case s.GetDivergence() != "":
 		return newUnavailableError(s.GetDivergence())
 	case len(status.WaitingFor) > 0:
-		return newUnavailableError(fmt.Sprintf("node %q is recovering and waits for %s", status.Name, strings.Join(status.WaitingFor, ", ")))
+		return newUnavailableError(fmt.Sprintf("node %q is recovering and waits for %s",
+			status.Name, strings.Join(status.WaitingFor, ", ")))
 	case status.IsRecovering:
 		return newUnavailableError(fmt.Sprintf("node %q is recovering", status.Name))
 	case status.IsDraining:
@@ -101,7 +103,9 @@ func (s *Server) proposeTick(term uint64) {
 		return
 	}
 	tick := &statepb.Tick{Term: term, MonotonicMs: uint64(time.Since(s.startTime).Milliseconds()), UnixMs: time.Now().UnixMilli()}
-	s.proposeAndNotify(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}}, func() { s.pendingTickTerm.CompareAndSwap(term, 0) })
+	s.proposeAndNotify(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}}, func() {
+		s.pendingTickTerm.CompareAndSwap(term, 0)
+	})
 }
 
 // proposeInBackground ignores a failure, because a later command or an expiry replaces a lost one.
@@ -137,7 +141,10 @@ func (s *Server) collectHeartbeats() []*statepb.Heartbeat {
 }
 
 func (s *studio) takeHeartbeat() *statepb.Heartbeat {
-	return &statepb.Heartbeat{Studio: s.id, BacklogMs: s.backlogMs.Swap(nil), ProtocolVersion: s.protocolVersion.Swap(0)}
+	return &statepb.Heartbeat{
+		Studio: s.id, BacklogMs: s.backlogMs.Swap(nil),
+		ProtocolVersion: s.protocolVersion.Swap(0), HasDownloaded: s.hasDownloaded.Swap(false),
+	}
 }
 
 func newPresenceCommand(node string, heartbeats []*statepb.Heartbeat) *statepb.Command {

@@ -19,9 +19,12 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
 	factory := promauto.With(registerer)
-	for name, pool := range map[string]*memoryPool{"inline": server.inlinePool, "body": server.bodyPool, "download": server.downloadPool} {
+	for name, pool := range map[string]*memoryPool{
+		"inline": server.inlinePool, "body": server.bodyPool, "download": server.downloadPool,
+	} {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "sketchmix_admitted_bytes", Help: "Bytes of the requests in progress, by memory pool.", ConstLabels: prometheus.Labels{"pool": name},
+			Name: "sketchmix_admitted_bytes", Help: "Bytes of the requests in progress, by memory pool.",
+			ConstLabels: prometheus.Labels{"pool": name},
 		}, pool.getUsedBytes)
 	}
 	return &metrics{
@@ -33,7 +36,8 @@ func newMetrics(registerer prometheus.Registerer, server *Server) *metrics {
 			Name: "sketchmix_acknowledgement_seconds", Help: "Time from the last byte of a delta to its acknowledgement.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),
-		refusals: factory.NewCounterVec(prometheus.CounterOpts{Name: "sketchmix_refusals_total", Help: "Refused requests, by code."}, []string{"code"}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{Name: "sketchmix_refusals_total", Help: "Refused requests, by code."},
+			[]string{"code"}),
 	}
 }
 

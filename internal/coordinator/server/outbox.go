@@ -60,7 +60,8 @@ func newOutbox(onOverflow func()) *outbox {
 	return &outbox{
 		hasContent: make(chan struct{}, 1), hasCapacity: make(chan struct{}, 1), onOverflow: onOverflow,
 		eventLimitBytes: minEventLimitBytes,
-		dirtyMixes:      map[uint64]*dirtyMix{}, unansweredCounts: map[uint64]int{}, announcedMixes: map[uint64]bool{}, initialMixes: map[uint64]bool{},
+		dirtyMixes:      map[uint64]*dirtyMix{}, unansweredCounts: map[uint64]int{}, announcedMixes: map[uint64]bool{},
+		initialMixes: map[uint64]bool{},
 	}
 }
 
@@ -99,7 +100,8 @@ func (o *outbox) queueEvent(mix *apiv1.Mix, versions []*apiv1.Version, areVersio
 	dirty.mix, dirty.areVersionsDeferred = mix, areVersionsDeferred
 	for _, version := range versions {
 		sizeBytes := version.SizeVT()
-		isConsecutive := len(dirty.versions) == 0 || dirty.versions[len(dirty.versions)-1].GetReceipt().GetVersion()+1 == version.GetReceipt().GetVersion()
+		isConsecutive := len(dirty.versions) == 0 ||
+			dirty.versions[len(dirty.versions)-1].GetReceipt().GetVersion()+1 == version.GetReceipt().GetVersion()
 		if !isConsecutive || o.versionBytes+sizeBytes > maxInlineVersionBytes {
 			break
 		}
@@ -181,7 +183,9 @@ func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 }
 
 func (o *outbox) takeEvent(number uint64, dirty *dirtyMix) *apiv1.MixEvent {
-	event := &apiv1.MixEvent{Mix: number, Status: dirty.mix.GetStatus(), Versions: dirty.versions, AreVersionsDeferred: dirty.areVersionsDeferred}
+	event := &apiv1.MixEvent{
+		Mix: number, Status: dirty.mix.GetStatus(), Versions: dirty.versions, AreVersionsDeferred: dirty.areVersionsDeferred,
+	}
 	if !o.announcedMixes[number] {
 		event.Spec = dirty.mix.GetSpec()
 		o.announcedMixes[number] = true

@@ -135,7 +135,8 @@ func TestPromise2StudioOutsideCohortSeesAndChangesNothing(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, listed)
 
-		stream := openRawSession(t, nonMember, &apiv1.Hello{IsSubscribed: true, KnownMixes: []*apiv1.VersionReference{{Mix: mix.number}}})
+		stream := openRawSession(t, nonMember,
+			&apiv1.Hello{IsSubscribed: true, KnownMixes: []*apiv1.VersionReference{{Mix: mix.number}}})
 		response := receiveUntil(t, stream, func(response *apiv1.SessionResponse) bool {
 			require.Empty(t, response.GetEvents())
 			return response.GetIsSynchronized()
@@ -261,7 +262,8 @@ func TestPromise5RowsReachOnlyTheirOwnerAndTheRequester(t *testing.T) {
 		for memberIndex, expected := range [][]uint32{{0, 1, 2}, {1}, {2}} {
 			require.Equal(t, expected, mix.cohort[memberIndex].getView(mix).rowOwners)
 		}
-		completed, err := mix.cohort[0].CompleteMix(cluster.ctx, &apiv1.CompleteMixRequest{Mix: mix.number, Version: 2, MemberCount: 3})
+		completed, err := mix.cohort[0].CompleteMix(cluster.ctx,
+			&apiv1.CompleteMixRequest{Mix: mix.number, Version: 2, MemberCount: 3})
 		require.NoError(t, err)
 		require.Equal(t, apiv1.MixState_MIX_STATE_COMPLETE, completed.GetStatus().GetState())
 		cluster.checkHistory()

@@ -19,16 +19,22 @@ type service struct{ *Server }
 
 type mixResponse = connect.Response[apiv1.MixResponse]
 
-func (s *service) OpenSession(ctx context.Context, stream *connect.BidiStream[apiv1.SessionRequest, apiv1.SessionResponse]) error {
+func (s *service) OpenSession(
+	ctx context.Context, stream *connect.BidiStream[apiv1.SessionRequest, apiv1.SessionResponse],
+) error {
 	return s.encodeError(ctx, s.runSession(ctx, newBidiStream(ctx, stream)))
 }
 
-func (s *service) UploadDelta(ctx context.Context, stream *connect.BidiStream[apiv1.UploadDeltaRequest, apiv1.UploadDeltaResponse]) error {
+func (s *service) UploadDelta(
+	ctx context.Context, stream *connect.BidiStream[apiv1.UploadDeltaRequest, apiv1.UploadDeltaResponse],
+) error {
 	return s.encodeError(ctx, s.runUpload(ctx, newBidiStream(ctx, stream)))
 }
 
 // serveRead fills a response from a linearizable view.
-func serveRead[Response any](ctx context.Context, s *service, read func(machine *state.Machine, store kv.Reader, caller string, response *Response) error) (*connect.Response[Response], error) {
+func serveRead[Response any](
+	ctx context.Context, s *service, read func(machine *state.Machine, store kv.Reader, caller string, response *Response) error,
+) (*connect.Response[Response], error) {
 	response := new(Response)
 	err := s.viewLinearizable(ctx, func(machine *state.Machine, store kv.Reader) error {
 		return read(machine, store, getCall(ctx).studio.id, response)
@@ -64,15 +70,23 @@ func (s *service) GetMix(ctx context.Context, request *connect.Request[apiv1.Mix
 	})
 }
 
-func (s *service) ListMixes(ctx context.Context, request *connect.Request[apiv1.ListMixesRequest]) (*connect.Response[apiv1.ListMixesResponse], error) {
-	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListMixesResponse) (err error) {
+func (s *service) ListMixes(
+	ctx context.Context, request *connect.Request[apiv1.ListMixesRequest],
+) (*connect.Response[apiv1.ListMixesResponse], error) {
+	return serveRead(ctx, s, func(
+		machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListMixesResponse,
+	) (err error) {
 		response.Mixes, err = machine.ListMixes(store, caller, request.Msg.GetAfterMix(), mixPageSize)
 		return err
 	})
 }
 
-func (s *service) ListPartners(ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest]) (*connect.Response[apiv1.ListPartnersResponse], error) {
-	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListPartnersResponse) error {
+func (s *service) ListPartners(
+	ctx context.Context, _ *connect.Request[apiv1.ListPartnersRequest],
+) (*connect.Response[apiv1.ListPartnersResponse], error) {
+	return serveRead(ctx, s, func(
+		machine *state.Machine, store kv.Reader, caller string, response *apiv1.ListPartnersResponse,
+	) error {
 		partners, err := machine.ListPartners(store, caller)
 		proto.Merge(response, partners)
 		return err
@@ -103,7 +117,9 @@ func (s *service) CompleteMix(ctx context.Context, request *connect.Request[apiv
 	return s.serveMixCommand(ctx, &statepb.Command{Operation: &statepb.Command_CompleteMix{CompleteMix: request.Msg}})
 }
 
-func (s *service) GetSharing(ctx context.Context, _ *connect.Request[apiv1.GetSharingRequest]) (*connect.Response[apiv1.GetSharingResponse], error) {
+func (s *service) GetSharing(
+	ctx context.Context, _ *connect.Request[apiv1.GetSharingRequest],
+) (*connect.Response[apiv1.GetSharingResponse], error) {
 	return serveRead(ctx, s, func(machine *state.Machine, _ kv.Reader, caller string, response *apiv1.GetSharingResponse) error {
 		studio := machine.GetStudio(caller)
 		response.Sharing, response.Revision = studio.GetSharing(), studio.GetSharingRevision()
@@ -111,20 +127,23 @@ func (s *service) GetSharing(ctx context.Context, _ *connect.Request[apiv1.GetSh
 	})
 }
 
-func (s *service) SetSharing(ctx context.Context, request *connect.Request[apiv1.SetSharingRequest]) (*connect.Response[apiv1.SetSharingResponse], error) {
+func (s *service) SetSharing(
+	ctx context.Context, request *connect.Request[apiv1.SetSharingRequest],
+) (*connect.Response[apiv1.SetSharingResponse], error) {
 	if request.Msg.GetSharing() == nil {
 		return nil, s.encodeError(ctx, newInvalidRefusal("sharing is missing; send an empty one to share with no studio"))
 	}
-	if _, err := s.proposeAdmitted(ctx, &statepb.Command{Operation: &statepb.Command_SetSharing{SetSharing: request.Msg}}); err != nil {
-		return nil, s.encodeError(ctx, err)
-	}
-	return connect.NewResponse(&apiv1.SetSharingResponse{}), nil
+	operation := &statepb.Command_SetSharing{SetSharing: request.Msg}
+	return serveCommand[apiv1.SetSharingResponse](ctx, s, &statepb.Command{Operation: operation})
 }
 
 // Leave outlives the cancellation of the studio's calls that its own command causes.
-func (s *service) Leave(ctx context.Context, _ *connect.Request[apiv1.LeaveRequest]) (*connect.Response[apiv1.LeaveResponse], error) {
+func (s *service) Leave(
+	ctx context.Context, _ *connect.Request[apiv1.LeaveRequest],
+) (*connect.Response[apiv1.LeaveResponse], error) {
 	// The revision keeps a command that applies late from removing the studio after it has joined again.
-	command := &statepb.Command{Operation: &statepb.Command_RemoveStudio{RemoveStudio: &statepb.RemoveStudio{IsRequestedByStudio: true}}}
+	removal := &statepb.RemoveStudio{IsRequestedByStudio: true}
+	command := &statepb.Command{Operation: &statepb.Command_RemoveStudio{RemoveStudio: removal}}
 	err := s.viewLinearizable(ctx, func(machine *state.Machine, _ kv.Reader) error {
 		command.BaseRevision = new(machine.GetRevision(getCall(ctx).studio.id))
 		return nil

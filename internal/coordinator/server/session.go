@@ -101,7 +101,9 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 }
 
 func (s *session) readRequests(stream *sessionStream) error {
-	timeout := time.AfterFunc(s.server.bodyTimeout, func() { s.cancel(newTimeoutRefusal("no Hello arrived within %v", s.server.bodyTimeout)) })
+	timeout := time.AfterFunc(s.server.bodyTimeout, func() {
+		s.cancel(newTimeoutRefusal("no Hello arrived within %v", s.server.bodyTimeout))
+	})
 	defer timeout.Stop()
 	err := stream.receiveMessage(func(message *apiv1.SessionRequest) error {
 		timeout.Stop()
@@ -183,7 +185,8 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 		return nil
 	})
 	if err == nil && !isOnline {
-		_, err = s.server.Propose(s.ctx, newPresenceCommand(s.server.node.GetStatus().Name, []*statepb.Heartbeat{s.studio.takeHeartbeat()}))
+		_, err = s.server.Propose(s.ctx,
+			newPresenceCommand(s.server.node.GetStatus().Name, []*statepb.Heartbeat{s.studio.takeHeartbeat()}))
 	}
 	var unknownMixes []uint64
 	if err == nil && hello.GetIsSubscribed() {

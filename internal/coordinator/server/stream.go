@@ -19,7 +19,9 @@ type bidiStream[Request, Response any] struct {
 	writer http.ResponseWriter
 }
 
-func newBidiStream[Request, Response any](ctx context.Context, library *connect.BidiStream[Request, Response]) *bidiStream[Request, Response] {
+func newBidiStream[Request, Response any](
+	ctx context.Context, library *connect.BidiStream[Request, Response],
+) *bidiStream[Request, Response] {
 	return &bidiStream[Request, Response]{library: library, reader: getCall(ctx).reader, writer: getCall(ctx).writer}
 }
 

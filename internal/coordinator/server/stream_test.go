@@ -27,11 +27,15 @@ func TestStreamsServeEveryProtocolAndLogNoUnknownField(t *testing.T) {
 		isLogged.CompareAndSwap(false, bytes.Contains(command, marker))
 		return nil
 	}))
-	for name, option := range map[string]connect.ClientOption{"binary": connect.WithClientOptions(), "JSON": connect.WithProtoJSON(), "gRPC": connect.WithGRPC()} {
+	for name, option := range map[string]connect.ClientOption{
+		"binary": connect.WithClientOptions(), "JSON": connect.WithProtoJSON(), "gRPC": connect.WithGRPC(),
+	} {
 		t.Log(name)
 		service := studios[0].newRawClient(cluster.nodes[0], option)
 		header, payload := cluster.createMix(small, 0, studios...).newDelta(1, 0)
-		upload, skip := &apiv1.Upload{RequestId: 1, Header: header, Payload: payload}, &apiv1.Skip{RequestId: 2, Mix: header.GetMix(), Round: 9}
+		upload, skip := &apiv1.Upload{RequestId: 1, Header: header, Payload: payload}, &apiv1.Skip{
+			RequestId: 2, Mix: header.GetMix(), Round: 9,
+		}
 		upload.ProtoReflect().SetUnknown(unknownField)
 		skip.ProtoReflect().SetUnknown(unknownField)
 		session := service.OpenSession(cluster.ctx)
@@ -61,8 +65,12 @@ func TestStreamsServeEveryProtocolAndLogNoUnknownField(t *testing.T) {
 func TestBadInputUndecodableOrCompressedEnvelopeIsRefused(t *testing.T) {
 	t.Parallel()
 	studio := startCluster(t, 1).startStudios(1)[0]
-	for _, procedure := range []string{apiv1connect.CoordinatorServiceOpenSessionProcedure, apiv1connect.CoordinatorServiceUploadDeltaProcedure} {
-		for expected, envelope := range map[string][]byte{"does not decode": {0, 0, 0, 0, 2, 10, 9}, "expected an uncompressed message": {1, 0, 0, 0, 0}} {
+	for _, procedure := range []string{
+		apiv1connect.CoordinatorServiceOpenSessionProcedure, apiv1connect.CoordinatorServiceUploadDeltaProcedure,
+	} {
+		for expected, envelope := range map[string][]byte{
+			"does not decode": {0, 0, 0, 0, 2, 10, 9}, "expected an uncompressed message": {1, 0, 0, 0, 0},
+		} {
 			_, body := postOpenEnded(t, studio, procedure, "application/connect+proto", envelope)
 			require.Contains(t, body, expected)
 		}
@@ -72,7 +80,9 @@ func TestBadInputUndecodableOrCompressedEnvelopeIsRefused(t *testing.T) {
 func TestClientPortServesHTTP1AndRefusesPlainText(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: cluster.startStudios(1)[0].tls.Clone(), DisableKeepAlives: true}}
+	httpClient := &http.Client{Transport: &http.Transport{
+		TLSClientConfig: cluster.startStudios(1)[0].tls.Clone(), DisableKeepAlives: true,
+	}}
 	for scheme, expectedStatus := range map[string]int{"https://": http.StatusOK, "http://": http.StatusBadRequest} {
 		url := scheme + cluster.nodes[0].peer.ClientAddress + apiv1connect.CoordinatorServiceGetSharingProcedure
 		request, err := http.NewRequestWithContext(cluster.ctx, http.MethodPost, url, strings.NewReader("{}"))
@@ -89,7 +99,8 @@ func TestClientPortServesHTTP1AndRefusesPlainText(t *testing.T) {
 func TestBadInputCommandWithInvalidUTF8NeverReachesTheLog(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1)
-	_, err := cluster.nodes[0].server.Propose(cluster.ctx, &statepb.Command{Studio: "\xff", Operation: &statepb.Command_Skip{Skip: new(apiv1.Skip)}})
+	_, err := cluster.nodes[0].server.Propose(cluster.ctx,
+		&statepb.Command{Studio: "\xff", Operation: &statepb.Command_Skip{Skip: new(apiv1.Skip)}})
 	require.ErrorContains(t, err, "invalid UTF-8")
 	cluster.startStudios(1)
 }

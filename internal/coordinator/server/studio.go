@@ -56,6 +56,8 @@ type studio struct {
 	id string
 	// wasHeard is set by any message and cleared by each presence report.
 	wasHeard atomic.Bool
+	// hasDownloaded is the field of the next statepb.Heartbeat.
+	hasDownloaded atomic.Bool
 	// backlogMs is nil unless a session that reports a backlog was heard since the last presence report.
 	backlogMs atomic.Pointer[uint32]
 	// protocolVersion is that of a subscribed session that was heard since the last presence report, or 0.
@@ -84,9 +86,11 @@ func newStudio(id string) *studio {
 // newKeyError rejects a key. For a removed studio, it carries the answer to a Leave whose response may have been lost.
 func newKeyError(machine *state.Machine, id string, fingerprint []byte) error {
 	if removal := machine.FindRemoval(id, fingerprint); removal != nil {
-		return rpc.AddDetail(connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("studio %q has left the consortium or was removed from it", id)), removal)
+		return rpc.AddDetail(connect.NewError(connect.CodeUnauthenticated,
+			fmt.Errorf("studio %q has left the consortium or was removed from it", id)), removal)
 	}
-	return connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("the key of studio %q is not enrolled, or was revoked or replaced", id))
+	return connect.NewError(connect.CodeUnauthenticated,
+		fmt.Errorf("the key of studio %q is not enrolled, or was revoked or replaced", id))
 }
 
 // setKey ends the calls of the previous key with cause, and closes its connections.
@@ -197,7 +201,8 @@ func (s *studio) wakeOffers(mix uint64, status *apiv1.MixStatus) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, watch := range s.offerWatches {
-		isOpen := status != nil && status.GetRound() == watch.header.GetRound() && !status.GetHasFinishedRounds() && !status.GetState().IsFinal()
+		isOpen := status != nil && status.GetRound() == watch.header.GetRound() && !status.GetHasFinishedRounds() &&
+			!status.GetState().IsFinal()
 		if watch.header.GetMix() == mix && !isOpen {
 			sendSignal(watch.hasChanged)
 		}

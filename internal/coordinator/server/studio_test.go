@@ -207,7 +207,9 @@ type testMix struct {
 }
 
 func (c *testCluster) createMix(layout *model.Layout, budgetBytes int, cohort ...*testStudio) *testMix {
-	request := &apiv1.MixRequest{Id: fmt.Sprint(c.mixCount.Add(1)), Model: layout.GetManifest().GetName(), BudgetBytes: uint32(budgetBytes)}
+	request := &apiv1.MixRequest{
+		Id: fmt.Sprint(c.mixCount.Add(1)), Model: layout.GetManifest().GetName(), BudgetBytes: uint32(budgetBytes),
+	}
 	for _, studio := range cohort {
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: studio.id, WeightPpm: 1000})
 	}

@@ -109,12 +109,14 @@ func (u *largeUpload) receiveOffer(ctx context.Context) error {
 		}
 		offer := received.message.GetOffer()
 		u.offer = &apiv1.Offer{
-			Header: copyHeader(offer.GetHeader()), SizeBytes: offer.GetSizeBytes(), Digest: bytes.Clone(offer.GetDigest()), ClientToken: offer.GetClientToken(),
+			Header: copyHeader(offer.GetHeader()), SizeBytes: offer.GetSizeBytes(), Digest: bytes.Clone(offer.GetDigest()),
+			ClientToken: offer.GetClientToken(),
 		}
 		u.canResume = received.message.GetCanResume()
 		sendSignal(u.isHandled)
 		if u.offer.GetHeader() == nil || len(u.offer.GetDigest()) != sha256.Size || len(received.message.GetChunk()) > 0 {
-			return newInvalidRefusal("the first message must hold an offer with a header and a digest of %d bytes, and no chunk", sha256.Size)
+			return newInvalidRefusal("the first message must hold an offer with a header and a digest of %d bytes, and no chunk",
+				sha256.Size)
 		}
 	case <-time.After(u.server.bodyTimeout):
 		return newTimeoutRefusal("no offer arrived within %v", u.server.bodyTimeout)
@@ -164,7 +166,9 @@ func (u *largeUpload) proposeClaim(ctx context.Context) error {
 
 // releaseClaim does not wait. If the command is lost, the claim expires.
 func (u *largeUpload) releaseClaim() {
-	u.server.proposeInBackground(&statepb.Command{Studio: u.studio.id, Operation: &statepb.Command_ReleaseClaim{ReleaseClaim: u.offer}})
+	u.server.proposeInBackground(&statepb.Command{
+		Studio: u.studio.id, Operation: &statepb.Command_ReleaseClaim{ReleaseClaim: u.offer},
+	})
 }
 
 func isClaimedElsewhere(err error) bool {
@@ -223,7 +227,8 @@ func (u *largeUpload) getDeadline(body *bodyProgress) time.Time {
 		}
 		return start.Add(u.server.bodyTimeout)
 	}
-	allowance := min(body.lastChunkTime.Sub(body.firstChunkTime), time.Duration(len(body.payload))*time.Second/minBodyBytesPerSecond)
+	allowance := min(body.lastChunkTime.Sub(body.firstChunkTime),
+		time.Duration(len(body.payload))*time.Second/minBodyBytesPerSecond)
 	return body.firstChunkTime.Add(allowance + u.server.bodyTimeout)
 }
 
@@ -270,7 +275,8 @@ func (u *largeUpload) receiveChunks(ctx context.Context, body *bodyProgress) err
 			if remaining := time.Until(u.getDeadline(body)); remaining > 0 {
 				timeout.Reset(remaining)
 			} else {
-				err = newTimeoutRefusal("%d of %d bytes arrived in %v, expected at least %d bytes per second and no pause of %v", len(body.payload),
+				err = newTimeoutRefusal("%d of %d bytes arrived in %v, expected at least %d bytes per second and no pause of %v",
+					len(body.payload),
 					u.offer.GetSizeBytes(), time.Since(body.requestTime).Round(time.Millisecond), minBodyBytesPerSecond, u.server.bodyTimeout)
 			}
 		case <-ctx.Done():

@@ -30,8 +30,10 @@ func TestEachChangeOfTheConsortiumHasOneAuditEvent(t *testing.T) {
 	require.NoError(t, err)
 	var lines []string
 	for _, event := range events {
-		lines = append(lines, fmt.Sprintf("%s|%s|%s", strings.TrimPrefix(event.Action.String(), "AUDIT_ACTION_"), event.Subject, event.KeyFingerprint))
+		lines = append(lines,
+			fmt.Sprintf("%s|%s|%s", strings.TrimPrefix(event.Action.String(), "AUDIT_ACTION_"), event.Subject, event.KeyFingerprint))
 	}
-	require.Equal(t, []string{"INVITE|new|", "JOIN|new|key", "REVOKE|a|", "REMOVE|a|", "LEAVE|b|", "UPDATE_SETTINGS||", "RESTORE||"}, lines)
+	require.Equal(t,
+		[]string{"INVITE|new|", "JOIN|new|key", "REVOKE|a|", "REMOVE|a|", "LEAVE|b|", "UPDATE_SETTINGS||", "RESTORE||"}, lines)
 	require.EqualExportedValues(t, &apiv1.Settings{AbsenceTimeoutMs: 60_000}, events[5].Settings)
 }

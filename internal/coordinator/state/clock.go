@@ -122,6 +122,9 @@ func (t *transaction) applyPresence(presence *statepb.Presence) {
 			if t.hasLevel2() && heartbeat.ProtocolVersion > 0 {
 				sender.Studio.ProtocolVersion = heartbeat.ProtocolVersion
 			}
+			if t.hasLevel2() && heartbeat.HasDownloaded {
+				sender.LastProgressMs = t.globals.NowMs
+			}
 			t.recordContact(sender)
 		}
 	}

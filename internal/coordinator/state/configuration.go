@@ -42,7 +42,8 @@ func (t *transaction) updateSettings(update *apiv1.Settings) error {
 		}
 	}
 	if settings.OfflineTimeoutMs < minOfflineTimeoutMs {
-		return newInvalidRequest("offline_timeout_ms is %d and must be at least %d, or the loss of a node would take its studios offline",
+		return newInvalidRequest("offline_timeout_ms is %d and must be at least %d, or the loss of a node would "+
+			"take its studios offline",
 			settings.OfflineTimeoutMs, minOfflineTimeoutMs)
 	}
 	if changes := findChangedSettings(t.globals.Settings, settings); proto.Size(changes) > 0 {

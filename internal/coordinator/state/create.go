@@ -65,9 +65,11 @@ func (t *transaction) createMix(caller *studio, received *apiv1.MixRequest, resu
 func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) (*apiv1.MixRequest, error) {
 	switch cohortSize := len(received.Cohort); {
 	case !mixIDPattern.MatchString(received.Id):
-		return nil, newInvalidRequest("mix ID %.80q must have 1 to 64 letters, digits, '.', '_' or '-', and begin with a letter or digit", received.Id)
+		return nil, newInvalidRequest("mix ID %.80q must have 1 to 64 letters, digits, '.', '_' or '-', and begin "+
+			"with a letter or digit", received.Id)
 	case cohortSize < apiv1.MinCohortSize || cohortSize > apiv1.MaxCohortSize:
-		return nil, newInvalidRequest("the cohort has %d studios and must have %d to %d, the requester included", cohortSize, apiv1.MinCohortSize, apiv1.MaxCohortSize)
+		return nil, newInvalidRequest("the cohort has %d studios and must have %d to %d, the requester included",
+			cohortSize, apiv1.MinCohortSize, apiv1.MaxCohortSize)
 	case received.Cohort[0].Studio != callerID:
 		return nil, newInvalidRequest("the cohort must begin with the requester %q, not %.80q", callerID, received.Cohort[0].Studio)
 	case received.BudgetBytes > apiv1.MaxBudgetBytes:
@@ -85,7 +87,8 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 			return nil, newInvalidRequest("studio %.80q is in the cohort twice", share.Studio)
 		}
 		if share.WeightPpm == 0 || share.WeightPpm > maxWeightPpm {
-			return nil, newInvalidRequest("weight_ppm of studio %.80q is %d and must be from 1 to %d", share.Studio, share.WeightPpm, maxWeightPpm)
+			return nil, newInvalidRequest("weight_ppm of studio %.80q is %d and must be from 1 to %d",
+				share.Studio, share.WeightPpm, maxWeightPpm)
 		}
 		isListed[share.Studio] = true
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: share.Studio, WeightPpm: share.WeightPpm})
@@ -119,7 +122,8 @@ func (t *transaction) findRepeatedMix(request *apiv1.MixRequest, number uint64) 
 		return nil, err
 	}
 	if existing == nil || !proto.Equal(existing.Spec.Request, request) {
-		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED, "mix ID %q was used for another request; choose a new ID", request.Id)
+		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,
+			"mix ID %q was used for another request; choose a new ID", request.Id)
 	}
 	return existing.takeSnapshot(), nil
 }
@@ -157,7 +161,8 @@ func (m *Machine) checkPlan(request *apiv1.MixRequest, layout *model.Layout) err
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
 			"model %q has momentum, so a request needs a head_key; upgrade this studio's agent", request.Model)
 	case request.RoundCount > roundCount || request.RoundCount > 0 && request.RoundCount < phaseCount:
-		return newInvalidRequest("round_count is %d, and model %q allows %d to %d", request.RoundCount, request.Model, phaseCount, roundCount)
+		return newInvalidRequest("round_count is %d, and model %q allows %d to %d",
+			request.RoundCount, request.Model, phaseCount, roundCount)
 	}
 	return nil
 }

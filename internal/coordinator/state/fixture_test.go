@@ -92,12 +92,16 @@ func newTestModel(t require.TestingT, averagedRoundCount, rowRoundCount uint32) 
 }
 
 func newInvite(studio, fingerprint string) *statepb.Command {
-	return &statepb.Command{Studio: studio, Operation: &statepb.Command_Invite{Invite: &statepb.Invite{InvitationFingerprint: []byte(fingerprint), ExpiresUnixMs: 1000}}}
+	return &statepb.Command{
+		Studio:    studio,
+		Operation: &statepb.Command_Invite{Invite: &statepb.Invite{InvitationFingerprint: []byte(fingerprint), ExpiresUnixMs: 1000}},
+	}
 }
 
 func newEnroll(studio, invitationFingerprint, keyFingerprint string) *statepb.Command {
 	return &statepb.Command{Studio: studio, Operation: &statepb.Command_Enroll{Enroll: &statepb.Enroll{
-		InvitationFingerprint: []byte(invitationFingerprint), KeyFingerprint: []byte(keyFingerprint), Sharing: &apiv1.Sharing{IsSharedWithAll: true},
+		InvitationFingerprint: []byte(invitationFingerprint), KeyFingerprint: []byte(keyFingerprint),
+		Sharing: &apiv1.Sharing{IsSharedWithAll: true},
 	}}}
 }
 
@@ -118,11 +122,15 @@ func newApprove(studio string, mix uint64) *statepb.Command {
 }
 
 func newDrop(studio string, mix uint64, dropped ...string) *statepb.Command {
-	return &statepb.Command{Studio: studio, Operation: &statepb.Command_DropMembers{DropMembers: &apiv1.DropMembersRequest{Mix: mix, Studios: dropped}}}
+	return &statepb.Command{
+		Studio: studio, Operation: &statepb.Command_DropMembers{DropMembers: &apiv1.DropMembersRequest{Mix: mix, Studios: dropped}},
+	}
 }
 
 func newSetSharing(studio string, sharing *apiv1.Sharing) *statepb.Command {
-	return &statepb.Command{Studio: studio, Operation: &statepb.Command_SetSharing{SetSharing: &apiv1.SetSharingRequest{Sharing: sharing}}}
+	return &statepb.Command{
+		Studio: studio, Operation: &statepb.Command_SetSharing{SetSharing: &apiv1.SetSharingRequest{Sharing: sharing}},
+	}
 }
 
 func newRemove(studio string) *statepb.Command {
@@ -136,7 +144,8 @@ func newSettings(settings *apiv1.Settings) *statepb.Command {
 // newUpload returns a delta for the mix's open round that adds value to every weight.
 func (f *fixture) newUpload(studio string, mix uint64, value float32) *statepb.Command {
 	status := f.getStatus(mix)
-	payload, err := f.layout.EncodeDelta(status.Phase, make([]float32, tensorLength), slices.Repeat([]float32{value}, tensorLength), apiv1.MaxBudgetBytes)
+	payload, err := f.layout.EncodeDelta(status.Phase, make([]float32, tensorLength), slices.Repeat([]float32{value}, tensorLength),
+		apiv1.MaxBudgetBytes)
 	require.NoError(f.t, err)
 	if f.getMix(mix).Spec.IsSealed() && f.layout.IsPerMember(status.Phase) {
 		payload = model.FrameHead(payload, true)
@@ -172,7 +181,9 @@ func newRaiseLevel(level uint32) *statepb.Command {
 
 func newClaim(upload *statepb.Command, clientToken uint64) *statepb.Command {
 	delta := upload.GetUpload()
-	offer := &apiv1.Offer{Header: delta.Header, SizeBytes: uint64(len(delta.Payload)), Digest: delta.Digest, ClientToken: clientToken}
+	offer := &apiv1.Offer{
+		Header: delta.Header, SizeBytes: uint64(len(delta.Payload)), Digest: delta.Digest, ClientToken: clientToken,
+	}
 	return &statepb.Command{Studio: upload.Studio, Operation: &statepb.Command_Claim{Claim: offer}}
 }
 
@@ -181,7 +192,9 @@ func newRelease(claim *statepb.Command) *statepb.Command {
 }
 
 func (f *fixture) newSkip(studio string, mix uint64) *statepb.Command {
-	return &statepb.Command{Studio: studio, Operation: &statepb.Command_Skip{Skip: &apiv1.Skip{Mix: mix, Round: f.getStatus(mix).Round}}}
+	return &statepb.Command{
+		Studio: studio, Operation: &statepb.Command_Skip{Skip: &apiv1.Skip{Mix: mix, Round: f.getStatus(mix).Round}},
+	}
 }
 
 // newComplete reports a generator for the mix's current version and members.

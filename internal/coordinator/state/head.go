@@ -35,7 +35,9 @@ func (mix *mixEntry) checkPreview(header *apiv1.DeltaHeader, index int) (isSuper
 }
 
 func (t *transaction) storePreview(mix *mixEntry, index int, upload *statepb.Upload) {
-	mix.MemberRecords[index].Head = &statepb.HeadRecord{PendingDigest: bytes.Clone(upload.Digest), BaseVersion: upload.Header.BaseVersion}
+	mix.MemberRecords[index].Head = &statepb.HeadRecord{
+		PendingDigest: bytes.Clone(upload.Digest), BaseVersion: upload.Header.BaseVersion,
+	}
 	t.batch.Set(mix.getHeadKey(index), bytes.Clone(upload.Payload))
 }
 
@@ -47,7 +49,8 @@ func (t *transaction) chainHeads(mix *mixEntry, receipt *apiv1.Receipt) {
 		case receipt.IsCatchUp && mix.hasDelivered(index):
 			record.Head = &statepb.HeadRecord{Version: receipt.Version, BaseVersion: receipt.Version - 1}
 		case len(record.Head.GetPendingDigest()) > 0:
-			receipt.Previews = append(receipt.Previews, &apiv1.Contribution{MemberIndex: uint32(index), Digest: record.Head.PendingDigest})
+			receipt.Previews = append(receipt.Previews,
+				&apiv1.Contribution{MemberIndex: uint32(index), Digest: record.Head.PendingDigest})
 			record.Head.Version, record.Head.PendingDigest = receipt.Version, nil
 			t.recordStyleHolder(mix.Spec, index)
 		}

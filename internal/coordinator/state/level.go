@@ -26,7 +26,8 @@ func isLevel2Operation(command *statepb.Command) bool {
 // NeedsLevel2 reports whether a node must not propose the command below feature level 2, because it would stop an older
 // node or because level 1 ignores a field of it.
 func NeedsLevel2(command *statepb.Command) bool {
-	return isLevel2Operation(command) || command.GetCreateMix().NeedsLevel2() || command.GetSetSharing().GetSharing().NeedsLevel2() ||
+	return isLevel2Operation(command) || command.GetCreateMix().NeedsLevel2() ||
+		command.GetSetSharing().GetSharing().NeedsLevel2() ||
 		command.GetRegisterModel().GetManifest().GetMomentumPermille() > 0
 }
 

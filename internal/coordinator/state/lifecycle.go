@@ -11,7 +11,9 @@ import (
 const maxReasonBytes = 256
 
 // controlMix applies operation to a mix of the caller, and returns the resulting mix in result.
-func (t *transaction) controlMix(caller *studio, number uint64, result *Result, operation func(mix *mixEntry, callerIndex int) error) error {
+func (t *transaction) controlMix(
+	caller *studio, number uint64, result *Result, operation func(mix *mixEntry, callerIndex int) error,
+) error {
 	mix, callerIndex, err := t.findMix(t.batch, caller.Studio.Id, number)
 	if err != nil {
 		return err
@@ -31,7 +33,8 @@ func (mix *mixEntry) newEndedRefusal() error {
 
 func (mix *mixEntry) checkRequester(callerIndex int, action string) error {
 	if callerIndex != 0 {
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "only the requester %q may %s mix %d", mix.Spec.GetRequester(), action, mix.Spec.Number)
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "only the requester %q may %s mix %d",
+			mix.Spec.GetRequester(), action, mix.Spec.Number)
 	}
 	return nil
 }

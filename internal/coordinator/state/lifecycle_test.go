@@ -193,7 +193,8 @@ func TestInvitationIsSingleUseAndExpires(t *testing.T) {
 func TestModelIsImmutable(t *testing.T) {
 	f := newFixture(t, 1, 1)
 	f.requireApplied(&statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: newTestModel(t, 1, 1)}})
-	f.requireRefused(&statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: newTestModel(t, 2, 1)}}, apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS)
+	f.requireRefused(&statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: newTestModel(t, 2, 1)}},
+		apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS)
 }
 
 func TestRestoreFailsLiveMixesAndReusesNoNumber(t *testing.T) {

@@ -101,7 +101,9 @@ func (m *Machine) loadLiveMixes(store kv.Reader) error {
 }
 
 func (m *Machine) addStudio(record *statepb.StudioRecord) *studio {
-	added := &studio{StudioRecord: record, recordKey: newKey(studioPrefix).addName(record.Studio.Id), liveMixes: map[uint64]*mixEntry{}}
+	added := &studio{
+		StudioRecord: record, recordKey: newKey(studioPrefix).addName(record.Studio.Id), liveMixes: map[uint64]*mixEntry{},
+	}
 	m.studios[record.Studio.Id] = added
 	return added
 }
@@ -155,5 +157,6 @@ func (m *Machine) findMix(store kv.Reader, studioID string, number uint64) (*mix
 			return found, memberIndex, nil
 		}
 	}
-	return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN, "mix %d does not exist or does not include studio %q", number, studioID)
+	return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN,
+		"mix %d does not exist or does not include studio %q", number, studioID)
 }

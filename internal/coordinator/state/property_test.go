@@ -99,7 +99,8 @@ func (f *fixture) checkReceipts() {
 		for index, receipt := range f.getReceipts(mix.Spec.Number) {
 			require.EqualValues(f.t, index+1, receipt.Round)
 			for _, contribution := range receipt.Contributions {
-				recorded[formatSlot(mix.Spec.Number, receipt.Round, mix.Spec.Request.Cohort[contribution.MemberIndex].Studio)] = contribution.Digest
+				recorded[formatSlot(mix.Spec.Number, receipt.Round,
+					mix.Spec.Request.Cohort[contribution.MemberIndex].Studio)] = contribution.Digest
 			}
 			if receipt.Version > 0 {
 				version++
@@ -148,7 +149,8 @@ func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
 			require.NoError(t, err)
 			for index, result := range results {
 				expectedResult := f.results[start+index]
-				require.True(t, proto.Equal(expectedResult.Refusal, result.Refusal) && proto.Equal(expectedResult.Mix, result.Mix), "command %d", start+index)
+				require.True(t, proto.Equal(expectedResult.Refusal, result.Refusal) && proto.Equal(expectedResult.Mix, result.Mix),
+					"command %d", start+index)
 			}
 			start = end
 		}

@@ -82,7 +82,8 @@ func (m *Machine) ListMixes(store kv.Reader, viewer string, afterMix uint64, lim
 func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*mixEntry, int, error) {
 	mix, viewerIndex, err := m.findMix(store, viewer, number)
 	if err == nil && mix.AreWeightsExpired {
-		return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED, "the weights of mix %d were deleted after their retention period", number)
+		return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED,
+			"the weights of mix %d were deleted after their retention period", number)
 	}
 	return mix, viewerIndex, err
 }

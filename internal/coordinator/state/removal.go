@@ -129,7 +129,8 @@ func (t *transaction) eraseStudioAtLevel1(removed *studio, result *Result) error
 
 // FindRemoval returns the result of the studio's removal if that revoked this key, and otherwise nil.
 func (m *Machine) FindRemoval(studioID string, keyFingerprint []byte) *apiv1.LeaveResponse {
-	if found := m.studios[studioID]; found != nil && len(keyFingerprint) > 0 && bytes.Equal(found.RemovedKeyFingerprint, keyFingerprint) {
+	if found := m.studios[studioID]; found != nil && len(keyFingerprint) > 0 &&
+		bytes.Equal(found.RemovedKeyFingerprint, keyFingerprint) {
 		return &apiv1.LeaveResponse{StyleHolders: found.StyleHolders}
 	}
 	return nil
@@ -146,7 +147,8 @@ func (t *transaction) deleteRows(mix *mixEntry, index int) error {
 		return nil
 	}
 	isMembersRow := func(row *apiv1.Row) bool { return int(row.MemberIndex) == index }
-	for number := mix.Status.Version; number > mix.CheckpointVersion && mix.layout.IsPerMember(mix.layout.FindPhase(number-1)); number-- {
+	for number := mix.Status.Version; number > mix.CheckpointVersion &&
+		mix.layout.IsPerMember(mix.layout.FindPhase(number-1)); number-- {
 		version, err := readRecord[apiv1.Version](t.batch, mix.getVersionKey(number))
 		if err != nil {
 			return err

@@ -22,7 +22,8 @@ func (t *transaction) applyAtRevision(command *statepb.Command, result *Result) 
 		return t.applyCommand(command, result)
 	}
 	if revision := t.GetRevision(command.Studio); revision != *command.BaseRevision {
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, "base_revision is %d, expected %d; read it again", *command.BaseRevision, revision)
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, "base_revision is %d, expected %d; read it again",
+			*command.BaseRevision, revision)
 	}
 	if err := t.applyCommand(command, result); err != nil {
 		return err

@@ -17,7 +17,8 @@ func (s *studio) isResponsive() bool { return s.Studio.IsOnline && !s.Studio.IsS
 
 // isAvailable reports whether the member is responsive and able to work on this mix.
 func (mix *mixEntry) isAvailable(index int) bool {
-	return mix.studios[index].isResponsive() && mix.Status.Members[index].PauseReason == "" && !mix.getMemberRecord(index).GetIsOverdue()
+	return mix.studios[index].isResponsive() && mix.Status.Members[index].PauseReason == "" &&
+		!mix.getMemberRecord(index).GetIsOverdue()
 }
 
 func (mix *mixEntry) hasOpenRound() bool {
@@ -114,7 +115,8 @@ func (t *transaction) revokeSkips(mix *mixEntry) {
 	for mix.countMembers(func(index int) bool { return mix.canContribute(index) && !isSkipping(index) }) < mix.Status.Quorum {
 		recalled := -1
 		for index, member := range mix.studios {
-			if mix.canContribute(index) && isSkipping(index) && (recalled < 0 || member.Studio.BacklogMs < mix.studios[recalled].Studio.BacklogMs) {
+			if mix.canContribute(index) && isSkipping(index) &&
+				(recalled < 0 || member.Studio.BacklogMs < mix.studios[recalled].Studio.BacklogMs) {
 				recalled = index
 			}
 		}

@@ -159,7 +159,9 @@ func (t *transaction) awaitGenerator(mix *mixEntry) bool {
 func (t *transaction) openNextRound(mix *mixEntry) {
 	status := mix.Status
 	isPlanComplete := status.Version >= mix.layout.GetRoundCount()
-	missingRowCount := mix.countMembers(func(index int) bool { return status.Members[index].IsActive() && status.Members[index].RowCount == 0 })
+	missingRowCount := mix.countMembers(func(index int) bool {
+		return status.Members[index].IsActive() && status.Members[index].RowCount == 0
+	})
 	if isPlanComplete && (!mix.layout.HasRows() || missingRowCount == 0) {
 		t.finishRounds(mix)
 		return
@@ -228,7 +230,9 @@ func (t *transaction) clearRound(mix *mixEntry) {
 }
 
 func (mix *mixEntry) buildReceipt() *apiv1.Receipt {
-	receipt := &apiv1.Receipt{Round: mix.Status.Round, Phase: mix.Status.Phase, Quorum: mix.Status.Quorum, IsCatchUp: mix.Status.IsCatchUp}
+	receipt := &apiv1.Receipt{
+		Round: mix.Status.Round, Phase: mix.Status.Phase, Quorum: mix.Status.Quorum, IsCatchUp: mix.Status.IsCatchUp,
+	}
 	for index, slot := range mix.Slots {
 		if mix.hasDelivered(index) {
 			receipt.Contributions = append(receipt.Contributions, &apiv1.Contribution{MemberIndex: uint32(index), Digest: slot.Digest})

@@ -164,6 +164,8 @@ func TestDeliveryAloneNotifiesNobody(t *testing.T) {
 func TestHeartbeatWithoutBacklogKeepsTheReportedOne(t *testing.T) {
 	f := newFixture(t, 1, 1)
 	f.connectStudio("a", 7000)
-	f.requireApplied(&statepb.Command{Operation: &statepb.Command_Presence{Presence: &statepb.Presence{Node: "other", Heartbeats: []*statepb.Heartbeat{{Studio: "a"}}}}})
+	f.requireApplied(&statepb.Command{Operation: &statepb.Command_Presence{Presence: &statepb.Presence{
+		Node: "other", Heartbeats: []*statepb.Heartbeat{{Studio: "a"}},
+	}}})
 	require.EqualValues(t, 7000, f.machine.GetStudio("a").BacklogMs)
 }

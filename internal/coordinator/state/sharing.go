@@ -15,7 +15,8 @@ const (
 func (t *transaction) replaceSharing(owner *studio, request *apiv1.SetSharingRequest) error {
 	if revision := owner.Studio.SharingRevision; request.BaseRevision != nil && *request.BaseRevision != revision {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-			"base_revision is %d, and the consent of studio %q has revision %d; read it again", *request.BaseRevision, owner.Studio.Id, revision)
+			"base_revision is %d, and the consent of studio %q has revision %d; read it again",
+			*request.BaseRevision, owner.Studio.Id, revision)
 	}
 	return t.setSharing(owner, request.Sharing)
 }
@@ -64,7 +65,8 @@ func copyStyleSharing(received *apiv1.Sharing) (*apiv1.Sharing, error) {
 		}
 	}
 	return &apiv1.Sharing{
-		IsSharedWithAll: received.GetIsSharedWithAll(), Studios: received.GetStudios(), RequiresApproval: received.GetRequiresApproval(),
+		IsSharedWithAll: received.GetIsSharedWithAll(), Studios: received.GetStudios(),
+		RequiresApproval: received.GetRequiresApproval(),
 	}, nil
 }
 

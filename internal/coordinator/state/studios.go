@@ -11,7 +11,8 @@ import (
 func (s *studio) isEnrolled() bool { return s != nil && len(s.Studio.KeyFingerprint) > 0 }
 
 func newUnknownStudio(studioID string) error {
-	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_STUDIO_UNKNOWN, "studio %.80q has not joined the consortium, or was revoked or removed", studioID)
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_STUDIO_UNKNOWN,
+		"studio %.80q has not joined the consortium, or was revoked or removed", studioID)
 }
 
 func (m *Machine) findEnrolledStudio(studioID string) (*studio, error) {
@@ -59,7 +60,8 @@ func (m *Machine) CheckInvitation(studioID string, enrollment *statepb.Enroll) e
 	if invited.hasRedeemed(enrollment) {
 		return nil
 	}
-	if invited == nil || invited.Invitation == nil || !bytes.Equal(invited.Invitation.InvitationFingerprint, enrollment.InvitationFingerprint) {
+	if invited == nil || invited.Invitation == nil ||
+		!bytes.Equal(invited.Invitation.InvitationFingerprint, enrollment.InvitationFingerprint) {
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
 			"the invitation for studio %.80q was used, replaced or revoked; ask the administrator for a new one", studioID)
 	}
@@ -91,7 +93,9 @@ func (t *transaction) registerKey(invited *studio, fingerprint []byte) {
 	invited.Studio.KeyFingerprint, invited.Studio.IsRemoved = fingerprint, false
 	invited.RemovedKeyFingerprint, invited.StyleHolders = nil, nil
 	invited.Instance, invited.Studio.ProtocolVersion = 0, 0
-	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_JOIN, Subject: studioID, KeyFingerprint: fingerprint})
+	t.recordAuditEvent(&apiv1.AuditEvent{
+		Action: apiv1.AuditAction_AUDIT_ACTION_JOIN, Subject: studioID, KeyFingerprint: fingerprint,
+	})
 	t.rekeyedStudios = append(t.rekeyedStudios, studioID)
 }
 

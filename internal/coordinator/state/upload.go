@@ -17,7 +17,9 @@ type slotReference struct {
 }
 
 // findSlot applies every rule for a delta except those on its contents, which the proposing node has checked.
-func (t *transaction) findSlot(caller *studio, header *apiv1.DeltaHeader, sizeBytes uint64, digest []byte) (slotReference, error) {
+func (t *transaction) findSlot(
+	caller *studio, header *apiv1.DeltaHeader, sizeBytes uint64, digest []byte,
+) (slotReference, error) {
 	mix, index, err := t.findMix(t.batch, caller.Studio.Id, header.GetMix())
 	if err != nil {
 		return slotReference{}, err
@@ -39,7 +41,8 @@ func (t *transaction) findSlot(caller *studio, header *apiv1.DeltaHeader, sizeBy
 		return slot, mix.checkHeader(header, index)
 	case !bytes.Equal(acceptedDigest, digest):
 		return slot, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-			"studio %q has delivered delta %x for round %d of mix %d, which is not delta %x", caller.Studio.Id, acceptedDigest, header.Round, header.Mix, digest)
+			"studio %q has delivered delta %x for round %d of mix %d, which is not delta %x",
+			caller.Studio.Id, acceptedDigest, header.Round, header.Mix, digest)
 	}
 	slot.isDelivered = true
 	return slot, nil
@@ -141,7 +144,8 @@ func (t *transaction) claimSlot(caller *studio, offer *apiv1.Offer, result *Resu
 	slot := reference.mix.Slots[reference.index]
 	if slot.ClaimExpiryMs > t.globals.NowMs && slot.ClaimToken != offer.ClientToken {
 		refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPLOAD_IN_PROGRESS,
-			"another connection of studio %q is sending a delta for round %d of mix %d", caller.Studio.Id, offer.Header.Round, offer.Header.Mix)
+			"another connection of studio %q is sending a delta for round %d of mix %d",
+			caller.Studio.Id, offer.Header.Round, offer.Header.Mix)
 		refusal.RetryAfterMs = uint32(slot.ClaimExpiryMs - t.globals.NowMs)
 		return refusal
 	}
@@ -157,7 +161,8 @@ func (t *transaction) releaseClaim(caller *studio, offer *apiv1.Offer) error {
 	if err != nil {
 		return err
 	}
-	if slot := mix.Slots[index]; mix.hasOpenRound() && mix.Status.Round == offer.Header.Round && slot.ClaimToken == offer.ClientToken {
+	if slot := mix.Slots[index]; mix.hasOpenRound() && mix.Status.Round == offer.Header.Round &&
+		slot.ClaimToken == offer.ClientToken {
 		slot.ClaimToken, slot.ClaimExpiryMs = 0, 0
 		t.markDirty(mix)
 		t.advanceMix(mix)
@@ -177,7 +182,8 @@ func (t *transaction) grantSkip(caller *studio, skip *apiv1.Skip) error {
 		return nil
 	}
 	if reason := t.findSkipDenialReason(mix, index); reason != "" {
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_SKIP_DENIED, "studio %q cannot skip round %d of mix %d: %s", caller.Studio.Id, skip.Round, skip.Mix, reason)
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_SKIP_DENIED, "studio %q cannot skip round %d of mix %d: %s",
+			caller.Studio.Id, skip.Round, skip.Mix, reason)
 	}
 	mix.Slots[index].HasAskedToSkip = true
 	if record := mix.getMemberRecord(index); record != nil {

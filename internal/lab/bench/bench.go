@@ -114,7 +114,9 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if err := r.runStep("enroll and connect the studios", r.StudioCount, r.startStudio); err != nil {
 		return nil, err
 	}
-	if err := r.runStep("create the mixes", r.MixCount, func(ctx context.Context, index int) error { return r.createMix(ctx, index%r.StudioCount) }); err != nil {
+	if err := r.runStep("create the mixes", r.MixCount, func(ctx context.Context, index int) error {
+		return r.createMix(ctx, index%r.StudioCount)
+	}); err != nil {
 		return nil, err
 	}
 	if report, err = r.measureLoad(); err != nil {
@@ -159,7 +161,8 @@ func (r *run) prepareCluster(ctx context.Context, _ int) error {
 	}
 	// The studios share one rate, so a studio can wait for minutes without being at fault.
 	synthetic.Manifest.RoundTimeoutMs = uint64((10 * time.Minute).Milliseconds())
-	synthetic.Manifest.Name, synthetic.Manifest.Phases[0].RoundCount = fmt.Sprint(namePrefix, r.DeltaBytes, "-", r.RoundCount), r.RoundCount
+	synthetic.Manifest.Name, synthetic.Manifest.Phases[0].RoundCount = fmt.Sprint(namePrefix, r.DeltaBytes, "-",
+		r.RoundCount), r.RoundCount
 	if r.layout, err = model.NewLayout(synthetic); err != nil {
 		return err
 	}
@@ -171,12 +174,14 @@ func (r *run) prepareCluster(ctx context.Context, _ int) error {
 	}
 	for _, existing := range overview.GetStudios() {
 		if !r.AllowRealStudios && !existing.GetIsRemoved() && !strings.HasPrefix(existing.GetId(), namePrefix) {
-			return fmt.Errorf("the cluster has studio %q, whose mixes the load would delay, and a run leaves records behind: use a separate cluster, or pass --allow-real-studios", existing.GetId())
+			return fmt.Errorf("the cluster has studio %q, whose mixes the load would delay, and a run leaves records "+
+				"behind: use a separate cluster, or pass --allow-real-studios", existing.GetId())
 		}
 	}
 	settings := overview.GetSettings()
 	if needed := uint64((r.MixCount + r.StudioCount - 1) / r.StudioCount); needed > settings.GetMaxConcurrentMixCount() {
-		return fmt.Errorf("each studio would request %d mixes at once, and the limit is %d: raise --studios, or run `sketchmix admin settings --max-concurrent-mixes %[1]d`",
+		return fmt.Errorf("each studio would request %d mixes at once, and the limit is %d: raise --studios, or run "+
+			"`sketchmix admin settings --max-concurrent-mixes %[1]d`",
 			needed, settings.GetMaxConcurrentMixCount())
 	}
 	r.Logger.Warn("this run leaves a model, the records of its removed studios, and its ended mixes in the cluster",

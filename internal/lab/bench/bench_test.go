@@ -60,7 +60,8 @@ func TestEachCheckDetectsItsFault(t *testing.T) {
 		for index := range uint32(2) {
 			deltas = append(deltas, ended.generateDelta(nil, layout, 0, slotKey{1, index}))
 			ended.recordAcknowledgement(slotKey{1, index}, model.Digest(deltas[index]))
-			receipt.Contributions = append(receipt.Contributions, &apiv1.Contribution{MemberIndex: index, Digest: model.Digest(deltas[index])})
+			receipt.Contributions = append(receipt.Contributions,
+				&apiv1.Contribution{MemberIndex: index, Digest: model.Digest(deltas[index])})
 		}
 		update, _, err := layout.NewAverager(apiv1.MaxBudgetBytes).AverageRound(deltas)
 		require.NoError(t, err)

@@ -98,7 +98,9 @@ func (r *run) measureLoad() (*Report, error) {
 	before := r.Admin.ReadNodeMetrics(r.ctx)
 	<-ctx.Done()
 	after := r.Admin.ReadNodeMetrics(r.ctx)
-	timeout := time.AfterFunc(stepTimeout, func() { r.fail(fmt.Errorf("some uploads had no answer %v after the load ended", stepTimeout)) })
+	timeout := time.AfterFunc(stepTimeout, func() {
+		r.fail(fmt.Errorf("some uploads had no answer %v after the load ended", stepTimeout))
+	})
 	defer timeout.Stop()
 	uploads.Wait()
 	return r.recorder.buildReport(r.Config, before, after), context.Cause(r.ctx)
@@ -108,7 +110,8 @@ func (r *run) measureLoad() (*Report, error) {
 // time, the wait for one counts as latency.
 func (r *run) scheduleUploads(ctx context.Context, uploads *sync.WaitGroup) {
 	for scheduledTime := time.Now(); ; {
-		scheduledTime = scheduledTime.Add(time.Duration(min(rand.ExpFloat64()/r.UploadsPerSecond, (r.Warmup+r.Duration).Seconds()) * float64(time.Second)))
+		scheduledTime = scheduledTime.Add(time.Duration(min(rand.ExpFloat64()/r.UploadsPerSecond,
+			(r.Warmup+r.Duration).Seconds()) * float64(time.Second)))
 		_ = clock.SleepUntil(ctx, scheduledTime)
 		next, startTime := r.ready.takeTask(ctx), scheduledTime
 		if next == nil {

@@ -41,7 +41,8 @@ func (s *cohortSampler) drawCohort(requesterIndex int) []int {
 	size := min(apiv1.MinCohortSize+rand.N(apiv1.MaxCohortSize-apiv1.MinCohortSize+1), studioCount)
 	cohort := []int{requesterIndex}
 	for len(cohort) < size {
-		if index, _ := slices.BinarySearch(s.cumulativeWeights, rand.Float64()*s.cumulativeWeights[studioCount-1]); !slices.Contains(cohort, index) {
+		if index, _ := slices.BinarySearch(s.cumulativeWeights,
+			rand.Float64()*s.cumulativeWeights[studioCount-1]); !slices.Contains(cohort, index) {
 			cohort = append(cohort, index)
 		}
 	}
@@ -67,7 +68,10 @@ type checkCounters struct {
 }
 
 func (c *checkCounters) getTotals() Checks {
-	return Checks{c.versions.Load(), c.recomputed.Load(), c.acknowledged.Load(), c.completedMixes.Load(), c.refusedRounds.Load(), c.lateUploads.Load()}
+	return Checks{
+		c.versions.Load(), c.recomputed.Load(), c.acknowledged.Load(), c.completedMixes.Load(), c.refusedRounds.Load(),
+		c.lateUploads.Load(),
+	}
 }
 
 type slotKey struct{ round, memberIndex uint32 }
@@ -211,7 +215,8 @@ func (r *run) checkReceipts(ended *mix, received, receipts []*apiv1.Receipt) err
 		for _, contribution := range receipt.GetContributions() {
 			slot := slotKey{receipt.GetRound(), contribution.GetMemberIndex()}
 			if !bytes.Equal(ended.acknowledged[slot], contribution.GetDigest()) {
-				return fmt.Errorf("round %d has delta %x of member %d, expected the acknowledged delta %x", slot.round, contribution.GetDigest(), slot.memberIndex, ended.acknowledged[slot])
+				return fmt.Errorf("round %d has delta %x of member %d, expected the acknowledged delta %x",
+					slot.round, contribution.GetDigest(), slot.memberIndex, ended.acknowledged[slot])
 			}
 			delete(ended.acknowledged, slot)
 			r.checks.acknowledged.Add(1)
@@ -223,7 +228,8 @@ func (r *run) checkReceipts(ended *mix, received, receipts []*apiv1.Receipt) err
 		}
 	}
 	for slot, digest := range ended.acknowledged {
-		return fmt.Errorf("the acknowledged delta %x of member %d is missing from the receipt of round %d", digest, slot.memberIndex, slot.round)
+		return fmt.Errorf("the acknowledged delta %x of member %d is missing from the receipt of round %d",
+			digest, slot.memberIndex, slot.round)
 	}
 	return nil
 }
@@ -235,14 +241,16 @@ func (r *run) checkVersion(ended *mix, averager *model.Averager, received, recei
 	}
 	var deltas [][]byte
 	for _, contribution := range receipt.GetContributions() {
-		deltas = append(deltas, ended.generateDelta(nil, r.layout, receipt.GetPhase(), slotKey{receipt.GetRound(), contribution.GetMemberIndex()}))
+		deltas = append(deltas,
+			ended.generateDelta(nil, r.layout, receipt.GetPhase(), slotKey{receipt.GetRound(), contribution.GetMemberIndex()}))
 	}
 	update, _, err := averager.AverageRound(deltas)
 	if err != nil {
 		return err
 	}
 	if expected := model.Digest(update); !bytes.Equal(receipt.GetUpdateDigest(), expected) {
-		return fmt.Errorf("version %d has an update with digest %x, expected %x for the mean of its deltas", receipt.GetVersion(), receipt.GetUpdateDigest(), expected)
+		return fmt.Errorf("version %d has an update with digest %x, expected %x for the mean of its deltas",
+			receipt.GetVersion(), receipt.GetUpdateDigest(), expected)
 	}
 	r.checks.recomputed.Add(1)
 	return nil

@@ -115,7 +115,8 @@ func (r *recorder) buildReport(config Config, before, after map[string]admin.Nod
 	secondCount := float64(len(r.seconds))
 	finalGap := r.startTime.Add(time.Duration(len(r.seconds)) * time.Second).Sub(r.lastTime)
 	report := &Report{
-		StartTime: r.startTime, MegabytesPerSecond: float64(r.acknowledgedBytes) / 1e6 / secondCount, Seconds: slices.Clone(r.seconds), Nodes: []NodeUsage{},
+		StartTime: r.startTime, MegabytesPerSecond: float64(r.acknowledgedBytes) / 1e6 / secondCount, Seconds: slices.Clone(r.seconds),
+		Nodes:   []NodeUsage{},
 		Latency: summarizeLatencies(slices.Concat(r.latenciesMs...)), LongestGapMs: max(r.longestGap, finalGap).Seconds() * 1000,
 	}
 	for index, second := range r.seconds {

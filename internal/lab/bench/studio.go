@@ -41,13 +41,19 @@ func (r *run) getStudioID(index int) string { return fmt.Sprintf("%s-%04d", r.st
 
 func (r *run) startStudio(ctx context.Context, index int) error {
 	synchronized := make(chan struct{})
-	started := &studio{run: r, id: r.getStudioID(index), memberships: map[uint64]*membership{}, setSynchronized: sync.OnceFunc(func() { close(synchronized) })}
+	started := &studio{
+		run: r, id: r.getStudioID(index), memberships: map[uint64]*membership{}, setSynchronized: sync.OnceFunc(func() {
+			close(synchronized)
+		}),
+	}
 	r.studios[index] = started
 	credentials, err := r.enrollStudio(ctx, started.id)
 	if err != nil {
 		return err
 	}
-	config := client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS(), Dial: r.dialNode, Observer: started}
+	config := client.Config{
+		Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS(), Dial: r.dialNode, Observer: started,
+	}
 	for workstationIndex := range r.WorkstationCount {
 		workstation, err := client.New(config)
 		if err != nil {
@@ -110,7 +116,8 @@ func (r *run) removeStudios(ctx context.Context) error {
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("studios whose IDs begin with %q remain in the cluster; remove them with `sketchmix admin studio remove`: %w", r.studioPrefix, err)
+		return fmt.Errorf("studios whose IDs begin with %q remain in the cluster; remove them with `sketchmix admin "+
+			"studio remove`: %w", r.studioPrefix, err)
 	}
 	return nil
 }
@@ -156,7 +163,8 @@ func (s *studio) HandleEvent(event client.Event) {
 	case status.GetHasFinishedRounds() && member.index == 0 && !member.hasFinished:
 		member.hasFinished = true
 		go s.run.replaceMix(member.mix, number, status)
-	case status.GetRound() > member.round && (role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || role == apiv1.MemberRole_MEMBER_ROLE_OPTIONAL):
+	case status.GetRound() > member.round &&
+		(role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || role == apiv1.MemberRole_MEMBER_ROLE_OPTIONAL):
 		member.round = status.GetRound()
 		s.run.ready.addTask(&task{studio: s, mix: member.mix, memberIndex: member.index, header: &apiv1.DeltaHeader{
 			Mix: number, Round: status.GetRound(), BaseVersion: status.GetVersion(), Phase: status.GetPhase(),

@@ -126,7 +126,10 @@ func (c Checker) CheckFile(ctx context.Context, path string) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	total := &Result{Violations: []Violation{}, RecordCount: index.recordCount, MixCount: len(index.linesByMix), AcceptedBytesByStudio: map[string]int64{}}
+	total := &Result{
+		Violations: []Violation{}, RecordCount: index.recordCount, MixCount: len(index.linesByMix),
+		AcceptedBytesByStudio: map[string]int64{},
+	}
 	var totalMutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkerCount))

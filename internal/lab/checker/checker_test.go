@@ -160,18 +160,26 @@ var seededFaults = map[string]seededFault{
 		s.acceptDeltas(0, 1, 2)
 		s.publishVersion(s.hashVersion(s.buildVersion(0, 1, 1, 2)))
 	}},
-	"delta is averaged twice": {RuleWrongWeights, alterVersion(func(s *script, version *apiv1.Version) { version.Update = s.averageDeltas(0, 1, 1, 2) })},
-	"delta is not averaged":   {RuleWrongWeights, alterVersion(func(s *script, version *apiv1.Version) { version.Update = s.averageDeltas(0, 1, 1) })},
+	"delta is averaged twice": {RuleWrongWeights, alterVersion(func(s *script, version *apiv1.Version) {
+		version.Update = s.averageDeltas(0, 1, 1, 2)
+	})},
+	"delta is not averaged": {RuleWrongWeights, alterVersion(func(s *script, version *apiv1.Version) {
+		version.Update = s.averageDeltas(0, 1, 1)
+	})},
 	"update is needlessly coarse": {RuleWrongWeights, alterVersion(func(s *script, version *apiv1.Version) {
 		version.Update, _ = s.layout.AverageDeltas(0, [][]byte{s.accepted[0], s.accepted[1], s.accepted[2]}, 30)
 	})},
-	"last sign of the update is flipped": {RuleWrongWeights, alterVersion(func(_ *script, version *apiv1.Version) { version.Update[len(version.Update)-1] ^= 1 })},
+	"last sign of the update is flipped": {RuleWrongWeights, alterVersion(func(_ *script, version *apiv1.Version) {
+		version.Update[len(version.Update)-1] ^= 1
+	})},
 	"round number is reused": {RuleBrokenChain, func(s *script) {
 		s.commitRound(0, 1, 2)
 		receipt := &apiv1.Receipt{Version: 3, Round: 2, Phase: 1}
 		s.recorders[0].ObserveVersion(s.spec.GetNumber(), &apiv1.Version{Receipt: receipt})
 	}},
-	"non-member's delta is acknowledged": {RuleForeignDelta, func(s *script) { s.sendDelta(nonMemberIndex, s.getHeader(), s.generateDelta(), 0) }},
+	"non-member's delta is acknowledged": {RuleForeignDelta, func(s *script) {
+		s.sendDelta(nonMemberIndex, s.getHeader(), s.generateDelta(), 0)
+	}},
 	"delta of a refused round is committed": {RuleForeignDelta, func(s *script) {
 		s.acceptDeltas(0)
 		outdated := s.accepted[0]
@@ -225,7 +233,8 @@ var seededFaults = map[string]seededFault{
 	"non-member reads the mix": {RuleDisclosure, func(s *script) { s.readStatus(nonMemberIndex, s.status) }},
 	"requester lacks a row": {RuleMissingRow, func(s *script) {
 		s.commitPlan()
-		s.recorders[0].ObserveVersion(s.spec.GetNumber(), &apiv1.Version{Receipt: s.versions[2].GetReceipt(), Rows: s.versions[2].GetRows()[1:]})
+		s.recorders[0].ObserveVersion(s.spec.GetNumber(),
+			&apiv1.Version{Receipt: s.versions[2].GetReceipt(), Rows: s.versions[2].GetRows()[1:]})
 	}},
 	"mix is complete without a row": {RuleMissingRow, func(s *script) {
 		s.commitPlan()

@@ -18,13 +18,17 @@ func TestAverageAgreesWithThePlainImplementation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		tensor := &apiv1.Tensor{
 			Name: "weight", Kind: apiv1.TensorKind_TENSOR_KIND_AVERAGED, FractionBits: 20,
-			Shape:                 []uint32{rapid.SampledFrom([]uint32{1, 2, 63, 64, 65, 700, 700, 700, blockSize, blockSize + 17}).Draw(t, "size")},
+			Shape: []uint32{rapid.SampledFrom([]uint32{
+				1, 2, 63, 64, 65, 700, 700, 700, blockSize, blockSize + 17,
+			}).Draw(t, "size")},
 			MaxDeltaNorm:          rapid.Uint64Range(1, model.MaxDeltaNorm).Draw(t, "maxNorm"),
 			QuantizerStepPermille: rapid.Uint32Range(1, 6000).Draw(t, "stepPermille"),
 		}
 		tensors, size := []*apiv1.Tensor{tensor}, countWeights(tensor)
 		base := make([]float32, size)
-		built, err := model.NewModel(&apiv1.Manifest{Name: "test", Tensors: tensors, Phases: []*apiv1.Phase{{RoundCount: 1, Tensors: []string{"weight"}}}, RoundTimeoutMs: 1}, base, nil)
+		built, err := model.NewModel(&apiv1.Manifest{
+			Name: "test", Tensors: tensors, Phases: []*apiv1.Phase{{RoundCount: 1, Tensors: []string{"weight"}}}, RoundTimeoutMs: 1,
+		}, base, nil)
 		require.NoError(t, err)
 		layout, err := model.NewLayout(built)
 		require.NoError(t, err)
@@ -77,7 +81,9 @@ func FuzzDecodersAgree(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded, err := decodePayload(payload, tensors)
-		isValid := err == nil && !slices.ContainsFunc(decoded, func(tensor decodedTensor) bool { return !tensor.isWithinNorm(int64(tensors[0].GetMaxDeltaNorm())) })
+		isValid := err == nil && !slices.ContainsFunc(decoded, func(tensor decodedTensor) bool {
+			return !tensor.isWithinNorm(int64(tensors[0].GetMaxDeltaNorm()))
+		})
 		refusal := layout.ValidateDelta(0, payload)
 		require.Equal(t, isValid, refusal == nil, "plain decoder: %v; refusal: %v", err, refusal)
 		if !isValid {

@@ -89,7 +89,9 @@ func (f *feedbackState) advanceNorms(norms []int64) int64 {
 }
 
 // computeTarget returns one tensor of the mean of the clipped deltas plus the residual.
-func (f *feedbackState) computeTarget(name string, tensorIndex int, deltas [][]decodedTensor, norms []int64, limit int64) []int64 {
+func (f *feedbackState) computeTarget(
+	name string, tensorIndex int, deltas [][]decodedTensor, norms []int64, limit int64,
+) []int64 {
 	target := make([]int64, len(deltas[0][tensorIndex].levels))
 	for deltaIndex, delta := range deltas {
 		step, isClipped := decodeStep(delta[tensorIndex].stepCode), limit > 0 && norms[deltaIndex] > limit
@@ -147,7 +149,8 @@ func compareWithTarget(target []int64, stepPermille int64, update decodedTensor,
 	for candidate := code; candidate == code || mayBeCoarser && candidate <= maxStepCode; candidate++ {
 		rounded := preferred
 		if candidate != code {
-			if rounded, _ = roundTarget(target[:min(len(target), 256)], candidate); slices.Equal(rounded.levels, update.levels[:len(rounded.levels)]) {
+			if rounded, _ = roundTarget(target[:min(len(target), 256)], candidate); slices.Equal(rounded.levels,
+				update.levels[:len(rounded.levels)]) {
 				rounded, _ = roundTarget(target, candidate)
 			}
 		}

@@ -19,7 +19,8 @@ func drawManifest(t *rapid.T) (manifest *apiv1.Manifest, weightCount int) {
 	for i := range 3 {
 		size := rapid.OneOf(rapid.IntRange(1, 300), rapid.IntRange(1, 3), rapid.Just(blockSize+5)).Draw(t, "size")
 		manifest.Tensors = append(manifest.Tensors, &apiv1.Tensor{
-			Name: fmt.Sprint(i), Shape: []uint32{uint32(size)}, Kind: apiv1.TensorKind_TENSOR_KIND_AVERAGED, MaxDeltaNorm: model.MaxDeltaNorm,
+			Name: fmt.Sprint(i), Shape: []uint32{uint32(size)}, Kind: apiv1.TensorKind_TENSOR_KIND_AVERAGED,
+			MaxDeltaNorm:          model.MaxDeltaNorm,
 			FractionBits:          rapid.Uint32Range(10, 28).Draw(t, "fractionBits"),
 			QuantizerStepPermille: rapid.SampledFrom([]uint32{2000, 1, 300, 6000}).Draw(t, "stepPermille"),
 		})

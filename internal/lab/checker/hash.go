@@ -55,7 +55,10 @@ func hashModel(model *event) string {
 
 func hashGenesis(spec *apiv1.MixSpec, modelDigest string) string {
 	request := spec.GetRequest()
-	fields := []any{"sketchmix genesis 1", request.GetId(), request.GetModel(), request.GetDesigner(), spec.GetNumber(), request.GetBudgetBytes(), len(request.GetCohort())}
+	fields := []any{
+		"sketchmix genesis 1", request.GetId(), request.GetModel(), request.GetDesigner(), spec.GetNumber(), request.GetBudgetBytes(),
+		len(request.GetCohort()),
+	}
 	for _, share := range request.GetCohort() {
 		fields = append(fields, share.GetStudio(), share.GetWeightPpm())
 	}
@@ -73,7 +76,10 @@ func hashReceipt(previousHash []byte, receipt *apiv1.Receipt) string {
 	if receipt.GetIsCatchUp() {
 		catchUpFlag = 1
 	}
-	fields := []any{"sketchmix receipt 1", string(previousHash), receipt.GetRound(), receipt.GetVersion(), receipt.GetPhase(), receipt.GetQuorum(), catchUpFlag, len(receipt.GetContributions())}
+	fields := []any{
+		"sketchmix receipt 1", string(previousHash), receipt.GetRound(), receipt.GetVersion(), receipt.GetPhase(), receipt.GetQuorum(),
+		catchUpFlag, len(receipt.GetContributions()),
+	}
 	for _, contribution := range receipt.GetContributions() {
 		fields = append(fields, contribution.GetMemberIndex(), string(contribution.GetDigest()))
 	}

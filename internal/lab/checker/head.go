@@ -21,7 +21,8 @@ func (m *mixChecker) checkHeadTag(head *upload, expectedTag byte) bool {
 	case err != nil:
 		m.reportViolation(RuleMissingRecord, events, "%v", err)
 	case !bytes.HasPrefix(data, []byte{expectedTag}):
-		m.reportViolation(RuleWrongWeights, events, "the committed head of studio %s does not have the tag %#x", head.studio, expectedTag)
+		m.reportViolation(RuleWrongWeights, events, "the committed head of studio %s does not have the tag %#x",
+			head.studio, expectedTag)
 	default:
 		return true
 	}
@@ -36,7 +37,8 @@ func (m *mixChecker) checkPreviews(current *event) {
 				m.spec.FindMember(sent.studio) == int(preview.GetMemberIndex())
 		})
 		if index < 0 || !m.spec.IsSealed() {
-			m.reportViolation(RuleForeignDelta, []*event{current}, "version %d names a preview with digest %x that member %d had not sent",
+			m.reportViolation(RuleForeignDelta, []*event{current},
+				"version %d names a preview with digest %x that member %d had not sent",
 				current.Receipt.GetVersion(), preview.GetDigest(), preview.GetMemberIndex())
 		} else {
 			m.checkHeadTag(m.uploads[index], previewHeadTag)

@@ -51,23 +51,27 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 	case len(index.linesByMix) == 0:
 		return nil, fmt.Errorf("the history is empty: none of its %d records is about a mix", index.recordCount)
 	case last.Kind != history.KindEnd || index.isMerged && last.Source != "":
-		return nil, fmt.Errorf("the history is truncated: its last line, %d, is not its end record; merge the files of running or killed studios first", index.recordCount)
+		return nil, fmt.Errorf("the history is truncated: its last line, %d, is not its end record; merge the files "+
+			"of running or killed studios first", index.recordCount)
 	case last.Source == "" && last.RecordCount != index.recordCount-1:
-		return nil, fmt.Errorf("the history has %d records before its end record, which expects %d", index.recordCount-1, last.RecordCount)
+		return nil, fmt.Errorf("the history has %d records before its end record, which expects %d",
+			index.recordCount-1, last.RecordCount)
 	}
 	return index, nil
 }
 
 func (x *historyIndex) addLine(envelope history.Envelope, location history.Location) error {
 	if envelope.Kind == history.KindOpen && (envelope.FormatVersion < 1 || envelope.FormatVersion > history.FormatVersion) {
-		return fmt.Errorf("it has format version %d, and this build reads versions 1 to %d", envelope.FormatVersion, history.FormatVersion)
+		return fmt.Errorf("it has format version %d, and this build reads versions 1 to %d",
+			envelope.FormatVersion, history.FormatVersion)
 	}
 	if envelope.Source == "" && (envelope.Kind == history.KindOpen || envelope.Kind == history.KindEnd) {
 		x.isMerged = true
 		return nil
 	}
 	if x.sequences[envelope.Source]++; envelope.Sequence != x.sequences[envelope.Source] {
-		return fmt.Errorf("it has sequence number %d of source %q, expected %d: a line is missing or repeated", envelope.Sequence, envelope.Source, x.sequences[envelope.Source])
+		return fmt.Errorf("it has sequence number %d of source %q, expected %d: a line is missing or repeated",
+			envelope.Sequence, envelope.Source, x.sequences[envelope.Source])
 	}
 	switch envelope.Kind {
 	case history.KindOpen:

@@ -54,7 +54,8 @@ func (s *deltaSum) compareWithMean(name string, update decodedTensor, mayBeCoars
 		dither := s.firstDither + uint32(i%blockSize)*ditherIncrement
 		expected := (int64(max(sum, -sum)) + int64(dither)*divisor>>32) / divisor
 		if expected *= int64(max(-1, min(sum, 1))); int64(update.levels[i]) != expected {
-			return fmt.Errorf("has level %d at index %d, expected %d: the deltas sum to %d and the step is %d", update.levels[i], i, expected, sum, decodeStep(update.stepCode))
+			return fmt.Errorf("has level %d at index %d, expected %d: the deltas sum to %d and the step is %d",
+				update.levels[i], i, expected, sum, decodeStep(update.stepCode))
 		}
 	}
 	return nil
@@ -73,7 +74,8 @@ func (m *mixChecker) sumDeltas(deltas []*upload, tensors []*apiv1.Tensor) *delta
 		}
 		for i, tensor := range tensors {
 			if !decoded[i].isWithinNorm(int64(tensor.GetMaxDeltaNorm())) {
-				m.reportViolation(RuleWrongWeights, []*event{delta.start}, "the committed delta of studio %s exceeds the norm bound of tensor %q", delta.studio, tensor.GetName())
+				m.reportViolation(RuleWrongWeights, []*event{delta.start},
+					"the committed delta of studio %s exceeds the norm bound of tensor %q", delta.studio, tensor.GetName())
 				return nil
 			}
 		}
@@ -87,14 +89,17 @@ func (m *mixChecker) checkUpdate(
 	receipt *apiv1.Receipt, deltas []*upload, tensors []*apiv1.Tensor, sum *deltaSum, weights *mixWeights,
 ) []decodedTensor {
 	version, hasFeedback := receipt.GetVersion(), m.spec.GetFeatureLevel() >= 2
-	i := slices.IndexFunc(m.observations[version], func(observed *event) bool { return observed.Kind == history.KindVersion && observed.Payload != nil })
+	i := slices.IndexFunc(m.observations[version], func(observed *event) bool {
+		return observed.Kind == history.KindVersion && observed.Payload != nil
+	})
 	if i < 0 || hasFeedback && (weights.feedback == nil || weights.feedback.version != version-1) {
 		m.result.UnobservedVersionCount++
 		return nil
 	}
 	holder := m.observations[version][i]
 	if holder.Payload.SizeBytes >= m.getBudgetBytes() {
-		m.reportViolation(RuleOverBudget, []*event{holder}, "the update of version %d has %d bytes, and the budget is %d", version, holder.Payload.SizeBytes, m.getBudgetBytes())
+		m.reportViolation(RuleOverBudget, []*event{holder}, "the update of version %d has %d bytes, and the budget is %d",
+			version, holder.Payload.SizeBytes, m.getBudgetBytes())
 	}
 	update, _ := m.decodeRecorded(holder, holder.Payload, tensors)
 	if update == nil {
@@ -119,6 +124,7 @@ func (m *mixChecker) checkUpdate(
 	for _, delta := range deltas {
 		events = append(events, delta.start)
 	}
-	m.reportViolation(RuleWrongWeights, events, "the update of version %d is not the mean of its %d deltas: %v", version, len(deltas), err)
+	m.reportViolation(RuleWrongWeights, events, "the update of version %d is not the mean of its %d deltas: %v",
+		version, len(deltas), err)
 	return nil
 }

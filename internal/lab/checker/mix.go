@@ -111,10 +111,12 @@ func (m *mixChecker) checkSpec() bool {
 	m.spec = first.Spec
 	for _, current := range m.events {
 		if current.Spec != nil && !proto.Equal(current.Spec, m.spec) {
-			m.reportViolation(RuleFork, []*event{first, current}, "studios %s and %s received different specs", first.Studio, current.Studio)
+			m.reportViolation(RuleFork, []*event{first, current}, "studios %s and %s received different specs",
+				first.Studio, current.Studio)
 		}
 		if current.Kind != history.KindUploadResult && current.isFromCoordinator() && m.spec.FindMember(current.Studio) < 0 {
-			m.reportViolation(RuleDisclosure, []*event{current}, "studio %s is outside the cohort and received a %s", current.Studio, current.Kind)
+			m.reportViolation(RuleDisclosure, []*event{current}, "studio %s is outside the cohort and received a %s",
+				current.Studio, current.Kind)
 		}
 	}
 	if budgetBytes := m.spec.GetRequest().GetBudgetBytes(); budgetBytes > apiv1.MaxBudgetBytes {
@@ -130,11 +132,13 @@ func (m *mixChecker) checkSpec() bool {
 	case len(models) == 0:
 		return true
 	case !isManifestUsable(models[0].Manifest):
-		m.reportViolation(RuleWrongWeights, models, "model %q has no phase, an empty phase, or more than %d weights", name, maxWeightCount)
+		m.reportViolation(RuleWrongWeights, models, "model %q has no phase, an empty phase, or more than %d weights",
+			name, maxWeightCount)
 	default:
 		m.model = models[0]
 		if expected := hashGenesis(m.spec, hashModel(m.model)); string(m.spec.GetGenesisHash()) != expected {
-			m.reportViolation(RuleBrokenChain, []*event{first, m.model}, "the genesis hash is %x, expected %x", m.spec.GetGenesisHash(), expected)
+			m.reportViolation(RuleBrokenChain, []*event{first, m.model}, "the genesis hash is %x, expected %x",
+				m.spec.GetGenesisHash(), expected)
 		}
 		if m.spec.IsSealed() {
 			resolved := *m.model

@@ -77,9 +77,11 @@ func (m *mixChecker) checkStatuses() {
 			ahead = globalLog.findEventAhead(state, current.RequestTimeNs-m.toleranceNs)
 		}
 		if previous := latestBySession[key]; previous != nil && state.isBehind(previous.getProgress()) {
-			m.reportViolation(RuleRegression, []*event{previous, current}, "a session of studio %s received %+v after %+v", current.Studio, state, previous.getProgress())
+			m.reportViolation(RuleRegression, []*event{previous, current}, "a session of studio %s received %+v after %+v",
+				current.Studio, state, previous.getProgress())
 		} else if ahead != nil {
-			m.reportViolation(RuleStaleRead, []*event{ahead, current}, "a read of studio %s returned %+v, but began after studio %s saw %+v",
+			m.reportViolation(RuleStaleRead, []*event{ahead, current},
+				"a read of studio %s returned %+v, but began after studio %s saw %+v",
 				current.Studio, state, ahead.Studio, ahead.getProgress())
 		}
 		latestBySession[key] = current
@@ -97,7 +99,8 @@ func (m *mixChecker) checkFinalStatus(final *event) {
 	for _, current := range m.events {
 		if state := current.getProgress(); state.version > status.GetVersion() ||
 			state.hasEnded && (state.version != status.GetVersion() || current.Status.GetState() != status.GetState()) {
-			m.reportViolation(RuleFork, []*event{final, current}, "the mix ended as %v at version %d, which a %s of studio %s contradicts",
+			m.reportViolation(RuleFork, []*event{final, current},
+				"the mix ended as %v at version %d, which a %s of studio %s contradicts",
 				status.GetState(), status.GetVersion(), current.Kind, current.Studio)
 			break
 		}
@@ -107,18 +110,22 @@ func (m *mixChecker) checkFinalStatus(final *event) {
 		return
 	}
 	if m.model == nil || m.findReceipt(status.GetVersion()) == nil {
-		m.reportViolation(RuleMissingRecord, []*event{final}, "the mix is %v, but no studio received its final version, %d", status.GetState(), status.GetVersion())
+		m.reportViolation(RuleMissingRecord, []*event{final}, "the mix is %v, but no studio received its final version, %d",
+			status.GetState(), status.GetVersion())
 		return
 	}
-	if roundCount := countPlannedRounds(m.model.Manifest); status.GetVersion() < roundCount || len(status.GetMembers()) != len(m.getCohort()) {
+	if roundCount := countPlannedRounds(m.model.Manifest); status.GetVersion() < roundCount ||
+		len(status.GetMembers()) != len(m.getCohort()) {
 		m.reportViolation(RuleMissingRow, []*event{final}, "the mix is %v with %d of %d rounds and %d of %d members",
 			status.GetState(), status.GetVersion(), roundCount, len(status.GetMembers()), len(m.getCohort()))
 		return
 	}
 	for i, member := range status.GetMembers() {
-		lacksRow := isPerMemberVersion(m.model.Manifest, status.GetVersion()) && (member.GetRowCount() == 0 || !m.mayHaveRow(i, status.GetVersion()))
+		lacksRow := isPerMemberVersion(m.model.Manifest, status.GetVersion()) &&
+			(member.GetRowCount() == 0 || !m.mayHaveRow(i, status.GetVersion()))
 		if member.IsActive() && lacksRow || !member.IsActive() && isComplete {
-			m.reportViolation(RuleMissingRow, []*event{final}, "the mix is %v without a committed row of studio %s", status.GetState(), m.getCohort()[i].GetStudio())
+			m.reportViolation(RuleMissingRow, []*event{final}, "the mix is %v without a committed row of studio %s",
+				status.GetState(), m.getCohort()[i].GetStudio())
 		}
 	}
 }
@@ -154,14 +161,18 @@ func (m *mixChecker) checkDeliveries() {
 		}
 		studioLog := logsByStudio[current.Studio]
 		if previous := latestBySource[current.Source]; previous != nil && current.Version < previous.Version {
-			m.reportViolation(RuleRegression, []*event{previous, current}, "studio %s was given version %d after version %d", current.Studio, current.Version, previous.Version)
-		} else if ahead := studioLog.findEventAhead(current.getProgress(), m.index.openTimesNs[current.Source]-m.toleranceNs); ahead != nil {
-			m.reportViolation(RuleRegression, []*event{ahead, current}, "studio %s was given version %d after a restart, and version %d before it", current.Studio, current.Version, ahead.Version)
+			m.reportViolation(RuleRegression, []*event{previous, current}, "studio %s was given version %d after version %d",
+				current.Studio, current.Version, previous.Version)
+		} else if ahead := studioLog.findEventAhead(current.getProgress(),
+			m.index.openTimesNs[current.Source]-m.toleranceNs); ahead != nil {
+			m.reportViolation(RuleRegression, []*event{ahead, current},
+				"studio %s was given version %d after a restart, and version %d before it", current.Studio, current.Version, ahead.Version)
 		}
 		studioLog.addEvent(current)
 		latestBySource[current.Source], logsByStudio[current.Studio] = current, studioLog
 		if observed := m.findReceipt(current.Version); observed == nil || !bytes.Equal(observed.Receipt.GetHash(), current.Digest) {
-			m.reportViolation(RuleFork, []*event{current}, "studio %s was given version %d with hash %x, which is not in the chain", current.Studio, current.Version, current.Digest)
+			m.reportViolation(RuleFork, []*event{current}, "studio %s was given version %d with hash %x, which is not in the chain",
+				current.Studio, current.Version, current.Digest)
 		}
 	}
 }

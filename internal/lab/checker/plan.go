@@ -46,7 +46,9 @@ func listPhaseTensors(manifest *apiv1.Manifest, phase uint32) []*apiv1.Tensor {
 }
 
 func listKindTensors(manifest *apiv1.Manifest, kind apiv1.TensorKind) []*apiv1.Tensor {
-	return slices.DeleteFunc(slices.Clone(manifest.GetTensors()), func(tensor *apiv1.Tensor) bool { return tensor.GetKind() != kind })
+	return slices.DeleteFunc(slices.Clone(manifest.GetTensors()), func(tensor *apiv1.Tensor) bool {
+		return tensor.GetKind() != kind
+	})
 }
 
 // isPerMemberVersion reports whether the round that creates version trains per-member tensors.

@@ -122,7 +122,8 @@ func (m *mixChecker) recomputeVersion(first *event, deltas []*upload, weights *m
 func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVisible func(memberIndex int) bool) {
 	version := observed.Receipt.GetVersion()
 	if version == 0 && !bytes.Equal(observed.Receipt.GetHash(), m.spec.GetGenesisHash()) {
-		m.reportViolation(RuleBrokenChain, []*event{observed}, "the checkpoint of version 0 has hash %x, expected %x", observed.Receipt.GetHash(), m.spec.GetGenesisHash())
+		m.reportViolation(RuleBrokenChain, []*event{observed}, "the checkpoint of version 0 has hash %x, expected %x",
+			observed.Receipt.GetHash(), m.spec.GetGenesisHash())
 	}
 	if weights.version != version {
 		return
@@ -130,7 +131,8 @@ func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVis
 	comparePayload := func(payload *history.Payload, kind apiv1.TensorKind, expected tensorValues) {
 		for name, values := range m.decodeValues(observed, payload, kind) {
 			if !slices.Equal(values, expected[name]) {
-				m.reportViolation(RuleWrongWeights, []*event{observed}, "tensor %q in the checkpoint of version %d is not the sum of its updates", name, version)
+				m.reportViolation(RuleWrongWeights, []*event{observed},
+					"tensor %q in the checkpoint of version %d is not the sum of its updates", name, version)
 			}
 		}
 	}
@@ -138,7 +140,8 @@ func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVis
 	if observed.Velocity != nil {
 		for name, values := range m.decodeValues(observed, observed.Velocity, apiv1.TensorKind_TENSOR_KIND_AVERAGED) {
 			if expected := weights.velocity[name]; expected != nil && !slices.Equal(values, expected) {
-				m.reportViolation(RuleWrongWeights, []*event{observed}, "the checkpoint of version %d has a wrong velocity of %q", version, name)
+				m.reportViolation(RuleWrongWeights, []*event{observed}, "the checkpoint of version %d has a wrong velocity of %q",
+					version, name)
 			}
 		}
 	}
@@ -152,7 +155,8 @@ func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVis
 	for i := range m.getCohort() {
 		isPresent := slices.ContainsFunc(observed.Rows, func(row history.Row) bool { return int(row.MemberIndex) == i })
 		if len(weights.rows[i]) > 0 && isVisible(i) && !isPresent && !m.isEverDropped(i) {
-			m.reportViolation(RuleMissingRow, []*event{observed}, "studio %s received the checkpoint of version %d without the row of member %d", observed.Studio, version, i)
+			m.reportViolation(RuleMissingRow, []*event{observed},
+				"studio %s received the checkpoint of version %d without the row of member %d", observed.Studio, version, i)
 		}
 	}
 }

@@ -42,7 +42,9 @@ type script struct {
 
 func newTestModel(t testing.TB, trunkSize uint32) *apiv1.Model {
 	newTensor := func(name string, size uint32, kind apiv1.TensorKind, stepPermille uint32) *apiv1.Tensor {
-		return &apiv1.Tensor{Name: name, Shape: []uint32{size}, Kind: kind, FractionBits: 20, MaxDeltaNorm: 1 << 24, QuantizerStepPermille: stepPermille}
+		return &apiv1.Tensor{
+			Name: name, Shape: []uint32{size}, Kind: kind, FractionBits: 20, MaxDeltaNorm: 1 << 24, QuantizerStepPermille: stepPermille,
+		}
 	}
 	built, err := model.NewModel(&apiv1.Manifest{
 		Name: "test",
@@ -51,7 +53,9 @@ func newTestModel(t testing.TB, trunkSize uint32) *apiv1.Model {
 			newTensor("head", 40, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, 100),
 			newTensor("bias", 8, apiv1.TensorKind_TENSOR_KIND_AVERAGED, 500),
 		},
-		Phases:         []*apiv1.Phase{{RoundCount: 2, Tensors: []string{"bias", "weight"}}, {RoundCount: 1, Tensors: []string{"head"}}},
+		Phases: []*apiv1.Phase{
+			{RoundCount: 2, Tensors: []string{"bias", "weight"}}, {RoundCount: 1, Tensors: []string{"head"}},
+		},
 		RoundTimeoutMs: 1000,
 	}, slices.Repeat([]float32{0.5}, int(trunkSize)+8), slices.Repeat([]float32{-0.25}, 40))
 	require.NoError(t, err)
@@ -123,7 +127,9 @@ func (s *script) openRound() {
 }
 
 func (s *script) getHeader() *apiv1.DeltaHeader {
-	return &apiv1.DeltaHeader{Mix: s.spec.GetNumber(), Round: s.status.GetRound(), BaseVersion: s.status.GetVersion(), Phase: s.status.GetPhase()}
+	return &apiv1.DeltaHeader{
+		Mix: s.spec.GetNumber(), Round: s.status.GetRound(), BaseVersion: s.status.GetVersion(), Phase: s.status.GetPhase(),
+	}
 }
 
 func (s *script) generateDelta() []byte {
@@ -182,7 +188,8 @@ func (s *script) buildVersion(memberIndices ...int) *apiv1.Version {
 		Quorum: uint32(len(memberIndices)), IsCatchUp: s.status.GetVersion() >= s.layout.GetRoundCount(),
 	}}
 	for _, i := range memberIndices {
-		version.Receipt.Contributions = append(version.Receipt.Contributions, &apiv1.Contribution{MemberIndex: uint32(i), Digest: model.Digest(s.accepted[i])})
+		version.Receipt.Contributions = append(version.Receipt.Contributions,
+			&apiv1.Contribution{MemberIndex: uint32(i), Digest: model.Digest(s.accepted[i])})
 		if isPerMember {
 			version.Rows = append(version.Rows, &apiv1.Row{MemberIndex: uint32(i), Payload: s.accepted[i]})
 			s.status.Members[i].RowCount++
@@ -204,13 +211,16 @@ func (s *script) hashVersion(version *apiv1.Version) *apiv1.Version {
 }
 
 func filterRows(rows []*apiv1.Row, viewerIndex int) []*apiv1.Row {
-	return slices.DeleteFunc(slices.Clone(rows), func(row *apiv1.Row) bool { return viewerIndex != 0 && int(row.GetMemberIndex()) != viewerIndex })
+	return slices.DeleteFunc(slices.Clone(rows), func(row *apiv1.Row) bool {
+		return viewerIndex != 0 && int(row.GetMemberIndex()) != viewerIndex
+	})
 }
 
 func (s *script) publishVersion(version *apiv1.Version) {
 	advanceClock()
 	for i, recorder := range s.recorders[:cohortSize] {
-		recorder.ObserveVersion(s.spec.GetNumber(), &apiv1.Version{Receipt: version.GetReceipt(), Update: version.GetUpdate(), Rows: filterRows(version.GetRows(), i)})
+		recorder.ObserveVersion(s.spec.GetNumber(),
+			&apiv1.Version{Receipt: version.GetReceipt(), Update: version.GetUpdate(), Rows: filterRows(version.GetRows(), i)})
 		recorder.ObserveDelivery(s.spec.GetNumber(), version.GetReceipt())
 	}
 	_ = s.weights.ApplyVersion(version) // A seeded fault may be one that studios also reject.

@@ -23,7 +23,9 @@ type upload struct {
 }
 
 func (m *mixChecker) addUploadEvent(current *event) {
-	key := uploadKey{current.Studio, string(current.Digest), current.Header.GetRound(), current.Header.GetBaseVersion(), current.Header.GetPhase()}
+	key := uploadKey{
+		current.Studio, string(current.Digest), current.Header.GetRound(), current.Header.GetBaseVersion(), current.Header.GetPhase(),
+	}
 	if current.Kind == history.KindUploadStart {
 		key.digest = string(current.Payload.Digest)
 		m.result.MaxUploadBytes = max(m.result.MaxUploadBytes, current.Payload.SizeBytes)
@@ -51,7 +53,8 @@ func (m *mixChecker) checkUploads() {
 			continue
 		}
 		if delta.start == nil {
-			m.reportViolation(RuleMissingRecord, delta.events[:1], "studio %s has an answer for round %d without the start of an upload", delta.studio, delta.round)
+			m.reportViolation(RuleMissingRecord, delta.events[:1], "studio %s has an answer for round %d without the start of an upload",
+				delta.studio, delta.round)
 			continue
 		}
 		m.countAcceptedUpload(delta)
@@ -59,13 +62,15 @@ func (m *mixChecker) checkUploads() {
 			m.checkRefusals(delta)
 		}
 		if sizeBytes := delta.start.Payload.SizeBytes; sizeBytes >= m.getBudgetBytes() {
-			m.reportViolation(RuleOverBudget, delta.events, "a delta of %d bytes of studio %s was accepted, and the budget is %d", sizeBytes, delta.studio, m.getBudgetBytes())
+			m.reportViolation(RuleOverBudget, delta.events, "a delta of %d bytes of studio %s was accepted, and the budget is %d",
+				sizeBytes, delta.studio, m.getBudgetBytes())
 		}
 		if delta.ack == nil {
 			continue
 		}
 		if m.spec.FindMember(delta.studio) < 0 {
-			m.reportViolation(RuleForeignDelta, []*event{delta.ack}, "a delta of studio %s, which is outside the cohort, was acknowledged", delta.studio)
+			m.reportViolation(RuleForeignDelta, []*event{delta.ack},
+				"a delta of studio %s, which is outside the cohort, was acknowledged", delta.studio)
 			continue
 		}
 		if delta.round == 0 && m.spec.IsSealed() {
@@ -73,7 +78,8 @@ func (m *mixChecker) checkUploads() {
 		}
 		acks := acksByRound[delta.round]
 		if i := slices.IndexFunc(acks, func(other *event) bool { return other.Studio == delta.studio }); i >= 0 {
-			m.reportViolation(RuleDuplicateDelta, []*event{acks[i], delta.ack}, "two different deltas of studio %s were acknowledged in round %d", delta.studio, delta.round)
+			m.reportViolation(RuleDuplicateDelta, []*event{acks[i], delta.ack},
+				"two different deltas of studio %s were acknowledged in round %d", delta.studio, delta.round)
 			continue
 		}
 		acksByRound[delta.round] = append(acks, delta.ack)
@@ -94,7 +100,11 @@ func (m *mixChecker) isReplayUnderOtherHeader(delta *upload) bool {
 func (m *mixChecker) countAcceptedUpload(delta *upload) {
 	m.result.AcceptedUploadCount++
 	m.result.AcceptedBytesByStudio[delta.studio] += int64(delta.start.Payload.SizeBytes)
-	if i := slices.IndexFunc(delta.events, func(current *event) bool { return current.Kind == history.KindUploadSent }); i >= 0 && delta.ack != nil {
+	if i := slices.IndexFunc(delta.events, func(
+		current *event,
+	) bool {
+		return current.Kind == history.KindUploadSent
+	}); i >= 0 && delta.ack != nil {
 		m.result.AckLatencies = append(m.result.AckLatencies, time.Duration(max(0, delta.ack.TimeNs-delta.events[i].TimeNs)))
 	}
 }
@@ -106,28 +116,33 @@ func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 		return
 	}
 	if next := m.findReceipt(version); next != nil && next.Receipt.GetRound() <= delta.round {
-		m.reportViolation(RuleLostDelta, []*event{delta.ack, next}, "the acknowledged delta of studio %s for round %d is not in version %d, which round %d created",
+		m.reportViolation(RuleLostDelta, []*event{delta.ack, next},
+			"the acknowledged delta of studio %s for round %d is not in version %d, which round %d created",
 			delta.studio, delta.round, version, next.Receipt.GetRound())
 		return
 	}
 	if base := m.findReceipt(delta.baseVersion); base != nil && base.Receipt.GetRound() >= delta.round {
-		m.reportViolation(RuleLostDelta, []*event{delta.ack, base}, "a delta of studio %s was acknowledged for round %d, which had closed at its base version %d",
+		m.reportViolation(RuleLostDelta, []*event{delta.ack, base},
+			"a delta of studio %s was acknowledged for round %d, which had closed at its base version %d",
 			delta.studio, delta.round, delta.baseVersion)
 		return
 	}
 	// The round is open, refused or unobserved. A lost delta would cause a refusal, so the refusal needs checking too.
 	for _, current := range m.statuses {
 		status := current.Status
-		isOpen := status.GetRound() == delta.round && status.GetVersion() == delta.baseVersion && !status.GetState().IsFinal() && !status.GetHasFinishedRounds()
+		isOpen := status.GetRound() == delta.round && status.GetVersion() == delta.baseVersion && !status.GetState().IsFinal() &&
+			!status.GetHasFinishedRounds()
 		if isOpen && current.Studio == delta.studio && m.isBefore(delta.ack, current.Source, current.RequestTimeNs) &&
 			memberIndex < len(status.GetMembers()) && status.GetMembers()[memberIndex].IsActive() &&
 			status.GetMembers()[memberIndex].GetRole() != apiv1.MemberRole_MEMBER_ROLE_DELIVERED {
-			m.reportViolation(RuleLostDelta, []*event{delta.ack, current}, "round %d is open and lacks the delta of studio %s that it acknowledged before this read", delta.round, delta.studio)
+			m.reportViolation(RuleLostDelta, []*event{delta.ack, current},
+				"round %d is open and lacks the delta of studio %s that it acknowledged before this read", delta.round, delta.studio)
 			return
 		}
 	}
 	if refusal := m.findRoundRefusal(delta); refusal != nil && len(roundAcks) == m.computeQuorum(version, len(m.getCohort())) {
-		m.reportViolation(RuleLostDelta, append(slices.Clone(roundAcks), refusal), "round %d was refused, although its %d acknowledged deltas are a quorum", delta.round, len(roundAcks))
+		m.reportViolation(RuleLostDelta, append(slices.Clone(roundAcks), refusal),
+			"round %d was refused, although its %d acknowledged deltas are a quorum", delta.round, len(roundAcks))
 	}
 }
 
@@ -151,9 +166,11 @@ func (m *mixChecker) checkRefusals(delta *upload) {
 			continue
 		}
 		switch refused.Refusal.GetCode() {
-		case apiv1.RefusalCode_REFUSAL_CODE_UPLOAD_IN_PROGRESS, apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, apiv1.RefusalCode_REFUSAL_CODE_BODY_TIMEOUT:
+		case apiv1.RefusalCode_REFUSAL_CODE_UPLOAD_IN_PROGRESS, apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED,
+			apiv1.RefusalCode_REFUSAL_CODE_BODY_TIMEOUT:
 			continue // These say nothing about the delta.
-		case apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED, apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET:
+		case apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED,
+			apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET:
 			// These hold for the same bytes at any time.
 		default:
 			// Any other refusal may precede an attempt that succeeds.
@@ -162,7 +179,8 @@ func (m *mixChecker) checkRefusals(delta *upload) {
 				continue
 			}
 		}
-		m.reportViolation(RuleChangedAnswer, delta.events[:i+1], "the delta of studio %s for round %d was accepted, and also refused with %v",
+		m.reportViolation(RuleChangedAnswer, delta.events[:i+1],
+			"the delta of studio %s for round %d was accepted, and also refused with %v",
 			delta.studio, delta.round, refused.Refusal.GetCode())
 		return
 	}
@@ -183,7 +201,8 @@ func (m *mixChecker) checkResends(delta *upload) {
 		case current.Kind == history.KindUploadResult:
 			earlyUploadCounts[current.Source] = max(0, earlyUploadCounts[current.Source]-1)
 		case current.Kind == history.KindUploadSent && isAfterAck && earlyUploadCounts[current.Source] == 0:
-			m.reportViolation(RuleResentBody, []*event{delta.ack, current}, "studio %s sent the %d bytes of its delta for round %d again after their acknowledgement",
+			m.reportViolation(RuleResentBody, []*event{delta.ack, current},
+				"studio %s sent the %d bytes of its delta for round %d again after their acknowledgement",
 				delta.studio, delta.start.Payload.SizeBytes, delta.round)
 			return
 		}

@@ -47,8 +47,10 @@ func defineModel(name string, weights []float32) (*apiv1.Model, error) {
 		}
 	}
 	return model.NewModel(&apiv1.Manifest{
-		Name:           name,
-		Tensors:        []*apiv1.Tensor{newTensor("trunk", apiv1.TensorKind_TENSOR_KIND_AVERAGED), newTensor("head", apiv1.TensorKind_TENSOR_KIND_PER_MEMBER)},
+		Name: name,
+		Tensors: []*apiv1.Tensor{
+			newTensor("trunk", apiv1.TensorKind_TENSOR_KIND_AVERAGED), newTensor("head", apiv1.TensorKind_TENSOR_KIND_PER_MEMBER),
+		},
 		Phases:         []*apiv1.Phase{{RoundCount: 11, Tensors: []string{"trunk"}}, {RoundCount: 1, Tensors: []string{"head"}}},
 		RoundTimeoutMs: 60_000,
 	}, weights, weights)

@@ -34,7 +34,8 @@ func TestSyntheticDeltasAreValidAndCloseToTheirSize(t *testing.T) {
 		update, err := layout.AverageDeltas(0, payloads, apiv1.MaxBudgetBytes)
 		require.NoError(t, err)
 		require.Less(t, len(update), apiv1.MaxBudgetBytes)
-		t.Logf("deltaBytes %d: deltas of %d, %d and %d bytes, update of %d", deltaBytes, len(payloads[0]), len(payloads[1]), len(payloads[2]), len(update))
+		t.Logf("deltaBytes %d: deltas of %d, %d and %d bytes, update of %d",
+			deltaBytes, len(payloads[0]), len(payloads[1]), len(payloads[2]), len(update))
 		require.Nil(t, layout.ValidateDelta(1, GenerateDelta(layout, 1, 0)))
 	}
 }

@@ -723,8 +723,10 @@ type Heartbeat struct {
 	BacklogMs *uint32 `protobuf:"varint,2,opt,name=backlog_ms,json=backlogMs,proto3,oneof" json:"backlog_ms,omitempty"`
 	// The protocol version of the studio's subscribed session, or 0 if it has none on this node.
 	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The studio has downloaded a version that it needs before it can deliver.
+	HasDownloaded bool `protobuf:"varint,4,opt,name=has_downloaded,json=hasDownloaded,proto3" json:"has_downloaded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -776,6 +778,13 @@ func (x *Heartbeat) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetHasDownloaded() bool {
+	if x != nil {
+		return x.HasDownloaded
+	}
+	return false
 }
 
 // Invite lets the holder of one key enroll as the studio, once. It replaces the studio's earlier invitation.
@@ -1324,12 +1333,13 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12=\n" +
 	"\n" +
 	"heartbeats\x18\x02 \x03(\v2\x1d.sketchmix.state.v1.HeartbeatR\n" +
-	"heartbeats\"\x81\x01\n" +
+	"heartbeats\"\xa8\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\"\n" +
 	"\n" +
 	"backlog_ms\x18\x02 \x01(\rH\x00R\tbacklogMs\x88\x01\x01\x12)\n" +
-	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersionB\r\n" +
+	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\x12%\n" +
+	"\x0ehas_downloaded\x18\x04 \x01(\bR\rhasDownloadedB\r\n" +
 	"\v_backlog_ms\"\xa0\x01\n" +
 	"\x06Invite\x125\n" +
 	"\x16invitation_fingerprint\x18\x01 \x01(\fR\x15invitationFingerprint\x12&\n" +
