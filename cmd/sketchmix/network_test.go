@@ -26,7 +26,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
@@ -132,7 +132,7 @@ func startStudioBehindProxy(t *testing.T, directory, name string, proxy *tunnelP
 
 func TestAgentsWorkThroughHTTPSProxyAndAfterSleep(t *testing.T) {
 	t.Parallel()
-	definition, err := model.NewSyntheticModel(2000)
+	definition, err := loadmodel.NewModel(2000)
 	require.NoError(t, err)
 	directory, proxy := startNodeBehindProxy(t, definition)
 	_, requester := startStudioBehindProxy(t, directory, "paris", proxy)

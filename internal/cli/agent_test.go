@@ -15,7 +15,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
@@ -23,7 +23,7 @@ import (
 
 // startIdleCluster returns a cluster whose studio b is offline, and the command for a mix that waits for b.
 func startIdleCluster(t *testing.T) (*coordinatortest.Cluster, []string) {
-	definition, err := model.NewSyntheticModel(2000)
+	definition, err := loadmodel.NewModel(2000)
 	require.NoError(t, err)
 	cluster := coordinatortest.StartCluster(t, 1, definition)
 	cluster.EnrollStudio("b")

@@ -56,6 +56,11 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 			t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was restored from a backup; request the mix again")
 		}
 	}
+	// The agents may have restarted since the backup, and would be fenced by their own predecessors.
+	for _, restored := range t.studios {
+		restored.Instance = 0
+		t.markStudioDirty(restored)
+	}
 	for _, latest := range roster.GetStudios() {
 		t.recordError(t.updateRestoredStudio(latest))
 	}

@@ -17,10 +17,10 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/process"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/shaper"
-	"github.com/sketchmix/sketchmix/internal/model"
 )
 
 const (
@@ -153,7 +153,7 @@ func (c *Consortium) configureCluster(ctx context.Context) error {
 	if c.config.SyntheticDeltaBytes == 0 {
 		return nil
 	}
-	synthetic, err := model.NewSyntheticModel(c.config.SyntheticDeltaBytes)
+	synthetic, err := loadmodel.NewModel(c.config.SyntheticDeltaBytes)
 	if err != nil {
 		return err
 	}
