@@ -47,15 +47,14 @@ func (s *Server) reserveDownload(ctx context.Context, message proto.Message) (fu
 
 func (s *service) GetModel(ctx context.Context, request *connect.Request[apiv1.GetModelRequest]) (*connect.Response[apiv1.GetModelResponse], error) {
 	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, _ string, response *apiv1.GetModelResponse) (err error) {
-		if response.Model, err = machine.GetModel(store, request.Msg.GetName()); err != nil {
-			return err
-		}
+		readModel := func() (*apiv1.Model, error) { return machine.GetModel(store, request.Msg.GetName()) }
 		if held := request.Msg.GetResume(); held != nil {
-			chunks, err := splitMessage(response.GetModel(), held, modelChunkBytes)
-			if err != nil {
-				return err
-			}
-			response.Model, response.Chunk = nil, chunks[0]
+			response.Chunk, err = s.modelChunks.getNextChunk(request.Msg.GetName(), held, readModel)
+		} else {
+			response.Model, err = readModel()
+		}
+		if err != nil {
+			return err
 		}
 		release, err := s.reserveDownload(ctx, response)
 		if err == nil {

@@ -64,6 +64,7 @@ type Server struct {
 
 	inlinePool, bodyPool, downloadPool *memoryPool
 	partialBodies                      partialBodies
+	modelChunks                        modelChunkCache
 	// validationSlots and proposedBodyBytes queue the large deltas that have arrived.
 	validationSlots, proposedBodyBytes *semaphore.Weighted
 
