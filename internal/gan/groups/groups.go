@@ -8,6 +8,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"gonum.org/v1/gonum/mat"
+	"gonum.org/v1/gonum/stat"
+
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 )
@@ -20,9 +23,9 @@ const (
 	// maxClusterCount is the number of clusters before merging: about twice the hands of a large studio.
 	maxClusterCount = 32
 	// minSeparation is the distance between two groups, in standard deviations. Halves of a uniform distribution have 3.5.
-	minSeparation = 4.5
+	minSeparation = 6.0
 	// minDeviation is added to each cluster's spread, so that garment categories in one exact style are not groups.
-	minDeviation = 0.1
+	minDeviation = 0.04
 )
 
 // cluster holds descriptors that are close to each other.
@@ -37,18 +40,24 @@ func (c cluster) computeMean() (mean descriptor) {
 	return mean
 }
 
-// measureSeparation returns the distance between the means of two clusters, in standard deviations along that direction.
+// measureSeparation returns the Mahalanobis distance between the means of two clusters, under their pooled covariance.
 func measureSeparation(first, second cluster) float64 {
-	direction := first.computeMean().subtract(second.computeMean())
-	squaredDistance, variance := direction.computeDot(direction)+1e-12, minDeviation*minDeviation
+	const featureCount = len(descriptor{})
+	covariance := mat.NewSymDense(featureCount, nil)
+	for index := range featureCount {
+		covariance.SetSym(index, index, minDeviation*minDeviation)
+	}
 	for _, c := range []cluster{first, second} {
 		mean := c.computeMean()
 		for _, member := range c {
-			offset := member.subtract(mean).computeDot(direction)
-			variance += offset * offset / squaredDistance / float64(2*len(c))
+			offset := member.subtract(mean)
+			covariance.SymRankOne(covariance, 1/float64(2*len(c)), mat.NewVecDense(featureCount, offset[:]))
 		}
 	}
-	return math.Sqrt(squaredDistance / variance)
+	var factor mat.Cholesky
+	factor.Factorize(covariance) // minDeviation makes it positive definite.
+	firstMean, secondMean := first.computeMean(), second.computeMean()
+	return stat.Mahalanobis(mat.NewVecDense(featureCount, firstMean[:]), mat.NewVecDense(featureCount, secondMean[:]), &factor)
 }
 
 func findNearest(candidates []descriptor, query descriptor) (nearestIndex int) {

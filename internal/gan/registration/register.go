@@ -70,7 +70,7 @@ func locateOutline(sketch, depths plane.Plane) float32 {
 // Register returns the warp that moves the region source onto the region target.
 func Register(source, target plane.Plane) Warp {
 	source, target = shrinkToWorkingSize(source), shrinkToWorkingSize(target)
-	warp := matchMoments(source, target)
+	warp := MatchMoments(source, target)
 	affineStage.fitWarp(&warp, source, target)
 	regionStage.fitWarp(&warp, source, target)
 	lineStage.fitWarp(&warp, plane.ComputeEdges(source), plane.ComputeEdges(target))
@@ -84,8 +84,8 @@ func (w *Warp) Refine(sketch, drawn plane.Plane) {
 	detailStage.fitWarp(w, sketch, drawn)
 }
 
-// matchMoments returns the scaling and translation that give the region source the centroid and the spread of target.
-func matchMoments(source, target plane.Plane) Warp {
+// MatchMoments returns the scaling and translation that give the region source the centroid and the spread of target.
+func MatchMoments(source, target plane.Plane) Warp {
 	const minDeviation = 0.02 // Below it a region is empty or a single line.
 	warp, size := NewIdentity(), source.Width
 	for axis := range warp {

@@ -16,13 +16,15 @@ const (
 	cropSize  = 64
 	// Muon's learning rates for the kernels, and Adam's for the tile.
 	generatorRate, criticRate, tileRate = 0.025, 0.025, 0.004
-	// toneSigma is the blur, in pixels, under which generated and real sketches are compared. With less, a hatch or stipple
+	// toneSigma is the blur, in pixels at size 128, under which generated and real sketches are compared. With less, a hatch or stipple
 	// whose phase differs from the real one counts as an error, and turns gray.
 	toneSigma = 1.5
 	// The weights of the other losses, where the tone loss of blank paper is 1.
 	adversarialWeight, edgeWeight = 1.2, 0.35
 	// pixelWeight is the share of an unblurred error, which removes the dots that the blurred one does not see.
 	pixelWeight = 0.12
+	// densityWeight is the share of the error in the amount of ink. Without it, the generator omits lines that the critic might reject.
+	densityWeight = 2.0
 	// instanceNoise is added to the critic's input, so that it cannot tell real sketches by their exactly white paper.
 	instanceNoise = 0.02
 	// averagingRate is the rate of the moving average of the weights, which removes the oscillation of adversarial training.
@@ -103,11 +105,13 @@ func (r *run) trainStep() {
 	tape.Reset()
 	photos, targets, reals := r.sampleCrops(random)
 	fakes := r.live.generateSketches(tape, photos, random)
-	tape.AddSquaredError(tape.Blur(tape.Combine(fakes, 1, targets, -1), r.toneTaps), nil, r.toneWeight)
+	residuals := tape.Combine(fakes, 1, targets, -1)
+	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
+	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)
+	tape.AddSquaredError(tape.AveragePool(residuals, sizeStep), nil, densityWeight*r.toneWeight)
 	if len(r.warps) > 0 {
 		r.addEdgeReward(photos, fakes)
 	}
-	tape.AddSquaredError(fakes, targets, pixelWeight*r.toneWeight)
 	// The adversarial loss fades in, once the generator draws lines and the critic tells them from real ones.
 	if ramp := min(1, 10*float32(r.stepIndex)/float32(r.plan.stepCount)-0.5); ramp > 0 {
 		r.critic.parameters.SetTrainable(false)
@@ -126,15 +130,12 @@ func (r *run) trainStep() {
 	}
 }
 
-// fineTaps minus coarseTaps is a band-pass filter for lines.
-var fineTaps, coarseTaps = nn.NewGaussianTaps(0.6), nn.NewGaussianTaps(2)
-
 // addEdgeReward moves ink inside the garment onto the photo's edges, without changing its amount. Registration leaves the
 // interior lines of freehand sketches too far from their seams for the tone loss to place them.
 func (r *run) addEdgeReward(photos, fakes *nn.Tensor) {
 	const step = finder.ChannelCount
 	tape := &r.tape
-	interior := tape.Clamp(tape.ApplyAffine(tape.Blur(tape.SliceChannels(photos, 0, 1), coarseTaps), 5/finder.MaskValue, -4), 0, 1)
+	interior := tape.Clamp(tape.ApplyAffine(tape.Blur(tape.SliceChannels(photos, 0, 1), r.coarseTaps), 5/finder.MaskValue, -4), 0, 1)
 	edges := tape.NewInput(fakes.Shape)
 	clear(edges.Values)
 	for image := range photos.BatchSize {
@@ -150,6 +151,6 @@ func (r *run) addEdgeReward(photos, fakes *nn.Tensor) {
 			}
 		}
 	}
-	rewards := tape.Multiply(tape.Combine(tape.Blur(edges, fineTaps), 1, tape.Blur(edges, coarseTaps), -1), interior).Values
-	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -edgeWeight*r.toneWeight/float32(len(rewards)))
+	rewards := tape.Multiply(tape.Combine(tape.Blur(edges, r.fineTaps), 1, tape.Blur(edges, r.coarseTaps), -1), interior).Values
+	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -edgeWeight*float32(r.getScale())*r.toneWeight/float32(len(rewards)))
 }

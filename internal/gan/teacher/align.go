@@ -54,3 +54,12 @@ func selectByContrast(photo plane.Plane) plane.Plane {
 	// Otsu's threshold itself cuts off the garment's faint parts.
 	return contrast.SelectAbove(0.6 * contrast.ComputeOtsuThreshold()).KeepLargeComponents(0.15).FillHoles(len(photo.Values))
 }
+
+// MatchProportions scales and shifts sketch onto the garment of a prepared photo. It leaves the shape as drawn, so a sketch of
+// another garment still differs from the teacher's.
+func (t *Teacher) MatchProportions(sketch, prepared []uint8) []uint8 {
+	ink := plane.DecodeBytes(sketch, t.size)[0]
+	region := registration.FindRegion(ink)
+	warp := registration.MatchMoments(region, plane.DecodeBytes(prepared, t.size)[0].Resize(region.Width, region.Height))
+	return plane.EncodeBytes(warp.Apply(ink)...)
+}

@@ -69,9 +69,10 @@ type run struct {
 
 	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
 	prepared, registered [][]uint8
-	toneTaps             []float32
-	toneWeight           float32
-	tape                 nn.Tape
+	// toneTaps blurs the tone loss. fineTaps minus coarseTaps is a band-pass filter for lines.
+	toneTaps, fineTaps, coarseTaps []float32
+	toneWeight                     float32
+	tape                           nn.Tape
 }
 
 // Train returns the teacher of a style with color photos. The result depends only on pairs and options, and not on the
@@ -169,11 +170,15 @@ func selectDistinctPairs(pairs *dataset.Pairs, maxCount int) *dataset.Pairs {
 func (r *run) scaleToneLoss() {
 	indices, meanSquare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount), float32(1e-4)
 	for _, index := range indices {
-		blurred := r.decodeSketch(index).Blur(toneSigma)
+		blurred := r.decodeSketch(index).Blur(toneSigma * r.getScale())
 		meanSquare += blurred.MultiplyValues(blurred).ComputeMean() / float32(len(indices))
 	}
-	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma), 1/meanSquare
+	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma*r.getScale()), 1/meanSquare
+	r.fineTaps, r.coarseTaps = nn.NewGaussianTaps(0.6*r.getScale()), nn.NewGaussianTaps(2*r.getScale())
 }
+
+// getScale returns the number of the pairs' pixels per pixel at size 128, for which the lengths of the losses were tuned.
+func (r *run) getScale() float64 { return max(1, float64(r.pairs.Size)/128) }
 
 func (r *run) decodeSketch(index int) plane.Plane {
 	return plane.DecodeBytes(r.pairs.GetSketch(index), r.pairs.Size)[0]
