@@ -20,11 +20,9 @@ const (
 	// whose phase differs from the real one counts as an error, and turns gray.
 	toneSigma = 1.5
 	// The weights of the other losses, where the tone loss of blank paper is 1.
-	adversarialWeight, edgeWeight = 1.2, 0.35
+	adversarialWeight, maxEdgeWeight = 1.2, 0.42
 	// pixelWeight is the share of an unblurred error, which removes the dots that the blurred one does not see.
 	pixelWeight = 0.12
-	// densityWeight is the share of the error in the amount of ink. Without it, the generator omits lines that the critic might reject.
-	densityWeight = 2.0
 	// instanceNoise is added to the critic's input, so that it cannot tell real sketches by their exactly white paper.
 	instanceNoise = 0.02
 	// averagingRate is the rate of the moving average of the weights, which removes the oscillation of adversarial training.
@@ -108,7 +106,6 @@ func (r *run) trainStep() {
 	residuals := tape.Combine(fakes, 1, targets, -1)
 	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
 	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)
-	tape.AddSquaredError(tape.AveragePool(residuals, sizeStep), nil, densityWeight*r.toneWeight)
 	if len(r.warps) > 0 {
 		r.addEdgeReward(photos, fakes)
 	}
@@ -152,5 +149,5 @@ func (r *run) addEdgeReward(photos, fakes *nn.Tensor) {
 		}
 	}
 	rewards := tape.Multiply(tape.Combine(tape.Blur(edges, r.fineTaps), 1, tape.Blur(edges, r.coarseTaps), -1), interior).Values
-	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -edgeWeight*float32(r.getScale())*r.toneWeight/float32(len(rewards)))
+	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -r.edgeWeight*r.toneWeight/float32(len(rewards)))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"math/rand/v2"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
@@ -40,10 +41,10 @@ type plan struct {
 }
 
 var (
-	firstPlan = plan{stepCount: 7000, maxPairCount: 768, refinementCount: 2}
+	firstPlan = plan{stepCount: 9000, maxPairCount: 768, refinementCount: 2}
 	// updatePlan and childPlan start from Options.Previous and Options.Parent. 14 children cost less than 2 first runs.
 	updatePlan = plan{stepCount: 1000, maxPairCount: 384, refinementCount: 1}
-	childPlan  = plan{stepCount: 800, maxPairCount: 256, refinementCount: 1}
+	childPlan  = plan{stepCount: 700, maxPairCount: 160, refinementCount: 1}
 )
 
 // refinementDivisor is the number of steps of a run per step between two refinements.
@@ -71,7 +72,7 @@ type run struct {
 	prepared, registered [][]uint8
 	// toneTaps blurs the tone loss. fineTaps minus coarseTaps is a band-pass filter for lines.
 	toneTaps, fineTaps, coarseTaps []float32
-	toneWeight                     float32
+	toneWeight, edgeWeight         float32
 	tape                           nn.Tape
 }
 
@@ -94,6 +95,7 @@ func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher
 		return nil, err
 	}
 	r.scaleToneLoss()
+	r.scaleEdgeReward()
 	for r.stepIndex < r.plan.stepCount {
 		if err := r.prepareStep(ctx); err != nil {
 			return nil, err
@@ -175,6 +177,19 @@ func (r *run) scaleToneLoss() {
 	}
 	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma*r.getScale()), 1/meanSquare
 	r.fineTaps, r.coarseTaps = nn.NewGaussianTaps(0.6*r.getScale()), nn.NewGaussianTaps(2*r.getScale())
+}
+
+// scaleEdgeReward gives the full reward to line drawings, which have a third of their ink inside the outline. It gives none
+// to bare silhouettes, and little to filled styles, whose hatch it would tear.
+func (r *run) scaleEdgeReward() {
+	indices, interiorShare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount/2), float32(0)
+	for _, index := range indices {
+		sketch := r.decodeSketch(index)
+		share, _ := registration.ComputeHull(sketch).Erode(hullTolerance * float32(sketch.Width)).ComputeWeightedMoments(sketch)
+		interiorShare += share / float32(len(indices))
+	}
+	const peakScale = 27.0 / 4
+	r.edgeWeight = maxEdgeWeight * float32(math.Sqrt(r.getScale())) * peakScale * interiorShare * (1 - interiorShare) * (1 - interiorShare)
 }
 
 // getScale returns the number of the pairs' pixels per pixel at size 128, for which the lengths of the losses were tuned.
