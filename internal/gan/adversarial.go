@@ -11,59 +11,77 @@ import (
 
 // generatorTrainer trains a generator toward target embeddings and against a critic.
 type generatorTrainer struct {
-	generator    *network.Generator
-	optimizer    optimizer
-	criticWeight float32
-	// meanResidual is the running mean of each embedding channel's difference from its target.
-	meanResidual *nn.Parameter
+	generator *network.Generator
+	optimizer optimizer
+	// channelMeans holds the running means of the sketches' embeddings, followed by those of the targets.
+	channelMeans *nn.Parameter
+	// meanDistance is the running mean of the distance from the targets.
+	meanDistance float32
 }
 
-func newGeneratorTrainer(generator *network.Generator, rate, criticWeight float32) *generatorTrainer {
+func newGeneratorTrainer(generator *network.Generator, rate float32) *generatorTrainer {
+	// Adam's steps are smaller than Muon's at one rate, and each texel of a plane gets a gradient from few pixels.
+	const momentum, biasRateFactor, planeRateFactor = 0.85, 1.5, 3
 	t := &generatorTrainer{
-		generator: generator, optimizer: newOptimizer(x("gMom", 0.8)), criticWeight: criticWeight,
-		meanResidual: nn.NewParameter("mean_residual", nn.NewShape(1, 1, 1, network.EmbeddingSize)),
+		generator: generator, optimizer: newOptimizer(momentum),
+		channelMeans: nn.NewParameter("channel_means", nn.NewShape(1, 1, 2, network.EmbeddingSize)),
 	}
 	layers := slices.DeleteFunc(generator.ListParameters(), func(p *nn.Parameter) bool { return p == generator.Planes })
-	t.optimizer.addParameters(layers, rate, x("gBias", 2)*rate)
-	t.optimizer.adam.AddAdam(x("gPlane", 4)*rate, generator.Planes)
+	t.optimizer.addParameters(layers, rate, biasRateFactor*rate)
+	t.optimizer.adam.AddAdam(planeRateFactor*rate, generator.Planes)
 	return t
 }
 
-var neighborTaps = []float32{0.5, 0.5}
+// objective is what a generator's step minimizes on one batch.
+type objective struct {
+	photos, targets *nn.Tensor
+	// critic may be nil.
+	critic *network.Critic
+	// variance is the distance of a real sketch from the targets, and the weight of the critic. The critic thus prevails in a
+	// style with random strokes, which the distance would make regular, and the distance in a style that follows the photo.
+	variance float32
+}
 
 // runGeneratorStep updates t's generator once, and returns its sketches and their embeddings from before the update.
-// critic may be nil.
-func (w *workspace) runGeneratorStep(
-	t *generatorTrainer, photos, targets *nn.Tensor, critic *network.Critic, rateFactor float32,
-) (sketches, embeddings *nn.Tensor) {
+func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFactor float32) (sketches, embeddings *nn.Tensor) {
+	// exactWeight is that of the distance without averaging. A larger one breaks up hatches.
+	const exactWeight, maxCriticWeight, distanceMeanRate = 0.4, 0.3, 0.02
 	tape := w.tape
-	sketches = t.generator.Generate(tape, photos, w.random)
+	sketches = t.generator.Generate(tape, o.photos, w.random)
 	embeddings = w.filters.EmbedSketches(tape, sketches)
-	residuals := tape.Combine(embeddings, 1, w.detachTensor(targets), -1)
-
-	// A loss per patch favors gray over random strokes. Gray has too little contrast on average, so the mean counts extra.
-	var sums [network.EmbeddingSize]float32
-	mean, meanRate := t.meanResidual.Values, x("meanRate", 0.1)
-	nn.AddChannelSums(sums[:], residuals.Values)
-	nn.CombineValues(mean, mean, 1-meanRate, sums[:], meanRate/float32(residuals.CountPixels()))
-	gradients := tape.GetGradients(residuals)
-	nn.AddScaledValues(gradients[:len(mean)], mean, 2*x("meanWeight", 3)/float32(residuals.CountPixels()))
-	for length := len(mean); length < len(gradients); length *= 2 {
-		copy(gradients[length:], gradients[:length])
-	}
-
-	taps := neighborTaps
-	if n := int(x("taps", 2)); n > 2 {
-		taps = [][]float32{3: {0.3, 0.4, 0.3}, 4: {0.17, 0.33, 0.33, 0.17}, 5: {.12, .24, .28, .24, .12}}[n]
-	}
-	tape.AddSquaredError(tape.Blur(residuals, taps), nil, network.EmbeddingSize)
-	tape.AddSquaredError(residuals, nil, x("fine", 0.1)*network.EmbeddingSize)
-	if critic != nil {
-		tape.AddSoftplusLoss(critic.ComputeLogits(tape, w.addInstanceNoise(sketches), photos), -1, t.criticWeight)
+	residuals := tape.Combine(embeddings, 1, t.compensateTargets(tape, o.targets, embeddings), -1)
+	t.meanDistance += distanceMeanRate * (w.measureDistance(residuals) - t.meanDistance)
+	tape.AddSquaredError(residuals, nil, exactWeight*network.EmbeddingSize)
+	if o.critic != nil {
+		tape.AddSoftplusLoss(o.critic.ComputeLogits(tape, w.addInstanceNoise(sketches), o.photos), -1, min(o.variance, maxCriticWeight))
 	}
 	tape.Backpropagate()
 	t.optimizer.applyStep(rateFactor)
 	return w.detachTensor(sketches), w.detachTensor(embeddings)
+}
+
+// compensateTargets amplifies the channels of targets in which the generator falls short on average. A loss per patch favors
+// gray over random strokes, and gray has too little contrast. A factor leaves blank paper blank, which an offset would not.
+func (t *generatorTrainer) compensateTargets(tape *nn.Tape, targets, embeddings *nn.Tensor) *nn.Tensor {
+	const size, meanRate, strength, maxGain = network.EmbeddingSize, 0.1, 2, 2.0
+	means, sums := t.channelMeans.Values, tape.NewInput(t.channelMeans.Shape).Values
+	clear(sums)
+	nn.AddChannelSums(sums[:size], embeddings.Values)
+	nn.AddChannelSums(sums[size:], targets.Values)
+	nn.CombineValues(means, means, 1-meanRate, sums, meanRate/float32(targets.CountPixels()))
+	gains := tape.NewInput(nn.NewShape(1, 1, 1, size))
+	for i, expected := range means[size:] {
+		gains.Values[i] = min(max(1+strength*(expected-means[i])/(expected+1e-4), 1/maxGain), maxGain)
+	}
+	return tape.ScaleChannels(targets, gains)
+}
+
+var neighborTaps = []float32{0.5, 0.5}
+
+// measureDistance returns the mean squared norm of residuals, averaged over 2×2 positions so that a stroke may be a pixel off.
+// It adds that to the loss, unless residuals is a constant.
+func (w *workspace) measureDistance(residuals *nn.Tensor) float32 {
+	return network.EmbeddingSize * w.tape.AddSquaredError(w.tape.Blur(residuals, neighborTaps), nil, network.EmbeddingSize)
 }
 
 func (w *workspace) detachTensor(tensor *nn.Tensor) *nn.Tensor {
@@ -78,11 +96,12 @@ var getNoiseTable = sync.OnceValue(func() []float32 {
 
 // addInstanceNoise keeps the critic from telling sketches apart by invisible differences.
 func (w *workspace) addInstanceNoise(sketches *nn.Tensor) *nn.Tensor {
+	const deviation = 0.1
 	noise, table := w.tape.NewInput(sketches.Shape), getNoiseTable()
 	for chunk := range slices.Chunk(noise.Values, len(table)/2) {
 		copy(chunk, table[w.random.IntN(len(table)/2):])
 	}
-	return w.tape.Combine(sketches, 1, noise, x("noise", 0.05))
+	return w.tape.Combine(sketches, 1, noise, deviation)
 }
 
 // criticTrainer trains a critic, whose weights are trainable only during its own steps.
@@ -90,45 +109,25 @@ type criticTrainer struct {
 	critic    *network.Critic
 	trainable nn.Parameters
 	optimizer optimizer
-	// history is a uniform sample of earlier fakes. Replaying them keeps the critic valid for an untrained generator.
-	history   []comparison
-	stepCount int
 }
 
-// comparison holds real and fake sketches of the same photos.
-type comparison struct{ photos, reals, fakes *nn.Tensor }
+// discriminatorMomentum is low because a task has only tens of steps.
+const discriminatorMomentum = 0.8
 
 func newCriticTrainer(critic *network.Critic, trainable nn.Parameters, rate float32) *criticTrainer {
-	t := &criticTrainer{critic: critic, trainable: trainable, optimizer: newOptimizer(x("cMom", 0.8))}
+	t := &criticTrainer{critic: critic, trainable: trainable, optimizer: newOptimizer(discriminatorMomentum)}
 	t.optimizer.addParameters(trainable, rate, rate)
 	critic.ListParameters().SetTrainable(false)
 	return t
 }
 
-// exchangeWithHistory may store a copy of current, and returns either current or an earlier comparison.
-func (t *criticTrainer) exchangeWithHistory(current comparison, random *rand.Rand) comparison {
-	const capacity = 128
-	cloneTensor := func(tensor *nn.Tensor) *nn.Tensor { return nn.NewConstant(tensor.Shape, slices.Clone(tensor.Values)) }
-	t.stepCount++
-	if index := random.IntN(t.stepCount); index < capacity {
-		if len(t.history) < capacity {
-			index, t.history = len(t.history), append(t.history, comparison{})
-		}
-		t.history[index] = comparison{cloneTensor(current.photos), cloneTensor(current.reals), cloneTensor(current.fakes)}
-	}
-	if random.Float32() < x("replay", 0.5) {
-		return t.history[random.IntN(len(t.history))]
-	}
-	return current
-}
-
 // runCriticStep updates t's critic once and returns its logistic loss.
-func (w *workspace) runCriticStep(t *criticTrainer, c comparison, rateFactor float32) float32 {
+func (w *workspace) runCriticStep(t *criticTrainer, reals batch, fakes *nn.Tensor, rateFactor float32) float32 {
 	t.trainable.SetTrainable(true)
 	defer t.trainable.SetTrainable(false)
-	tape, count := w.tape, c.photos.BatchSize
-	sketches := w.addInstanceNoise(tape.ConcatenateBatches(c.reals, c.fakes))
-	logits := t.critic.ComputeLogits(tape, sketches, tape.ConcatenateBatches(c.photos, c.photos))
+	tape, count := w.tape, reals.photos.BatchSize
+	sketches := w.addInstanceNoise(tape.ConcatenateBatches(reals.sketches, fakes))
+	logits := t.critic.ComputeLogits(tape, sketches, tape.ConcatenateBatches(reals.photos, reals.photos))
 	loss := tape.AddSoftplusLoss(tape.SliceBatch(logits, 0, count), -1, 1) +
 		tape.AddSoftplusLoss(tape.SliceBatch(logits, count, count), 1, 1)
 	tape.Backpropagate()

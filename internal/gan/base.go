@@ -92,8 +92,8 @@ func (c *Config) decodeBase(encoded []byte) (*base, error) {
 	if len(encoded) < 4 || int64(binary.LittleEndian.Uint32(encoded)) > int64(len(encoded)-4) {
 		return nil, fmt.Errorf("the base of %d bytes is truncated", len(encoded))
 	}
-	end := 4 + int(binary.LittleEndian.Uint32(encoded))
-	b, pixels := &base{generator: c.newGenerator(), critic: network.NewCritic()}, encoded[end:]
+	end, channelCount := 4+int(binary.LittleEndian.Uint32(encoded)), c.Generator.ChannelCount
+	b, pixels := &base{generator: c.newGenerator(), critic: network.NewCritic(channelCount)}, encoded[end:]
 	values, err := record.Decode(encoded[4:end], &b.baseHeader)
 	if err != nil {
 		return nil, fmt.Errorf("base: %w", err)
@@ -105,8 +105,8 @@ func (c *Config) decodeBase(encoded []byte) (*base, error) {
 	if err := record.ScatterValues(b.listTensors(), values); err != nil {
 		return nil, fmt.Errorf("base: %w", err)
 	}
-	photoBytes := len(pixels) / (network.PhotoChannelCount + 1) * network.PhotoChannelCount
-	b.samples = &sampleSet{size: c.ImageSize, photos: pixels[:photoBytes], sketches: pixels[photoBytes:]}
+	photoBytes := len(pixels) / (channelCount + 1) * channelCount
+	b.samples = &sampleSet{size: c.ImageSize, channelCount: channelCount, photos: pixels[:photoBytes], sketches: pixels[photoBytes:]}
 	if crc32.ChecksumIEEE(pixels) != b.SampleChecksum || b.samples.getCount() < minPairCount {
 		return nil, fmt.Errorf("the %d bytes of the base's samples are corrupt", len(pixels))
 	}

@@ -12,7 +12,9 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/outline"
 	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
@@ -34,53 +36,53 @@ type Config struct {
 	// The quantizer steps are in thousandths of a tensor's RMS.
 	MomentumPermille, TrunkStepPermille, HeadStepPermille uint32
 
-	// A step trains on BatchSize crops of CropSize pixels.
-	BatchSize, CropSize int
+	// A step trains on a batch of crops of CropSize pixels.
+	DiscriminatorBatchSize, GeneratorBatchSize, CropSize int
 	// The teacher of a gray model trains on at most MaxPairCount pairs. Every teacher then draws SampleCount photos.
 	MaxPairCount, SampleCount int
 	// TeacherStepCount of 0 selects the default of package teacher.
 	TeacherStepCount int
 	// CriticRunCount is the number of generators, of GeneratorStepCount steps each, against which a style's critic is pretrained.
 	CriticRunCount int
-	// A head is final after HeadStepCount steps, of which the last LiveStepCount have a live generator.
-	HeadStepCount, LiveStepCount int
-	// FinalStepCount of those steps follow the rounds, and adapt the head to the final trunk.
-	FinalStepCount     int
-	GeneratorStepCount int
+	// A partner takes RoundStepCount steps in all rounds together, the last LiveStepCount of them with a live generator. Its
+	// head is final after HeadStepCount steps and LiveStepCount live ones. It takes those that it lacks on the final trunk.
+	RoundStepCount, HeadStepCount, LiveStepCount int
+	GeneratorStepCount                           int
 
 	// HasNoFakes is a control for `sketchmix ablate`: no uploaded weight is trained against a generator, and the requester
 	// uses the distance branch alone. Dashes and hatches then turn gray.
 	HasNoFakes bool
 }
 
-func newArchitecture(gateWidth int, levels ...network.Level) network.Architecture {
-	return network.Architecture{InputKernelSize: 4, Levels: levels, GateWidth: gateWidth}
-}
-
-func newLevel(width, blockCount int) network.Level {
-	return network.Level{Width: width, BlockCount: blockCount}
-}
-
 func listConfigs() []*Config {
+	// A pair of levels has its widths and block counts at half and at a quarter of the image's size.
+	newArchitecture := func(channelCount, fineWidth, fineCount, coarseWidth, coarseCount, gateWidth int) network.Architecture {
+		levels := []network.Level{{Width: fineWidth, BlockCount: fineCount}, {Width: coarseWidth, BlockCount: coarseCount}}
+		return network.Architecture{ChannelCount: channelCount, Levels: levels, GateWidth: gateWidth}
+	}
 	small := Config{
 		Name: DefaultModelName, ImageSize: 16, PlaneSize: 24, ToneWindow: 3,
-		Teacher:        newArchitecture(16, newLevel(16, 1), newLevel(16, 1)),
-		Generator:      newArchitecture(0, newLevel(16, 1), newLevel(16, 1)),
-		Discriminator:  newArchitecture(16, newLevel(16, 1), newLevel(16, 1)),
-		RoundTimeoutMs: 30_000, RoundCount: 10, MomentumPermille: 500, TrunkStepPermille: 2000, HeadStepPermille: 60,
-		BatchSize: 2, CropSize: 16, MaxPairCount: 2048, SampleCount: 1024, TeacherStepCount: 2000, CriticRunCount: 3,
-		HeadStepCount: 500, LiveStepCount: 80, FinalStepCount: 40, GeneratorStepCount: 300,
+		Teacher:        newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
+		Generator:      newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
+		Discriminator:  newArchitecture(outline.ChannelCount, 16, 1, 16, 1, 16),
+		RoundTimeoutMs: 30_000, RoundCount: 8, MomentumPermille: 200, TrunkStepPermille: 2000, HeadStepPermille: 100,
+		DiscriminatorBatchSize: 1, GeneratorBatchSize: 2, CropSize: 16,
+		MaxPairCount: 2048, SampleCount: 768, TeacherStepCount: 2400, CriticRunCount: 3,
+		RoundStepCount: 320, HeadStepCount: 240, LiveStepCount: 40, GeneratorStepCount: 400,
 	}
 	medium := small
-	medium.Name, medium.ImageSize, medium.CropSize, medium.RoundTimeoutMs = "sketch32-v2", 32, 32, 60_000
-	medium.Teacher, medium.TeacherStepCount = newArchitecture(32, newLevel(32, 1), newLevel(32, 2)), 4000
-	medium.RoundCount, medium.HeadStepCount, medium.GeneratorStepCount = 16, 800, 400
+	medium.Name, medium.ImageSize, medium.CropSize, medium.PlaneSize = "sketch32-v2", 32, 32, 36
+	medium.Teacher = newArchitecture(outline.ChannelCount, 32, 1, 32, 2, 32)
+	medium.Discriminator = newArchitecture(outline.ChannelCount, 32, 1, 16, 1, 32)
+	medium.RoundTimeoutMs, medium.RoundCount, medium.TeacherStepCount = 60_000, 10, 4800
+	medium.RoundStepCount, medium.HeadStepCount, medium.LiveStepCount, medium.GeneratorStepCount = 800, 400, 60, 700
 	large := medium
-	large.Name, large.ImageSize, large.RoundTimeoutMs, large.PlaneSize = "sketch128-v2", 128, 120_000, 60
-	large.Generator = newArchitecture(16, newLevel(32, 1), newLevel(32, 1))
-	large.Discriminator = newArchitecture(32, newLevel(32, 1), newLevel(32, 1))
-	large.BatchSize, large.CropSize, large.SampleCount, large.TeacherStepCount = 4, 40, 256, 0
-	large.HeadStepCount, large.GeneratorStepCount = 1200, 800
+	large.Name, large.ImageSize, large.CropSize, large.PlaneSize = "sketch128-v2", 128, 40, 60
+	large.Generator = newArchitecture(finder.ChannelCount, 32, 1, 32, 1, 16)
+	large.Discriminator = newArchitecture(finder.ChannelCount, 32, 1, 32, 1, 32)
+	large.RoundTimeoutMs, large.RoundCount, large.SampleCount, large.TeacherStepCount = 120_000, 16, 256, 0
+	large.DiscriminatorBatchSize, large.GeneratorBatchSize = 4, 4
+	large.RoundStepCount, large.HeadStepCount, large.LiveStepCount, large.GeneratorStepCount = 1200, 800, 150, 800
 	largest := large
 	largest.Name, largest.ImageSize, largest.CropSize, largest.SampleCount = "sketch256-v2", 256, 64, 128
 	return []*Config{&small, &medium, &large, &largest}
@@ -107,7 +109,7 @@ func GetImageSize(modelName string) (int, bool) {
 // ShortenTraining reduces every stage to a few steps, for tests that do not judge the sketches. The manifest stays the same.
 func (c *Config) ShortenTraining() {
 	c.MaxPairCount, c.SampleCount, c.TeacherStepCount, c.CriticRunCount = 32, 32, 40, 1
-	c.HeadStepCount, c.LiveStepCount, c.FinalStepCount, c.GeneratorStepCount = 4*c.RoundCount+4, 8, 4, 30
+	c.RoundStepCount, c.HeadStepCount, c.LiveStepCount, c.GeneratorStepCount = 4*c.RoundCount, 4*c.RoundCount, 4, 30
 }
 
 func (c *Config) isColor() bool { return dataset.GetModelChannelCount(c.ImageSize) > 1 }

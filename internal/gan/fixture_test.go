@@ -75,7 +75,7 @@ func TestEveryModelTrainsAndDraws(t *testing.T) {
 		t.Run(model.GetName(), func(t *testing.T) {
 			config := getShortConfig(model.GetName())
 			config.SampleCount, config.TeacherStepCount, config.GeneratorStepCount = minPairCount, 2, 2
-			config.HeadStepCount, config.LiveStepCount, config.FinalStepCount, config.RoundCount = 3, 2, 1, 2
+			config.HeadStepCount, config.LiveStepCount, config.RoundStepCount, config.RoundCount = 2, 1, 2, 2
 			pairs := renderPairs(config, 0, minPairCount)
 			trainer := createTrainer(t, config, pairs)
 			generator, _ := trainGenerator(t, trainer, trainPartner(t, config, trainer))

@@ -5,19 +5,38 @@ import (
 	"math/rand/v2"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/gan/teacher"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-// prepareRealPairs returns a random sample of the pairs, with the photos registered and prepared.
-func (p *pretraining) prepareRealPairs(ctx context.Context, maxCount int) (*sampleSet, error) {
-	pairs := p.pairs.SelectPairs(p.random.Perm(p.pairs.GetCount())[:min(p.pairs.GetCount(), maxCount)])
-	if x("align", 1) == 1 {
-		pairs = teacher.AlignPairs(groups.SelectOneHand(pairs))
+const (
+	teacherBatchSize = 4
+	// maxTeacherStepsPerPair shows the teacher each drawing at most 64 times. With more, it memorizes a small data set.
+	maxTeacherStepsPerPair = 64 / teacherBatchSize
+)
+
+// samplePairs returns at most maxCount pairs with distinct sketches, in random order.
+func (p *pretraining) samplePairs(maxCount int) *dataset.Pairs {
+	var indexes []int
+	isSelected := map[string]bool{}
+	for _, index := range p.random.Perm(p.pairs.GetCount()) {
+		if sketch := p.pairs.GetSketch(index); len(indexes) < minPairCount || !isSelected[string(sketch)] {
+			isSelected[string(sketch)], indexes = true, append(indexes, index)
+		}
+		if len(indexes) == maxCount {
+			break
+		}
 	}
-	reals, source, seed := newSampleSet(pairs.GetCount(), p.ImageSize), newPhotoSource(pairs, p.preparer), p.random.Uint64()
+	return p.pairs.SelectPairs(indexes)
+}
+
+// prepareRealPairs returns at most maxCount pairs, with the photos registered and prepared.
+func (p *pretraining) prepareRealPairs(ctx context.Context, maxCount int) (*sampleSet, error) {
+	pairs := teacher.AlignPairs(groups.SelectOneHand(p.samplePairs(maxCount)))
+	reals, source, seed := p.newSampleSet(pairs.GetCount(), p.ImageSize), newPhotoSource(pairs, p.preparer), p.random.Uint64()
 	return reals, training.RunParallel(ctx, pairs.GetCount(), func(ctx context.Context, index int) error {
 		copy(reals.getPhoto(index), source.preparePhoto(pairs.GetPhoto(index), rand.New(rand.NewPCG(seed, uint64(index)))))
 		copy(reals.getSketch(index), pairs.GetSketch(index))
@@ -27,28 +46,34 @@ func (p *pretraining) prepareRealPairs(ctx context.Context, maxCount int) (*samp
 
 // trainGrayTeacher trains a generator on the real pairs, against a critic that is then discarded.
 func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
+	const teacherRate, criticRate, reportInterval = 0.012, 0.008, 512
+	// A teacher that continues from another one already has the features of the photos.
+	const continuationDivisor = 6
 	generator, stepCount := network.NewGenerator(p.Teacher, p.PlaneSize), p.TeacherStepCount
 	generator.Initialize(p.random)
+	if p.start != nil {
+		copyParameters(generator.ListParameters(), p.start.teacher.ListParameters())
+		if stepCount /= continuationDivisor; !p.isUpdate {
+			generator.ResetStyle(p.random)
+		}
+	}
 	p.preparer, p.teacher = grayPreparer{}, generator
-	reals, err := p.prepareRealPairs(ctx, p.MaxPairCount)
+	reals, err := p.prepareRealPairs(ctx, min(p.MaxPairCount, max(2*stepCount, minPairCount)))
 	if err != nil {
 		return err
 	}
-	privateCritic := network.NewCritic()
-	network.InitializeKernels(privateCritic.ListParameters(), p.random)
-	trainer := newGeneratorTrainer(generator, x("tRate", 0.012), x("tcWeight", 0.1))
-	critic := newCriticTrainer(privateCritic, privateCritic.ListParameters(), x("tcRate", 0.02))
-	const reportInterval = 512
+	stepCount = min(stepCount, maxTeacherStepsPerPair*reals.getCount())
+	critic := network.NewCritic(reals.channelCount)
+	network.InitializeKernels(critic.ListParameters(), p.random)
+	trainer, adversary := newGeneratorTrainer(generator, teacherRate), newCriticTrainer(critic, critic.ListParameters(), criticRate)
 	err = p.runSteps(ctx, 0, stepCount, func(step int) {
 		if step%reportInterval == 0 {
 			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare * float64(step) / float64(stepCount)})
 		}
-		pairs, rateFactor := reals.sampleBatch(p.tape, int(x("tBatch", 4)), p.CropSize, int(x("tShift", 1)), p.random), computeRateFactor(step, stepCount)
-		targets := p.filters.EmbedSketches(p.tape, pairs.sketches)
-		fakes, _ := p.runGeneratorStep(trainer, pairs.photos, targets, privateCritic, rateFactor)
-		if step%int(x("tcEvery", 1)) == 0 {
-			p.runCriticStep(critic, comparison{pairs.photos, pairs.sketches, fakes}, rateFactor)
-		}
+		pairs, rateFactor := reals.sampleBatch(p.tape, teacherBatchSize, p.CropSize, p.random), computeRateFactor(step, stepCount)
+		goal := objective{pairs.photos, p.filters.EmbedSketches(p.tape, pairs.sketches), critic, trainer.meanDistance}
+		fakes, _ := p.runGeneratorStep(trainer, goal, rateFactor)
+		p.runCriticStep(adversary, pairs, fakes, rateFactor)
 	})
 	if err == nil {
 		p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut())

@@ -16,14 +16,16 @@ func (c *Config) InspectBase(encodedBase []byte) (BaseView, error) {
 func (v BaseView) Prepare(photo []uint8) []uint8 { return v.base.preparer.Prepare(photo) }
 
 // Draw returns the teacher's sketch of a prepared photo.
-func (v BaseView) Draw(prepared []uint8, seed uint64) []uint8 { return v.base.teacher.Draw(prepared, seed) }
+func (v BaseView) Draw(prepared []uint8, seed uint64) []uint8 {
+	return v.base.teacher.Draw(prepared, seed)
+}
 
 // WithOneSample returns a view whose rounds train on one sample alone, and there only on the central crops.
 func (v BaseView) WithOneSample(prepared, sketch []uint8) BaseView {
 	const cropRange = 4
 	size, changed := v.config.ImageSize, *v.base
 	side, channelCount := min(size, v.config.CropSize+cropRange), len(prepared)/len(sketch)
-	changed.samples = newSampleSet(minPairCount, side)
+	changed.samples = v.config.newSampleSet(minPairCount, side)
 	for row := range minPairCount * side {
 		start := ((size-side)/2+row%side)*size + (size-side)/2
 		copy(changed.samples.photos[row*side*channelCount:], prepared[start*channelCount:][:side*channelCount])

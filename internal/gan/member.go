@@ -17,6 +17,7 @@ import (
 //
 //	format version  uint32
 //	step count      uint32
+//	live step count uint32
 //	values          bfloat16s, in the order of listState
 //
 // Muon's momentum spans 5 steps and refers to a trunk that the round replaces, so each task starts it from zero.
@@ -27,10 +28,15 @@ type memberState struct {
 	optimizer     optimizer
 	critic        *criticTrainer
 	live          *generatorTrainer
-	stepCount     int
+	// liveStepCount of the stepCount steps so far had a live generator.
+	stepCount, liveStepCount int
 }
 
-const localStateVersion, localStateHeaderBytes = 1, 8
+const localStateVersion, localStateHeaderBytes = 1, 12
+
+// Learning rates. The head's gains and shifts must move far, because they select one style's features from a shared trunk.
+// The critic and the live generator continue from the one-time training.
+const trunkRate, projectionRate, modulationRate, liveCriticRate, liveGeneratorRate = 0.03, 0.04, 0.18, 0.01, 0.02
 
 func copyParameters(destination, source nn.Parameters) {
 	for index, parameter := range destination {
@@ -52,12 +58,12 @@ func (w *workspace) loadMemberState(own *base, trunk []float32, localState []byt
 		return nil, fmt.Errorf("trunk: %w", err)
 	}
 	m := &memberState{
-		workspace: w, samples: own.samples, discriminator: d, optimizer: newOptimizer(x("dMom", 0.8)),
-		critic: newCriticTrainer(d.Critic, d.Critic.ListParameters(), x("lcRate", 0.005)),
-		live:   newGeneratorTrainer(w.newGenerator(), x("lgRate", 0.02), x("cWeight", 0.1)),
+		workspace: w, samples: own.samples, discriminator: d, optimizer: newOptimizer(discriminatorMomentum),
+		critic: newCriticTrainer(d.Critic, d.Critic.ListParameters(), liveCriticRate),
+		live:   newGeneratorTrainer(w.newGenerator(), liveGeneratorRate),
 	}
-	m.optimizer.addParameters(d.ListPhotoTrunk(), x("dRate", 0.03), 0)
-	m.optimizer.addParameters(d.ListPhotoHead(), x("pRate", 0.04), x("hRate", 0.06))
+	m.optimizer.addParameters(d.ListPhotoTrunk(), trunkRate, 0)
+	m.optimizer.addParameters(d.ListPhotoHead(), projectionRate, modulationRate)
 	d.InitializePhotoHead(rand.New(rand.NewPCG(headSeed, 0)))
 	copyParameters(d.Critic.ListHead(), own.critic.ListHead())
 	copyParameters(m.live.generator.ListParameters(), own.generator.ListParameters())
@@ -67,28 +73,21 @@ func (w *workspace) loadMemberState(own *base, trunk []float32, localState []byt
 	return m, m.decodeState(localState)
 }
 
-// countLiveSteps returns how many of the first stepCount steps have a live generator.
-func (c *Config) countLiveSteps(stepCount int) int {
-	if c.HasNoFakes {
-		return 0
-	}
-	return max(0, stepCount-(c.HeadStepCount-c.LiveStepCount))
-}
-
 // listState returns the values that training has changed so far, apart from the trunk.
 func (m *memberState) listState() nn.Parameters {
 	state := slices.Concat(m.discriminator.ListPhotoHead(), m.optimizer.adam.Moments)
-	if m.countLiveSteps(m.stepCount) == 0 {
+	if m.liveStepCount == 0 {
 		return state
 	}
 	return slices.Concat(state, m.discriminator.Critic.ListHead(), m.critic.optimizer.adam.Moments,
-		m.live.generator.ListParameters(), m.live.optimizer.adam.Moments, nn.Parameters{m.live.meanResidual})
+		m.live.generator.ListParameters(), m.live.optimizer.adam.Moments, nn.Parameters{m.live.channelMeans})
 }
 
 func (m *memberState) encodeState() []byte {
 	state := m.listState()
 	encoded := binary.LittleEndian.AppendUint32(make([]byte, 0, localStateHeaderBytes+2*state.CountValues()), localStateVersion)
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(m.stepCount))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(m.liveStepCount))
 	for _, parameter := range state {
 		for _, value := range parameter.Values {
 			encoded = binary.LittleEndian.AppendUint16(encoded, uint16((math.Float32bits(value)+1<<15)>>16))
@@ -101,7 +100,7 @@ func (m *memberState) decodeState(encoded []byte) error {
 	if len(encoded) < localStateHeaderBytes || binary.LittleEndian.Uint32(encoded) != localStateVersion {
 		return fmt.Errorf("the local state of %d bytes does not have format version %d", len(encoded), localStateVersion)
 	}
-	m.stepCount = int(binary.LittleEndian.Uint32(encoded[4:]))
+	m.stepCount, m.liveStepCount = int(binary.LittleEndian.Uint32(encoded[4:])), int(binary.LittleEndian.Uint32(encoded[8:]))
 	state, values := m.listState(), encoded[localStateHeaderBytes:]
 	if len(values) != 2*state.CountValues() {
 		return fmt.Errorf("the local state of step %d has %d values, expected %d", m.stepCount, len(values)/2, state.CountValues())
@@ -112,8 +111,7 @@ func (m *memberState) decodeState(encoded []byte) error {
 		}
 		values = values[2*len(parameter.Values):]
 	}
-	liveStepCount := m.countLiveSteps(m.stepCount)
 	m.optimizer.adam.StepCount = m.stepCount
-	m.critic.optimizer.adam.StepCount, m.live.optimizer.adam.StepCount = liveStepCount, liveStepCount
+	m.critic.optimizer.adam.StepCount, m.live.optimizer.adam.StepCount = m.liveStepCount, m.liveStepCount
 	return nil
 }

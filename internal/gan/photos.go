@@ -34,9 +34,9 @@ func newPhotoSource(pairs *dataset.Pairs, preparer preparer) *photoSource {
 // preparePhoto prepares photo, and inverts its luminance half of the time if that cannot matter to the style.
 func (s *photoSource) preparePhoto(photo []uint8, random *rand.Rand) []uint8 {
 	prepared := s.preparer.Prepare(photo)
-	if s.hasOnePolarity && random.Float32() < x("invert", 0.5) {
+	if s.hasOnePolarity && random.IntN(2) == 0 {
 		for i := outline.LuminanceChannel; i < len(prepared); i += outline.ChannelCount {
-			prepared[i] = 255 - prepared[i]
+			prepared[i], prepared[i+1] = 255-prepared[i], 255-prepared[i+1]
 		}
 	}
 	return prepared
@@ -45,7 +45,7 @@ func (s *photoSource) preparePhoto(photo []uint8, random *rand.Rand) []uint8 {
 // createSamplePhoto returns a prepared photo for the teacher to draw. It decides which photos the rounds see.
 func (s *photoSource) createSamplePhoto(random *rand.Rand) []uint8 {
 	photo := s.pairs.GetPhoto(random.IntN(s.pairs.GetCount()))
-	if random.Float32() >= x("warp", 0.5) {
+	if random.IntN(2) == 0 {
 		return s.preparePhoto(photo, random)
 	}
 	if s.pairs.IsColor {

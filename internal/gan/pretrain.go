@@ -22,8 +22,10 @@ type pretraining struct {
 	pairs          *dataset.Pairs
 	task           *apiv1.PretrainTask
 	reportProgress func(*apiv1.PretrainProgress)
-	// previous and parent are the teachers of the task's bases, or nil.
-	previous, parent drawer
+	// start, if not nil, is the base from which every stage continues: the style's previous one if isUpdate is set, and
+	// otherwise that of its parent.
+	start    *base
+	isUpdate bool
 }
 
 // Pretrain runs the one-time training of one style. training.Model documents the arguments.
@@ -37,20 +39,13 @@ func (c *Config) Pretrain(
 		return nil, fmt.Errorf("the photos have size %d and %d channels, and model %s needs size %d and %d channels",
 			pairs.Size, pairs.GetChannelCount(), c.Name, c.ImageSize, dataset.GetModelChannelCount(c.ImageSize))
 	}
-	p := &pretraining{
-		workspace: c.acquireWorkspace(task.GetSeed(), 0), pairs: pairs, task: task, reportProgress: reportProgress,
-		previous: c.findTeacher(task.GetPreviousBase()), parent: c.findTeacher(task.GetParentBase()),
-	}
+	p := &pretraining{workspace: c.acquireWorkspace(task.GetSeed(), 0), pairs: pairs, task: task, reportProgress: reportProgress}
 	defer p.releaseTape()
 	p.Model = c.Name
+	p.loadStart()
 	trainTeacher := p.trainGrayTeacher
 	if c.isColor() {
 		trainTeacher = p.trainColorTeacher
-	}
-	if x("keepTeacher", 0) > 0 {
-		trainTeacher = func(context.Context) error {
-			return p.loadTeacherOnly()
-		}
 	}
 	for _, runStage := range []func(context.Context) error{trainTeacher, p.drawSamples, p.pretrainCritic} {
 		if err := runStage(ctx); err != nil {
@@ -68,13 +63,13 @@ func (c *Config) Pretrain(
 	return result, nil
 }
 
-// findTeacher returns the teacher of an encoded base, or nil if it is absent or unreadable. It only saves time.
-func (c *Config) findTeacher(encoded []byte) drawer {
-	decoded, err := c.decodeBase(encoded)
-	if err != nil {
-		return nil
+// loadStart sets start. A base only saves time, so an unreadable one is ignored.
+func (p *pretraining) loadStart() {
+	if previous, err := p.decodeBase(p.task.GetPreviousBase()); err == nil {
+		p.start, p.isUpdate = previous, true
+	} else if parent, err := p.decodeBase(p.task.GetParentBase()); err == nil {
+		p.start = parent
 	}
-	return decoded.teacher
 }
 
 // teacherShare is the teacher's share of the one-time training's CPU time.
@@ -82,8 +77,11 @@ const teacherShare = 0.8
 
 func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 	options := teacher.Options{Seed: p.task.GetSeed(), Checkpoint: p.task.GetCheckpoint(), StepCount: p.TeacherStepCount}
-	options.Previous, _ = p.previous.(*teacher.Teacher)
-	options.Parent, _ = p.parent.(*teacher.Teacher)
+	if p.isUpdate {
+		options.Previous = p.start.teacher.(*teacher.Teacher)
+	} else if p.start != nil {
+		options.Parent = p.start.teacher.(*teacher.Teacher)
+	}
 	const checkpointInterval = 0.1
 	var checkpointFraction float64
 	options.Report = func(fraction float64, encodeCheckpoint func() []byte) error {
@@ -99,7 +97,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 		return err
 	}
 	p.preparer, p.teacher = trained.Finder, trained
-	reals := newSampleSet(min(p.pairs.GetCount(), p.SampleCount/8), p.ImageSize)
+	reals := p.newSampleSet(min(p.pairs.GetCount(), p.SampleCount/8), p.ImageSize)
 	for index := range reals.getCount() {
 		pairIndex := index * p.pairs.GetCount() / reals.getCount()
 		copy(reals.getPhoto(index), p.preparer.Prepare(p.pairs.GetPhoto(pairIndex)))
@@ -111,9 +109,11 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 
 // drawSamples has the teacher draw the photos of the rounds. No later stage reads a real sketch.
 func (p *pretraining) drawSamples(ctx context.Context) error {
-	p.samples = newSampleSet(p.SampleCount, p.ImageSize)
+	// Beyond a few warps per photo, further samples add little.
+	const maxSamplesPerPair = 3
+	p.samples = p.newSampleSet(min(p.SampleCount, maxSamplesPerPair*p.pairs.GetCount()), p.ImageSize)
 	source, seed := newPhotoSource(p.pairs, p.preparer), p.random.Uint64()
-	return training.RunParallel(ctx, p.SampleCount, func(ctx context.Context, index int) error {
+	return training.RunParallel(ctx, p.samples.getCount(), func(ctx context.Context, index int) error {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))
 		prepared := source.createSamplePhoto(random)
 		copy(p.samples.getPhoto(index), prepared)
@@ -125,30 +125,33 @@ func (p *pretraining) drawSamples(ctx context.Context) error {
 // pretrainCritic trains the critic's head on the initial trunk, against several generators that are each trained as a
 // requester's will be. A frozen critic guides only a generator whose faults it has seen, and that work is the same in every mix.
 func (p *pretraining) pretrainCritic(ctx context.Context) error {
+	const criticRate = 0.02
 	p.critic, p.generator = p.newInitialDiscriminator().Critic, p.newGenerator()
 	network.InitializeKernels(p.critic.ListHead(), p.random)
 	p.generator.Initialize(p.random)
-	critic := newCriticTrainer(p.critic, p.critic.ListHead(), x("cRate", 0.03))
-	for run := range p.CriticRunCount {
-		p.reportProgress(&apiv1.PretrainProgress{
-			CompletedFraction: teacherShare + (1-teacherShare)*float64(run+1)/float64(p.CriticRunCount+1),
-		})
-		p.generator.ResetStyle(p.random)
-		generator := newGeneratorTrainer(p.generator, x("gRate", 0.025), x("cWeight", 0.1))
-		err := p.runSteps(ctx, 0, p.GeneratorStepCount, func(step int) {
-			reals := p.samples.sampleBatch(p.tape, p.BatchSize, p.CropSize, 1, p.random)
-			targets, rateFactor := p.filters.EmbedSketches(p.tape, reals.sketches), computeRateFactor(step, p.GeneratorStepCount)
-			if p.HasNoFakes {
-				p.runGeneratorStep(generator, reals.photos, targets, nil, rateFactor)
-				return
-			}
-			fakes, _ := p.runGeneratorStep(generator, reals.photos, targets, p.critic, rateFactor)
-			selected := critic.exchangeWithHistory(comparison{reals.photos, reals.sketches, fakes}, p.random)
-			p.runCriticStep(critic, selected, computeRateFactor(run*p.GeneratorStepCount+step, p.CriticRunCount*p.GeneratorStepCount))
-		})
-		if err != nil {
-			return err
-		}
+	runCount, stepCount := p.CriticRunCount, p.GeneratorStepCount
+	if p.start != nil {
+		copyParameters(p.critic.ListHead(), p.start.critic.ListHead())
+		copyParameters(p.generator.ListParameters(), p.start.generator.ListParameters())
+		runCount = 1
 	}
-	return nil
+	critic := newCriticTrainer(p.critic, p.critic.ListHead(), criticRate)
+	var generator *generatorTrainer
+	return p.runSteps(ctx, 0, runCount*stepCount, func(step int) {
+		if step%stepCount == 0 {
+			fraction := float64(step/stepCount+1) / float64(runCount+1)
+			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare + (1-teacherShare)*fraction})
+			p.generator.ResetStyle(p.random)
+			generator = newGeneratorTrainer(p.generator, generatorRate)
+		}
+		reals := p.samples.sampleBatch(p.tape, p.GeneratorBatchSize, p.CropSize, p.random)
+		goal := objective{photos: reals.photos, targets: p.filters.EmbedSketches(p.tape, reals.sketches)}
+		if !p.HasNoFakes {
+			goal.critic, goal.variance = p.critic, generator.meanDistance
+		}
+		fakes, _ := p.runGeneratorStep(generator, goal, computeRateFactor(step%stepCount, stepCount))
+		if !p.HasNoFakes {
+			p.runCriticStep(critic, reals, fakes, computeRateFactor(step, runCount*stepCount))
+		}
+	})
 }

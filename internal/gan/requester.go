@@ -11,6 +11,13 @@ import (
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
+const (
+	// generatorRate is the learning rate of a partner's generator, which has only a few hundred steps.
+	generatorRate = 0.035
+	// criticEmphasis scales the weight of a frozen critic. Well above it, the generator exploits the critic's blind spots.
+	criticEmphasis = 1.2
+)
+
 // TrainGenerator trains a generator for each partner. The requester's own styles are drawn by their teachers.
 func (t *trainer) TrainGenerator(
 	ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult),
@@ -82,22 +89,20 @@ func (t *trainer) trainPartnerGenerator(ctx context.Context, task *apiv1.Generat
 	}
 	trunk.SetTrainable(false)
 	head.SetTrainable(false)
-	generator, critic, stepCount := w.newGenerator(), discriminator.Critic, int(x("gSteps", float32(w.GeneratorStepCount)))
+	generator, critic, stepCount := w.newGenerator(), discriminator.Critic, w.GeneratorStepCount
 	copyParameters(generator.ListParameters(), t.base.generator.ListParameters())
 	generator.ResetStyle(w.random)
-	if x("scratch", 0) > 0 {
-		generator.Initialize(w.random)
-	}
 	if task.GetIsPreview() {
 		stepCount /= previewDivisor
 	}
 	if w.HasNoFakes {
 		critic = nil
 	}
-	trainer := newGeneratorTrainer(generator, x("rRate", 0.025), x("rcWeight", 0.1))
+	trainer := newGeneratorTrainer(generator, generatorRate)
 	err = w.runSteps(ctx, 0, stepCount, func(step int) {
-		photos := t.base.samples.sampleBatch(w.tape, int(x("rBatch", float32(w.BatchSize))), w.CropSize, 1, w.random).photos
-		w.runGeneratorStep(trainer, photos, discriminator.EmbedPhotos(w.tape, photos), critic, computeRateFactor(step, stepCount))
+		photos := t.base.samples.sampleBatch(w.tape, w.GeneratorBatchSize, w.CropSize, w.random).photos
+		goal := objective{photos, discriminator.EmbedPhotos(w.tape, photos), critic, criticEmphasis * discriminator.GetVariance()}
+		w.runGeneratorStep(trainer, goal, computeRateFactor(step, stepCount))
 	})
 	if err != nil {
 		return nil, fit{}, err

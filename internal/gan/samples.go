@@ -12,16 +12,18 @@ const heldOutDivisor = 32
 
 // sampleSet holds prepared photos with their sketches. The first samples are held out from training.
 type sampleSet struct {
-	size             int
-	photos, sketches []uint8
+	size, channelCount int
+	photos, sketches   []uint8
 }
 
 // batch holds crops of samples. Its tensors belong to a tape.
 type batch struct{ photos, sketches *nn.Tensor }
 
-func newSampleSet(count, size int) *sampleSet {
-	pixelCount := count * size * size
-	return &sampleSet{size: size, photos: make([]uint8, pixelCount*network.PhotoChannelCount), sketches: make([]uint8, pixelCount)}
+func (c *Config) newSampleSet(count, size int) *sampleSet {
+	pixelCount, channelCount := count*size*size, c.Generator.ChannelCount
+	return &sampleSet{
+		size: size, channelCount: channelCount, photos: make([]uint8, pixelCount*channelCount), sketches: make([]uint8, pixelCount),
+	}
 }
 
 func (s *sampleSet) getCount() int { return len(s.sketches) / (s.size * s.size) }
@@ -29,7 +31,7 @@ func (s *sampleSet) getCount() int { return len(s.sketches) / (s.size * s.size) 
 func (s *sampleSet) countHeldOut() int { return min(max(s.getCount()/heldOutDivisor, 2), 32) }
 
 func (s *sampleSet) getPhoto(index int) []uint8 {
-	length := s.size * s.size * network.PhotoChannelCount
+	length := s.size * s.size * s.channelCount
 	return s.photos[index*length:][:length]
 }
 
@@ -37,22 +39,23 @@ func (s *sampleSet) getSketch(index int) []uint8 {
 	return s.sketches[index*s.size*s.size:][:s.size*s.size]
 }
 
-func newBatch(tape *nn.Tape, count, size int) batch {
+func (s *sampleSet) newBatch(tape *nn.Tape, count, size int) batch {
 	shape := nn.NewShape(count, size, size, 1)
-	return batch{photos: tape.NewInput(shape.WithChannels(network.PhotoChannelCount)), sketches: tape.NewInput(shape)}
+	return batch{photos: tape.NewInput(shape.WithChannels(s.channelCount)), sketches: tape.NewInput(shape)}
 }
 
 // loadSample returns one whole sample.
 func (s *sampleSet) loadSample(tape *nn.Tape, index int) batch {
-	result := newBatch(tape, 1, s.size)
+	result := s.newBatch(tape, 1, s.size)
 	network.ConvertPhoto(result.photos.Values, s.getPhoto(index))
 	network.ConvertInk(result.sketches.Values, s.getSketch(index))
 	return result
 }
 
 // sampleBatch returns count random crops, which reach up to maxShift pixels beyond the image and there repeat its border.
-func (s *sampleSet) sampleBatch(tape *nn.Tape, count, cropSize, maxShift int, random *rand.Rand) batch {
-	result := newBatch(tape, count, cropSize)
+func (s *sampleSet) sampleBatch(tape *nn.Tape, count, cropSize int, random *rand.Rand) batch {
+	const maxShift = 1
+	result := s.newBatch(tape, count, cropSize)
 	for image := range count {
 		index := s.countHeldOut() + random.IntN(s.getCount()-s.countHeldOut())
 		top, left := s.selectCrop(index, cropSize, random)
@@ -68,7 +71,7 @@ func (s *sampleSet) selectCrop(index, cropSize int, random *rand.Rand) (top, lef
 	const attemptCount, minGarmentValue = 2, 128
 	for range attemptCount {
 		top, left = random.IntN(s.size-cropSize+1), random.IntN(s.size-cropSize+1)
-		if s.getPhoto(index)[((top+cropSize/2)*s.size+left+cropSize/2)*network.PhotoChannelCount] >= minGarmentValue {
+		if s.getPhoto(index)[((top+cropSize/2)*s.size+left+cropSize/2)*s.channelCount] >= minGarmentValue {
 			break
 		}
 	}

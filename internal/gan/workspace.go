@@ -43,7 +43,7 @@ func (w *workspace) runSteps(ctx context.Context, first, end int, runStep func(s
 	return nil
 }
 
-// optimizer updates kernels with Muon, which needs about half the steps of Adam here, and all other weights with Adam.
+// optimizer updates kernels with Muon, and all other weights with Adam.
 type optimizer struct{ muon, adam *nn.Optimizer }
 
 func newOptimizer(momentum float32) optimizer {
@@ -66,7 +66,7 @@ func (o optimizer) applyStep(rateFactor float32) {
 	o.adam.ApplyStep(rateFactor)
 }
 
-// computeRateFactor rises to 1 in 5 steps, and falls to 0 over the last two thirds of stepCount steps.
+// computeRateFactor rises to 1 in 5 steps, and falls to 0 over the last five sixths of stepCount steps.
 func computeRateFactor(step, stepCount int) float32 {
-	return min(1, float32(step+1)/5, x("decay", 1.5)*(1-float32(step)/float32(stepCount)))
+	return min(1, float32(step+1)/5, 1.2*(1-float32(step)/float32(stepCount)))
 }

@@ -15,8 +15,9 @@ const binCount = 6
 // That restores the textures that a cross-fade weakens. It is for images whose strokes are too narrow for TransportInk.
 // Responses are compared after averaging over a neighborhood, and over the pixels with similar values of guide, from 0 to 1.
 func MatchFeatures(layers []Layer, guide plane.Plane, filters *network.SketchFilters) plane.Plane {
-	const stepCount, momentum = 16, 0.7
-	rate, localWeight, anchorWeight := network.X("bRate", 0.15), network.X("bLocal", 0.15), network.X("bAnchor", 0.2)
+	const stepCount, momentum, rate = 16, 0.7, 0.12
+	// The weights are those of the neighborhoods and of the distance from the cross-fade. A weaker anchor adds noise.
+	const localWeight, anchorWeight = 0.2, 0.5
 	tape := network.AcquireTape()
 	defer network.ReleaseTape(tape)
 	mean, taps := CrossFade(layers), nn.NewGaussianTaps(1.5)

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -12,7 +13,9 @@ import (
 type Discriminator struct {
 	body       unet
 	projection nn.Layer
-	Critic     *Critic
+	// LogVariance is the logarithm of the expected squared distance of a real pair, which is large in a style with random strokes.
+	LogVariance *nn.Parameter
+	Critic      *Critic
 }
 
 // NewDiscriminator returns a discriminator of zeros whose photo side has the given architecture.
@@ -22,13 +25,15 @@ func NewDiscriminator(architecture Architecture) *Discriminator {
 		body.layers[index] = layer.WithModulation(layer.Kernel.Name[:len(layer.Kernel.Name)-len(".weight")])
 	}
 	return &Discriminator{
-		body: body, projection: nn.NewLayer("photo.projection", int(X("projK", 1)), body.getFeatureCount(), EmbeddingSize), Critic: NewCritic(),
+		body: body, projection: nn.NewLayer("photo.projection", 3, body.getFeatureCount(), EmbeddingSize),
+		Critic:      NewCritic(architecture.ChannelCount),
+		LogVariance: nn.NewParameter("photo.log_variance", nn.NewShape(1, 1, 1, 1)),
 	}
 }
 
 // ListPhotoTrunk returns the averaged weights of the distance branch.
 func (d *Discriminator) ListPhotoTrunk() (parameters nn.Parameters) {
-	for _, layer := range d.body.layers[:len(d.body.layers)-int(X("headLayers", 0))] {
+	for _, layer := range d.body.layers {
 		parameters = append(parameters, layer.Kernel)
 	}
 	return parameters
@@ -39,10 +44,7 @@ func (d *Discriminator) ListPhotoHead() (parameters nn.Parameters) {
 	for _, layer := range d.body.layers {
 		parameters = append(parameters, layer.Gain, layer.Shift)
 	}
-	for _, layer := range d.body.layers[len(d.body.layers)-int(X("headLayers", 0)):] {
-		parameters = append(parameters, layer.Kernel)
-	}
-	return append(parameters, d.projection.Kernel, d.projection.Bias)
+	return append(parameters, d.projection.Kernel, d.projection.Bias, d.LogVariance)
 }
 
 // ListTrunk returns the weights that the coordinator averages, in manifest order.
@@ -64,28 +66,33 @@ func (d *Discriminator) InitializeTrunk() {
 func (d *Discriminator) InitializePhotoHead(random *rand.Rand) {
 	for _, parameter := range d.ListPhotoHead() {
 		fillUniform(parameter.Values, 0.1, random)
-		if IsKernel(parameter) && parameter != d.projection.Kernel {
-			fillUniform(parameter.Values, 1, random)
-		}
 	}
 }
 
 // EmbedPhotos returns one embedding per 2×2 pixels of prepared photos.
 func (d *Discriminator) EmbedPhotos(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
-	return tape.ApplyAffine(tape.ApplyLayer(d.body.computeFeatures(tape, photos), d.projection, 1), X("projScale", 0.2), 0)
+	// A sketch's embedding is never negative, and exactly 0 on blank paper.
+	const scale, maxValue = 0.2, 4
+	return tape.Clamp(tape.ApplyAffine(tape.ApplyLayer(d.body.computeFeatures(tape, photos), d.projection, 1), scale, 0), 0, maxValue)
 }
 
-// Critic is a patch discriminator with a receptive field of 25×25 pixels.
+// GetVariance returns the expected squared distance of a real pair.
+func (d *Discriminator) GetVariance() float32 {
+	const typicalVariance = 0.05
+	return typicalVariance * float32(math.Exp(float64(d.LogVariance.Values[0])))
+}
+
+// Critic is a patch discriminator with a receptive field of 16×16 pixels.
 type Critic struct {
 	sketch, condition, down, block, logit nn.Layer
 }
 
-// NewCritic returns a critic of zeros.
-func NewCritic() *Critic {
+// NewCritic returns a critic of zeros for prepared photos of channelCount channels.
+func NewCritic(channelCount int) *Critic {
 	const width = 16
 	return &Critic{
-		sketch: nn.NewLayer("critic.sketch", 4, 1, width), condition: nn.NewLayer("critic.condition", 2, PhotoChannelCount, width),
-		down: nn.NewLayer("critic.down", 3, width, width), block: nn.NewLayer("critic.block", int(X("criticK", 3)), width, width),
+		sketch: nn.NewLayer("critic.sketch", 4, 1, width), condition: nn.NewLayer("critic.condition", 2, channelCount, width),
+		down: nn.NewLayer("critic.down", 3, width, width), block: nn.NewLayer("critic.block", 3, width, width),
 		logit: nn.NewLayer("critic.logit", 1, width, 1),
 	}
 }
@@ -104,7 +111,7 @@ func (c *Critic) ListParameters() nn.Parameters { return slices.Concat(c.ListTru
 // ComputeLogits returns one logit per 4×4 pixels of sketches, which is positive where they look real for photos.
 func (c *Critic) ComputeLogits(tape *nn.Tape, sketches, photos *nn.Tensor) *nn.Tensor {
 	strokes := tape.ApplyLayer(sketches, c.sketch, 2)
-	features := tape.ApplyLeakyReLU(tape.Combine(strokes, 2, tape.ApplyLayer(photos, c.condition, 2), X("cond", 0.3)), leakySlope)
+	features := tape.ApplyLeakyReLUInPlace(tape.Combine(strokes, 2, tape.ApplyLayer(photos, c.condition, 2), 1), leakySlope)
 	features = applyActivated(tape, features, c.down, 2)
 	return tape.ApplyLayer(tape.Combine(features, 0.7, applyActivated(tape, features, c.block, 1), 0.7), c.logit, 1)
 }

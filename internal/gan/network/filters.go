@@ -47,20 +47,21 @@ func NewSketchFilters(toneWindow int) *SketchFilters {
 			f.kernel.Values[i*EmbeddingSize+channel] = scale * tap
 		}
 	}
-	toneGain := X("tone", 2)
+	// The gains balance tone against contrast. The tone channels have thresholds of 0, 0.3 and 0.6 of full ink.
+	const toneGain, contrastGain = 2, 1.25
 	point, pointSum := sampleFilter(func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / 0.4) })
 	for channel := range toneChannelCount {
 		setFilter(channel, point, toneGain/pointSum)
 		f.biases.Values[channel], f.isTone.Values[channel] = -0.3*toneGain*float32(channel), 1
 	}
-	computeWindow := func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / float64(X("window", 8))) }
+	computeWindow := func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / 4) }
 	window, windowSum := sampleFilter(computeWindow)
 	for index, wave := range gaborWaves {
 		taps, sum := sampleFilter(func(x, y float64) float64 {
 			return computeWindow(x, y) * math.Cos(2*math.Pi*(wave.x*x+wave.y*y)+wave.phase)
 		})
 		nn.AddScaledValues(taps, window, -sum/windowSum)
-		setFilter(toneChannelCount+index, taps, float32(1/math.Sqrt(float64(nn.ComputeDotProduct(taps, taps))))*X("gabor", 1.25))
+		setFilter(toneChannelCount+index, taps, float32(contrastGain/math.Sqrt(float64(nn.ComputeDotProduct(taps, taps)))))
 	}
 	return f
 }
@@ -75,7 +76,7 @@ func sampleFilter(computeTap func(x, y float64) float64) (taps []float32, sum fl
 
 // ComputeResponses returns the rectified response of each filter at each pixel of sketches.
 func (f *SketchFilters) ComputeResponses(tape *nn.Tape, sketches *nn.Tensor) *nn.Tensor {
-	return tape.ApplyLeakyReLU(tape.Convolve(sketches, f.kernel, f.biases, 1), 0)
+	return tape.ApplyLeakyReLUInPlace(tape.Convolve(sketches, f.kernel, f.biases, 1), 0)
 }
 
 // EmbedSketches returns one embedding per 2×2 pixels. The tone channels are blurred, so that none is a small copy of the sketch.

@@ -42,22 +42,21 @@ func (g *Generator) Initialize(random *rand.Rand) {
 
 // ResetStyle keeps the features of the photo, and makes the generator draw faint noise.
 func (g *Generator) ResetStyle(random *rand.Rand) {
-	fillUniform(g.output.Kernel.Values, 0.1, random)
+	// Ink and gains start near 0.2: a plane with a gain of 0 gets no gradient.
+	const kernelDeviation, initialBias, planeDeviation = 0.1, 2, 0.5
+	fillUniform(g.output.Kernel.Values, kernelDeviation, random)
 	for i := range g.output.Bias.Values {
-		g.output.Bias.Values[i] = X("gain0", 2)
-		if i%4 == 0 {
-			g.output.Bias.Values[i] = 2
-		}
+		g.output.Bias.Values[i] = initialBias
 	}
 	tape := AcquireTape()
 	defer ReleaseTape(tape)
 	size := g.Planes.Width
 	// Smooth planes let long dashes and wobble form, which gradient descent does not reach from white noise.
-	for index, sigma := range [planeCount]float32{0.3, X("sigma1", 0.8), X("sigma2", 1.8)} {
+	for index, sigma := range [planeCount]float32{0.3, 0.8, 1.8} {
 		noise := tape.NewInput(nn.NewShape(1, size, size, 1))
 		nn.FillNormal(noise.Values, 1, random)
 		values := tape.Blur(noise, nn.NewGaussianTaps(float64(sigma))).Values
-		scale := X("plane0", 0.5) * float32(size) / float32(math.Sqrt(float64(nn.ComputeDotProduct(values, values))))
+		scale := planeDeviation * float32(size) / float32(math.Sqrt(float64(nn.ComputeDotProduct(values, values))))
 		nn.CombineValues(g.Planes.Values[index*size*size:][:size*size], values, scale, values, 0)
 	}
 }
@@ -70,7 +69,7 @@ func (g *Generator) Generate(tape *nn.Tape, photos *nn.Tensor, random *rand.Rand
 
 // injectNoise returns the full-size ink for the output layer's result.
 func (g *Generator) injectNoise(tape *nn.Tape, output *nn.Tensor, random *rand.Rand) *nn.Tensor {
-	outputScale := X("outScale", 0.3)
+	const outputScale = 0.45 // Maps activations of unit scale to the range of ink.
 	ink := tape.NewInput(nn.NewShape(output.BatchSize, 2*output.Height, 2*output.Width, 1))
 	noise := g.cropPlanes(tape, ink.Shape, random)
 	pixelCount, width := len(ink.Values), ink.Width
@@ -139,8 +138,9 @@ func (g *Generator) cropPlanes(tape *nn.Tape, shape nn.Shape, random *rand.Rand)
 func (g *Generator) Draw(prepared []uint8, seed uint64) []uint8 {
 	tape := AcquireTape()
 	defer ReleaseTape(tape)
-	size := int(math.Sqrt(float64(len(prepared) / PhotoChannelCount)))
-	photo := tape.NewInput(nn.NewShape(1, size, size, PhotoChannelCount))
+	channelCount := g.body.architecture.ChannelCount
+	size := int(math.Sqrt(float64(len(prepared) / channelCount)))
+	photo := tape.NewInput(nn.NewShape(1, size, size, channelCount))
 	ConvertPhoto(photo.Values, prepared)
 	ink := g.Generate(tape, photo, rand.New(rand.NewPCG(seed, seed)))
 	return plane.EncodeBytes(plane.Plane{Width: size, Height: size, Values: ink.Values})

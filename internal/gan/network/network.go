@@ -11,13 +11,10 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/nn"
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
-const (
-	// PhotoChannelCount is the number of interleaved channels of a prepared photo.
-	PhotoChannelCount = 4
-	leakySlope        = 0.2
-)
+const leakySlope = 0.2
 
 var tapePool = sync.Pool{New: func() any { return new(nn.Tape) }}
 
@@ -31,30 +28,19 @@ func AcquireTape() *nn.Tape {
 // ReleaseTape lets a later AcquireTape reuse the memory of tape.
 func ReleaseTape(tape *nn.Tape) { tapePool.Put(tape) }
 
-// photoValues and inkValues convert bytes. A backdrop is far from 0 in a photo's first channel, so a network can tell it
-// from the zero padding around a crop.
-var photoValues, inkValues = func() (photo, ink [256]float32) {
-	for i := range photo {
-		photo[i], ink[i] = (float32(i)-128)/80, float32(i)/255
-	}
-	return photo, ink
-}()
-
-func convertBytes(values []float32, pixels []uint8, table *[256]float32) {
-	values = values[:len(pixels)]
-	for i, pixel := range pixels {
-		values[i] = table[pixel]
-	}
+// ConvertPhoto writes the network input for the bytes of a prepared photo. A backdrop is far from 0 in the first channel, so a
+// network can tell it from the zero padding around a crop.
+func ConvertPhoto(values []float32, prepared []uint8) {
+	kernel.ConvertBytes(values[:len(prepared)], prepared, 1.0/128, -1)
 }
 
-// ConvertPhoto writes the network input for the bytes of a prepared photo.
-func ConvertPhoto(values []float32, prepared []uint8) { convertBytes(values, prepared, &photoValues) }
-
 // ConvertInk writes the bytes of a sketch as values from 0 to 1.
-func ConvertInk(values []float32, sketch []uint8) { convertBytes(values, sketch, &inkValues) }
+func ConvertInk(values []float32, sketch []uint8) {
+	kernel.ConvertBytes(values[:len(sketch)], sketch, 1.0/255, 0)
+}
 
 func applyActivated(tape *nn.Tape, x *nn.Tensor, layer nn.Layer, stride int) *nn.Tensor {
-	return tape.ApplyLeakyReLU(tape.ApplyLayer(x, layer, stride), leakySlope)
+	return tape.ApplyLeakyReLUInPlace(tape.ApplyLayer(x, layer, stride), leakySlope)
 }
 
 func listWeights(layers ...nn.Layer) (parameters nn.Parameters) {

@@ -8,8 +8,8 @@ import (
 
 // Architecture is the shape of a U-Net.
 type Architecture struct {
-	// InputKernelSize is that of the first convolution, whose stride is 2.
-	InputKernelSize int
+	// ChannelCount is that of a prepared photo.
+	ChannelCount int
 	// Levels starts at half of the image's size. Each further level halves it.
 	Levels []Level
 	// GateWidth, unless it is 0, adds a last pointwise layer with that many gated channels.
@@ -33,7 +33,7 @@ func newUNet(name string, architecture Architecture) unet {
 	addLayer := func(role string, size, inputCount, outputCount int) {
 		u.layers = append(u.layers, nn.NewLayer(fmt.Sprintf("%s.%d_%s", name, len(u.layers), role), size, inputCount, outputCount))
 	}
-	addLayer("input", architecture.InputKernelSize, PhotoChannelCount, levels[0].Width)
+	addLayer("input", 4, architecture.ChannelCount, levels[0].Width)
 	for index, level := range levels[1:] {
 		addLayer("down", 3, levels[index].Width, level.Width)
 	}
@@ -59,8 +59,8 @@ func (u *unet) getFeatureCount() int {
 }
 
 func (u *unet) computeFeatures(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
-	// residualScale keeps the variance of a sum of two activations near that of one.
-	const residualScale = 0.7
+	// The scales keep the variance of a sum of two activations near that of one.
+	const residualScale, coarseScale = 0.7, 0.5
 	levels, skips := u.architecture.Levels, make([]*nn.Tensor, 0, 4)
 	features, remaining := photos, u.layers[len(levels):]
 	for index := range levels {
@@ -69,7 +69,7 @@ func (u *unet) computeFeatures(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
 	}
 	for index := len(levels) - 1; index >= 0; index-- {
 		if index < len(levels)-1 {
-			features = tape.AddUpsampled(skips[index], tape.ApplyLayer(features, remaining[0], 1), X("up", 0.5))
+			features = tape.AddUpsampled(skips[index], tape.ApplyLayer(features, remaining[0], 1), coarseScale)
 			remaining = remaining[1:]
 		}
 		for range levels[index].BlockCount {

@@ -26,8 +26,11 @@ const (
 	ContrastChannel
 	// ToneChannel is the difference from the backdrop as a fraction of the largest possible one.
 	ToneChannel
-	// LuminanceChannel is the photo itself. It is the only channel that changes when the photo is inverted.
+	// ToneDetailChannel is the fine detail of the tone.
+	ToneDetailChannel
+	// LuminanceChannel is the photo itself. Only it and its detail change when the photo is inverted.
 	LuminanceChannel
+	LuminanceDetailChannel
 	ChannelCount
 )
 
@@ -76,6 +79,11 @@ func Prepare(photo []uint8) []uint8 {
 	luminance := decodePhoto(photo)
 	measured, size := measureContrast(luminance), luminance.Width
 	distances := EstimateDistances(luminance.Resize(Size, Size)).Resize(size, size)
+	detail := extractDetail(luminance, distances)
+	relativeDetail := detail
+	if measured.isGarmentDark {
+		relativeDetail = detail.Invert()
+	}
 	// The offsets leave room for parts of the garment on the other side of the backdrop's luminance.
 	return plane.EncodeBytes(
 		distances.MapValues(func(distance float32) float32 { return 0.5 - 0.55*compressValue(distance/2) }),
@@ -83,6 +91,23 @@ func Prepare(photo []uint8) []uint8 {
 			return 0.3 + 0.7*compressValue(3.5*difference/measured.typical)
 		}),
 		measured.differences.MapValues(func(difference float32) float32 { return 0.15 + 0.85*difference/measured.limit }),
-		luminance,
+		relativeDetail, luminance, detail,
 	)
+}
+
+// extractDetail returns the folds and prints: each pixel's difference from the nearby garment, amplified, around 0.5.
+func extractDetail(luminance, distances plane.Plane) plane.Plane {
+	// minGainFactor keeps some detail outside the outline, for photos on which the detector fails.
+	const sigma, minWeight, minGainFactor = 1.5, 0.02, 0.3
+	weights := distances.MapValues(func(distance float32) float32 { return plane.Clamp(-2*distance, minWeight, 1) })
+	detail := luminance.MultiplyValues(weights).Blur(sigma)
+	for i, weight := range weights.Blur(sigma).Values {
+		detail.Values[i] = luminance.Values[i] - detail.Values[i]/weight
+	}
+	// Some styles draw a fold by its absolute contrast and others by its relative one. The square root serves both.
+	_, deviation := detail.ComputeWeightedMoments(weights.MultiplyValues(weights))
+	gain := 3 / float32(math.Sqrt(float64(deviation+0.005)))
+	return detail.CombineValues(weights, func(value, weight float32) float32 {
+		return 0.5 + 0.5*compressValue(gain*value)*max(weight, minGainFactor)
+	})
 }

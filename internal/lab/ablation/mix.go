@@ -47,6 +47,8 @@ type Mix struct {
 	// The CPU times and UploadBytes are the sums over all members so far.
 	MemberTime, RequesterTime time.Duration
 	UploadBytes               int
+	// ClippedRoundCount is the number of rounds in which the averaging took a delta for an outlier.
+	ClippedRoundCount int
 }
 
 // Conditions are the ways in which a Mix can differ from a real one.
@@ -184,6 +186,9 @@ func (r *rounds) runRound(ctx context.Context) (err error) {
 	}
 	if version.Update, version.Receipt.NormLimit, err = r.averager.AverageRound(payloads); err != nil {
 		return err
+	}
+	if version.GetReceipt().GetNormLimit() > 0 {
+		r.ClippedRoundCount++
 	}
 	version.Receipt.UpdateDigest = model.Digest(version.GetUpdate())
 	version.Receipt.Hash = model.HashReceipt(r.weights.GetHash(), version.GetReceipt())
