@@ -129,9 +129,7 @@ func (r *coordinatorRecord) compareReceipts(observed *traffic) []checker.Violati
 		}
 	}
 	for key, upload := range observed.uploads {
-		isDelta := key.round > 0 // A preview head belongs to no round, and a later head replaces it.
-		if isDelta && !upload.ackTime.IsZero() && !isExempt(key.roundKey) &&
-			!isDeltaAccountedFor(key, mixes[key.mix], r.receipts[key.roundKey]) {
+		if !upload.ackTime.IsZero() && !isExempt(key.roundKey) && !isDeltaAccountedFor(key, mixes[key.mix], r.receipts[key.roundKey]) {
 			addViolation(checker.RuleLostDelta, key.roundKey, fmt.Sprintf("delta %x of %s was acknowledged", key.digest, key.studio))
 		}
 	}
