@@ -96,7 +96,7 @@ func (m Membership) ApplyEntry(entry *raftpb.Entry) (Membership, error) {
 	return next, nil
 }
 
-// applyChange reports false for a change of another membership, and for one after which no quorum would be active.
+// applyChange reports false for a change of another membership, and for one during or after which no quorum would count.
 func (m Membership) applyChange(change MemberChange) (next Membership, isEffective bool) {
 	members := slices.Clone(m.Members)
 	switch i := slices.IndexFunc(members, func(member Member) bool { return member.Name == change.Member.Name }); {
@@ -109,7 +109,11 @@ func (m Membership) applyChange(change MemberChange) (next Membership, isEffecti
 	}
 	next = Membership{Members: members, Version: max(m.Version, change.Version)}
 	isActive := func(member Member) bool { return member.Stage == StageActive }
-	return next, change.BaseIndex == m.Position.Index && next.hasMajority(isActive)
+	canCommit := m.countVoters() <= 2 || m.hasMajority(func(member Member) bool {
+		_, isKept := next.FindByID(member.ID)
+		return isKept && isActive(member)
+	})
+	return next, change.BaseIndex == m.Position.Index && canCommit && next.hasMajority(isActive)
 }
 
 func (m Membership) countVoters() int { return len(m.buildConfState().GetVoters()) }
