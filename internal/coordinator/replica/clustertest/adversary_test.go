@@ -98,6 +98,10 @@ func (a *adversary) varySuspension() {
 	a.advanceTime(a.drawDuration(4 * a.suspensionDelay))
 }
 
+func (a *adversary) isHolder(member *node) bool {
+return member.process.core.GetStatus().LastIndex >= a.writeIndex
+}
+
 func (a *adversary) isWriteCommitted() bool {
 	return a.leader.process.core.GetStatus().CommitIndex >= a.writeIndex
 }
@@ -142,9 +146,8 @@ func (a *adversary) listFollowers(isMatch func(protocol.Status) bool) []*node {
 func (a *adversary) runRandomStep(hasElections bool) {
 	waiting := a.listFollowers(func(status protocol.Status) bool { return len(status.WaitingFor) > 0 })
 	running := a.listFollowers(func(status protocol.Status) bool { return len(status.WaitingFor) == 0 })
-	lacking := a.listFollowers(func(status protocol.Status) bool {
-		return len(status.WaitingFor) == 0 && status.LastIndex < a.writeIndex
-	})
+	lacking := slices.DeleteFunc(slices.Clone(running), a.isHolder)
+	holding := slices.DeleteFunc(slices.Clone(running), func(member *node) bool { return !a.isHolder(member) })
 	switch {
 	case len(running) == 0:
 		a.runStep(func(message protocol.Message) bool { return message.Query != nil })
@@ -158,8 +161,8 @@ func (a *adversary) runRandomStep(hasElections bool) {
 			a.isReleased = releaseNothing
 			a.advanceTime(time.Second) // Timeouts expire.
 		}
-	case hasElections && a.drawChance(0.5):
-		candidate, isVoteReleased := pickValue(a.simulation, running...), a.drawChance(0.2)
+	case hasElections && a.drawChance(0.1+0.7*float64(len(holding))):
+		candidate, isVoteReleased := pickValue(a.simulation, slices.Concat(running, holding, holding, holding)...), a.drawChance(0.2)
 		a.reportLeaderDown()
 		a.runStep(func(message protocol.Message) bool {
 			return message.From == candidate.peer.Name &&
@@ -174,7 +177,7 @@ func (a *adversary) runRandomStep(hasElections bool) {
 func (a *adversary) isolateHolders() {
 	const duration, replayInterval = 3 * time.Second, 20 * time.Millisecond
 	for _, member := range a.members {
-		if member.process.core.GetStatus().LastIndex >= a.writeIndex {
+		if a.isHolder(member) {
 			a.separateNodes([]*node{member}, duration, true, true)
 		}
 	}
