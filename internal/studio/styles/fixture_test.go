@@ -1,0 +1,178 @@
+package styles
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+const (
+	smallModel, largeModel = "small", "large"
+	smallSize              = 4
+	pairCount              = dataset.MinPairCount + 6
+	scanInterval           = time.Second
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// fixture is a library on a real directory, in a synctest bubble. Its bases are the texts "base 1", "base 2" and so on.
+type fixture struct {
+	*Library
+	t               *testing.T
+	home, directory string
+	group           *lifecycle.Group
+
+	stateMutex sync.Mutex // guards the fields below
+	sharing    *apiv1.Sharing
+	tasks      []*apiv1.PretrainTask
+	// pretrainHook, if set, runs before a one-time training returns.
+	pretrainHook func(ctx context.Context, reportProgress func(*apiv1.PretrainProgress)) error
+}
+
+// runWithFixture provides a default style that is shared with all. The library is not started.
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{t: t, home: t.TempDir(), directory: filepath.Join(t.TempDir(), "pairs"), sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+		require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(f.home), 0o700))
+		f.writePairs(".", pairCount)
+		defer f.stopLibrary()
+		test(t, f)
+	})
+}
+
+// writePairs writes the first count pairs of a sequence that depends on subdirectory.
+func (f *fixture) writePairs(subdirectory string, count int) {
+	var seed [32]byte
+	copy(seed[:], subdirectory)
+	pairs, random := dataset.NewPairs(count, smallSize), rand.NewChaCha8(seed)
+	for index := range count {
+		_, _ = random.Read(pairs.GetPhoto(index))
+		_, _ = random.Read(pairs.GetSketch(index)[5:11])
+	}
+	require.NoError(f.t, dataset.WritePairs(filepath.Join(f.directory, subdirectory), pairs))
+}
+
+func (f *fixture) pretrainBase(
+	ctx context.Context, _ *dataset.Pairs, task *apiv1.PretrainTask, reportProgress func(*apiv1.PretrainProgress),
+) (_ *apiv1.PretrainResult, err error) {
+	f.stateMutex.Lock()
+	f.tasks = append(f.tasks, task)
+	result, hook := &apiv1.PretrainResult{Base: fmt.Append(nil, "base ", len(f.tasks))}, f.pretrainHook
+	f.stateMutex.Unlock()
+	if hook != nil {
+		err = hook(ctx, reportProgress)
+	}
+	return result, err
+}
+
+func (f *fixture) setPretrainHook(hook func(context.Context, func(*apiv1.PretrainProgress)) error) {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	f.pretrainHook = hook
+}
+
+// blockPretraining makes each one-time training store a checkpoint and wait for the returned function.
+func (f *fixture) blockPretraining() (unblock func()) {
+	unblocked := make(chan struct{})
+	f.setPretrainHook(func(ctx context.Context, reportProgress func(*apiv1.PretrainProgress)) error {
+		reportProgress(&apiv1.PretrainProgress{CompletedFraction: 0.5, Checkpoint: []byte("checkpoint")})
+		return lifecycle.WaitForTrigger(ctx, unblocked)
+	})
+	return func() {
+		close(unblocked)
+		synctest.Wait()
+	}
+}
+
+func (f *fixture) listTasks() []*apiv1.PretrainTask {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	return slices.Clone(f.tasks)
+}
+
+func (f *fixture) getSharing() *apiv1.Sharing {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	return f.sharing
+}
+
+func (f *fixture) setSharing(sharing *apiv1.Sharing) {
+	f.stateMutex.Lock()
+	f.sharing = sharing
+	f.stateMutex.Unlock()
+	if f.Library != nil {
+		f.HandleSharingChange()
+		synctest.Wait()
+	}
+}
+
+// restartLibrary returns once the library is idle.
+func (f *fixture) restartLibrary() {
+	f.stopLibrary()
+	f.group = lifecycle.NewGroup()
+	config := Config{
+		Home: f.home, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, GetSharing: f.getSharing,
+		RunInSlot: func(ctx context.Context, _ string, work func(context.Context) error) error { return work(ctx) },
+		OnChange:  func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+	}
+	for index, name := range []string{smallModel, largeModel} {
+		config.Models = append(config.Models, training.Model{
+			Definition: &apiv1.Model{Manifest: &apiv1.Manifest{Name: name}}, ImageSize: smallSize << index, Pretrain: f.pretrainBase,
+			NewTrainer: func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return nil, nil },
+		})
+	}
+	var err error
+	f.Library, err = Open(config)
+	require.NoError(f.t, err)
+	f.group.StartLoop(f.Run)
+	synctest.Wait()
+}
+
+func (f *fixture) stopLibrary() {
+	if f.Library != nil {
+		f.group.Stop()
+		f.group.Wait()
+		f.Close()
+	}
+}
+
+func (f *fixture) advanceToNextScan() {
+	time.Sleep(scanInterval)
+	synctest.Wait()
+}
+
+// getBaseText returns "" if no base is valid.
+func (f *fixture) getBaseText(modelName, styleName string) string {
+	if base := f.FindBase(modelName, styleName); base != nil {
+		return string(base.Result.GetBase())
+	}
+	return ""
+}
+
+func (f *fixture) renameFile(oldPath, newPath string) {
+	require.NoError(f.t, os.Rename(filepath.Join(f.directory, oldPath), filepath.Join(f.directory, newPath)))
+}
+
+// checkSources returns context.DeadlineExceeded if the library does not know.
+func (f *fixture) checkSources(styleName string, sources []*apiv1.PairSource) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 0)
+	defer cancel()
+	return f.CheckSources(ctx, styleName, sources)
+}

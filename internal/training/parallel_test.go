@@ -1,0 +1,40 @@
+package training
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRunParallelProcessesEachIndexOnceOnAllThreads(t *testing.T) {
+	for _, threadCount := range []int{1, 3, 20} {
+		synctest.Test(t, func(t *testing.T) {
+			var callCounts [12]atomic.Int32
+			start := time.Now()
+			require.NoError(t, RunParallel(WithThreadCount(t.Context(), threadCount), len(callCounts), func(_ context.Context, index int) error {
+				callCounts[index].Add(1)
+				time.Sleep(time.Second)
+				return nil
+			}))
+			require.Equal(t, time.Duration(max(1, len(callCounts)/threadCount))*time.Second, time.Since(start))
+			for index := range callCounts {
+				require.EqualValues(t, 1, callCounts[index].Load())
+			}
+		})
+	}
+}
+
+func TestPanicOnABorrowedThreadStopsTheOthers(t *testing.T) {
+	err := RunParallel(WithThreadCount(t.Context(), 2), 100, func(ctx context.Context, index int) error {
+		if index == 1 {
+			panic("overflow")
+		}
+		<-ctx.Done()
+		return Yield(ctx)
+	})
+	require.ErrorContains(t, err, "panicked: overflow")
+}
