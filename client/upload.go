@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -22,17 +24,28 @@ const (
 // UploadDelta returns nil once the delta is acknowledged. Large payloads of concurrent calls are sent one after
 // another, so keep two or three calls in flight to keep the uplink busy. The caller must not modify header or payload.
 func (c *Client) UploadDelta(ctx context.Context, header *apiv1.DeltaHeader, payload []byte) error {
+	return c.uploadPayload(ctx, header, payload, c.offerSlots, c.bodySlot)
+}
+
+// UploadDeltaInterleaved is UploadDelta for a payload that shares the uplink with the others instead of waiting for them.
+func (c *Client) UploadDeltaInterleaved(ctx context.Context, header *apiv1.DeltaHeader, payload []byte) error {
+	return c.uploadPayload(ctx, header, payload, semaphore.NewWeighted(1), semaphore.NewWeighted(1))
+}
+
+func (c *Client) uploadPayload(
+	ctx context.Context, header *apiv1.DeltaHeader, payload []byte, offerSlots, bodySlot *semaphore.Weighted,
+) error {
 	digest := model.Digest(payload)
 	c.config.Observer.ObserveUploadStart(header, payload)
 	if len(payload) <= apiv1.MaxInlineBytes {
 		return c.submitRequest(ctx, request{upload: &apiv1.Upload{Header: header, Payload: payload}, digest: digest})
 	}
-	if c.offerSlots.Acquire(ctx, 1) != nil {
+	if offerSlots.Acquire(ctx, 1) != nil {
 		return c.explainTimeout(ctx)
 	}
 	// The slot is free once the body is written. An offer after a failover then needs none, so it is not delayed.
 	upload := &largeUpload{
-		client: c, payload: payload, releaseOfferSlot: sync.OnceFunc(func() { c.offerSlots.Release(1) }),
+		client: c, bodySlot: bodySlot, payload: payload, releaseOfferSlot: sync.OnceFunc(func() { offerSlots.Release(1) }),
 		offer: &apiv1.Offer{Header: header, SizeBytes: uint64(len(payload)), Digest: digest, ClientToken: c.token},
 	}
 	defer upload.releaseOfferSlot()
@@ -48,6 +61,7 @@ type largeUpload struct {
 	offer            *apiv1.Offer
 	payload          []byte
 	releaseOfferSlot func()
+	bodySlot         *semaphore.Weighted
 }
 
 // runAttempt keeps reading while it sends the body, so that an early refusal stops the transfer.
@@ -98,7 +112,7 @@ func (s *bodySender) waitForMessage(ctx context.Context) (rpc.Message, error) {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if err := s.client.bodySlot.Acquire(ctx, 1); err != nil {
+		if err := s.bodySlot.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		s.hasStarted, s.hasBodySlot = true, true
@@ -117,6 +131,6 @@ func (s *bodySender) waitForMessage(ctx context.Context) (rpc.Message, error) {
 func (s *bodySender) releaseBodySlot() {
 	if s.hasBodySlot {
 		s.hasBodySlot = false
-		s.client.bodySlot.Release(1)
+		s.bodySlot.Release(1)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"runtime"
 
 	"connectrpc.com/connect"
@@ -15,11 +16,12 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/worker"
+	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
 func newStudioWorkerCommand() *cobra.Command {
 	var config worker.Config
-	var token, address string
+	var token, address, activeHours string
 	var slowdown float64
 	command := newGroupCommand("worker", "Add this workstation's cores to the studio's agent, or manage the workers",
 		"  sketchmix studio worker add desk-3            # on the agent's machine\n"+
@@ -41,6 +43,11 @@ func newStudioWorkerCommand() *cobra.Command {
 				return fmt.Errorf("--agent-address is %q, expected HOST:PORT of the agent's --worker-listen", address)
 			}
 			config.Addresses = []string{address}
+		} else if first, _ := netip.ParseAddrPort(config.Addresses[0]); !first.Addr().IsLoopback() {
+			config.ListDiscoveryHosts = workerport.ListBroadcastHosts
+		}
+		if config.ActiveHours, err = executor.ParseActiveHours(activeHours); err != nil {
+			return err
 		}
 		config.Models, config.Logger = compute.ListBuiltInModels(), newLogger(command)
 		if slowdown != 0 {
@@ -54,6 +61,7 @@ func newStudioWorkerCommand() *cobra.Command {
 	flags.StringVar(&token, "worker-token", "", "the worker's `token`; prefer the variable SKETCHMIX_WORKER_TOKEN")
 	flags.StringVar(&address, "agent-address", "", "`HOST:PORT` of the agent's worker port (default: the addresses in the token)")
 	flags.IntVar(&config.SlotCount, "slots", max(1, runtime.GOMAXPROCS(0)/2), "training tasks that run at once, each on one thread")
+	flags.StringVar(&activeHours, "active-hours", "", "local `times`, such as 19:00-07:00, in which the worker takes tasks (default: always)")
 	flags.Float64Var(&slowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
 	return command
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,8 @@ const (
 // dispatcher connects the scheduler to goroutines and the clock.
 type dispatcher struct {
 	reportBacklog func(time.Duration)
+	// changeCount grows with each change of the scheduler.
+	changeCount atomic.Uint64
 
 	mutex     sync.Mutex
 	scheduler *scheduler.Scheduler
@@ -163,6 +166,7 @@ func (d *dispatcher) updateScheduler(update func(now time.Time)) {
 
 // dispatchJobs requires the mutex.
 func (d *dispatcher) dispatchJobs(now time.Time) {
+	d.changeCount.Add(1)
 	for _, job := range slices.Concat(d.scheduler.Dispatch(now)) {
 		close(d.grants[job])
 		delete(d.grants, job)

@@ -11,6 +11,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/studio/executor"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
@@ -178,9 +179,11 @@ func (e *Engine) IsReady() bool { return e.config.Data == nil || e.Styles.IsRead
 func (e *Engine) FindProblem() string {
 	if e.config.Data != nil {
 		for _, status := range e.Styles.ListStyles() {
-			if status.Problem != "" && status.Name != "" {
+			switch {
+			case status.Problem == "":
+			case status.Name != dataset.DefaultStyle:
 				return "style " + status.Name + ": " + status.Problem
-			} else if status.Problem != "" {
+			case status.PairCount > 0 || !e.IsReady(): // A default style whose pairs have all moved to named styles is no problem.
 				return status.Problem
 			}
 		}

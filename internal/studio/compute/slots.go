@@ -14,6 +14,10 @@ import (
 // Work in the agent's process needs two permits. The scheduler's grant decides the order and counts the workers' slots too,
 // and a slot of Engine.ownSlots bounds the agent's own threads.
 
+// preemptionInterval is the longest time for which running work does not consult an unchanged scheduler. A training step can
+// take 100 µs, which is too short to take the scheduler's lock in each.
+const preemptionInterval = 50 * time.Millisecond
+
 // runBackgroundWork implements styles.Config.RunInSlot.
 func (e *Engine) runBackgroundWork(ctx context.Context, kind string, work func(context.Context) error) error {
 	job := &scheduler.Job{Kind: scheduler.KindPretrain, RequestTime: time.Now()}
@@ -39,7 +43,13 @@ func (e *Engine) runInOwnSlot(ctx context.Context, job *scheduler.Job, work exec
 			e.ownSlots.Release()
 		}
 	}()
+	var checkedChangeCount uint64
+	var checkTime time.Time
 	workCtx := training.WithYield(ctx, func() (err error) {
+		if e.changeCount.Load() == checkedChangeCount && time.Since(checkTime) < preemptionInterval {
+			return nil
+		}
+		defer func() { checkedChangeCount, checkTime = e.changeCount.Load(), time.Now() }()
 		grant := e.preemptJob(job, e.ownSlots.Release)
 		if grant == nil {
 			return nil

@@ -22,20 +22,30 @@ type Membership struct {
 // NewRoundJob returns the job for the round on top of baseVersion.
 func (m Membership) NewRoundJob(status *apiv1.MixStatus, baseVersion uint32) *Job {
 	phase := m.Layout.FindPhase(baseVersion)
-	return &Job{
-		Kind: KindRound, Mix: m.Spec.GetNumber(), Model: m.Spec.GetRequest().GetModel(), Pool: m.Pool, Phase: phase,
+	job := &Job{
+		Requester: m.Spec.GetRequester(),
+		Kind:      KindRound, Mix: m.Spec.GetNumber(), Model: m.Spec.GetRequest().GetModel(), Pool: m.Pool, Phase: phase,
 		RequestTime:         time.UnixMilli(m.Spec.GetCreatedUnixMs()),
 		LaterRoundCount:     max(0, int(m.Layout.GetRoundCount())-int(baseVersion)-1),
 		IsSkippable:         !m.Layout.IsPerMember(phase) && status.CountActiveMembers() > int(status.GetQuorum()),
 		EstimatedDeltaBytes: min(m.countWeights(phase)/weightsPerByte, int(m.Spec.GetRequest().GetBudgetBytes())),
 	}
+	if m.Layout.IsPerMember(phase) && m.Spec.IsSealed() && m.MemberIndex > 0 && m.Pool == "" {
+		// An external model's head takes the same rounds however many the member has missed, and a requester needs no head.
+		_, roundCount := m.Layout.CountAveragedRounds()
+		missedCount := int(min(status.GetVersion(), roundCount)) - int(status.GetMembers()[m.MemberIndex].GetContributionCount())
+		if missedCount > 0 {
+			job.Kind, job.MissedRoundCount = KindHead, missedCount
+		}
+	}
+	return job
 }
 
 // NewGeneratorJob returns the requester's job after the last round.
 func NewGeneratorJob(mix *apiv1.Mix, pool string) *Job {
 	spec := mix.GetSpec()
 	return &Job{
-		Kind: KindGenerator, Mix: spec.GetNumber(), Model: spec.GetRequest().GetModel(), Pool: pool,
+		Kind: KindGenerator, Requester: spec.GetRequester(), Mix: spec.GetNumber(), Model: spec.GetRequest().GetModel(), Pool: pool,
 		RequestTime: time.UnixMilli(spec.GetCreatedUnixMs()), PartnerCount: mix.GetStatus().CountActiveMembers() - 1,
 	}
 }

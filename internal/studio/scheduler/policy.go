@@ -28,6 +28,12 @@ const (
 	// duration.
 	minOverloadBacklog = 250 * time.Millisecond
 	overloadFactor     = 2
+	// usageTolerance is by how much one account's use of a resource may exceed a waiting account's. Within it, deadlines decide.
+	// A tolerance of 0 raises p99 at peak by a fifth, and this one by about 3%.
+	usageTolerance = 2 * time.Second
+	// usageHalfLife bounds how long an account that had a resource alone waits for a new one to catch up. A resource's total
+	// usage is 1.44 half-lives, which must exceed the tolerance of several accounts.
+	usageHalfLife = 10 * time.Second
 )
 
 // compareJobs orders jobs for both the slots and the uplink: by rank, then earliest deadline first.
@@ -39,30 +45,33 @@ func (s *Scheduler) compareJobs(first, second *Job) int {
 	)
 }
 
-// getRank puts an import first, because the mixes of a style with changed files wait for it.
+// getRank puts an import first, because the mixes of a style with changed files wait for it. No rank can starve another,
+// except that of speculative jobs: fair shares take precedence.
 func getRank(job *Job) int {
 	switch {
 	case job.Kind == KindImport:
 		return 0
-	case job.Kind == KindRecovery:
-		return 4
 	case job.Kind == KindPretrain:
+		return 2
+	case job.Kind == KindRecovery:
 		return 3
 	case job.isSpeculative:
-		return 2
+		return 4
 	default:
 		return 1
 	}
 }
 
-func canPreempt(queued, running *Job) bool {
-	return running.Kind != KindRound && (queued.Kind == KindRound || getRank(queued) < getRank(running))
+// canPreempt lets a deadline interrupt only a long task, and only for a round, for which other studios wait.
+func (s *Scheduler) canPreempt(queued, running *Job) bool {
+	return (queued.Kind == KindRound && running.Kind != KindRound) || getRank(queued) < getRank(running) ||
+		s.usage.exceedsShare(running.getResource(), running, queued)
 }
 
 // computeDeadline aims at the same duration for every mix. Only differences between deadlines matter, so that duration
 // is omitted. A deadline is fixed relative to the request, so newer mixes cannot starve a job.
 func (s *Scheduler) computeDeadline(job *Job) time.Time {
-	if job.Kind == KindRound {
+	if job.Kind == KindRound || job.Kind == KindHead {
 		return job.RequestTime.Add(-time.Duration(job.LaterRoundCount+1) * roundLatency)
 	}
 	return job.RequestTime.Add(generatorDelayFactor * s.EstimateCompute(job))
@@ -78,24 +87,6 @@ func (s *Scheduler) ShouldSkip(job *Job, now time.Time) bool {
 	defer s.addForecast(s.forecasts[job.Mix], 1)
 	duration := max(s.EstimateCompute(job), s.estimates.estimateUpload(job.EstimatedDeltaBytes))
 	return s.estimatePoolBacklog(job.Pool, now) > max(minOverloadBacklog, overloadFactor*duration)
-}
-
-// CanSpeculate reports whether job may be queued before the answer to its skip request has arrived. A denied skip then
-// costs no round trip.
-func (j *Job) CanSpeculate() bool { return j.EstimatedDeltaBytes <= speculativeWindowBytes }
-
-// uplinkLoad describes the uploads in progress.
-type uplinkLoad struct{ largeCount, smallBytes int }
-
-func (l uplinkLoad) admitsUpload(job *Job) bool {
-	switch {
-	case job.isSpeculative:
-		return l.largeCount == 0 && l.smallBytes+job.uploadBytes <= speculativeWindowBytes
-	case job.isLarge():
-		return l.largeCount < getLargeUploadLimit(job)
-	default:
-		return l.smallBytes < smallUploadWindowBytes
-	}
 }
 
 func getLargeUploadLimit(job *Job) int {

@@ -1,6 +1,9 @@
 // Package scheduler orders a studio's compute and uplink work over all its mixes. It has no I/O and no clock: the caller
 // reports what happened and when, and Dispatch returns the jobs that may proceed. policy.go holds every tunable choice.
 //
+// Jobs run earliest deadline first, which minimizes the longest mix. A requester that has recently used a resource more than
+// another waiting one, beyond a tolerance, waits until the two are level again.
+//
 // A job moves through these stages, and Remove takes it out of any of them:
 //
 //	QueueCompute -> Dispatch -> FinishCompute -> QueueUpload -> Dispatch -> FinishUpload
@@ -18,7 +21,7 @@ import (
 // Kind is what a job computes.
 type Kind int
 
-// The kinds of job. Only a round uploads.
+// The kinds of job. Only a round and a head upload.
 const (
 	KindPretrain Kind = iota
 	KindRound
@@ -27,6 +30,8 @@ const (
 	KindRecovery
 	// KindImport decodes image files.
 	KindImport
+	// KindHead trains the head of a member that has missed rounds. Any other head is a KindRound.
+	KindHead
 )
 
 type stage int
@@ -46,6 +51,8 @@ type Job struct {
 	// Mix is the mix's number. A lower number is an older mix.
 	Mix   uint64
 	Model string
+	// Requester is the studio whose share of the slots and the uplink the job uses.
+	Requester string
 	// Pool names the slots that can run the job. The slots given to New are those of the pool "".
 	Pool  string
 	Phase uint32
@@ -55,6 +62,8 @@ type Job struct {
 	LaterRoundCount int
 	// PartnerCount is the number of other members whose styles a generator learns.
 	PartnerCount int
+	// MissedRoundCount is the number of rounds whose steps a head takes.
+	MissedRoundCount int
 	// IsSkippable is set for a round that the mix's result does not depend on this studio for.
 	IsSkippable bool
 	// EstimatedDeltaBytes is 0 for a job that uploads nothing.
@@ -68,12 +77,13 @@ type Job struct {
 	heldDuration     time.Duration
 	hasBeenPreempted bool
 	isSpeculative    bool
+	isInterleaved    bool
 	// isBorrowed marks a further slot of another job.
 	isBorrowed bool
 }
 
 // countUnits returns the size of the job, relative to the others of its cost class.
-func (j *Job) countUnits() int { return max(1, j.PartnerCount) }
+func (j *Job) countUnits() int { return max(1, j.PartnerCount, j.MissedRoundCount) }
 
 // isPreparation reports whether the job belongs to no mix.
 func (j *Job) isPreparation() bool { return j.Kind == KindPretrain || j.Kind == KindImport }
@@ -96,6 +106,11 @@ type Scheduler struct {
 	futureTotals map[futureClass]futureTotals
 	// lastUploadEnd is when a large upload last ended. Large uploads are sent one after another.
 	lastUploadEnd time.Time
+	// usage includes the slots' time up to chargeTime.
+	usage      usageTable
+	chargeTime time.Time
+	// candidates is the reused buffer of selectFirst.
+	candidates []*Job
 }
 
 // New returns a scheduler with slotCount compute slots.
@@ -103,6 +118,7 @@ func New(slotCount int) *Scheduler {
 	return &Scheduler{
 		slotCounts: map[string]int{"": slotCount}, localSlotCount: slotCount, estimates: newEstimates(),
 		forecasts: map[uint64]Forecast{}, futureTotals: map[futureClass]futureTotals{},
+		usage: usageTable{seconds: map[usageKey]float64{}},
 	}
 }
 
@@ -130,17 +146,8 @@ func (s *Scheduler) SetSpeculative(job *Job, isSpeculative bool) { job.isSpecula
 // Preempt moves a computing job back to the queue if a more urgent job waits for its slot or the slot has been removed, and
 // reports whether it did.
 func (s *Scheduler) Preempt(job *Job, now time.Time) bool {
-	isMoreUrgent := func(other *Job) bool {
-		return other.stage == stageComputeQueued && other.Pool == job.Pool && canPreempt(other, job) && s.compareJobs(other, job) < 0
-	}
-	isPreempted := func(other *Job) bool {
-		return other.stage == stageComputeQueued && other.hasBeenPreempted && !other.isPreparation()
-	}
-	if job.stage != stageComputing {
-		return false
-	}
-	mustYield := s.isSuspended || s.countIdleSlots(job.Pool) < 0
-	if !mustYield && (!slices.ContainsFunc(s.jobs, isMoreUrgent) || (!job.isPreparation() && s.countJobs(isPreempted) >= maxPreemptedCount)) {
+	s.chargeSlots(now)
+	if job.stage != stageComputing || (!s.isSuspended && s.countIdleSlots(job.Pool) >= 0 && !s.hasMoreUrgentJob(job)) {
 		return false
 	}
 	job.heldDuration, job.hasBeenPreempted = job.heldDuration+now.Sub(job.stageStart), true
@@ -148,9 +155,18 @@ func (s *Scheduler) Preempt(job *Job, now time.Time) bool {
 	return true
 }
 
+func (s *Scheduler) hasMoreUrgentJob(running *Job) bool {
+	canStart := s.buildStartPredicate(running.Pool, running)
+	first := s.selectFirst(func(other *Job) bool { return other == running || (canStart(other) && s.canPreempt(other, running)) })
+	isPreempted := func(other *Job) bool {
+		return other.stage == stageComputeQueued && other.hasBeenPreempted && !other.isPreparation()
+	}
+	return first != running && (running.isPreparation() || s.countJobs(isPreempted) < maxPreemptedCount)
+}
+
 // BorrowSlot returns a computing job that holds an idle slot for the task of job, or nil. Remove returns the slot.
 func (s *Scheduler) BorrowSlot(job *Job, now time.Time) *Job {
-	borrowed := &Job{Kind: job.Kind, Pool: job.Pool, isBorrowed: true}
+	borrowed := &Job{Kind: job.Kind, Requester: job.Requester, Pool: job.Pool, isBorrowed: true}
 	if s.countIdleSlots(job.Pool) < 1 || s.IsSlotNeeded(borrowed) {
 		return nil
 	}
@@ -170,27 +186,11 @@ func (s *Scheduler) countIdleSlots(pool string) int {
 
 // FinishCompute releases job's slot. The time for which a completed task held it updates the estimates.
 func (s *Scheduler) FinishCompute(job *Job, isCompleted bool, now time.Time) {
+	s.chargeSlots(now)
 	if isCompleted {
 		s.estimates.recordCompute(job, job.heldDuration+now.Sub(job.stageStart))
 	}
 	s.setStage(job, stageComputed, now)
-}
-
-// QueueUpload makes job wait for the uplink. A job with a stored delta starts here.
-func (s *Scheduler) QueueUpload(job *Job, sizeBytes int, now time.Time) {
-	job.uploadBytes = sizeBytes
-	s.setStage(job, stageUploadQueued, now)
-}
-
-// FinishUpload removes job. The duration of an acknowledged large upload updates the estimates.
-func (s *Scheduler) FinishUpload(job *Job, isAcknowledged bool, now time.Time) {
-	if job.isLarge() {
-		if isAcknowledged {
-			s.estimates.recordUpload(job.uploadBytes, now.Sub(findLater(job.stageStart, s.lastUploadEnd)))
-		}
-		s.lastUploadEnd = now
-	}
-	s.Remove(job)
 }
 
 // Remove releases whatever job holds. The job may be queued again.
@@ -201,13 +201,19 @@ func (s *Scheduler) Remove(job *Job) {
 
 // Dispatch returns the jobs that now hold a slot and those that may now upload. Call it after every other change.
 func (s *Scheduler) Dispatch(now time.Time) (computeJobs, uploadJobs []*Job) {
-	for job := s.selectUpload(); job != nil; job = s.selectUpload() {
-		s.setStage(job, stageUploading, now)
+	s.chargeSlots(now)
+	for job := s.startNextUpload(now); job != nil; job = s.startNextUpload(now) {
 		uploadJobs = append(uploadJobs, job)
 	}
-	for job := s.selectCompute(); job != nil; job = s.selectCompute() {
-		s.setStage(job, stageComputing, now)
-		computeJobs = append(computeJobs, job)
+	for pool := range s.slotCounts {
+		for range s.countIdleSlots(pool) {
+			job := s.selectFirst(s.buildStartPredicate(pool, nil))
+			if job == nil {
+				break
+			}
+			s.setStage(job, stageComputing, now)
+			computeJobs = append(computeJobs, job)
+		}
 	}
 	return computeJobs, uploadJobs
 }
@@ -249,47 +255,21 @@ func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duratio
 // EstimateCompute returns the time for which job will hold a slot.
 func (s *Scheduler) EstimateCompute(job *Job) time.Duration { return s.estimates.estimateCompute(job) }
 
-func (s *Scheduler) selectUpload() *Job {
-	var load uplinkLoad
+// buildStartPredicate returns whether a job may take a free slot of pool. yielding, if not nil, is the job that frees it.
+func (s *Scheduler) buildStartPredicate(pool string, yielding *Job) func(*Job) bool {
+	var largeDeltas []*Job
+	preparationCount := 0
 	for _, job := range s.jobs {
-		switch {
-		case job.stage != stageUploading:
-		case job.isLarge():
-			load.largeCount++
-		default:
-			load.smallBytes += job.uploadBytes
+		if job.stage >= stageComputing && job.isLarge() {
+			largeDeltas = append(largeDeltas, job)
+		} else if job.stage == stageComputing && job.isPreparation() && job != yielding {
+			preparationCount++
 		}
 	}
-	return s.selectFirst(func(job *Job) bool { return job.stage == stageUploadQueued && load.admitsUpload(job) })
-}
-
-func (s *Scheduler) selectCompute() *Job {
-	if s.isSuspended {
-		return nil
+	return func(job *Job) bool {
+		return job.stage == stageComputeQueued && job.Pool == pool && !s.isSuspended &&
+			(!job.isPreparation() || preparationCount < s.localSlotCount) && (!job.isLarge() || s.admitsLargeDelta(job, largeDeltas))
 	}
-	busyCounts := map[string]int{}
-	for _, job := range s.jobs {
-		if job.stage == stageComputing {
-			busyCounts[job.Pool]++
-		}
-	}
-	largeDeltaCount := s.countJobs(func(job *Job) bool { return job.stage >= stageComputing && job.isLarge() })
-	preparationCount := s.countJobs(func(job *Job) bool { return job.stage == stageComputing && job.isPreparation() })
-	return s.selectFirst(func(job *Job) bool {
-		return job.stage == stageComputeQueued && busyCounts[job.Pool] < s.slotCounts[job.Pool] &&
-			(!job.isPreparation() || preparationCount < s.localSlotCount) &&
-			(!job.isLarge() || largeDeltaCount < s.getLargeDeltaLimit(job))
-	})
-}
-
-func (s *Scheduler) selectFirst(isEligible func(*Job) bool) *Job {
-	var first *Job
-	for _, job := range s.jobs {
-		if isEligible(job) && (first == nil || s.compareJobs(job, first) < 0) {
-			first = job
-		}
-	}
-	return first
 }
 
 func (s *Scheduler) countJobs(isCounted func(*Job) bool) int {

@@ -40,9 +40,9 @@ func TestJobsRunByRankAndThenEarliestDeadline(t *testing.T) {
 		{Kind: KindRound, RequestTime: startTime, Mix: 9},
 		{Kind: KindGenerator, RequestTime: startTime.Add(time.Second)},
 		{Kind: KindRound, RequestTime: startTime.Add(time.Minute)},
-		{Kind: KindRound, RequestTime: startTime, isSpeculative: true},
 		{Kind: KindPretrain, RequestTime: startTime},
 		{Kind: KindRecovery, RequestTime: startTime.Add(-time.Hour)},
+		{Kind: KindRound, RequestTime: startTime, isSpeculative: true},
 	}
 	rapid.Check(t, func(property *rapid.T) {
 		scheduler := New(1)
@@ -90,7 +90,7 @@ func TestForecastCountsOnlyWorkThatNoOtherMemberCanDo(t *testing.T) {
 	require.NoError(t, err)
 	layout, err := model.NewLayout(definition)
 	require.NoError(t, err)
-	membership := Membership{Spec: &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{BudgetBytes: apiv1.MaxBudgetBytes}}, Layout: layout, MemberIndex: 1}
+	membership := Membership{Spec: &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{BudgetBytes: apiv1.MaxBudgetBytes, Cohort: []*apiv1.Share{{}}}}, Layout: layout, MemberIndex: 1}
 	status := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, Version: 2, Quorum: 2, Members: []*apiv1.MemberStatus{{}, {}, {}}}
 	scheduler := New(1)
 	requireBacklog := func(expectedSeconds float64) {

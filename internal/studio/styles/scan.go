@@ -48,38 +48,48 @@ func (l *Library) getMinScanInterval() time.Duration {
 func (l *Library) runScanLoop(ctx context.Context) {
 	var purgedFingerprints map[string]string
 	lastNonEmptyTime := time.Now()
-	for ctx.Err() == nil {
+	for {
 		start := time.Now()
 		snapshot, err := l.config.Data.ScanStyles(ctx)
 		if ctx.Err() != nil {
 			return
 		}
+		fingerprints, pairCount := snapshot.summarizeStyles()
 		interval := min(l.config.MaxScanInterval, max(minScanInterval, scanIntervalFactor*time.Since(start)))
-		fingerprints := map[string]string{}
-		if err == nil {
-			for name, scanned := range snapshot.Styles {
-				if fingerprints[name] = scanned.GetFingerprint(); scanned.GetPairCount() > 0 {
-					lastNonEmptyTime = time.Time{}
-				}
-			}
-		}
-		l.applyUpdate(func() { l.applyScan(snapshot, fingerprints, err) })
-		isTrusted := err == nil && time.Since(lastNonEmptyTime) > emptyDataRetention
-		if lastNonEmptyTime.IsZero() {
+		// Deletions take effect at once, but imports start only after the cache has learned of the new files.
+		l.mutex.Lock()
+		l.applyScan(snapshot, fingerprints, err)
+		l.mutex.Unlock()
+		if pairCount > 0 {
 			lastNonEmptyTime = time.Now()
 		}
+		isTrusted := pairCount > 0 || (err == nil && time.Since(lastNonEmptyTime) > emptyDataRetention)
 		if isTrusted && !maps.Equal(fingerprints, purgedFingerprints) {
 			if err := l.removeDeletedData(snapshot); err != nil {
 				l.config.Logger.Warn("cannot remove the cached images of deleted pairs", "error", err)
 			}
 			purgedFingerprints = fingerprints
 		}
+		l.applyUpdate(func() {})
 		select {
 		case <-time.After(interval):
 		case <-l.scanTrigger:
 		case <-ctx.Done():
+			return
 		}
 	}
+}
+
+// summarizeStyles returns each style's fingerprint and the number of all pairs. s may be nil.
+func (s *Snapshot) summarizeStyles() (fingerprints map[string]string, pairCount int) {
+	if s == nil {
+		return nil, 0
+	}
+	fingerprints = map[string]string{}
+	for name, scanned := range s.Styles {
+		fingerprints[name], pairCount = scanned.GetFingerprint(), pairCount+scanned.GetPairCount()
+	}
+	return fingerprints, pairCount
 }
 
 // applyScan requires the mutex.

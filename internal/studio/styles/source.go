@@ -3,7 +3,6 @@ package styles
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -60,7 +59,7 @@ type RenderedSource map[string]*RenderedStyle
 // ScanStyles implements DataSource.
 func (r RenderedSource) ScanStyles(context.Context) (*Snapshot, error) {
 	snapshot := &Snapshot{Styles: map[string]StyleSnapshot{}}
-	for name, style := range maps.All(r) {
+	for name, style := range r {
 		snapshot.Styles[name] = style
 	}
 	return snapshot, nil

@@ -4,7 +4,6 @@ package worker
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,19 +25,18 @@ import (
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
-const (
-	// retryInterval follows a failed call, and a failed task, so that a faulty worker does not take every task.
-	retryInterval = time.Second
-	dialTimeout   = 3 * time.Second
-	// pingTimeout applies twice: to the silence before a ping, and to its answer.
-	pingTimeout = 15 * time.Second
-)
+// retryInterval follows a failed call, and a failed task, so that a faulty worker does not take every task.
+const retryInterval = time.Second
 
 // Config configures Run.
 type Config struct {
 	Token pki.WorkerToken
 	// Addresses are those of the agent's worker port, in the order in which they are tried.
 	Addresses []string
+	// ListDiscoveryHosts, if set, returns the hosts to which the worker sends a query when no address answers.
+	ListDiscoveryHosts func() []net.IP
+	// ActiveHours are those in which the worker takes tasks.
+	ActiveHours executor.ActiveHours
 	// Models are all models that the worker can train. The agent selects among them.
 	Models    []training.Model
 	SlotCount int
@@ -80,29 +78,6 @@ func Run(ctx context.Context, config Config) error {
 	return group.Wait()
 }
 
-// newTransport returns a transport that connects to the first address at which the token's agent answers.
-func newTransport(config Config) (*http.Transport, error) {
-	tlsConfig, err := config.Token.GetClientTLS()
-	if err != nil {
-		return nil, err
-	}
-	tlsConfig.NextProtos = []string{"h2"}
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: tlsConfig}
-	dialAgent := func(ctx context.Context, _, _ string) (_ net.Conn, failures error) {
-		for _, address := range config.Addresses {
-			connection, err := dialer.DialContext(ctx, "tcp", address)
-			if err == nil {
-				return connection, nil
-			}
-			failures = errors.Join(failures, err)
-		}
-		return nil, failures
-	}
-	return &http.Transport{
-		DialTLSContext: dialAgent, ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
-	}, nil
-}
-
 func (w *worker) runSlot(ctx context.Context) error {
 	for {
 		err := w.runNextTask(ctx)
@@ -123,6 +98,9 @@ func (w *worker) runSlot(ctx context.Context) error {
 }
 
 func (w *worker) runNextTask(ctx context.Context) error {
+	if !w.config.ActiveHours.Contains(time.Now()) {
+		return clock.Sleep(ctx, retryInterval)
+	}
 	request := w.data.buildRequest()
 	response, err := w.agent.AcquireTask(ctx, connect.NewRequest(request))
 	switch {

@@ -41,6 +41,8 @@ func Listen(home, address string) (*Listener, error) {
 // Close releases the port.
 func (l *Listener) Close() { _ = l.listener.Close() }
 
+func (l *Listener) getPort() string { return strconv.Itoa(l.listener.Addr().(*net.TCPAddr).Port) }
+
 // NewToken returns a token that holds every address under which workers may reach the listener.
 func (l *Listener) NewToken(studio string) pki.WorkerToken {
 	bound, hosts := l.listener.Addr().(*net.TCPAddr), []string{l.host}
@@ -48,7 +50,7 @@ func (l *Listener) NewToken(studio string) pki.WorkerToken {
 		hosts = append(pki.ListLANHosts(), "127.0.0.1")
 	}
 	for i, host := range hosts {
-		hosts[i] = net.JoinHostPort(host, strconv.Itoa(bound.Port))
+		hosts[i] = net.JoinHostPort(host, l.getPort())
 	}
 	return l.identity.NewWorkerToken(studio, hosts)
 }
@@ -72,6 +74,12 @@ func GetDisconnectSignal(ctx context.Context) <-chan struct{} {
 func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.Handler, logger *slog.Logger) error {
 	// The registry closes the TCP connection, because closing a TLS connection writes to a peer that may not read.
 	getTCPConnection := func(connection net.Conn) net.Conn { return connection.(*tls.Conn).NetConn() }
+	if discovery, err := net.ListenPacket("udp4", net.JoinHostPort(l.host, l.getPort())); err != nil {
+		logger.Warn("workers cannot find this agent if its address changes", "error", err)
+	} else {
+		defer func() { _ = discovery.Close() }()
+		go answerDiscovery(discovery)
+	}
 	server := &http.Server{
 		Handler: requireWorker(registry, handler), TLSConfig: l.identity.GetWorkerTLS(),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,

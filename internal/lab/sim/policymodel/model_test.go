@@ -28,13 +28,14 @@ const (
 	tensorLength       = 16
 )
 
-// workload is a plan with its costs. The first phase is averaged and the second per-member.
+// workload is a sealed plan with its costs.
 type workload struct {
-	name              string
-	roundCounts       [2]uint32
-	roundCPUSeconds   [2]float64
-	deltaBytes        [2]int
-	partnerCPUSeconds float64
+	name       string
+	roundCount uint32
+	// missedRoundCPUSeconds is what each round that a partner misses adds to its head.
+	roundCPUSeconds, missedRoundCPUSeconds, partnerCPUSeconds float64
+	// deltaBytes holds the size of a delta and of a head.
+	deltaBytes [2]int
 }
 
 func (w workload) buildModel(t testing.TB, weightCounts [2]int) (*apiv1.Model, *model.Layout) {
@@ -44,7 +45,7 @@ func (w workload) buildModel(t testing.TB, weightCounts [2]int) (*apiv1.Model, *
 		manifest.Tensors = append(manifest.Tensors, &apiv1.Tensor{
 			Name: name, Shape: []uint32{uint32(weightCounts[phase])}, Kind: kind, FractionBits: 10, MaxDeltaNorm: 1 << 20, QuantizerStepPermille: 10,
 		})
-		manifest.Phases = append(manifest.Phases, &apiv1.Phase{RoundCount: w.roundCounts[phase], Tensors: []string{name}})
+		manifest.Phases = append(manifest.Phases, &apiv1.Phase{RoundCount: []uint32{w.roundCount, 1}[phase], Tensors: []string{name}})
 	}
 	built, err := model.NewModel(manifest, make([]float32, weightCounts[0]), make([]float32, weightCounts[1]))
 	require.NoError(t, err)
@@ -102,6 +103,8 @@ func runScenario(t testing.TB, description *scenario.Scenario, plan workload) []
 		c.payloads[phase], err = smallLayout.EncodeDelta(uint32(phase), make([]float32, tensorLength), make([]float32, tensorLength), apiv1.MaxBudgetBytes)
 		require.NoError(t, err)
 	}
+	c.payloads[1] = model.FrameHead(c.payloads[1], true)
+	c.applyCommand(&statepb.Command{Operation: &statepb.Command_RaiseLevel{RaiseLevel: &statepb.RaiseLevel{Level: 2}}})
 	c.applyCommand(&statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: registered}})
 	for _, entry := range description.Studios {
 		c.enrollStudio(entry)

@@ -9,13 +9,13 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
-// workloads spans the regimes: the busiest laptop at 70%, 170% and 370% of its capacity, and saturated uplinks.
+// workloads holds costs like those of the built-in models, and two plans that saturate the uplinks.
 var workloads = []workload{
-	{"light", [2]uint32{4, 1}, [2]float64{0.005, 0.010}, [2]int{400, 1500}, 0.06},
-	{"medium", [2]uint32{4, 1}, [2]float64{0.010, 0.020}, [2]int{400, 1500}, 0.15},
-	{"heavy", [2]uint32{8, 4}, [2]float64{0.025, 0.012}, [2]int{400, 200}, 0.35},
-	{"inline", [2]uint32{11, 1}, [2]float64{0.001, 0.001}, [2]int{8000, 8000}, 0},
-	{"large", [2]uint32{11, 1}, [2]float64{0.001, 0.001}, [2]int{390_000, 390_000}, 0},
+	{"16", 8, 0.008, 0.006, 0.06, [2]int{1500, 5000}},
+	{"32", 12, 0.02, 0.015, 0.25, [2]int{2500, 8000}},
+	{"128", 12, 0.2, 0.15, 2.5, [2]int{4000, 12000}},
+	{"inline", 11, 0.001, 0, 0, [2]int{8000, 8000}},
+	{"large", 11, 0.001, 0, 0, [2]int{390_000, 390_000}},
 }
 
 // measureScenario returns the percentiles of a generated scenario, in seconds, and its bounds.
@@ -29,9 +29,9 @@ func measureScenario(t testing.TB, config scenario.GeneratorConfig, plan workloa
 	}
 	sizeBytes := float64(plan.deltaBytes[0])
 	required.Phases = []bound.Phase{
-		{RoundCount: int(plan.roundCounts[0]), TaskCPUSeconds: plan.roundCPUSeconds[0], DeltaBytes: sizeBytes, UpdateBytes: sizeBytes},
+		{RoundCount: int(plan.roundCount), TaskCPUSeconds: plan.roundCPUSeconds, DeltaBytes: sizeBytes, UpdateBytes: sizeBytes},
 	}
-	required.Head = bound.Head{CPUSeconds: plan.roundCPUSeconds[1], SizeBytes: float64(plan.deltaBytes[1])}
+	required.Head = bound.Head{MissedRoundCPUSeconds: plan.missedRoundCPUSeconds, SizeBytes: float64(plan.deltaBytes[1])}
 	durations := runScenario(t, description, plan)
 	return durations[(len(durations)-1)/2], durations[len(durations)-1-len(durations)/100], bound.ComputeLowerBound(required)
 }

@@ -66,7 +66,7 @@ func (s *studio) sendCommand(command *statepb.Command, sizeBytes int, handleRepl
 }
 
 func (s *studio) requestMix(mixIndex int, cohort []string) {
-	request := &apiv1.MixRequest{Id: fmt.Sprint("mix-", mixIndex), Model: "model"}
+	request := &apiv1.MixRequest{Id: fmt.Sprint("mix-", mixIndex), Model: "model", HeadKey: []byte("key")}
 	for _, id := range cohort {
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: id, WeightPpm: 1000})
 	}
@@ -96,8 +96,8 @@ func (s *studio) receiveEvent(snapshot *apiv1.Mix) {
 
 func (s *studio) getVersionBytes(mix *liveMix, baseVersion uint32) int {
 	phase := s.layout.FindPhase(baseVersion)
-	if s.layout.IsPerMember(phase) && mix.MemberIndex == 0 {
-		return len(mix.Spec.GetRequest().GetCohort()) * s.deltaBytes[phase]
+	if s.layout.IsPerMember(phase) && mix.MemberIndex > 0 {
+		return 0
 	}
 	return s.deltaBytes[phase]
 }
@@ -136,7 +136,7 @@ func (s *studio) reconcileMix(mix *liveMix) {
 	s.scheduler.SetForecast(mix.Spec.GetNumber(), mix.BuildForecast(status))
 	role := status.GetMembers()[mix.MemberIndex].GetRole()
 	isNeeded := role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || role == apiv1.MemberRole_MEMBER_ROLE_OPTIONAL || status.GetHasFinishedRounds() && mix.MemberIndex == 0 && !status.GetState().IsFinal()
-	if mix.job != nil && isNeeded && mix.jobVersion == status.GetVersion() {
+	if mix.job != nil && isNeeded && (mix.jobVersion == status.GetVersion() || mix.job.Phase == 1 && !status.GetHasFinishedRounds()) {
 		mix.checkWeights()
 		return
 	}
@@ -146,32 +146,23 @@ func (s *studio) reconcileMix(mix *liveMix) {
 	if mix.job, mix.onWeights = nil, nil; !isNeeded {
 		return
 	}
-	job, cpuSeconds := mix.NewRoundJob(status, status.GetVersion()), s.roundCPUSeconds[status.GetPhase()]
+	job, cpuSeconds := mix.NewRoundJob(status, status.GetVersion()), s.roundCPUSeconds
+	if job.Phase == 1 {
+		cpuSeconds = float64(job.MissedRoundCount) * s.missedRoundCPUSeconds
+	}
 	if status.GetHasFinishedRounds() {
 		job = scheduler.NewGeneratorJob(&apiv1.Mix{Spec: mix.Spec, Status: status}, "")
 		cpuSeconds = float64(job.PartnerCount) * s.partnerCPUSeconds
 	}
 	mix.job, mix.jobVersion, mix.remainingDuration = job, status.GetVersion(), clock.ConvertSeconds(cpuSeconds*s.ComputeSlowdown)
-	queueJob := func() {
-		if mix.job == job {
-			mix.onWeights = func() { s.scheduler.QueueCompute(job, s.now) }
-			mix.checkWeights()
-		}
-	}
-	if mix.skipRound == status.GetRound() || !s.scheduler.ShouldSkip(job, s.now) {
-		queueJob()
-		return
-	}
-	mix.skipRound = status.GetRound()
-	if job.CanSpeculate() {
+	if role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED && mix.skipRound != status.GetRound() && s.scheduler.ShouldSkip(job, s.now) {
+		mix.skipRound = status.GetRound()
 		s.scheduler.SetSpeculative(job, true)
-		queueJob()
+		skip := &statepb.Command_Skip{Skip: &apiv1.Skip{Mix: job.Mix, Round: status.GetRound()}}
+		s.sendCommand(&statepb.Command{Operation: skip}, 0, func(isGranted bool) { s.scheduler.SetSpeculative(job, isGranted) })
 	}
-	s.sendCommand(&statepb.Command{Operation: &statepb.Command_Skip{Skip: &apiv1.Skip{Mix: job.Mix, Round: status.GetRound()}}}, 0, func(isGranted bool) {
-		if s.scheduler.SetSpeculative(job, isGranted); !isGranted && !job.CanSpeculate() {
-			queueJob()
-		}
-	})
+	mix.onWeights = func() { s.scheduler.QueueCompute(job, s.now) }
+	mix.checkWeights()
 }
 
 func (m *liveMix) checkWeights() {
@@ -195,17 +186,20 @@ func (s *studio) dispatchJobs() {
 	}
 	for _, job := range uploadJobs {
 		mix := s.mixes[job.Mix]
-		header := &apiv1.DeltaHeader{Mix: job.Mix, Round: mix.status.GetRound(), BaseVersion: mix.jobVersion, Phase: job.Phase}
+		header := &apiv1.DeltaHeader{Mix: job.Mix, Round: mix.status.GetRound(), BaseVersion: mix.status.GetVersion(), Phase: job.Phase}
 		upload := &statepb.Upload{Header: header, Payload: s.payloads[job.Phase], Digest: model.Digest(s.payloads[job.Phase])}
 		s.sendCommand(&statepb.Command{Operation: &statepb.Command_Upload{Upload: upload}}, job.EstimatedDeltaBytes, func(isAccepted bool) {
 			s.scheduler.FinishUpload(job, isAccepted, s.now)
+			if !isAccepted && mix.job == job { // The round has closed, and the payload is valid for the next one.
+				s.scheduler.QueueUpload(job, job.EstimatedDeltaBytes, s.now)
+			}
 		})
 	}
 }
 
 func (s *studio) runTask(mix *liveMix, job *scheduler.Job) {
 	duration := mix.remainingDuration
-	if job.Kind == scheduler.KindGenerator {
+	if job.Kind != scheduler.KindRound {
 		duration = min(duration, preemptionInterval)
 	}
 	s.scheduleEvent(s.now.Add(duration), func() {
@@ -220,7 +214,7 @@ func (s *studio) runTask(mix *liveMix, job *scheduler.Job) {
 			return
 		}
 		s.scheduler.FinishCompute(job, true, s.now)
-		if job.Kind == scheduler.KindRound {
+		if job.Kind != scheduler.KindGenerator {
 			s.scheduler.QueueUpload(job, job.EstimatedDeltaBytes, s.now)
 			return
 		}

@@ -1,0 +1,73 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const stepDuration = 100 * time.Millisecond
+
+// runSteps lets the only slot run tasks that never end and can yield at each step, and returns each job's steps.
+func runSteps(scheduler *Scheduler, now *time.Time, running **Job, stepCount int) map[*Job]int {
+	stepCounts := map[*Job]int{}
+	for range stepCount {
+		if *running == nil || scheduler.Preempt(*running, *now) {
+			jobs, _ := scheduler.Dispatch(*now)
+			*running = jobs[0]
+		}
+		*now = now.Add(stepDuration)
+		stepCounts[*running]++
+	}
+	return stepCounts
+}
+
+func TestNewAccountPassesABacklogAndThenSharesTheSlotEqually(t *testing.T) {
+	for _, kind := range []Kind{KindRound, KindGenerator, KindPretrain, KindRecovery, KindImport} {
+		scheduler, now := New(1), startTime
+		var running *Job
+		for mix := range uint64(50) {
+			queueJobs(scheduler, &Job{Kind: KindRound, Mix: mix, Requester: "busy", RequestTime: startTime})
+		}
+		runSteps(scheduler, &now, &running, 100)
+		newcomer := &Job{Kind: kind, Requester: "other", RequestTime: now}
+		scheduler.QueueCompute(newcomer, now)
+		require.Equal(t, 10, runSteps(scheduler, &now, &running, 10)[newcomer], "kind %d", kind)
+		runSteps(scheduler, &now, &running, 300)
+		// The more urgent account keeps a lead of usageTolerance, which is a share of 57%.
+		require.InDelta(t, 150, runSteps(scheduler, &now, &running, 300)[newcomer], 24, "kind %d", kind)
+	}
+}
+
+func TestLargeDeltaOfAnotherRequesterSharesAnUplinkThatABacklogFills(t *testing.T) {
+	scheduler := New(1)
+	for mix := range uint64(10) {
+		scheduler.QueueUpload(&Job{Kind: KindRound, Mix: mix, Requester: "busy"}, largeBytes, startTime)
+	}
+	_, uploads := scheduler.Dispatch(startTime)
+	require.Len(t, uploads, maxLargeUploadCount)
+	require.False(t, uploads[1].IsInterleaved())
+	for _, expectedCount := range []int{1, 0} {
+		job := &Job{Kind: KindRound, Requester: "other", RequestTime: startTime, EstimatedDeltaBytes: largeBytes / 4}
+		queueJobs(scheduler, job)
+		require.Same(t, job, runNextJob(t, scheduler, startTime, 0))
+		scheduler.QueueUpload(job, job.EstimatedDeltaBytes, startTime)
+		_, uploads = scheduler.Dispatch(startTime)
+		require.Len(t, uploads, expectedCount)
+		require.Equal(t, expectedCount == 1, job.IsInterleaved())
+	}
+}
+
+func TestOnlyIdleSlotsAreBorrowed(t *testing.T) {
+	scheduler, generator := New(2), &Job{Kind: KindGenerator}
+	queueJobs(scheduler, generator)
+	scheduler.Dispatch(startTime)
+	borrowed := scheduler.BorrowSlot(generator, startTime)
+	require.False(t, scheduler.IsSlotNeeded(borrowed))
+	require.Nil(t, scheduler.BorrowSlot(generator, startTime))
+	queueJobs(scheduler, &Job{Kind: KindRound})
+	require.True(t, scheduler.IsSlotNeeded(borrowed))
+	scheduler.Remove(borrowed)
+	require.Nil(t, scheduler.BorrowSlot(generator, startTime))
+}

@@ -1,0 +1,73 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// QueueUpload makes job wait for the uplink. A job with a stored delta starts here.
+func (s *Scheduler) QueueUpload(job *Job, sizeBytes int, now time.Time) {
+	job.uploadBytes, job.isInterleaved = sizeBytes, false
+	s.setStage(job, stageUploadQueued, now)
+}
+
+// FinishUpload removes job. The duration of an acknowledged large upload updates the estimates.
+func (s *Scheduler) FinishUpload(job *Job, isAcknowledged bool, now time.Time) {
+	if job.isLarge() && !job.isInterleaved {
+		if isAcknowledged {
+			s.estimates.recordUpload(job.uploadBytes, now.Sub(findLater(job.stageStart, s.lastUploadEnd)))
+		}
+		s.lastUploadEnd = now
+	}
+	s.Remove(job)
+}
+
+// IsInterleaved reports whether a dispatched upload should share the link with the large uploads in progress instead of
+// following them, because their requesters have exceeded their shares.
+func (j *Job) IsInterleaved() bool { return j.isInterleaved }
+
+// startNextUpload returns nil if no upload may start.
+func (s *Scheduler) startNextUpload(now time.Time) *Job {
+	var largeUploads []*Job
+	smallBytes := 0
+	for _, job := range s.jobs {
+		if job.stage == stageUploading && job.isLarge() {
+			largeUploads = append(largeUploads, job)
+		} else if job.stage == stageUploading {
+			smallBytes += job.uploadBytes
+		}
+	}
+	canInterleave := func(job *Job) bool {
+		isWithinShare := func(other *Job) bool { return !s.usage.exceedsShare(uplinkResource, other, job) }
+		return job.isLarge() && len(largeUploads) > 0 && !slices.ContainsFunc(largeUploads, isWithinShare)
+	}
+	next := s.selectFirst(func(job *Job) bool {
+		switch {
+		case job.stage != stageUploadQueued:
+			return false
+		case job.isSpeculative:
+			return len(largeUploads) == 0 && smallBytes+job.uploadBytes <= speculativeWindowBytes
+		case job.isLarge():
+			return len(largeUploads) < getLargeUploadLimit(job) || canInterleave(job)
+		default:
+			return smallBytes < smallUploadWindowBytes
+		}
+	})
+	if next != nil {
+		next.isInterleaved = canInterleave(next)
+		s.usage.addUsage(uplinkResource, next, s.estimates.estimateUpload(next.uploadBytes))
+		s.setStage(next, stageUploading, now)
+	}
+	return next
+}
+
+// admitsLargeDelta reports whether the uplink will soon be able to take the delta of a queued job.
+func (s *Scheduler) admitsLargeDelta(job *Job, largeDeltas []*Job) bool {
+	earlierCount := 0
+	for _, other := range largeDeltas {
+		if !s.usage.exceedsShare(uplinkResource, other, job) {
+			earlierCount++
+		}
+	}
+	return !job.isSpeculative && earlierCount < s.getLargeDeltaLimit(job)
+}
