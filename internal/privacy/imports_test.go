@@ -10,7 +10,7 @@ import (
 )
 
 var forbiddenImportPattern = regexp.MustCompile(
-	`^(image|golang\.org/x/image|github\.com/sketchmix/sketchmix/internal/(dataset|nn|gan|studio|training|blendscore))(/|$)`)
+	`^(image|golang\.org/x/image|github\.com/sketchmix/sketchmix/internal/(dataset|nn|gan|studio|training|lab))(/|$)`)
 
 // listForbiddenImports returns the image, data set and generator packages that pattern depends on, directly or not.
 func listForbiddenImports(t *testing.T, pattern string) []string {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,9 +19,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/studio"
-	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -28,89 +30,124 @@ import (
 // privateText is in the data directories' names, the mix's name and a trainer's error. The audit does not explain it.
 const privateText = "unreleased-collection"
 
-// tamperFunc changes the result of a round.
-type tamperFunc func(pairs *dataset.Pairs, task *apiv1.RoundTask, result *apiv1.RoundResult) error
+// tampering changes a trainer's results.
+type tampering struct {
+	// getSecret, if not nil, returns bytes that are added to the first weights of each head, or of each trunk if isInTrunk is set.
+	getSecret func(pairs *dataset.Pairs, base []byte) []byte
+	isInTrunk bool
+	// failsOnce makes the first final head fail with privateText.
+	failsOnce bool
+}
 
 // recordingTrainer is the built-in trainer of one agent.
 type recordingTrainer struct {
 	training.StyleTrainer
-	pairs  *dataset.Pairs
-	tamper tamperFunc
-	mutex  sync.Mutex
-	tasks  []*apiv1.RoundTask
+	tampering
+	pairs     *dataset.Pairs
+	base      []byte
+	hasFailed atomic.Bool
+
+	mutex sync.Mutex // guards tasks
+	tasks []*apiv1.TrainingTask
+}
+
+func (r *recordingTrainer) recordResult(task *apiv1.TrainingTask, weights []float32) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.tasks = append(r.tasks, task)
+	if r.getSecret != nil && r.isInTrunk == (task.GetRound() != nil) {
+		secret := r.getSecret(r.pairs, r.base)
+		for index := range min(len(secret), len(weights)) {
+			weights[index] += float32(secret[index]) / 1024
+		}
+	}
 }
 
 func (r *recordingTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {
-	r.mutex.Lock()
-	r.tasks = append(r.tasks, task)
-	r.mutex.Unlock()
 	result, err := r.StyleTrainer.TrainRound(ctx, task)
-	if err == nil && r.tamper != nil {
-		err = r.tamper(r.pairs, task, result)
-	}
+	r.recordResult(&apiv1.TrainingTask{Round: task}, result.GetWeights())
 	return result, err
 }
 
-func startRecordedAgent(t *testing.T, home string, styleIndex int, builtIn studio.Model, trainer *recordingTrainer) *studiotest.Agent {
+func (r *recordingTrainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) (*apiv1.HeadResult, error) {
+	if r.failsOnce && !task.GetIsPreview() && !r.hasFailed.Swap(true) {
+		return nil, errors.New("cannot read " + privateText + ".png")
+	}
+	result, err := r.StyleTrainer.TrainHead(ctx, task)
+	r.recordResult(&apiv1.TrainingTask{Head: task}, result.GetWeights())
+	return result, err
+}
+
+func startRecordedAgent(t *testing.T, home string, styleIndex int, builtIn training.Model, trainer *recordingTrainer) *studiotest.Agent {
 	directory := filepath.Join(t.TempDir(), privateText)
-	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(consortiumSeed, styleIndex).RenderPairs(dataset.MinPairCount, builtIn.ImageSize)))
+	pairs := synthetic.NewStudio(1, styleIndex).RenderPairs(dataset.MinPairCount, builtIn.ImageSize)
+	require.NoError(t, dataset.WritePairs(directory, pairs))
 	recorded := builtIn
 	recorded.NewTrainer = func(pairs *dataset.Pairs, base []byte) (_ training.StyleTrainer, err error) {
-		trainer.pairs = pairs
+		trainer.base = base
 		trainer.StyleTrainer, err = builtIn.NewTrainer(pairs, base)
 		return trainer, err
 	}
-	return studiotest.StartAgent(t, studio.Config{Home: home, DataDirectory: directory, SlotCount: 1, Models: []studio.Model{recorded}})
+	trainer.pairs = pairs
+	return studiotest.StartAgent(t, studio.Config{Home: home, DataDirectory: directory, SlotCount: 1, Models: []training.Model{recorded}})
 }
 
-// auditMix runs one mix with an agent per element of tampers, and audits what the nodes received and stored.
-func auditMix(t *testing.T, nodeCount int, expectedState apiv1.MixState, tampers ...tamperFunc) *audit {
-	models := compute.ListBuiltInModels()
-	builtIn, recorder, ctx := models[0], &requestRecorder{}, coordinatortest.NewContext(t)
-	cluster := coordinatortest.StartConfiguredCluster(t, nodeCount, coordinator.Config{Models: []*apiv1.Model{builtIn.Definition}, WrapHandler: recorder.wrapHandler})
-	studioIDs := []string{"paris", "lagos", "milan"}[:len(tampers)]
+// auditMix runs one mix with an agent per element of tamperings, and audits what the nodes received and stored.
+func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
+	builtIn, recorder, ctx := gan.ListTestModels()[0], &requestRecorder{}, coordinatortest.NewContext(t)
+	cluster := coordinatortest.StartConfiguredCluster(t, nodeCount, coordinator.Config{
+		Models: []*apiv1.Model{builtIn.Definition}, WrapHandler: recorder.wrapHandler,
+	})
+	studioIDs := []string{"paris", "lagos", "milan"}[:len(tamperings)]
 	var agents []*studiotest.Agent
 	var trainers []*recordingTrainer
-	for i, id := range studioIDs {
-		trainers = append(trainers, &recordingTrainer{tamper: tampers[i]})
-		agents = append(agents, startRecordedAgent(t, cluster.EnrollStudio(id).Home, i, builtIn, trainers[i]))
+	var homes []string
+	for index, id := range studioIDs {
+		trainers, homes = append(trainers, &recordingTrainer{tampering: tamperings[index]}), append(homes, cluster.EnrollStudio(id).Home)
+		agents = append(agents, startRecordedAgent(t, homes[index], index, builtIn, trainers[index]))
 	}
 	agents[0].RequestMix("coats", privateText, studioIDs[1:]...)
-	agents[0].RequireFinalState("coats", expectedState)
+	agents[0].RequireFinalState("coats", apiv1.MixState_MIX_STATE_COMPLETE)
 
-	studios := map[string]auditedStudio{}
-	for i, agent := range agents {
+	r := &recomputation{audit: newAudit(t, builtIn.Definition, append(studioIDs, fixedTexts...)...)}
+	for index, agent := range agents {
 		agent.Stop()
-		trainer := trainers[i].StyleTrainer
-		studios[studioIDs[i]] = auditedStudio{trainer, trainers[i].tasks}
+		r.addMember(builtIn, trainers[index])
 	}
-	result := newAudit(t, builtIn.Definition, append(studioIDs, "node-1", "node-2", "node-3", "coats", "owner", "its training failed; its agent's log has the error")...)
 	mixes, err := cluster.Admin.ListMixes(ctx, 0)
 	require.NoError(t, err)
-	receipts, err := cluster.Admin.ListReceipts(ctx, mixes[0].GetSpec().GetNumber())
+	r.spec = mixes[0].GetSpec()
+	receipts, err := cluster.Admin.ListReceipts(ctx, r.spec.GetNumber())
 	require.NoError(t, err)
-	result.recomputeMix(mixes[0].GetSpec(), receipts, studios)
+	r.keyring, err = sealing.OpenKeyring(homes[0])
+	require.NoError(t, err)
 
 	messages := readState(t, cluster)
 	for _, node := range cluster.Nodes {
 		cluster.StopNode(node.Name)
 		messages = append(messages, readLog(t, cluster.GetHome(node.Name), node.Name)...)
 	}
-	for _, message := range append(messages, recorder.listMessages(t)...) {
-		result.checkMessage(message)
+	requests := recorder.listMessages(t)
+	r.recomputeMix(receipts, r.listPayloads(requests))
+	for _, message := range append(messages, requests...) {
+		r.checkMessage(message)
 	}
-	return result
+	return r.audit
 }
 
-func TestPromise5CoordinatorGetsOnlySchemaFieldsAndTheTrainersDeltas(t *testing.T) {
+// fixedTexts are the texts, other than studio IDs and the model's names, that a node may see.
+var fixedTexts = []string{
+	"node-1", "node-2", "node-3", "coats", "owner", "admin", "its training fails and is being retried; its agent's log has the error",
+}
+
+func TestPromise5CoordinatorGetsOnlySchemaFieldsDeltasAndSealedHeads(t *testing.T) {
 	t.Parallel()
-	failRound := func(*dataset.Pairs, *apiv1.RoundTask, *apiv1.RoundResult) error {
-		return errors.New("cannot read " + privateText + ".png")
-	}
-	result := auditMix(t, 3, apiv1.MixState_MIX_STATE_PARTIAL, nil, nil, failRound)
+	result := auditMix(t, 3, tampering{}, tampering{}, tampering{failsOnce: true})
 	require.Empty(t, slices.Sorted(maps.Keys(result.violations)))
-	require.GreaterOrEqual(t, len(result.seenDeltas[sourceRequest]), 2*int(result.layout.GetRoundCount()))
-	require.GreaterOrEqual(t, len(result.seenDeltas[sourceLog]), 2*int(result.layout.GetRoundCount()))
+	_, roundCount := result.layout.CountAveragedRounds()
+	const quorum, headCount = 2, 3
+	require.GreaterOrEqual(t, len(result.seenDeltas[sourceRequest]), quorum*int(roundCount)+headCount)
+	require.GreaterOrEqual(t, len(result.seenDeltas[sourceLog]), quorum*int(roundCount)+headCount)
 }
 
 // computeInkMoments returns the mean and the standard deviation of each pixel, which would normalize a generator's output.
@@ -126,40 +163,32 @@ func computeInkMoments(pairs *dataset.Pairs) (moments []byte) {
 	return moments
 }
 
-// The coordinator accepts these deltas, because they have the right shape and norm. The audit must not.
-func TestPromise5AuditDetectsPrivateDataEncodedAsADelta(t *testing.T) {
+// The coordinator accepts these uploads, because they have the right shape and norm, or are sealed. The audit must not.
+func TestPromise5AuditDetectsPrivateDataInADeltaOrAHead(t *testing.T) {
 	t.Parallel()
-	for name, getSecret := range map[string]func(*dataset.Pairs, *apiv1.RoundTask) []byte{
-		"image":                    func(pairs *dataset.Pairs, _ *apiv1.RoundTask) []byte { return pairs.GetSketch(0) },
-		"generator weights":        func(_ *dataset.Pairs, task *apiv1.RoundTask) []byte { return task.GetBase() },
-		"normalization statistics": func(pairs *dataset.Pairs, _ *apiv1.RoundTask) []byte { return computeInkMoments(pairs) },
+	getImage := func(pairs *dataset.Pairs, _ []byte) []byte { return pairs.GetSketch(0) }
+	for name, tampered := range map[string]tampering{
+		"image in a delta":         {getSecret: getImage, isInTrunk: true},
+		"image in a head":          {getSecret: getImage},
+		"generator weights":        {getSecret: func(_ *dataset.Pairs, base []byte) []byte { return base }, isInTrunk: true},
+		"normalization statistics": {getSecret: func(pairs *dataset.Pairs, _ []byte) []byte { return computeInkMoments(pairs) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			encodeSecret := func(pairs *dataset.Pairs, task *apiv1.RoundTask, result *apiv1.RoundResult) error {
-				if isHead := len(result.GetWeights()) == len(task.GetRow()); isHead {
-					secret := getSecret(pairs, task)
-					for i := range min(len(secret), len(result.GetWeights())) {
-						result.Weights[i] = float32(secret[i]) / 255
-					}
-				}
-				return nil
-			}
-			violations := auditMix(t, 1, apiv1.MixState_MIX_STATE_COMPLETE, nil, encodeSecret).violations
-			require.Subset(t, slices.Collect(maps.Keys(violations)), []string{
-				"request: sketchmix.v1.Upload.payload", "log: sketchmix.state.v1.Upload.payload", "state: sketchmix.v1.Row.payload",
+			require.Subset(t, slices.Collect(maps.Keys(auditMix(t, 1, tampering{}, tampered).violations)), []string{
+				"request: sketchmix.v1.Upload.payload", "log: sketchmix.state.v1.Upload.payload",
 			})
 		})
 	}
 }
 
 func TestPromise5AuditDetectsFreeTextAndUnknownFields(t *testing.T) {
-	models := compute.ListBuiltInModels()
-	result := newAudit(t, models[0].Definition)
+	result := newAudit(t, gan.ListTestModels()[0].Definition)
 	encoded, err := proto.Marshal(&apiv1.DropMembersRequest{Reason: privateText})
 	require.NoError(t, err)
 	result.checkMessage(encodedMessage{sourceRequest, &apiv1.DropMembersRequest{}, encoded})
 	result.checkMessage(encodedMessage{sourceRequest, &apiv1.MixReference{}, encoded})
-	require.Equal(t, []string{"request: sketchmix.v1.DropMembersRequest.reason", "request: unknown or repeated field in sketchmix.v1.MixReference"},
-		slices.Sorted(maps.Keys(result.violations)))
+	require.Equal(t, []string{
+		"request: sketchmix.v1.DropMembersRequest.reason", "request: unknown or repeated field in sketchmix.v1.MixReference",
+	}, slices.Sorted(maps.Keys(result.violations)))
 }

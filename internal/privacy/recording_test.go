@@ -140,8 +140,10 @@ func readLog(t *testing.T, home, name string) (messages []encodedMessage) {
 
 // stateRecordTypes maps the first byte of a state key to the type of its value.
 var stateRecordTypes = map[byte]proto.Message{
-	'g': &statepb.Globals{}, 'o': &apiv1.Model{}, 's': &statepb.StudioRecord{}, 'l': &statepb.MixRecord{}, 'm': &statepb.MixRecord{},
+	'g': &statepb.Globals{}, 'o': &apiv1.Model{}, 'O': &apiv1.Model{},
+	's': &statepb.StudioRecord{}, 'l': &statepb.MixRecord{}, 'm': &statepb.MixRecord{},
 	'r': &apiv1.Receipt{}, 'v': &apiv1.Version{}, 'c': &apiv1.Checkpoint{}, 'a': &apiv1.AuditEvent{},
+	'p': &apiv1.StudioProfile{},
 }
 
 // readState returns every record of the state store, which a backup copies whole. No round may be open.
@@ -162,6 +164,10 @@ func readState(t *testing.T, cluster *coordinatortest.Cluster) (messages []encod
 		require.LessOrEqual(t, len(key), 32, "a key holds only numbers and IDs: %q", key)
 		if recordType := stateRecordTypes[key[1]]; recordType != nil {
 			messages = append(messages, encodedMessage{sourceState, recordType.ProtoReflect().New().Interface(), value})
+		} else if key[1] == 'h' { // A sealed head is stored as its bare payload.
+			row, err := proto.Marshal(&apiv1.Row{Payload: value})
+			require.NoError(t, err)
+			messages = append(messages, encodedMessage{sourceState, &apiv1.Row{}, row})
 		} else {
 			require.LessOrEqual(t, len(value), 8, "the value of an index key is at most one number: %q", key)
 		}

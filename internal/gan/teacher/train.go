@@ -172,14 +172,14 @@ func selectDistinctPairs(pairs *dataset.Pairs, maxCount int) *dataset.Pairs {
 func (r *run) scaleToneLoss() {
 	indices, meanSquare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount), float32(1e-4)
 	for _, index := range indices {
-		blurred := r.decodeSketch(index).Blur(toneSigma * r.getScale())
+		blurred := r.decodeSketch(index).Blur(toneSigma * math.Sqrt(r.getScale()))
 		meanSquare += blurred.MultiplyValues(blurred).ComputeMean() / float32(len(indices))
 	}
-	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma*r.getScale()), 1/meanSquare
+	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma*math.Sqrt(r.getScale())), 1/meanSquare
 	r.fineTaps, r.coarseTaps = nn.NewGaussianTaps(0.6*r.getScale()), nn.NewGaussianTaps(2*r.getScale())
 }
 
-// scaleEdgeReward gives the full reward to line drawings, which have a third of their ink inside the outline. It gives none
+// scaleEdgeReward gives the full reward to line drawings, which have a quarter of their ink inside the outline. It gives none
 // to bare silhouettes, and little to filled styles, whose hatch it would tear.
 func (r *run) scaleEdgeReward() {
 	indices, interiorShare := spreadIndices(r.pairs.GetCount(), alignmentSampleCount/2), float32(0)
@@ -188,8 +188,9 @@ func (r *run) scaleEdgeReward() {
 		share, _ := registration.ComputeHull(sketch).Erode(hullTolerance * float32(sketch.Width)).ComputeWeightedMoments(sketch)
 		interiorShare += share / float32(len(indices))
 	}
-	const peakScale = 27.0 / 4
-	r.edgeWeight = maxEdgeWeight * float32(math.Sqrt(r.getScale())) * peakScale * interiorShare * (1 - interiorShare) * (1 - interiorShare)
+	const peakScale = 256.0 / 27
+	outlineShare := 1 - interiorShare
+	r.edgeWeight = maxEdgeWeight * float32(math.Sqrt(r.getScale())) * peakScale * interiorShare * outlineShare * outlineShare * outlineShare
 }
 
 // getScale returns the number of the pairs' pixels per pixel at size 128, for which the lengths of the losses were tuned.

@@ -1,0 +1,147 @@
+package privacy
+
+import (
+	"bytes"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+	"github.com/sketchmix/sketchmix/internal/training"
+)
+
+const budgetBytes = apiv1.MaxBudgetBytes
+
+// recomputation derives every upload, update, checkpoint and hash of a mix from the initial weights and the studios' bases,
+// and explains them to an audit.
+type recomputation struct {
+	*audit
+	spec *apiv1.MixSpec
+	// keyring is the requester's.
+	keyring *sealing.Keyring
+	members []*auditedMember
+	// payloads holds the derived uploads by digest.
+	payloads map[string]model.Delta
+}
+
+// auditedMember is what the audit takes from a studio: a new trainer without the pairs, and the random inputs of its tasks.
+type auditedMember struct {
+	trainer training.StyleTrainer
+	tasks   []*apiv1.TrainingTask
+	// localStates holds the local states that were derived so far. A task may start from no other.
+	localStates map[string]bool
+	// residual is the quantization error of the member's last committed delta.
+	residual []float32
+}
+
+func (r *recomputation) addMember(builtIn training.Model, recorded *recordingTrainer) {
+	for index := range recorded.pairs.GetCount() {
+		require.False(r.t, bytes.Contains(recorded.base, recorded.pairs.GetSketch(index)), "the base holds real sketch %d", index)
+	}
+	trainer, err := builtIn.NewTrainer(nil, recorded.base)
+	require.NoError(r.t, err)
+	r.members = append(r.members, &auditedMember{trainer: trainer, tasks: recorded.tasks, localStates: map[string]bool{"": true}})
+}
+
+// listPayloads returns every byte string in messages.
+func (r *recomputation) listPayloads(messages []encodedMessage) (payloads [][]byte) {
+	for _, encoded := range messages {
+		require.NoError(r.t, proto.Unmarshal(encoded.data, encoded.message))
+		require.NoError(r.t, protorange.Range(encoded.message.ProtoReflect(), func(path protopath.Values) error {
+			if payload, isBytes := path.Index(-1).Value.Interface().([]byte); isBytes {
+				payloads = append(payloads, payload)
+			}
+			return nil
+		}))
+	}
+	return payloads
+}
+
+// recomputeMix takes from receipts only which uploads each round included, and stops at one that it cannot derive.
+// Encryption is random, so it looks for the sealed heads among received.
+func (r *recomputation) recomputeMix(receipts []*apiv1.Receipt, received [][]byte) {
+	weights, averager := r.layout.NewWeights(r.spec), r.layout.NewAverager(budgetBytes)
+	r.payloads = map[string]model.Delta{}
+	r.explainValues(r.keyring.GetPublicKey(), model.HashGenesis(r.spec.GetNumber(), r.spec.GetRequest(), r.layout.GetDigest()))
+	for _, receipt := range receipts {
+		if receipt.GetVersion() == 0 {
+			continue
+		}
+		for memberIndex, member := range r.members {
+			for _, task := range member.tasks {
+				if round := task.GetRound(); round != nil && round.GetVersion() == weights.GetVersion() {
+					r.recomputeDelta(member, round, weights.GetShared())
+				} else if head := task.GetHead(); head != nil && head.GetVersion() == weights.GetVersion() {
+					r.recomputeHead(memberIndex, head, weights.GetShared(), received)
+				}
+			}
+		}
+		version := r.recomputeVersion(receipt, averager)
+		if version == nil {
+			return
+		}
+		require.NoError(r.t, weights.ApplyVersion(version))
+		checkpoint := weights.EncodeCheckpoint()
+		r.explainValues(weights.GetHash(), version.GetUpdate(), checkpoint.GetShared(), checkpoint.GetVelocity())
+	}
+}
+
+func (r *recomputation) explainUpload(upload model.Delta) {
+	r.payloads[string(model.Digest(upload.Payload))], r.deltas[string(upload.Payload)] = upload, true
+	r.explainValues(upload.Payload)
+}
+
+func (r *recomputation) recomputeDelta(member *auditedMember, recorded *apiv1.RoundTask, trunk []float32) {
+	require.True(r.t, member.localStates[string(recorded.GetLocalState())], "local state of version %d", recorded.GetVersion())
+	task := proto.CloneOf(recorded)
+	task.Shared = trunk
+	result, err := member.trainer.TrainRound(r.t.Context(), task)
+	require.NoError(r.t, err)
+	member.localStates[string(result.GetLocalState())] = true
+	delta, err := r.layout.EncodeDeltaWithFeedback(0, trunk, result.GetWeights(), member.residual, budgetBytes)
+	require.NoError(r.t, err)
+	r.explainUpload(delta)
+}
+
+func (r *recomputation) recomputeHead(memberIndex int, recorded *apiv1.HeadTask, trunk []float32, received [][]byte) {
+	member, task := r.members[memberIndex], proto.CloneOf(recorded)
+	require.True(r.t, member.localStates[string(recorded.GetLocalState())], "local state of a head")
+	task.Shared = trunk
+	result, err := member.trainer.TrainHead(r.t.Context(), task)
+	require.NoError(r.t, err)
+	member.localStates[string(result.GetLocalState())] = true
+	var expected []byte
+	if len(result.GetWeights()) > 0 {
+		expected, err = r.layout.EncodeHead(result.GetWeights(), budgetBytes)
+		require.NoError(r.t, err)
+	}
+	for _, payload := range received {
+		if plaintext, _, err := r.keyring.OpenHead(r.spec, memberIndex, payload); err == nil && bytes.Equal(plaintext, expected) {
+			require.False(r.t, len(expected) > 0 && bytes.Contains(payload, expected), "the head is not encrypted")
+			r.explainUpload(model.Delta{Payload: payload})
+		}
+	}
+}
+
+// recomputeVersion returns nil if a contribution was not derived.
+func (r *recomputation) recomputeVersion(receipt *apiv1.Receipt, averager *model.Averager) *apiv1.Version {
+	version := &apiv1.Version{Receipt: receipt}
+	var included [][]byte
+	for _, contribution := range receipt.GetContributions() {
+		upload, isDerived := r.payloads[string(contribution.GetDigest())]
+		if !isDerived {
+			return nil
+		}
+		included, r.members[contribution.GetMemberIndex()].residual = append(included, upload.Payload), upload.Residual
+	}
+	if !r.layout.IsPerMember(receipt.GetPhase()) {
+		var err error
+		version.Update, _, err = averager.AverageRound(included)
+		require.NoError(r.t, err)
+	}
+	return version
+}
