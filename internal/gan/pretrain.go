@@ -101,7 +101,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 	for index := range reals.getCount() {
 		pairIndex := index * p.pairs.GetCount() / reals.getCount()
 		copy(reals.getPhoto(index), p.preparer.Prepare(p.pairs.GetPhoto(pairIndex)))
-		copy(reals.getSketch(index), p.pairs.GetSketch(pairIndex))
+		copy(reals.getSketch(index), trained.MatchProportions(p.pairs.GetSketch(pairIndex), reals.getPhoto(index)))
 	}
 	p.Fit = p.measureTeacherFit(p.teacher, reals, reals.getCount())
 	return nil

@@ -69,6 +69,8 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 	switch kind := field.Kind(); {
 	case kind == protoreflect.MessageKind || field.FullName() == "sketchmix.v1.Tensor.shape":
 		return true
+	case source == sourceState && (field.Parent().Name() == "MixUsage" || field.Parent().Name() == "StateHash"):
+		return true // A node computes these from its log, which is audited.
 	case kind == protoreflect.StringKind && field.IsList():
 		for i := range value.List().Len() {
 			if !a.explained[value.List().Get(i).String()] {

@@ -22,7 +22,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/studio"
-	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -112,14 +111,12 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 	r := &recomputation{audit: newAudit(t, builtIn.Definition, append(studioIDs, fixedTexts...)...)}
 	for index, agent := range agents {
 		agent.Stop()
-		r.addMember(builtIn, trainers[index])
+		r.addMember(builtIn, trainers[index], homes[index])
 	}
 	mixes, err := cluster.Admin.ListMixes(ctx, 0)
 	require.NoError(t, err)
 	r.spec = mixes[0].GetSpec()
 	receipts, err := cluster.Admin.ListReceipts(ctx, r.spec.GetNumber())
-	require.NoError(t, err)
-	r.keyring, err = sealing.OpenKeyring(homes[0])
 	require.NoError(t, err)
 
 	messages := readState(t, cluster)

@@ -20,9 +20,7 @@ const budgetBytes = apiv1.MaxBudgetBytes
 // and explains them to an audit.
 type recomputation struct {
 	*audit
-	spec *apiv1.MixSpec
-	// keyring is the requester's.
-	keyring *sealing.Keyring
+	spec    *apiv1.MixSpec
 	members []*auditedMember
 	// payloads holds the derived uploads by digest.
 	payloads map[string]model.Delta
@@ -31,6 +29,7 @@ type recomputation struct {
 // auditedMember is what the audit takes from a studio: a new trainer without the pairs, and the random inputs of its tasks.
 type auditedMember struct {
 	trainer training.StyleTrainer
+	keyring *sealing.Keyring
 	tasks   []*apiv1.TrainingTask
 	// localStates holds the local states that were derived so far. A task may start from no other.
 	localStates map[string]bool
@@ -38,13 +37,18 @@ type auditedMember struct {
 	residual []float32
 }
 
-func (r *recomputation) addMember(builtIn training.Model, recorded *recordingTrainer) {
+func (r *recomputation) addMember(builtIn training.Model, recorded *recordingTrainer, home string) {
 	for index := range recorded.pairs.GetCount() {
 		require.False(r.t, bytes.Contains(recorded.base, recorded.pairs.GetSketch(index)), "the base holds real sketch %d", index)
 	}
 	trainer, err := builtIn.NewTrainer(nil, recorded.base)
 	require.NoError(r.t, err)
-	r.members = append(r.members, &auditedMember{trainer: trainer, tasks: recorded.tasks, localStates: map[string]bool{"": true}})
+	keyring, err := sealing.OpenKeyring(home)
+	require.NoError(r.t, err)
+	r.explainValues(keyring.GetPublicKey())
+	r.members = append(r.members, &auditedMember{
+		trainer: trainer, keyring: keyring, tasks: recorded.tasks, localStates: map[string]bool{"": true},
+	})
 }
 
 // listPayloads returns every byte string in messages.
@@ -66,7 +70,7 @@ func (r *recomputation) listPayloads(messages []encodedMessage) (payloads [][]by
 func (r *recomputation) recomputeMix(receipts []*apiv1.Receipt, received [][]byte) {
 	weights, averager := r.layout.NewWeights(r.spec), r.layout.NewAverager(budgetBytes)
 	r.payloads = map[string]model.Delta{}
-	r.explainValues(r.keyring.GetPublicKey(), model.HashGenesis(r.spec.GetNumber(), r.spec.GetRequest(), r.layout.GetDigest()))
+	r.explainValues(model.HashGenesis(r.spec.GetNumber(), r.spec.GetRequest(), r.layout.GetDigest()))
 	for _, receipt := range receipts {
 		if receipt.GetVersion() == 0 {
 			continue
@@ -120,7 +124,8 @@ func (r *recomputation) recomputeHead(memberIndex int, recorded *apiv1.HeadTask,
 		require.NoError(r.t, err)
 	}
 	for _, payload := range received {
-		if plaintext, _, err := r.keyring.OpenHead(r.spec, memberIndex, payload); err == nil && bytes.Equal(plaintext, expected) {
+		plaintext, _, err := r.members[0].keyring.OpenHead(r.spec, memberIndex, payload)
+		if err == nil && bytes.Equal(plaintext, expected) {
 			require.False(r.t, len(expected) > 0 && bytes.Contains(payload, expected), "the head is not encrypted")
 			r.explainUpload(model.Delta{Payload: payload})
 		}

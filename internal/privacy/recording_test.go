@@ -80,7 +80,8 @@ func (r *recordedRequest) Write(data []byte) (int, error) {
 
 // headerPatterns lists the headers that a request may have.
 var headerPatterns = map[string]string{
-	"Content-Type": `^application/(connect\+)?proto$`, "Content-Length": `^\d+$`, "Connect-Protocol-Version": `^1$`, "Connect-Timeout-Ms": `^\d+$`,
+	apiv1.InstanceHeader: `^[0-9a-f]{1,16}(,[0-9a-f]{1,16}){0,7}$`,
+	"Content-Type":       `^application/(connect\+)?proto$`, "Content-Length": `^\d+$`, "Connect-Protocol-Version": `^1$`, "Connect-Timeout-Ms": `^\d+$`,
 	"Accept-Encoding": `^(gzip|identity)$`, "Connect-Accept-Encoding": `^gzip$`, "User-Agent": `^connect-go/[\w.-]+ \(go[\w.:-]+\)$`,
 }
 

@@ -52,10 +52,10 @@ func newObserver(ctx context.Context, config *gan.Config, base gan.BaseView) (*o
 // computeDelta returns the change of the trunk in a round. An upload goes through the codec. Otherwise the delta is exact,
 // and the round is cut to a fraction of its steps, which is enough for a signature.
 func (o *observer) computeDelta(ctx context.Context, base gan.BaseView, round int, seed uint64, isUpload bool) ([]float64, error) {
-	const signatureDivisor = 8
+	const signatureDivisor = 16
 	task := proto.CloneOf(o.rounds[round])
 	if task.Seed = seed; !isUpload {
-		divisor := uint32(max(1, min(signatureDivisor, o.config.HeadStepCount/o.config.RoundCount/4)))
+		divisor := uint32(max(1, min(signatureDivisor, o.config.RoundStepCount/o.config.RoundCount/4)))
 		task.Version, task.RoundCount = task.GetVersion()*divisor, uint32(o.config.RoundCount)*divisor
 	}
 	result, err := base.TrainRound(ctx, task)
