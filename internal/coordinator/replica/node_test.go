@@ -290,8 +290,8 @@ func TestCorruptionFoundWhileRunningMakesNodeRejoin(t *testing.T) {
 	cluster.requireKeyCount(10, node)
 }
 
-// Large commands travel between the followers directly, unless that link is down.
-func TestLargeCommandsReplicateWithAndWithoutTheLinkBetweenFollowers(t *testing.T) {
+// Large commands travel between the followers directly, unless that connection is down.
+func TestLargeCommandsReplicateWithAndWithoutTheConnectionBetweenFollowers(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, 3)
 	_, followers := cluster.findRoles()

@@ -83,7 +83,7 @@ func (a *adversary) rollBackPromiser() {
 
 func (a *adversary) reportLeaderDown() {
 	for _, member := range a.members {
-		a.blockLink(a.leader, member, exchangeDuration)
+		a.blockMessages(a.leader, member, exchangeDuration)
 		member.process.core.HandlePeerDown(a.leader.peer.Name)
 	}
 }
@@ -99,7 +99,7 @@ func (a *adversary) varySuspension() {
 }
 
 func (a *adversary) isHolder(member *node) bool {
-return member.process.core.GetStatus().LastIndex >= a.writeIndex
+	return member.process.core.GetStatus().LastIndex >= a.writeIndex
 }
 
 func (a *adversary) isWriteCommitted() bool {
@@ -121,6 +121,10 @@ func (a *adversary) interceptMessage(message protocol.Message) (shouldDrop bool)
 		return true // The leader goes on counting in its term.
 	}
 	hasEntries := hasType(message, raftpb.MsgApp) && len(message.Raft.GetEntries()) > 0
+	if hasEntries && message.Raft.GetTerm() == a.term && message.Raft.GetIndex() < a.writeIndex {
+		// As under a limit on the size of messages, the entries after the write follow separately.
+		message.Raft.Entries = message.Raft.Entries[:min(uint64(len(message.Raft.Entries)), a.writeIndex-message.Raft.GetIndex())]
+	}
 	return (isRequest || hasEntries || message.Query != nil) && !a.isReleased(message)
 }
 
@@ -133,7 +137,7 @@ func releaseNothing(protocol.Message) bool { return false }
 
 func (a *adversary) releaseEntries(receiver *node) {
 	a.runStep(func(message protocol.Message) bool {
-		return hasType(message, raftpb.MsgApp) && message.To == receiver.peer.Name
+		return hasType(message, raftpb.MsgApp) && message.To == receiver.peer.Name && message.Raft.GetIndex() < a.writeIndex
 	})
 }
 

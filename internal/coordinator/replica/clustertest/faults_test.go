@@ -187,7 +187,7 @@ func (s *simulation) cutAllPowerAndWipe(target *node) {
 	s.wipeDisk(cmp.Or(leader, target))
 }
 
-func (s *simulation) blockLink(from, to *node, duration time.Duration) {
+func (s *simulation) blockMessages(from, to *node, duration time.Duration) {
 	s.network.blockedUntil[direction{from.peer.Name, to.peer.Name}] = s.now + duration
 }
 
@@ -198,10 +198,10 @@ func (s *simulation) separateNodes(side []*node, duration time.Duration, isOutbo
 				continue
 			}
 			if isOutboundBlocked {
-				s.blockLink(inside, outside, duration)
+				s.blockMessages(inside, outside, duration)
 			}
 			if isInboundBlocked {
-				s.blockLink(outside, inside, duration)
+				s.blockMessages(outside, inside, duration)
 			}
 		}
 	}
@@ -216,7 +216,7 @@ func (s *simulation) isolateNode(target *node) {
 func (s *simulation) blockDirection(target *node) {
 	other := s.pickTarget()
 	s.recordEvent("one-way partition", target.peer.Name, other.peer.Name)
-	s.blockLink(target, other, s.drawDuration(maxFaultDuration))
+	s.blockMessages(target, other, s.drawDuration(maxFaultDuration))
 }
 
 func (s *simulation) splitCluster(target *node) {
