@@ -40,7 +40,8 @@ func attachAgentQuery(command *cobra.Command, run func(agentCall) error) *cobra.
 	flags.String("agent", "", "`URL` of the agent's local API (default: that of the agent running in --home)")
 	flags.String("agent-fingerprint", "", "SHA-256 `fingerprint` of the certificate of an https --agent, from sketchmix studio page")
 	flags.Duration("agent-timeout", defaultAgentTimeout, "how long the agent may be unresponsive; it does not limit a long call")
-	flags.String("token", "", "`token` of an account; prefer the variable SKETCHMIX_TOKEN (default: the owner of the agent in --home)")
+	flags.String("token", "",
+		"`token` of an account; prefer the variable SKETCHMIX_TOKEN (default: the owner of the agent in --home)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return describeAgentError(runAgentCall(command, arguments, run))
 	}

@@ -23,7 +23,7 @@ var errAgentUnresponsive = errors.New("the agent did not answer within --agent-t
 
 // adviceByCode follows an agent's message on the command line.
 var adviceByCode = map[apiv1.AgentErrorCode]string{
-	apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID:           "check that the agent runs, or ask the studio's owner for a token",
+	apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID:           "check that the agent runs, or ask the owner for a token",
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_ACCOUNT_UNKNOWN:         "see `sketchmix studio account list`",
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_UNKNOWN:             "see `sketchmix mix list`",
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_AMBIGUOUS:           "use the ID that `sketchmix mix list` shows",

@@ -66,7 +66,8 @@ func TestCommandTimesOutOnAnUnresponsiveAgent(t *testing.T) {
 	defer stalled.Close()
 	defer close(released)
 	for _, url := range []string{"http://" + suspended.Addr().String(), "https://" + suspended.Addr().String(), stalled.URL} {
-		testHome{t, t.TempDir()}.requireFailure("may be asleep", "mix", "list", "--agent", url, "--token", "token", "--agent-timeout", "100ms")
+		testHome{t, t.TempDir()}.requireFailure("may be asleep", "mix", "list", "--agent", url, "--token", "token", "--agent-timeout",
+			"100ms")
 	}
 }
 
@@ -129,7 +130,8 @@ func TestRejoiningKeepsApprovalAndDeletionsAndSetsTheSharing(t *testing.T) {
 
 	home := testHome{t, t.TempDir()}
 	joinAgain := func() string {
-		return home.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "a", "--replace"), "--share-with", "all")
+		return home.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "a", "--replace"), "--share-with",
+			"all")
 	}
 	require.Contains(t, joinAgain(), "all (after approval)")
 	home.startAgent("--synthetic")

@@ -32,7 +32,7 @@ func newDrawCommand() *cobra.Command {
 	command := attachAgentQuery(&cobra.Command{
 		Use:   "draw MIX|FILE.safetensors PHOTO...",
 		Short: "Draw sketches of photos with a mix's generator",
-		Long: "Each PHOTO is an image file or a directory of them. The photos stay in the studio. A file from `sketchmix mix export`\n" +
+		Long: "Each PHOTO is an image file or a directory of them. The photos stay in the studio. A file from `mix export`\n" +
 			"draws without an agent. The only existing files that are replaced are sketches that this command wrote.",
 		Example: "  sketchmix draw spring-1 coat.jpg\n" +
 			"  sketchmix draw spring-1 photos/ --weights studio-07/flats=3,studio-19=1 --output bold\n" +
@@ -45,7 +45,8 @@ func newDrawCommand() *cobra.Command {
 			return err
 		}
 		if isExportPath(arguments[0]) {
-			return options.drawWithExport(agentCall{ctx: command.Context(), command: command, arguments: arguments, output: command.OutOrStdout()})
+			return options.drawWithExport(agentCall{ctx: command.Context(), command: command, arguments: arguments,
+				output: command.OutOrStdout()})
 		}
 		return runWithAgent(command, arguments)
 	}
@@ -58,7 +59,8 @@ func newDrawCommand() *cobra.Command {
 	flags.StringVar(&options.format, "format", "png", "png or svg")
 	flags.BoolVar(&options.isTransparent, "transparent", false, "draw on a transparent background")
 	flags.Uint64Var(&options.request.Seed, "seed", 0, "seed of the pen; another seed gives another variation")
-	flags.BoolVar(&options.request.AllowsPreview, "preview", false, "use the latest intermediate generator if the mix has not finished")
+	flags.BoolVar(&options.request.AllowsPreview, "preview", false,
+		"use the latest intermediate generator if the mix has not finished")
 	return command
 }
 
@@ -83,7 +85,8 @@ func (o *drawOptions) parseFlags() (err error) {
 // isExportPath tells a file from a mix: it has the extension of an export, or is an existing path such as ./spring.
 func isExportPath(argument string) bool {
 	info, err := os.Stat(argument)
-	return strings.EqualFold(filepath.Ext(argument), ".safetensors") || (err == nil && !info.IsDir() && filepath.Base(argument) != argument)
+	return strings.EqualFold(filepath.Ext(argument), ".safetensors") ||
+		(err == nil && !info.IsDir() && filepath.Base(argument) != argument)
 }
 
 func (o *drawOptions) drawWithAgent(call agentCall) error {

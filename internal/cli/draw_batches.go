@@ -37,8 +37,8 @@ func (o *drawOptions) drawPhotos(call agentCall, drawSketches drawFunc) error {
 	group, ctx := errgroup.WithContext(call.ctx)
 	group.SetLimit(maxBatchesInFlight)
 	for first, last := 0, 0; first < len(items) && ctx.Err() == nil; first = last {
-		sizeBytes := items[first].sizeBytes
-		for last = first + 1; last < min(len(items), first+maxBatchPhotoCount) && sizeBytes+items[last].sizeBytes <= maxBatchBytes; last++ {
+		sizeBytes, limit := items[first].sizeBytes, min(len(items), first+maxBatchPhotoCount)
+		for last = first + 1; last < limit && sizeBytes+items[last].sizeBytes <= maxBatchBytes; last++ {
 			sizeBytes += items[last].sizeBytes
 		}
 		batch := items[first:last]

@@ -39,7 +39,8 @@ func FuzzParseSharing(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		if sharing, err := parseSharing(text); err == nil {
-			require.Equal(t, strings.Count(strings.ToLower(text), "all") > 0 && len(sharing.GetStudios()) == 0, sharing.GetIsSharedWithAll())
+			require.Equal(t, strings.Count(strings.ToLower(text), "all") > 0 && len(sharing.GetStudios()) == 0,
+				sharing.GetIsSharedWithAll())
 			require.NotContains(t, sharing.GetStudios(), "none")
 		}
 	})

@@ -26,7 +26,8 @@ func (o *newMixOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.id, "id", "", "ID of the new mix; repeating a request with the same ID creates one mix (default: random)")
 	flags.BoolVar(&o.waits, "wait", false, waitFlagUsage)
-	flags.BoolVar(&o.isConfirmed, "yes", false, "on a terminal, do not ask before using a style that is not shared with the partners")
+	flags.BoolVar(&o.isConfirmed, "yes", false,
+		"on a terminal, do not ask before using a style that is not shared with the partners")
 }
 
 func (o *newMixOptions) selectID() string {

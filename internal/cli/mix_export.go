@@ -29,7 +29,8 @@ func newMixExportCommand() *cobra.Command {
 		if err := checkFileAbsent(path); err != nil {
 			return err
 		}
-		if err := atomicfile.WriteStream(path, func(file io.Writer) error { return downloadGenerator(call, request, file) }); err != nil {
+		if err := atomicfile.WriteStream(path,
+			func(file io.Writer) error { return downloadGenerator(call, request, file) }); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(call.output, "Wrote %s.\n", path)

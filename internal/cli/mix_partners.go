@@ -29,14 +29,15 @@ func printPartners(output io.Writer, response *apiv1.ListPartnersResponse) error
 	var rows [][]any
 	for _, partner := range response.GetPartners() {
 		profile := partner.GetProfile()
-		styles := profile.GetStyles()
+		styles, hasDefault := profile.GetStyles(), true
 		if !slices.ContainsFunc(styles, func(style *apiv1.StyleProfile) bool { return style.GetStyle() == "" }) {
 			styles = append([]*apiv1.StyleProfile{{RequiresApproval: partner.GetRequiresApproval()}}, styles...)
+			hasDefault = len(styles) == 1 // An older agent publishes no styles.
 		}
 		for _, style := range styles {
 			rows = append(rows, []any{
 				apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()}), partner.GetIsOnline(),
-				style.GetStyle() != "" || partner.GetIsSharedWithCaller(), style.GetRequiresApproval(),
+				style.GetStyle() != "" || (hasDefault && partner.GetIsSharedWithCaller()), style.GetRequiresApproval(),
 				strings.Join(profile.GetModels(), ","), cmp.Or(style.GetDescription(), profile.GetDescription()),
 			})
 		}

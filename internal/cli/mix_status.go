@@ -63,9 +63,11 @@ func printMixStatus(output io.Writer, mix *apiv1.LocalMix) error {
 		} else if !generator.GetIsConverged() {
 			convergence = "reached its step limit"
 		}
-		fields = append(fields, []any{"Generator", fmt.Sprintf("stored %s, %s", formatLocalTime(generator.GetDurableUnixMs()), convergence)})
+		fields = append(fields,
+			[]any{"Generator", fmt.Sprintf("stored %s, %s", formatLocalTime(generator.GetDurableUnixMs()), convergence)})
 	}
-	if err := writeTable(output, fmt.Sprintf("Mix\t%s (number %d)", spec.GetRequest().GetId(), spec.GetNumber()), fields); err != nil {
+	if err := writeTable(output, fmt.Sprintf("Mix\t%s (number %d)", spec.GetRequest().GetId(), spec.GetNumber()),
+		fields); err != nil {
 		return err
 	}
 	return writeTable(output, "\nSTYLE\tREQUESTED\tACTUAL\tROUNDS\tHELD-OUT ERROR\tREVISION", listStyleRows(mix))

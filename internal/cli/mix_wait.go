@@ -43,7 +43,8 @@ func waitAndPrintMix(call agentCall, mix *apiv1.LocalMix) error {
 
 func watchMixProgress(call agentCall, latest *atomic.Pointer[apiv1.LocalMix]) error {
 	const totalSteps = 1000
-	stream, err := call.agent.WatchMixes(call.ctx, connect.NewRequest(&apiv1.WatchMixesRequest{Mix: formatNumberSelector(latest.Load())}))
+	stream,
+		err := call.agent.WatchMixes(call.ctx, connect.NewRequest(&apiv1.WatchMixesRequest{Mix: formatNumberSelector(latest.Load())}))
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ func TestFlagsOverrideTheEnvironmentWhichOverridesTheFile(t *testing.T) {
 	t.Setenv("SKETCHMIX_PROXY", "environment")
 	command, err := parseSettings(t, config, "cluster", "add", "--output", "flag")
 	require.NoError(t, err)
-	for name, expected := range map[string]string{"output": "flag", "proxy": "environment", "timeout": "1s", "node": "[a=x,b=y]", "log-level": "WARN", "log-format": "json"} {
+	for name, expected := range map[string]string{"output": "flag", "proxy": "environment", "timeout": "1s", "node": "[a=x,b=y]",
+		"log-level": "WARN", "log-format": "json"} {
 		require.Equal(t, expected, command.Flag(name).Value.String(), name)
 	}
 	require.NoError(t, command.ValidateRequiredFlags())
@@ -62,7 +63,8 @@ func TestInvalidSettingsNameTheirSource(t *testing.T) {
 }
 
 func TestDayDuration(t *testing.T) {
-	for text, expected := range map[string]string{"7d": "7d", "48h": "2d", "1.5d": "36h0m0s", "90s": "1m30s", "0s": "", "5": "", "-1d": "", "1h1d": "", "99999d": ""} {
+	for text, expected := range map[string]string{"7d": "7d", "48h": "2d", "1.5d": "36h0m0s", "90s": "1m30s", "0s": "", "5": "",
+		"-1d": "", "1h1d": "", "99999d": ""} {
 		var duration dayDuration
 		if err := duration.Set(text); expected == "" {
 			require.Error(t, err, text)

@@ -34,7 +34,8 @@ func newAccountAddCommand() *cobra.Command {
 		return printResponse(call, response, err, printAccountToken)
 	})
 	command.Flags().StringVar(&role, "role", "designer", "designer or owner")
-	command.Flags().StringVar(&style, "style", "", "`name` of the style that the account's mixes start from (default: the default style)")
+	command.Flags().StringVar(&style, "style", "",
+		"`name` of the style that the account's mixes start from (default: the default style)")
 	return command
 }
 

@@ -95,7 +95,8 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 		return err
 	}
 	// An enrollment keeps the need for approval, so the agent must send the owner's decision to end it.
-	if sharing := proto.CloneOf(credentials.GetProfile().Sharing); isApprovalStated && sharing.GetRequiresApproval() != o.requiresApproval {
+	sharing := proto.CloneOf(credentials.GetProfile().Sharing)
+	if isApprovalStated && sharing.GetRequiresApproval() != o.requiresApproval {
 		sharing.RequiresApproval = o.requiresApproval
 		if err := consent.StoreSharing(request.Home, credentials, sharing); err != nil {
 			return err

@@ -47,7 +47,8 @@ func TestRepeatedJoinKeepsAWithdrawalThatTheCoordinatorLacks(t *testing.T) {
 func TestJoinWithANewTokenKeepsTheNeedForApproval(t *testing.T) {
 	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
 	joinStudio := func(flags ...string) string {
-		return owner.requireSuccess(append([]string{"studio", "join", administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all"}, flags...)...)
+		return owner.requireSuccess(append([]string{"studio", "join",
+			administrator.requireSuccess("admin", "invite", "studio-a", "--replace"), "--share-with", "all"}, flags...)...)
 	}
 	joinStudio("--require-approval")
 	require.Contains(t, joinStudio(), "after approval")
@@ -73,7 +74,8 @@ func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
 	testHome{t, t.TempDir()}.requireSuccess("cluster", "restore", backupPath, "--new-authority", "--output", cluster.Directory,
 		"--node", "restored="+cluster.Nodes[0].ClientAddress+":"+peerPort)
 	cluster.StartNode("restored")
-	require.Regexp(t, `(?s)studio-0 +revoked.*studio-2 +revoked.*1 complete`, administrator.requireSuccess("cluster", "status", "--wait", "2m"))
+	require.Regexp(t, `(?s)studio-0 +revoked.*studio-2 +revoked.*1 complete`,
+		administrator.requireSuccess("cluster", "status", "--wait", "2m"))
 
 	// A client that trusts the new authority is still refused with an old key.
 	current, err := pki.OpenCredentials(administrator.path)
@@ -90,10 +92,12 @@ func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, statusCode)
 	testHome{t, t.TempDir()}.requireFailure("belongs to authority", "studio", "join", oldToken, "--share-with", "all")
-	require.Regexp(t, `restore,,,\n(.*revoke,studio-\d,,\n){4}$`, administrator.requireSuccess("admin", "audit", "--events", "--format", "csv"))
+	require.Regexp(t, `restore,,,\n(.*revoke,studio-\d,,\n){4}$`,
+		administrator.requireSuccess("admin", "audit", "--events", "--format", "csv"))
 
 	for i, owner := range owners {
-		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", fmt.Sprintf("studio-%d", i), "--replace"), "--share-with", "all"}
+		join := []string{"studio", "join", administrator.requireSuccess("admin", "invite", fmt.Sprintf("studio-%d", i), "--replace"),
+			"--share-with", "all"}
 		owner.requireFailure("pass --new-authority", join...)
 		owner.requireFailure("stop the agent", append(join, "--new-authority")...)
 		stopFuncs[i]()

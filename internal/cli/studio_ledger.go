@@ -63,12 +63,15 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 	bytesByKind := map[string]uint64{}
 	for stream.Receive() {
 		for _, entry := range stream.Msg().GetEntries() {
-			line := ledgerLine{time.UnixMilli(entry.GetUnixMs()), "delta", entry.GetMix(), entry.GetRound(), entry.GetTensors(), entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest())}
+			line := ledgerLine{time.UnixMilli(entry.GetUnixMs()), "delta", entry.GetMix(), entry.GetRound(), entry.GetTensors(),
+				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest())}
 			if line.Mix == 0 {
 				line.Kind = "overhead"
-				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes, "(overhead: TLS, framing, heartbeats, requests)")
+				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes,
+					"(overhead: TLS, framing, heartbeats, requests)")
 			} else {
-				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), line.Mix, line.Round, line.SizeBytes, strings.Join(line.Tensors, ","))
+				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), line.Mix, line.Round, line.SizeBytes,
+					strings.Join(line.Tensors, ","))
 			}
 			bytesByKind[line.Kind] += line.SizeBytes
 			if err := encoder.Encode(line); err != nil {
@@ -77,7 +80,8 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 		}
 	}
 	if stream.Err() == nil {
-		fmt.Fprintf(text, "Total: %d bytes (%d in deltas, %d in overhead)\n", bytesByKind["delta"]+bytesByKind["overhead"], bytesByKind["delta"], bytesByKind["overhead"])
+		fmt.Fprintf(text, "Total: %d bytes (%d in deltas, %d in overhead)\n", bytesByKind["delta"]+bytesByKind["overhead"],
+			bytesByKind["delta"], bytesByKind["overhead"])
 	}
 	return stream.Err()
 }

@@ -29,7 +29,8 @@ func newStudioLimitsCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Uint32Var(&slotCount, "slots", 0, "threads for training and importing")
 	flags.Uint32Var(&maxUplinkKbps, "max-uplink-kbps", 0, "cap on the uplink, in 1,000 bit/s; 0 removes it")
-	flags.StringVar(&activeHours, "active-hours", "", "local `times` such as 19:00-07:00 outside which nothing trains; \"\" is always")
+	flags.StringVar(&activeHours, "active-hours", "",
+		"local `times` such as 19:00-07:00 outside which nothing trains; \"\" is always")
 	return command
 }
 

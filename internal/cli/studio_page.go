@@ -64,7 +64,8 @@ func printPageLinks(output io.Writer, page pageLinks) (err error) {
 		}
 	}
 	if page.CertificateFingerprint != "" {
-		_, err = fmt.Fprintf(output, "The certificate of the https links is self-signed. Accept it only if its SHA-256 fingerprint is\n%s\n", page.CertificateFingerprint)
+		_, err = fmt.Fprintf(output, "The certificate of the https links is self-signed. "+
+			"Accept it only if its SHA-256 fingerprint is\n%s\n", page.CertificateFingerprint)
 	}
 	return err
 }

@@ -44,7 +44,7 @@ func newStudioDescribeCommand() *cobra.Command {
 	command := attachAgentCall(&cobra.Command{
 		Use:     "describe TEXT",
 		Short:   "Set the text that other studios see in the catalogue",
-		Example: "  sketchmix studio describe \"Tailoring, Lisbon\"\n  sketchmix studio describe \"Technical flats in ink\" --style flats",
+		Example: "  sketchmix studio describe \"Tailoring, Lisbon\"\n  sketchmix studio describe \"Flats in ink\" --style flats",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
 		change := &apiv1.StudioPolicy{Description: &call.arguments[0]}

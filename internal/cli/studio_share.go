@@ -71,7 +71,8 @@ func printSharingChange(output io.Writer, request *apiv1.SetLocalSharingRequest,
 	if request.GetIsDryRun() {
 		lines, verb = []string{"Nothing was changed."}, "Would leave"
 	} else if !response.GetIsConfirmed() {
-		lines = append(lines, "The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.")
+		lines = append(lines,
+			"The coordinator has not answered. The agent already enforces the change, and sends it when it reconnects.")
 	}
 	for _, mix := range response.GetEndedMixes() {
 		lines = append(lines, fmt.Sprintf("%s mix %d (%s).", verb, mix.GetMix().GetSpec().GetNumber(), formatRequestedBlend(mix)))

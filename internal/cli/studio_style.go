@@ -58,7 +58,8 @@ func newStyleRemoveCommand() *cobra.Command {
 		response, err := call.agent.RemoveStyle(call.ctx, connect.NewRequest(request))
 		return printResponse(call, response, err, printStyles)
 	})
-	command.Flags().BoolVar(&request.AllowsWiderSharing, "allow-wider-sharing", false, "accept that the pairs may be shared more widely")
+	command.Flags().BoolVar(&request.AllowsWiderSharing, "allow-wider-sharing", false,
+		"accept that the pairs may be shared more widely")
 	return command
 }
 
@@ -111,8 +112,9 @@ func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
 			pairCounts = append(pairCounts, fmt.Sprint(group.GetPairCount()))
 		}
 		if len(pairCounts) > 0 {
-			notes = append(notes, fmt.Sprintf("Style %s has clearly different groups of about %s pairs; see `sketchmix studio style split`.",
-				name, strings.Join(pairCounts, " and ")))
+			notes = append(notes,
+				fmt.Sprintf("Style %s has clearly different groups of about %s pairs; see `sketchmix studio style split`.",
+					name, strings.Join(pairCounts, " and ")))
 		}
 	}
 	err := writeTable(output, "STYLE\tPAIRS\tREVISION\tSHARED WITH\tSTATE", rows)

@@ -43,7 +43,8 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	requester.requireFailure("see `sketchmix mix partners`", "mix", "create", "--with", "studoi-b")
 	requester.requireFailure("by commas without spaces", "mix", "create", "--with", "studio-b,", "studio-c")
 	requester.requireFailure("expected a URL", "mix", "list", "--agent", "127.0.0.1:7460", "--token", "token")
-	status := requester.requireSuccess("mix", "create", "--with", "Studio-B = 25%", "--id", "coats", "--name", "Spring coats", "--wait")
+	status := requester.requireSuccess("mix", "create", "--with", "Studio-B = 25%", "--id", "coats", "--name", "Spring coats",
+		"--wait")
 	require.Regexp(t, `State +complete`, status)
 	require.Regexp(t, `studio-a +75.0% +75.0%`, status)
 	require.Regexp(t, `coats +Spring coats +complete +100%`, requester.requireSuccess("mix", "list"))
@@ -51,7 +52,8 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	require.Regexp(t, `Total: \d+ bytes \([1-9]\d* in deltas`, member.requireSuccess("studio", "ledger"))
 	line, _, _ := strings.Cut(member.requireSuccess("studio", "ledger", "--json", "--since", "1d"), "\n")
 	require.True(t, json.Valid([]byte(line)), line)
-	require.Regexp(t, `^Warning: studoi-c has not joined .*\n$`, member.requireWarnings("studio", "share", "studio-a,studio-b,studoi-c"))
+	require.Regexp(t, `^Warning: studoi-c has not joined .*\n$`,
+		member.requireWarnings("studio", "share", "studio-a,studio-b,studoi-c"))
 	require.Contains(t, member.requireSuccess("studio", "share", "none"), "Now sharing with")
 
 	token := strings.TrimSpace(requester.requireSuccess("studio", "account", "add", "maria"))
@@ -109,7 +111,8 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 
 func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for _, path := range []string{"in/coat.jpg", "in/Coat.png", "in/fall/dress.JPG", "in/out/old.png", "in/notes.psd", "in/.DS_Store", "other/dress.jpg", "other/coat.jpg"} {
+	for _, path := range []string{"in/coat.jpg", "in/Coat.png", "in/fall/dress.JPG", "in/out/old.png", "in/notes.psd",
+		"in/.DS_Store", "other/dress.jpg", "other/coat.jpg"} {
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		require.NoError(t, os.WriteFile(path, []byte("image"), 0o600))
 	}
@@ -121,7 +124,8 @@ func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 	for _, item := range items {
 		paths = append(paths, filepath.ToSlash(item.sketchPath))
 	}
-	require.ElementsMatch(t, []string{"in/out/coat.jpg.png", "in/out/Coat.png.png", "in/out/fall/dress.png", "in/out/dress.png"}, paths)
+	require.ElementsMatch(t, []string{"in/out/coat.jpg.png", "in/out/Coat.png.png", "in/out/fall/dress.png", "in/out/dress.png"},
+		paths)
 	_, err = listDrawItems([]string{"in/coat.jpg", "other/coat.jpg"}, "out", ".png", io.Discard)
 	require.ErrorContains(t, err, "would both be drawn to")
 }
@@ -129,7 +133,8 @@ func TestEachPhotoGetsItsOwnSketchFile(t *testing.T) {
 func TestJoinRefusesAWrongDataDirectoryBeforeItUsesTheToken(t *testing.T) {
 	cluster := coordinatortest.StartCluster(t, 1)
 	token := strings.TrimSpace(testHome{t, cluster.GetHome(admin.AdminHomeName)}.requireSuccess("admin", "invite", "studio-a"))
-	testHome{t, t.TempDir()}.requireFailure(`has no "photos" subdirectory`, "studio", "join", token, "--data", t.TempDir(), "--share-with", "all")
+	testHome{t, t.TempDir()}.requireFailure(`has no "photos" subdirectory`, "studio", "join", token, "--data", t.TempDir(),
+		"--share-with", "all")
 	require.Contains(t, testHome{t, t.TempDir()}.requireSuccess("studio", "join", token, "--share-with", "all"), "--data DIR")
 }
 
@@ -150,13 +155,15 @@ func TestCommandsReachTheLANListenerOnlyWithItsFingerprint(t *testing.T) {
 	designer.requireFailure("pass --agent-fingerprint", buildArguments(url, "")...)
 	designer.requireFailure("has another fingerprint", buildArguments(url, strings.Repeat("00", 32))...)
 	designer.requireFailure("64 hexadecimal digits", buildArguments(url, "00")...)
-	designer.requireFailure("expected https://", buildArguments(strings.Replace(url, "https", "http", 1), page.CertificateFingerprint)...)
+	designer.requireFailure("expected https://",
+		buildArguments(strings.Replace(url, "https", "http", 1), page.CertificateFingerprint)...)
 }
 
 func TestTokenIsNotSentUnencryptedToAnotherMachine(t *testing.T) {
 	for url, expected := range map[string]bool{
 		"http://agent.example.org:7443": true, "http://192.0.2.1:7443/": true,
-		"https://agent.example.org:7443": false, "http://127.0.0.1:7460/": false, "http://localhost:7460": false, "http://[::1]:7460": false,
+		"https://agent.example.org:7443": false, "http://127.0.0.1:7460/": false, "http://localhost:7460": false,
+		"http://[::1]:7460": false,
 	} {
 		command := attachAgentCall(&cobra.Command{}, nil)
 		require.NoError(t, command.ParseFlags([]string{"--agent", url, "--token", "token"}))

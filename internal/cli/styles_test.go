@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -72,4 +73,32 @@ func TestNamedStylesAreSharedBlendedAndRefreshed(t *testing.T) {
 	cluster.StopNode("node-1")
 	require.Regexp(t, `(?s)State +complete.*a/kenji +50.0%.*a/Maria +50.0%`,
 		requester.requireSuccess("mix", "create", "--style", "kenji", "--with", "a/maria", "--wait"))
+}
+
+func TestOwnerSplitsAStyleAndSharesOnlyOnePart(t *testing.T) {
+	const size, pairCount = 16, 2 * dataset.MinPairCount
+	cluster := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...)
+	owner, data := testHome{t, cluster.EnrollStudio("a").Home}, t.TempDir()
+	pairs := synthetic.NewStudio(1, 0).RenderPairs(3*pairCount, size)
+	copy(pairs.Sketches, pairs.Photos[:pairCount*size*size]) // A third of the garments are filled with ink.
+	require.NoError(t, dataset.WritePairs(filepath.Join(data, dataset.StylesDirectory, "archive"), pairs))
+	studiotest.StartAgent(t, studio.Config{Home: owner.path, DataDirectory: data, SlotCount: 1, Models: gan.ListTestModels()})
+	partner, _ := startStyledStudio(t, cluster, "b")
+
+	owner.requireSuccess("studio", "share", "all", "--style", "archive")
+	require.Contains(t, owner.requireSuccess("studio", "style", "list"), "archive has clearly different groups")
+	owner.requireSuccess("studio", "style", "split", "-", "filled", "--style", "archive")
+	coordinatortest.WaitUntil(t, "the groups are separate styles", func() bool {
+		return regexp.MustCompile(`\narchive +\d+ +\d+ +all +ready\nfilled +\d+ +\d+ +none +ready\n`).
+			MatchString(owner.requireSuccess("studio", "style", "list"))
+	})
+	require.NotContains(t, owner.requireSuccess("studio", "style", "list"), "archive has clearly different groups")
+	coordinatortest.WaitUntil(t, "the catalogue has only the shared style", func() bool {
+		return regexp.MustCompile(`\na +true +false.*\na/archive +true +true.*\n$`).MatchString(partner.requireSuccess("mix", "partners"))
+	})
+	partner.requireFailure("such as a/archive", "mix", "create", "--with", "a")
+
+	owner.requireFailure("add --allow-wider-sharing", "studio", "style", "remove", "filled")
+	require.NotContains(t, owner.requireSuccess("studio", "style", "remove", "filled", "--allow-wider-sharing"), "\nfilled")
+	owner.requireFailure(`style "archive" exists`, "studio", "style", "add", "Archive", "styles/archive/photos")
 }

@@ -21,10 +21,12 @@ func newVersionCommand() *cobra.Command {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			if isJSON {
 				return writeJSON(command.OutOrStdout(), map[string]any{
-					"version": getBuildVersion(), "protocol_version": apiv1.ProtocolVersion, "go_version": runtime.Version(), "platform": platform,
+					"version": getBuildVersion(), "protocol_version": apiv1.ProtocolVersion, "go_version": runtime.Version(),
+					"platform": platform,
 				})
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "sketchmix %s (protocol %d, %s, %s)\n", getBuildVersion(), apiv1.ProtocolVersion, runtime.Version(), platform)
+			_, err := fmt.Fprintf(command.OutOrStdout(), "sketchmix %s (protocol %d, %s, %s)\n", getBuildVersion(), apiv1.ProtocolVersion,
+				runtime.Version(), platform)
 			return err
 		},
 	}

@@ -100,7 +100,8 @@ func (l *weightList) selectOwnStyle(status *apiv1.AgentStatus, styleFlag *string
 	own := &apiv1.StudioWeight{Studio: status.GetStudio(), Style: status.GetAccount().GetDefaultStyle()}
 	index := slices.IndexFunc(l.entries, func(entry *apiv1.StudioWeight) bool { return entry.GetStudio() == own.GetStudio() })
 	isComplete := l.hasWeights && (!l.hasPercentages || l.checkPercentages() == nil)
-	hasDefault := slices.ContainsFunc(status.GetStyles(), func(style *apiv1.LocalStyle) bool { return style.GetName() == own.GetStyle() })
+	hasDefault := slices.ContainsFunc(status.GetStyles(),
+		func(style *apiv1.LocalStyle) bool { return style.GetName() == own.GetStyle() })
 	if styleFlag != nil {
 		own.Style = *styleFlag
 	} else if index >= 0 && (isComplete || !hasDefault) {

@@ -41,7 +41,8 @@ func TestWithdrawnConsentStopsUploadsWithoutTheCoordinator(t *testing.T) {
 	requester.requireFinalState("coats", statePartial)
 	deltas, _ := member.readLedger()
 	require.Empty(t, deltas)
-	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.consent.GetState().IsPending })
+	coordinatortest.WaitUntil(t, "the coordinator has the consent",
+		func() bool { return !member.agent.consent.GetState().IsPending })
 	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(newCreateRequest("refused", "b", "c")))
 	require.ErrorContains(t, err, "does not share its style with this whole cohort")
 	member.createMix("own", "b")
@@ -54,7 +55,8 @@ func TestOwnerApprovesAndVetoesMixes(t *testing.T) {
 	startAgents(studios...)
 	sharing := &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}
 	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: sharing})
-	coordinatortest.WaitUntil(t, "the coordinator has the consent", func() bool { return !member.agent.consent.GetState().IsPending })
+	coordinatortest.WaitUntil(t, "the coordinator has the consent",
+		func() bool { return !member.agent.consent.GetState().IsPending })
 	vetoed, approved := requester.createMix("vetoed", "b"), requester.createMix("approved", "b")
 	require.Contains(t, approved.GetExplanation(), "Waiting for b (its owner has not approved this mix yet)")
 	coordinatortest.WaitUntil(t, "the owner sees both mixes", func() bool {
@@ -143,10 +145,12 @@ func TestLocalAPIChecksHostOriginAndToken(t *testing.T) {
 		{"", "http://site.example", token, http.StatusForbidden},
 		{"site.example", "http://site.example", token, http.StatusForbidden},
 	} {
-		request, err := http.NewRequestWithContext(studio.ctx, http.MethodPost, url+apiv1connect.AgentServiceGetStatusProcedure, strings.NewReader("{}"))
+		request, err := http.NewRequestWithContext(studio.ctx, http.MethodPost, url+apiv1connect.AgentServiceGetStatusProcedure,
+			strings.NewReader("{}"))
 		require.NoError(t, err)
 		request.Host = test.host
-		request.Header = http.Header{"Content-Type": {"application/json"}, "Origin": {test.origin}, "Authorization": {"Bearer " + test.token}}
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Origin": {test.origin},
+			"Authorization": {"Bearer " + test.token}}
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
@@ -163,7 +167,8 @@ func TestPublishedTokenEndsWithTheAgent(t *testing.T) {
 	studio.stopAgent()
 	studio.startAgent()
 	for _, refused := range []string{token, ""} {
-		_, err = agentclient.New(studio.agent.GetURL(), refused).GetStatus(studio.ctx, connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+		_, err = agentclient.New(studio.agent.GetURL(), refused).GetStatus(studio.ctx,
+			connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
 		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 	}
 }

@@ -13,8 +13,9 @@ var moduleFiles embed.FS
 
 // contentSecurityPolicy allows no request to another origin and no inline code. With Trusted Types and no policy, the
 // browser also refuses to parse any string as markup.
-const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data: blob:; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; " +
+	"img-src 'self' data: blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+	"require-trusted-types-for 'script'; trusted-types 'none'"
 
 // NewServeMux returns a mux that serves the directory "static" of files at /, and the shared modules at /modules/.
 func NewServeMux(files embed.FS) *http.ServeMux {

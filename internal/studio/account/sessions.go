@@ -69,7 +69,8 @@ func (r *Registry) OpenSession(token string, isDurable bool) (string, error) {
 	}
 	accounts := slices.Clone(r.accounts)
 	holder := &accounts[index]
-	if slices.ContainsFunc(holder.transientSessions, isMatch) || (isDurable && slices.ContainsFunc(holder.DurableSessions, isMatch)) {
+	if slices.ContainsFunc(holder.transientSessions, isMatch) ||
+		(isDurable && slices.ContainsFunc(holder.DurableSessions, isMatch)) {
 		return token, nil
 	}
 	session := rand.Text()

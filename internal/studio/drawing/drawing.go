@@ -35,9 +35,10 @@ const (
 	cacheEntryBytes = 256
 )
 
-// PhotoKey identifies a stored photo as one model sees it.
+// PhotoKey identifies a stored or a sent photo as one model sees it.
 type PhotoKey struct {
 	id                 string
+	contentHash        [sha256.Size]byte
 	size, channelCount int
 }
 
@@ -129,23 +130,34 @@ func (j drawJob) drawChunk(ctx context.Context, items []*drawItem) error {
 	return runInParallel(ctx, items, j.encodeItem)
 }
 
+// isInteractive reports whether the request is likely to be repeated with other weights.
+func (j drawJob) isInteractive() bool {
+	return j.weights != nil && len(j.request.GetPhotos())+len(j.request.GetPhotoIds()) <= maxInteractivePhotoCount
+}
+
 func (j drawJob) decodePhoto(ctx context.Context, item *drawItem) (*dataset.Photo, error) {
-	key := PhotoKey{item.id, j.drawer.GetImageSize(), j.drawer.GetChannelCount()}
-	if item.id == "" {
+	key := PhotoKey{id: item.id, size: j.drawer.GetImageSize(), channelCount: j.drawer.GetChannelCount()}
+	if item.id == "" && !j.isInteractive() {
 		return dataset.DecodePhoto(ctx, item.content, key.size, key.channelCount)
 	}
+	key.contentHash = sha256.Sum256(item.content)
 	return j.source.Cache.LoadValue(key, func() (photo *dataset.Photo, cost int, err error) {
-		err = j.source.VisitFile(ctx, item.id, func(content []byte) (err error) {
+		decodeContent := func(content []byte) (err error) {
 			photo, err = dataset.DecodePhoto(ctx, content, key.size, key.channelCount)
 			return err
-		})
+		}
+		if item.id == "" {
+			err = decodeContent(item.content)
+		} else {
+			err = j.source.VisitFile(ctx, item.id, decodeContent)
+		}
 		return photo, key.size*key.size*key.channelCount + cacheEntryBytes, err
 	})
 }
 
 func (j drawJob) drawWithBuiltIn(generator *gan.Generator, item *drawItem) (err error) {
 	seed := j.request.GetSeed()
-	if j.weights == nil || len(j.request.GetPhotos())+len(j.request.GetPhotoIds()) > maxInteractivePhotoCount {
+	if !j.isInteractive() {
 		item.ink, err = generator.Draw(item.photo.Pixels, j.weights, seed)
 		return err
 	}

@@ -122,7 +122,7 @@ func TestSVGHasThePhotosSizeAndFewVertices(t *testing.T) {
 	}
 	require.NoError(t, xml.Unmarshal(file, &document))
 	require.Equal(t, image.Pt(300, 400), image.Pt(document.Width, document.Height))
-	require.Regexp(t, `^M[\d. ]+(L[\d. ]+){3,40}Z$`, document.Paths[1].Data)
+	require.Regexp(t, `^M[\d. ]+(L[\d. ]+){3,40}Z$`, document.Paths[len(toneLayers)-1].Data)
 	require.True(t, IsSketch(file[:SketchPrefixBytes]))
 }
 

@@ -19,13 +19,13 @@ const (
 	traceTolerancePixels = 0.2
 )
 
-// toneLayers are the groups of an SVG sketch. Each covers the ink at or above minInk. The light one keeps pencil and washes,
-// and a designer can delete it as a whole.
+// toneLayers are the groups of an SVG sketch. Each covers the ink at or above minInk. The light ones keep pencil and washes,
+// and a designer can delete each as a whole.
 var toneLayers = []struct {
 	id      string
 	minInk  uint8
 	opacity float64
-}{{"shading", 48, 0.35}, {"lines", 128, 1}}
+}{{"tint", 20, 0.12}, {"shading", 56, 0.27}, {"lines", 128, 1}}
 
 type point struct{ x, y float64 }
 
@@ -60,7 +60,8 @@ func encodeSVG(ink []uint8, output frame, isTransparent bool, metadata map[strin
 // crossing is where an outline passes between a pixel inside it and the adjacent pixel at the offset outward.
 type crossing struct{ inside, outward image.Point }
 
-// traceOutlines returns the closed outlines of the pixels at or above minInk, by marching squares. Each ends with its first point.
+// traceOutlines returns the closed outlines of the pixels at or above minInk, by marching squares.
+// Each ends with its first point.
 func traceOutlines(ink *image.Alpha, minInk uint8) (outlines [][]point) {
 	getInk := func(pixel image.Point) uint8 { return ink.AlphaAt(pixel.X, pixel.Y).A }
 	left := image.Pt(-1, 0)
@@ -119,5 +120,6 @@ const SketchPrefixBytes = 256
 
 // IsSketch reports whether a file that begins with prefix is a PNG or SVG sketch from DrawSketches.
 func IsSketch(prefix []byte) bool {
-	return dataset.IsGeneratedSketch(prefix) || (bytes.HasPrefix(prefix, []byte("<svg ")) && bytes.Contains(prefix, []byte(mixIDKey)))
+	return dataset.IsGeneratedSketch(prefix) ||
+		(bytes.HasPrefix(prefix, []byte("<svg ")) && bytes.Contains(prefix, []byte(mixIDKey)))
 }

@@ -125,7 +125,9 @@ func (d *Detector) RecordMixChange(previous, current *storepb.MixRecord) {
 }
 
 // DetectEvents returns the events since its previous call. It calls explainMix without a lock.
-func (d *Detector) DetectEvents(now time.Time, condition Condition, explainMix func(*storepb.MixRecord) string) []*apiv1.StudioEvent {
+func (d *Detector) DetectEvents(
+	now time.Time, condition Condition, explainMix func(*storepb.MixRecord) string,
+) []*apiv1.StudioEvent {
 	d.mutex.Lock()
 	events, mixEvents := d.compareCondition(now, condition), append(d.pending, d.findLongWaits(now)...)
 	d.pending = nil

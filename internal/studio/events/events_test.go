@@ -37,7 +37,8 @@ func detectKinds(detector *Detector, elapsed time.Duration, condition Condition)
 
 func TestChangesOfAMixGiveEachEventOnce(t *testing.T) {
 	const waiting, failed = apiv1.MixState_MIX_STATE_WAITING, apiv1.MixState_MIX_STATE_FAILED
-	unapproved, expired := newRecord(waiting, &apiv1.MemberStatus{NeedsApproval: true}), newRecord(failed, &apiv1.MemberStatus{DropReason: "absent"})
+	unapproved, expired := newRecord(waiting, &apiv1.MemberStatus{NeedsApproval: true}),
+		newRecord(failed, &apiv1.MemberStatus{DropReason: "absent"})
 	running := newRecord(apiv1.MixState_MIX_STATE_RUNNING, &apiv1.MemberStatus{})
 	cancelled := newRecord(apiv1.MixState_MIX_STATE_CANCELLED, &apiv1.MemberStatus{RowCount: 1})
 	for _, test := range []struct {
@@ -63,7 +64,8 @@ func TestOnlyALongOutageIsAnEvent(t *testing.T) {
 	detector.RecordMixChange(nil, newRecord(apiv1.MixState_MIX_STATE_WAITING, &apiv1.MemberStatus{}))
 	require.Empty(t, detectKinds(detector, 0, Condition{Revisions: map[string]uint64{"": 1}}))
 	require.Equal(t, []string{kindProblem}, detectKinds(detector, minOutageDuration-1, Condition{Problem: "first attempt"}))
-	require.Equal(t, []string{kindDisconnected, kindMixWaiting}, detectKinds(detector, minOutageDuration, Condition{Problem: "second"}))
+	require.Equal(t, []string{kindDisconnected, kindMixWaiting},
+		detectKinds(detector, minOutageDuration, Condition{Problem: "second"}))
 	require.Equal(t, []string{kindProblemResolved, kindConnected, kindStyleChanged},
 		detectKinds(detector, time.Hour, Condition{IsConnected: true, Revisions: map[string]uint64{"": 2}}))
 }

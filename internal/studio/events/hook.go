@@ -42,7 +42,8 @@ func EncodeJSON(event *apiv1.StudioEvent) []byte {
 	return append(line, '\n')
 }
 
-// Hook runs a shell command for each event, in order. It stores its position, so a restart skips no event and repeats at most one.
+// Hook runs a shell command for each event, in order. It stores its position, so a restart skips no event and repeats
+// at most one.
 type Hook struct {
 	log          *Log
 	command      string

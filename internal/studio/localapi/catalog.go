@@ -2,6 +2,7 @@ package localapi
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,11 +36,21 @@ func (c *partnerCatalog) listStyles(studio string) []*apiv1.StyleProfile {
 	return nil
 }
 
+// removeAbsentStyles removes the styles that a partner's consent covers but that have no pairs, such as the default style of a
+// studio that has only named ones. If no style has a revision, the partner has not reported any, and all stay.
+func removeAbsentStyles(profile *apiv1.StudioProfile) {
+	isAbsent := func(style *apiv1.StyleProfile) bool { return style.GetRevision() == 0 }
+	if present := slices.DeleteFunc(slices.Clone(profile.GetStyles()), isAbsent); len(present) > 0 {
+		profile.Styles = present
+	}
+}
+
 func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
 	response, err := callCoordinator(ctx, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
 		profiles := map[string]*apiv1.StudioProfile{}
 		for _, partner := range response.GetPartners() {
+			removeAbsentStyles(partner.GetProfile())
 			profiles[partner.GetStudio()] = partner.GetProfile()
 		}
 		s.catalog.profiles.Store(&profiles)
@@ -67,16 +78,26 @@ func (s *Server) refreshCatalog(ctx context.Context) {
 }
 
 // matchPartnerStyle returns the catalogue's spelling of a partner's style, if it has one.
-func (s *Server) matchPartnerStyle(ctx context.Context, reference apiv1.StyleReference) string {
+func (s *Server) matchPartnerStyle(reference apiv1.StyleReference) string {
 	var names []string
-	if reference.GetStyle() != "" && s.catalog.profiles.Load() == nil {
-		s.refreshCatalog(ctx)
-	}
 	for _, style := range s.catalog.listStyles(reference.GetStudio()) {
 		names = append(names, style.GetStyle())
 	}
 	name, _ := apiv1.MatchName(names, reference.GetStyle())
 	return name
+}
+
+// checkPartnerStyles refuses the default style of a partner that offers only named ones. The mix would wait for it in vain.
+func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
+	for _, entry := range weights {
+		offered := s.catalog.listStyles(entry.GetStudio())
+		isDefault := func(style *apiv1.StyleProfile) bool { return style.GetStyle() == "" }
+		if entry.GetStyle() == "" && len(offered) > 0 && !slices.ContainsFunc(offered, isDefault) {
+			return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_SHARED,
+				"%s offers this studio no default style at present; name a style, such as %[1]s/%s", entry.GetStudio(), offered[0].GetStyle())
+		}
+	}
+	return nil
 }
 
 // findCurrentRevision returns the revision that a style has now, or 0 if that is unknown.

@@ -78,7 +78,9 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 const coordinatorTimeout = 30 * time.Second
 
 // callCoordinator returns an error with timeoutCode if call gets no answer.
-func callCoordinator[T any](ctx context.Context, timeoutCode apiv1.AgentErrorCode, call func(context.Context) (T, error)) (T, error) {
+func callCoordinator[T any](
+	ctx context.Context, timeoutCode apiv1.AgentErrorCode, call func(context.Context) (T, error),
+) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
 	result, err := call(ctx)
@@ -88,7 +90,8 @@ func callCoordinator[T any](ctx context.Context, timeoutCode apiv1.AgentErrorCod
 		err = connect.NewError(connect.CodeFailedPrecondition, errors.New(err.Error()))
 	case err == nil || apiv1.FindRefusal(err) != nil:
 	case timeoutCode == codeOutcomeUnknown:
-		err = apiv1.NewAgentError(timeoutCode, "the coordinator did not answer, so the request may or may not have taken effect (%v)", err)
+		err = apiv1.NewAgentError(timeoutCode, "the coordinator did not answer, so the request may or may not have taken effect (%v)",
+			err)
 	default:
 		err = apiv1.NewAgentError(timeoutCode, "the coordinator did not answer (%v)", err)
 	}

@@ -27,7 +27,8 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 		}
 	}
 	addSentence("It is outdated: the drawings of %s have changed since.", strings.Join(outdated, ", "))
-	addSentence("The updates of %s were unusually large and were scaled down.", describeMembers(mix, (*apiv1.MemberStatus).IsOutlier))
+	addSentence("The updates of %s were unusually large and were scaled down.",
+		describeMembers(mix, (*apiv1.MemberStatus).IsOutlier))
 	addSentence("This studio cannot work on it now: %s.", progress.Problem)
 	if progress.HasKeyChanged {
 		addSentence("Before you approve, ask the owner of %s whether it has joined again.", mix.GetSpec().GetRequester())
@@ -48,7 +49,8 @@ func explainState(mix *apiv1.Mix) string {
 	case apiv1.MixState_MIX_STATE_COMPLETE:
 		return "Complete."
 	case apiv1.MixState_MIX_STATE_PARTIAL:
-		return fmt.Sprintf("Complete without %s.", describeMembers(mix, func(member *apiv1.MemberStatus) bool { return !member.IsActive() }))
+		return fmt.Sprintf("Complete without %s.",
+			describeMembers(mix, func(member *apiv1.MemberStatus) bool { return !member.IsActive() }))
 	case apiv1.MixState_MIX_STATE_FAILED:
 		return fmt.Sprintf("Failed: %s.", status.GetReason())
 	case apiv1.MixState_MIX_STATE_CANCELLED:

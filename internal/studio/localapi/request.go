@@ -34,7 +34,7 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	requested := proto.CloneOf(request).GetWeights()
 	for _, entry := range append(requested, own) {
 		if entry.GetStudio() != s.studio {
-			entry.Style = s.matchPartnerStyle(ctx, entry)
+			entry.Style = s.matchPartnerStyle(entry)
 		} else if entry.Style, err = s.resolveStyle(entry.GetStyle()); err != nil {
 			return nil, err
 		}
@@ -89,7 +89,8 @@ func (s *Server) addNotice(plan *apiv1.MixPlan) error {
 // validateName checks the name of a mix or a blend. A leading '#' is reserved for mix numbers.
 func validateName(name string) error {
 	if len(name) > maxNameBytes || strings.HasPrefix(name, "#") || strings.ContainsFunc(name, unicode.IsControl) {
-		return apiv1.NewInvalidRequest("name %.140q must have at most %d bytes, no control character and no leading #", name, maxNameBytes)
+		return apiv1.NewInvalidRequest("name %.140q must have at most %d bytes, no control character and no leading #", name,
+			maxNameBytes)
 	}
 	return nil
 }
@@ -117,8 +118,9 @@ func normalizeWeights(own *apiv1.StudioWeight, weights []*apiv1.StudioWeight) ([
 			entry.Weight = 1
 		}
 		if total += entry.GetWeight(); !(entry.GetWeight() > 0 && entry.GetWeight() <= apiv1.MaxRelativeWeight) {
-			return nil, apiv1.NewInvalidRequest("the weight of %s is %g; give every style a weight above 0 and up to %g, or give no weights",
-				apiv1.FormatLabel(entry), entry.GetWeight(), apiv1.MaxRelativeWeight)
+			return nil,
+				apiv1.NewInvalidRequest("the weight of %s is %g; give every style a weight above 0 and up to %g, or give no weights",
+					apiv1.FormatLabel(entry), entry.GetWeight(), apiv1.MaxRelativeWeight)
 		}
 	}
 	if len(weights) > 0 && getRank(weights[0]) != 0 {
@@ -145,7 +147,8 @@ func checkStyleCounts(requester string, sorted []*apiv1.StudioWeight) error {
 			partnerCount++
 		}
 	}
-	if ownCount := len(sorted) - partnerCount; len(sorted) < 2 || partnerCount >= apiv1.MaxCohortSize || ownCount > maxOwnStyleCount {
+	ownCount := len(sorted) - partnerCount
+	if len(sorted) < 2 || partnerCount >= apiv1.MaxCohortSize || ownCount > maxOwnStyleCount {
 		return apiv1.NewInvalidRequest("the mix has %d other studios and %d of this studio's styles, expected at most %d and %d, "+
 			"and at least 2 styles in all", partnerCount, max(1, ownCount), apiv1.MaxCohortSize-1, maxOwnStyleCount)
 	}

@@ -69,7 +69,8 @@ func (s *Server) findGenerator(ctx context.Context, selector string, allowsPrevi
 }
 
 func newAbsentGeneratorError(spec *apiv1.MixSpec, explanation string) error {
-	return apiv1.NewAgentError(codeGeneratorAbsent, "this studio has no generator of mix %q. %s", spec.GetRequest().GetId(), explanation)
+	return apiv1.NewAgentError(codeGeneratorAbsent, "this studio has no generator of mix %q. %s", spec.GetRequest().GetId(),
+		explanation)
 }
 
 func (s *Server) readGenerator(found foundGenerator) (*storepb.Generator, error) {
@@ -141,7 +142,9 @@ func (s *agentService) Draw(
 }
 
 // exportGenerator calls send with the consecutive parts of the file.
-func (s *Server) exportGenerator(ctx context.Context, request *apiv1.ExportGeneratorRequest, send func(parts [][]byte) error) error {
+func (s *Server) exportGenerator(
+	ctx context.Context, request *apiv1.ExportGeneratorRequest, send func(parts [][]byte) error,
+) error {
 	found, err := s.findGenerator(ctx, request.GetMix(), false)
 	if err != nil {
 		return err

@@ -154,7 +154,9 @@ func (s *Server) listWatchedMixes(watchedMix uint64) (numbers []uint64, err erro
 	return numbers, err
 }
 
-func (s *Server) sendView(caller account.Account, stream *connect.ServerStream[apiv1.LocalMix], number uint64) (hasEnded bool, _ error) {
+func (s *Server) sendView(
+	caller account.Account, stream *connect.ServerStream[apiv1.LocalMix], number uint64,
+) (hasEnded bool, _ error) {
 	record, err := s.store.GetMix(number)
 	if record != nil && !record.GetIsDeleted() {
 		err = stream.Send(s.buildView(caller, record))

@@ -35,13 +35,16 @@ func (s *Server) showMix(ctx context.Context, mix *apiv1.Mix) (*localMixResponse
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,
 			"mix %q was deleted; choose another ID", mix.GetSpec().GetRequest().GetId())
 	}
-	if recorded := record.GetMix().GetStatus(); mix.GetStatus().GetVersion() >= recorded.GetVersion() && !recorded.GetState().IsFinal() {
+	if recorded := record.GetMix().GetStatus(); mix.GetStatus().GetVersion() >= recorded.GetVersion() &&
+		!recorded.GetState().IsFinal() {
 		record.Mix = mix
 	}
 	return connect.NewResponse(s.buildView(getCaller(ctx), record)), nil
 }
 
-func (s *Server) createMix(ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64) (*localMixResponse, error) {
+func (s *Server) createMix(
+	ctx context.Context, request *apiv1.CreateLocalMixRequest, repeatedMix uint64,
+) (*localMixResponse, error) {
 	plan, err := s.planMix(ctx, request)
 	if err != nil {
 		return nil, err
@@ -57,13 +60,22 @@ func (s *Server) createMix(ctx context.Context, request *apiv1.CreateLocalMixReq
 	return s.showMix(ctx, mix)
 }
 
-func (s *agentService) CreateMix(ctx context.Context, request *connect.Request[apiv1.CreateLocalMixRequest]) (*localMixResponse, error) {
+func (s *agentService) CreateMix(
+	ctx context.Context, request *connect.Request[apiv1.CreateLocalMixRequest],
+) (*localMixResponse, error) {
 	return s.createMix(ctx, request.Msg, 0)
 }
 
 func (s *agentService) PlanMix(
 	ctx context.Context, request *connect.Request[apiv1.CreateLocalMixRequest],
 ) (*connect.Response[apiv1.MixPlan], error) {
+	s.refreshCatalog(ctx)
+	if weights := request.Msg.GetWeights(); s.checkPartnerStyles(weights) != nil {
+		_, err := s.fetchCatalog(ctx) // A reused catalogue is no reason to refuse.
+		if err := cmp.Or(err, s.checkPartnerStyles(weights)); err != nil {
+			return nil, err
+		}
+	}
 	return buildResponse(s.planMix(ctx, request.Msg))
 }
 
@@ -75,7 +87,9 @@ func checkEnded(record *storepb.MixRecord) error {
 }
 
 // buildRepetition returns the request that repeats a mix, and that mix's number.
-func (s *Server) buildRepetition(ctx context.Context, request *apiv1.RepeatMixRequest) (*apiv1.CreateLocalMixRequest, uint64, error) {
+func (s *Server) buildRepetition(
+	ctx context.Context, request *apiv1.RepeatMixRequest,
+) (*apiv1.CreateLocalMixRequest, uint64, error) {
 	record, err := s.findStudioMix(ctx, request.GetMix())
 	if err != nil {
 		return nil, 0, err
@@ -100,7 +114,9 @@ func (s *Server) buildRepetition(ctx context.Context, request *apiv1.RepeatMixRe
 	return repetition, repeatedMix, nil
 }
 
-func (s *agentService) RepeatMix(ctx context.Context, request *connect.Request[apiv1.RepeatMixRequest]) (*localMixResponse, error) {
+func (s *agentService) RepeatMix(
+	ctx context.Context, request *connect.Request[apiv1.RepeatMixRequest],
+) (*localMixResponse, error) {
 	repetition, repeatedMix, err := s.buildRepetition(ctx, request.Msg)
 	if err != nil {
 		return nil, err
@@ -139,20 +155,26 @@ func (s *agentService) CancelMix(ctx context.Context, request *selectorRequest) 
 	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.mixes.CancelMix(ctx, getMixNumber(record)) })
 }
 
-func (s *agentService) FinishMix(ctx context.Context, request *connect.Request[apiv1.FinishMixRequest]) (*localMixResponse, error) {
+func (s *agentService) FinishMix(
+	ctx context.Context, request *connect.Request[apiv1.FinishMixRequest],
+) (*localMixResponse, error) {
 	record, err := s.findChangeableMix(ctx, request.Msg.GetMix())
 	if err != nil {
 		return nil, err
 	}
 	studios := request.Msg.GetWithoutStudios()
 	if len(studios) == 0 || slices.Contains(studios, s.studio) {
-		return nil, apiv1.NewInvalidRequest("the studios to leave out are %q, expected one or more members other than %s", studios, s.studio)
+		return nil,
+			apiv1.NewInvalidRequest("the studios to leave out are %q, expected one or more members other than %s", studios, s.studio)
 	}
-	drop := &apiv1.DropMembersRequest{Mix: getMixNumber(record), Studios: studios, Reason: "the requester chose to finish without it"}
+	drop := &apiv1.DropMembersRequest{Mix: getMixNumber(record), Studios: studios,
+		Reason: "the requester chose to finish without it"}
 	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.client.DropMembers(ctx, drop) })
 }
 
-func (s *agentService) RenameMix(ctx context.Context, request *connect.Request[apiv1.RenameMixRequest]) (*localMixResponse, error) {
+func (s *agentService) RenameMix(
+	ctx context.Context, request *connect.Request[apiv1.RenameMixRequest],
+) (*localMixResponse, error) {
 	record, err := s.findChangeableMix(ctx, request.Msg.GetMix())
 	if err = cmp.Or(err, validateName(request.Msg.GetName())); err == nil {
 		err = s.mixes.RenameMix(getMixNumber(record), request.Msg.GetName())

@@ -168,12 +168,16 @@ func (s *Server) definePrivateStyle(ctx context.Context, name string, paths []st
 	return s.compute.Styles.DefineStyle(ctx, name, paths)
 }
 
-func (s *agentService) DefineStyle(ctx context.Context, request *connect.Request[apiv1.DefineStyleRequest]) (*stylesResponse, error) {
+func (s *agentService) DefineStyle(
+	ctx context.Context, request *connect.Request[apiv1.DefineStyleRequest],
+) (*stylesResponse, error) {
 	return s.buildStylesResponse(s.definePrivateStyle(ctx, request.Msg.GetName(), request.Msg.GetSubdirectories()))
 }
 
 // SplitStyle groups all pairs, and gives each group the name of the sample's group with which it shares the most pairs.
-func (s *agentService) SplitStyle(ctx context.Context, request *connect.Request[apiv1.SplitStyleRequest]) (*stylesResponse, error) {
+func (s *agentService) SplitStyle(
+	ctx context.Context, request *connect.Request[apiv1.SplitStyleRequest],
+) (*stylesResponse, error) {
 	style, err := s.resolveStyle(request.Msg.GetName())
 	if err != nil {
 		return nil, err
@@ -219,7 +223,9 @@ func findClosestGroup(group styleGroup, candidates []styleGroup) int {
 	return slices.Index(sharedCounts, slices.Max(sharedCounts))
 }
 
-func (s *agentService) RemoveStyle(ctx context.Context, request *connect.Request[apiv1.RemoveStyleRequest]) (*stylesResponse, error) {
+func (s *agentService) RemoveStyle(
+	ctx context.Context, request *connect.Request[apiv1.RemoveStyleRequest],
+) (*stylesResponse, error) {
 	style, err := s.resolveStyle(request.Msg.GetName())
 	if err != nil {
 		return nil, err

@@ -25,7 +25,9 @@ const (
 
 type workspaceResponse = connect.Response[apiv1.Workspace]
 
-func (s *agentService) GetWorkspace(ctx context.Context, _ *connect.Request[apiv1.GetWorkspaceRequest]) (*workspaceResponse, error) {
+func (s *agentService) GetWorkspace(
+	ctx context.Context, _ *connect.Request[apiv1.GetWorkspaceRequest],
+) (*workspaceResponse, error) {
 	return buildResponse(s.workspaces.GetWorkspace(getCaller(ctx).GetID()))
 }
 
@@ -39,7 +41,9 @@ func (s *agentService) SaveBlend(ctx context.Context, request *connect.Request[a
 	return buildResponse(s.workspaces.SaveBlend(getCaller(ctx).GetID(), request.Msg))
 }
 
-func (s *agentService) RemoveFiles(ctx context.Context, request *connect.Request[apiv1.RemoveFilesRequest]) (*workspaceResponse, error) {
+func (s *agentService) RemoveFiles(
+	ctx context.Context, request *connect.Request[apiv1.RemoveFilesRequest],
+) (*workspaceResponse, error) {
 	return buildResponse(s.workspaces.RemoveFiles(getCaller(ctx).GetID(), request.Msg.GetIds()))
 }
 
@@ -61,7 +65,8 @@ func (s *Server) uploadFile(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request) {
-	path, err := s.workspaces.FindPath(getCaller(request.Context()).GetID(), request.PathValue("id"), request.URL.Query().Has("thumbnail"))
+	path, err := s.workspaces.FindPath(getCaller(request.Context()).GetID(), request.PathValue("id"),
+		request.URL.Query().Has("thumbnail"))
 	if err != nil {
 		writeError(writer, request, err)
 		return

@@ -24,7 +24,9 @@ type pausingTrainer struct {
 	resumed chan struct{}
 }
 
-func (p pausingTrainer) TrainGenerator(ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error) {
+func (p pausingTrainer) TrainGenerator(
+	ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult),
+) (*apiv1.GeneratorResult, error) {
 	return p.StyleTrainer.TrainGenerator(ctx, task, func(progress *apiv1.GeneratorResult) {
 		if reportProgress(progress); len(progress.GetGenerator()) > 0 {
 			select {

@@ -35,7 +35,8 @@ func encodePhoto(t *testing.T, index int) []byte {
 }
 
 func formatSketchCheck(index int, png []byte) string {
-	return fmt.Sprintf(`document.querySelectorAll(".tile .sketch")[%d].src.endsWith(%q)`, index, base64.StdEncoding.EncodeToString(png))
+	return fmt.Sprintf(`document.querySelectorAll(".tile .sketch")[%d].src.endsWith(%q)`, index,
+		base64.StdEncoding.EncodeToString(png))
 }
 
 // addPhotos adds three photos, the last by a drop, and one file that is no image.
@@ -99,7 +100,8 @@ func drawPhotos(t *testing.T, page *browsertest.Page, host *testStudio) {
 	page.WaitForText(".named-blends", "Bold")
 	page.CheckLayout("sketches")
 
-	page.WaitUntil(`(await (await import("/js/api.js")).callAgent("GetWorkspace")).blends.some((blend) => !blend.name && blend.seed)`)
+	page.WaitUntil(`(await (await import("/js/api.js")).callAgent("GetWorkspace"))
+		.blends.some((blend) => !blend.name && blend.seed)`)
 	page.Navigate(host.URL + "/#/mixes/1")
 	page.WaitUntil(lagosCheck)
 	page.WaitForCount(".tile .sketch", "", 3)

@@ -39,7 +39,9 @@ func enrollSyntheticStudio(t *testing.T, cluster *coordinatortest.Cluster, name 
 	}}
 }
 
-func enrollTrainingStudio(t *testing.T, cluster *coordinatortest.Cluster, name string, styleIndex int, model studio.Model) *testStudio {
+func enrollTrainingStudio(
+	t *testing.T, cluster *coordinatortest.Cluster, name string, styleIndex int, model studio.Model,
+) *testStudio {
 	enrolled := enrollSyntheticStudio(t, cluster, name)
 	enrolled.config.ConfigureCompute, enrolled.config.NewCodec, enrolled.config.Models = nil, nil, []studio.Model{model}
 	enrolled.config.Data = simdata.NewDrawnSource(dataSeed, styleIndex, 2*dataset.MinPairCount)
@@ -67,5 +69,6 @@ func (s *testStudio) getOwnerLink() string {
 }
 
 func createSyntheticMix(t *testing.T, api apiv1connect.AgentServiceClient, id, partner string) {
-	studiotest.CallMethod(t, api.CreateMix, &apiv1.CreateLocalMixRequest{Id: id, Name: id, Model: syntheticModel, Weights: []*apiv1.StudioWeight{{Studio: partner}}})
+	studiotest.CallMethod(t, api.CreateMix,
+		&apiv1.CreateLocalMixRequest{Id: id, Name: id, Model: syntheticModel, Weights: []*apiv1.StudioWeight{{Studio: partner}}})
 }

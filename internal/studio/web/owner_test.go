@@ -49,7 +49,8 @@ func TestOwnerControlsTheUseOfTheStudiosStyle(t *testing.T) {
 	page.Click("button", "Save")
 	page.WaitForText("#toast", "It applies from now on")
 	sharing := paris.getStatus().GetSharing()
-	require.Equal(t, []any{false, []string{"lagos"}, true}, []any{sharing.GetIsSharedWithAll(), sharing.GetStudios(), sharing.GetRequiresApproval()})
+	require.Equal(t, []any{false, []string{"lagos"}, true},
+		[]any{sharing.GetIsSharedWithAll(), sharing.GetStudios(), sharing.GetRequiresApproval()})
 
 	designer := agentclient.New(lagos.URL, lagos.addDesigner(markup))
 	createSyntheticMix(t, designer, "approved", "paris")
@@ -169,7 +170,8 @@ func TestListenersRefuseAForeignOrigin(t *testing.T) {
 	t.Parallel()
 	paris := enrollSyntheticStudio(t, startSyntheticCluster(t), "paris")
 	paris.config.LANListenAddress = "127.0.0.1:0"
-	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
+		DisableKeepAlives: true}}
 	urls := paris.startAgent().getStatus().GetPageUrls()
 	require.Len(t, urls, 2)
 	for _, url := range urls {
@@ -181,7 +183,8 @@ func TestListenersRefuseAForeignOrigin(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
 			require.Equal(t, expected, response.StatusCode, "%s with origin %s", url, origin)
-			require.Equal(t, expected == http.StatusOK, strings.Contains(response.Header.Get("Content-Security-Policy"), "default-src 'none'"))
+			require.Equal(t, expected == http.StatusOK,
+				strings.Contains(response.Header.Get("Content-Security-Policy"), "default-src 'none'"))
 		}
 	}
 }
@@ -197,7 +200,8 @@ func storeEndedMixes(t *testing.T, home string, count int) {
 			Id: fmt.Sprint("id-", number), Model: syntheticModel, Designer: "maria",
 			Cohort: []*apiv1.Share{{Studio: "paris", WeightPpm: 500_000}, {Studio: "lagos", WeightPpm: 500_000}},
 		}
-		status := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_CANCELLED, Reason: "cancelled by paris", Members: []*apiv1.MemberStatus{{}, {}}}
+		status := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_CANCELLED, Reason: "cancelled by paris",
+			Members: []*apiv1.MemberStatus{{}, {}}}
 		mix := &apiv1.Mix{Spec: &apiv1.MixSpec{Number: uint64(number), Request: request}, Status: status}
 		require.NoError(t, mixes.PutMix(&storepb.MixRecord{Mix: mix, Name: fmt.Sprint("Look ", number)}))
 	}
@@ -234,7 +238,8 @@ func TestPageFindsOneOfTenThousandMixesAndStoresNoTokenThatOutlivesTheAgent(t *t
 	page.WaitForText("h1", "Look 123")
 	storedToken := browsertest.Evaluate[string](page, `localStorage.getItem("sketchmix-token")`)
 	require.NotEmpty(t, storedToken)
-	_, err := agentclient.New(paris.startAgent().URL, storedToken).GetStatus(t.Context(), connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
+	_, err := agentclient.New(paris.startAgent().URL, storedToken).GetStatus(t.Context(),
+		connect.NewRequest(&apiv1.GetAgentStatusRequest{}))
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 	page.Navigate(paris.getOwnerLink())
 	page.TypeInto("aside input", "<b>")

@@ -68,7 +68,8 @@ func (s *Store) AddFile(ctx context.Context, accountID string, file *apiv1.Works
 	}
 	file.Id = hex.EncodeToString(hash.Sum(nil)[:16])
 	var thumbnail bytes.Buffer
-	if err := s.visitPath(ctx, upload.Name(), func(content []byte) error { return writeThumbnail(ctx, &thumbnail, content) }); err != nil {
+	if err := s.visitPath(ctx, upload.Name(),
+		func(content []byte) error { return writeThumbnail(ctx, &thumbnail, content) }); err != nil {
 		return err
 	}
 	return s.commitFile(accountID, file, upload.Name(), thumbnail.Bytes())

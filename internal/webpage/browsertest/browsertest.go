@@ -163,7 +163,8 @@ func (p *Page) PressKeys(keys string) {
 // TypeInto focuses the first visible input that matches selector, selects its text and sends keys.
 func (p *Page) TypeInto(selector, keys string) {
 	p.t.Helper()
-	p.WaitUntil(fmt.Sprintf(`((input) => (input.focus(), input.select(), document.activeElement === input))(%s[0])`, formatQuery(selector, "")))
+	p.WaitUntil(fmt.Sprintf(`((input) => (input.focus(), input.select(), document.activeElement === input))(%s[0])`,
+		formatQuery(selector, "")))
 	p.PressKeys(keys)
 }
 
@@ -197,7 +198,8 @@ func (p *Page) CheckLayout(name string) {
 		}
 		require.LessOrEqual(p.t, Evaluate[int64](p, "document.documentElement.scrollWidth"), width, "width of view %q", name)
 		require.Empty(p.t, Evaluate[[]string](p, formatQuery("a, button, input, select", "")+
-			`.filter((control) => !(control.innerText || control.ariaLabel || control.labels?.length || control.hasAttribute("aria-labelledby")))`+
+			`.filter((control) => !(control.innerText || control.ariaLabel || control.labels?.length ||`+
+			` control.hasAttribute("aria-labelledby")))`+
 			`.map((control) => control.outerHTML)`), "controls without a name in view %q", name)
 	}
 }

@@ -104,7 +104,8 @@ func (f *firefox) evaluateExpression(expression string) (object, error) {
 		Result           object
 		ExceptionDetails *struct{ Text string }
 	}
-	err := f.callMethod("script.evaluate", object{"expression": expression, "target": object{"context": f.tab}, "awaitPromise": true}, &response)
+	err := f.callMethod("script.evaluate",
+		object{"expression": expression, "target": object{"context": f.tab}, "awaitPromise": true}, &response)
 	if response.ExceptionDetails != nil {
 		err = errors.New(response.ExceptionDetails.Text)
 	}
@@ -133,7 +134,8 @@ func (f *firefox) performActions(device string, actions ...object) error {
 
 func (f *firefox) clickPoint(x, y int) error {
 	return f.performActions("pointer",
-		object{"type": "pointerMove", "x": x, "y": y}, object{"type": "pointerDown", "button": 0}, object{"type": "pointerUp", "button": 0})
+		object{"type": "pointerMove", "x": x, "y": y}, object{"type": "pointerDown", "button": 0},
+		object{"type": "pointerUp", "button": 0})
 }
 
 func (f *firefox) pressKeys(keys string) error {
@@ -150,7 +152,8 @@ func (f *firefox) chooseFiles(selector string, paths []string) error {
 	if err != nil {
 		return err
 	}
-	return f.callMethod("input.setFiles", object{"context": f.tab, "element": object{"sharedId": element["sharedId"]}, "files": paths}, nil)
+	return f.callMethod("input.setFiles",
+		object{"context": f.tab, "element": object{"sharedId": element["sharedId"]}, "files": paths}, nil)
 }
 
 func (f *firefox) captureScreenshot() ([]byte, error) {

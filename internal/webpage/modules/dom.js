@@ -10,7 +10,8 @@ export function createElement(tag, className, ...children) {
 /** Clones the <template> with this ID. Returns its root as `element`, and each data-part descendant under its name. */
 export function cloneTemplate(id) {
   const element = document.importNode(document.getElementById(id).content.firstElementChild, true);
-  return { element, ...Object.fromEntries([...element.querySelectorAll("[data-part]")].map((part) => [part.dataset.part, part])) };
+  return { element,
+    ...Object.fromEntries([...element.querySelectorAll("[data-part]")].map((part) => [part.dataset.part, part])) };
 }
 
 /** Leaves equal text untouched, so that a selection survives and a live region is not announced again. */

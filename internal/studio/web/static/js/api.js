@@ -31,7 +31,8 @@ const createUnreachableError = () => createError("unreachable", UNREACHABLE_MESS
 
 function decodeError({ code, message = code, details = [] }, token = getToken()) {
   if (code === "unauthenticated" && token === getToken()) sessionEvents.dispatchEvent(new Event("unauthenticated"));
-  const agentCode = details.find((detail) => detail.type === "sketchmix.v1.AgentError")?.debug.code.replace("AGENT_ERROR_CODE_", "");
+  const agentCode =
+    details.find((detail) => detail.type === "sketchmix.v1.AgentError")?.debug.code.replace("AGENT_ERROR_CODE_", "");
   const sentence = message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
   return createError(agentCode ?? code, MESSAGES_BY_CODE[agentCode] ?? sentence);
 }
@@ -67,7 +68,8 @@ export async function* streamAgent(method, request) {
   const envelope = new DataView(new ArrayBuffer(ENVELOPE_BYTES));
   envelope.setUint32(1, payload.length);
   const response = await fetch(`${SERVICE_PATH}/${method}`, {
-    method: "POST", headers: buildHeaders("application/connect+json"), body: new Blob([envelope, payload]), signal: controller.signal,
+    method: "POST", headers: buildHeaders("application/connect+json"), body: new Blob([envelope, payload]),
+    signal: controller.signal,
   }).catch(throwUnreachable);
   const reader = response.body.getReader();
   let buffer = new Uint8Array();
@@ -92,7 +94,8 @@ export async function* streamAgent(method, request) {
 
 /** Returns a file of the workspace, or its thumbnail, as a Blob. */
 export async function fetchFile(id, { isThumbnail = false } = {}) {
-  const response = await fetch(`${FILES_PATH}/${id}${isThumbnail ? "?thumbnail" : ""}`, { headers: buildHeaders("application/json") })
+  const response =
+    await fetch(`${FILES_PATH}/${id}${isThumbnail ? "?thumbnail" : ""}`, { headers: buildHeaders("application/json") })
     .catch(throwUnreachable);
   if (!response.ok) throw decodeError(await response.json().catch(throwUnreachable));
   return response.blob().catch(throwUnreachable);

@@ -17,7 +17,8 @@ let saveTimer;
 
 function saveBlends() {
   for (const [number, blend] of unsavedBlends) {
-    updateWorkspace("SaveBlend", blend).then(() => unsavedBlends.get(number) === blend && unsavedBlends.delete(number), scheduleSave);
+    updateWorkspace("SaveBlend", blend).then(() => unsavedBlends.get(number) === blend && unsavedBlends.delete(number),
+      scheduleSave);
   }
 }
 

@@ -50,7 +50,9 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
 
   function changeShare(target, percentage) {
     if (reference.target !== target) reference = { target, weights: new Map(styles.map((style) => [style, style.weight])) };
-    if (Number.isFinite(percentage)) setShare(styles, target, percentage / 100, minShare, (style) => reference.weights.get(style));
+    if (Number.isFinite(percentage)) {
+      setShare(styles, target, percentage / 100, minShare, (style) => reference.weights.get(style));
+    }
     renderShares();
     onChange();
   }

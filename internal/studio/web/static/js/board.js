@@ -82,7 +82,8 @@ export function createBoard(container, signal) {
     const { usedBytes, quotaBytes } = getWorkspace();
     updateTiles(listTiles());
     setText(board.heading, `${mix.hasGenerator ? "Sketches" : "Preview"}${ownCount ? ` (${ownCount})` : ""}`);
-    setText(board.hint, `${!ownCount && samplePhotos.length ? "These are samples of your studio’s photos. " : ""}Drop or paste photos ` +
+    setText(board.hint,
+      `${!ownCount && samplePhotos.length ? "These are samples of your studio’s photos. " : ""}Drop or paste photos ` +
       `anywhere on this page. Your studio keeps them for you: ${formatBytes(usedBytes)} of ${formatBytes(quotaBytes)} used.`);
     board.pendingNote.hidden = canDraw(mix);
     board.clear.hidden = !ownCount;
@@ -91,7 +92,8 @@ export function createBoard(container, signal) {
 
   /** Returns the stale photos to draw next: those on the screen, if there are any. */
   function selectBatch() {
-    const tiles = listTiles().map((tile, index) => ({ ...tile, element: board.tiles.children[index] })).filter((tile) => tile.isStale);
+    const tiles =
+      listTiles().map((tile, index) => ({ ...tile, element: board.tiles.children[index] })).filter((tile) => tile.isStale);
     const visibleTiles = tiles.filter((tile) => isInViewport(tile.element));
     return (visibleTiles.length ? visibleTiles : tiles).slice(0, BATCH_SIZE).map((tile) => tile.photo);
   }
@@ -103,7 +105,8 @@ export function createBoard(container, signal) {
     }
     for (let photos = selectBatch(); photos.length && canDraw(mix) && !signal.aborted; photos = selectBatch()) {
       const drawingKey = getDrawingKey();
-      const response = await callAgent("Draw", { ...panel.getSettings(), ...selectPhotos(photos), format: TILE_FORMAT, allowsPreview: true });
+      const response =
+        await callAgent("Draw", { ...panel.getSettings(), ...selectPhotos(photos), format: TILE_FORMAT, allowsPreview: true });
       photos.forEach((photo, index) => sketches.set(photo.key, { ...response.sketches[index], drawingKey }));
       const firstPng = sketches.get(listPhotos()[0]?.key)?.png;
       if (response.isPreview && firstPng) appendPreview(board, firstPng);

@@ -25,13 +25,15 @@ export function listPartnerEntries({ studio, isOnline, isSharedWithCaller, requi
   return styles.map((style) => ({
     studio, style: style.style, label: formatLabel({ studio, ...style }), isAvailable: true, models,
     description: [description, style.description].filter(Boolean).join(" · "),
-    detail: (isOnline ? "Online" : "Offline: the mix will wait for them") + (style.requiresApproval ? " · asks its owner first" : ""),
+    detail: (isOnline ? "Online" : "Offline: the mix will wait for them") +
+      (style.requiresApproval ? " · asks its owner first" : ""),
   }));
 }
 
 /** Calls showSamples(label, pngs) for each available entry that one of the studio's generators draws. */
 export async function drawSamples(entries, signal, showSamples) {
-  const { mixes = [] } = await callAgent("ListMixes", { states: ["MIX_STATE_COMPLETE", "MIX_STATE_PARTIAL"], limit: SEARCHED_MIX_COUNT });
+  const { mixes = [] } =
+    await callAgent("ListMixes", { states: ["MIX_STATE_COMPLETE", "MIX_STATE_PARTIAL"], limit: SEARCHED_MIX_COUNT });
   const candidates = mixes.map(parseMix).filter((mix) => mix.hasGenerator)
     .sort((left, right) => Boolean(left.qualityProblem) - Boolean(right.qualityProblem));
   let photos = [];
@@ -40,7 +42,8 @@ export async function drawSamples(entries, signal, showSamples) {
     if (!mix || !isAvailable || signal.aborted) continue;
     if (photos.length === 0) photos = (await fetchSamplePhotos(mix.model, mix.styles[0].style)).slice(0, SAMPLE_COUNT);
     if (photos.length === 0) continue;
-    const request = { mix: mix.selector, ...selectPhotos(photos), weights: [{ studio, style, weight: 1 }], format: SAMPLE_FORMAT };
+    const request =
+      { mix: mix.selector, ...selectPhotos(photos), weights: [{ studio, style, weight: 1 }], format: SAMPLE_FORMAT };
     const { sketches = [] } = await callAgent("Draw", request).catch(() => ({})); // An external model may have no trainer now.
     showSamples(label, sketches.map((sketch) => sketch.png).filter(Boolean));
   }

@@ -53,6 +53,8 @@ export async function downloadArchive(settings, format, photos, archiveName) {
 
 export async function exportGenerator(settings, name) {
   const parts = [];
-  for await (const { safetensors } of streamAgent("DownloadGenerator", settings)) parts.push(new Blob([decodeBase64(safetensors)]));
+  for await (const { safetensors } of streamAgent("DownloadGenerator", settings)) {
+    parts.push(new Blob([decodeBase64(safetensors)]));
+  }
   saveFile(`${name}.safetensors`, new Blob(parts));
 }

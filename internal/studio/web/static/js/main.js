@@ -6,7 +6,8 @@ import { handleSubmit } from "./feedback.js";
 import { showShell } from "./shell.js";
 
 const LINK_PREFIX = "#token=";
-const REFUSED_MESSAGE = "This link or key has expired or belongs to no account of this studio. Ask your studio’s owner for a new one.";
+const REFUSED_MESSAGE =
+  "This link or key has expired or belongs to no account of this studio. Ask your studio’s owner for a new one.";
 const root = document.getElementById("root");
 
 /** Accepts a link or a token, also with the white space and the case that a mail program or a typist gives it. */

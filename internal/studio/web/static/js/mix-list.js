@@ -23,7 +23,8 @@ export function createMixList(signal, { scopes, includesForeign, holdsRowsUnderP
   let mixes = [];
   let isHeld = false;
   const buildRequest = () => ({
-    filter: list.filter.value.trim(), scope: selectedScope.scope, includesForeign, beforeMix: cursors.at(-1), limit: PAGE_SIZE + 1,
+    filter: list.filter.value.trim(), scope: selectedScope.scope, includesForeign, beforeMix: cursors.at(-1),
+    limit: PAGE_SIZE + 1,
   });
 
   function showMixes(latest) {
@@ -40,7 +41,8 @@ export function createMixList(signal, { scopes, includesForeign, holdsRowsUnderP
     if (JSON.stringify(request) !== JSON.stringify(buildRequest())) return;
     if (found.length === 0 && cursors.length > 0) return showPage(cursors.slice(0, -1));
     showMixes(found.slice(0, PAGE_SIZE).map(parseMix));
-    setMessage(list.message, mixes.length ? "" : request.filter ? `No mix matches “${request.filter}”.` : selectedScope.emptyText);
+    setMessage(list.message, mixes.length ? "" : request.filter ? `No mix matches “${request.filter}”.`
+      : selectedScope.emptyText);
     list.newer.disabled = cursors.length === 0;
     list.older.disabled = found.length <= PAGE_SIZE;
     list.pager.hidden = list.newer.disabled && list.older.disabled;
@@ -66,7 +68,9 @@ export function createMixList(signal, { scopes, includesForeign, holdsRowsUnderP
     });
     list.scopes.append(button);
   }
-  for (const type of ["pointermove", "pointerdown"]) list.rows.addEventListener(type, () => (isHeld = Boolean(holdsRowsUnderPointer)));
+  for (const type of ["pointermove", "pointerdown"]) {
+    list.rows.addEventListener(type, () => (isHeld = Boolean(holdsRowsUnderPointer)));
+  }
   list.rows.addEventListener("pointerleave", () => {
     if (isHeld) refreshPage();
     isHeld = false;

@@ -24,7 +24,8 @@ function askForName(mix) {
 
 function askToCancel(mix) {
   const text = "What it has learned so far is lost, and what it has sent is not taken back. You can start the same mix again.";
-  openDialog({ title: `Cancel “${mix.title}”?`, text, confirmLabel: "Cancel mix" }, () => callAgent("CancelMix", { mix: mix.selector }));
+  openDialog({ title: `Cancel “${mix.title}”?`, text, confirmLabel: "Cancel mix" }, () =>
+    callAgent("CancelMix", { mix: mix.selector }));
 }
 
 function askToDelete(mix) {
@@ -40,7 +41,8 @@ function askToDelete(mix) {
 async function askToRepeat(mix) {
   const request = { mix: mix.selector, id: generateMixId() };
   const { notice = "" } = await callAgent("PlanRepeatedMix", request);
-  const text = `A new mix with the same name and shares learns from the current drawings. This one stays until you delete it. ${notice}`;
+  const text =
+    `A new mix with the same name and shares learns from the current drawings. This one stays until you delete it. ${notice}`;
   openDialog({ title: `Start “${mix.title}” again?`, text, confirmLabel: "Start mixing" }, async () => {
     location.hash = `#/mixes/${(await callAgent("RepeatMix", request)).mix.spec.number}`;
   });
@@ -65,7 +67,8 @@ export function createMixView(session, signal, number) {
     setText(view.name, mix.title);
     renderState(view.state, mix);
     setText(view.designer, mix.designer);
-    setText(view.detail, ["", formatTime(mix.createdUnixMs), mix.id, mix.model, mix.timing].filter((text) => text !== undefined).join(" · "));
+    setText(view.detail,
+      ["", formatTime(mix.createdUnixMs), mix.id, mix.model, mix.timing].filter((text) => text !== undefined).join(" · "));
     if (!isFirstLoad && previousState !== mix.state) requestRefresh();
     if (previousState === "running" && mix.hasGenerator && !mix.isLive) showToast(`“${mix.title}” is ready.`);
     view.rename.hidden = !mix.isChangeable;

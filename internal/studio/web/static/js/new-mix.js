@@ -17,7 +17,9 @@ const PARTNER_INTERVAL_MS = 10000;
 
 const foldText = (text) => text.normalize("NFKD").replace(/\p{Mn}/gu, "").toLowerCase();
 
-/** Makes the shares sum to 1 after a style was added or removed. The others keep their locks, if possible, and their proportions. */
+/**
+ * Makes the shares sum to 1 after a style was added or removed. The others keep their locks, if possible, and their proportions.
+ */
 function rebalanceShares(styles, added) {
   const unlocked = styles.filter((style) => !style.isLocked && style !== added);
   const sumWeights = (selection) => selection.reduce((sum, style) => sum + style.weight, 0);
@@ -78,7 +80,9 @@ export function createNewMixView(session, signal) {
       row.checkbox.checked = isSelected(entry);
       row.checkbox.disabled = !isSelected(entry) && (!entry.isAvailable || studios.size > MAX_PARTNER_COUNT + 1);
       const pngs = (entry.isAvailable && samplesByLabel.get(entry.label)) || [];
-      if (pngs.length !== row.samples.children.length) row.samples.replaceChildren(...pngs.map((png) => createPngImage(png, "Sample")));
+      if (pngs.length !== row.samples.children.length) {
+        row.samples.replaceChildren(...pngs.map((png) => createPngImage(png, "Sample")));
+      }
     }
     return { element: row.element, update };
   });
@@ -86,10 +90,12 @@ export function createNewMixView(session, signal) {
   function renderEntries() {
     const filter = foldText(view.filter.value.trim());
     const entries = listEntries().filter((entry) => entry.label !== styles[0].label);
-    const matches = entries.filter((entry) => foldText(`${entry.label} ${entry.description ?? ""}`).includes(filter) || isSelected(entry));
+    const matches =
+      entries.filter((entry) => foldText(`${entry.label} ${entry.description ?? ""}`).includes(filter) || isSelected(entry));
     updateEntryRows(matches.toSorted((left, right) => right.isAvailable - left.isAvailable));
     view.filter.hidden = entries.length <= MAX_UNFILTERED_ENTRY_COUNT;
-    const emptyText = filter ? `No style matches “${view.filter.value.trim()}”.` : "No other studio has joined the consortium yet.";
+    const emptyText = filter ? `No style matches “${view.filter.value.trim()}”.`
+      : "No other studio has joined the consortium yet.";
     if (partners) setMessage(view.message, matches.length ? "" : emptyText);
   }
 
@@ -109,7 +115,8 @@ export function createNewMixView(session, signal) {
     renderBlendControl(view.blend, styles, { minShare: MIN_SHARE });
     renderEntries();
     view.submit.disabled = styles.length === 1;
-    setText(view.hint, styles.length > 1 ? "This is only the starting blend. You can move the sliders again once the mix is ready."
+    setText(view.hint, styles.length > 1
+      ? "This is only the starting blend. You can move the sliders again once the mix is ready."
       : `Choose styles of up to ${MAX_PARTNER_COUNT} other studios, or of your colleagues.`);
     refreshPlan();
   }
@@ -129,13 +136,16 @@ export function createNewMixView(session, signal) {
     const [name, request, shownNotice] = [view.name.value.trim(), buildRequest(), view.notice.textContent];
     validateName(name);
     await showPlan();
-    if (view.notice.textContent && view.notice.textContent !== shownNotice) throw new Error("Read the note above, then start again.");
+    if (view.notice.textContent && view.notice.textContent !== shownNotice) {
+      throw new Error("Read the note above, then start again.");
+    }
     if (attempt.key !== JSON.stringify(request)) attempt = { key: JSON.stringify(request), id: generateMixId() };
     const created = await callAgent("CreateMix", { ...request, name, id: attempt.id });
     if (!signal.aborted) location.hash = `#/mixes/${created.mix.spec.number}`;
   }
 
-  view.style.append(...ownStyles.map(({ name = "" }) => new Option(formatStyleName(name), name, false, name === account.defaultStyle)));
+  view.style.append(...ownStyles.map(({ name = "" }) =>
+    new Option(formatStyleName(name), name, false, name === account.defaultStyle)));
   view.styleField.hidden = ownStyles.length < 2;
   view.style.addEventListener("change", selectOwnStyle);
   view.model.append(new Option("Automatic", ""), ...models.map((model) => new Option(model)));

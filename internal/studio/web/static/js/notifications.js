@@ -29,8 +29,11 @@ export function followEvents(countElement) {
     events = [...added.toReversed(), ...events].slice(0, MAX_EVENT_COUNT);
     arrivals.dispatchEvent(new Event("events"));
   }
-  const runPoll = () => pollEvents().catch(() => {}).then(() => setTimeout(runPoll, EVENT_INTERVAL_MS)); // The banner reports outages.
-  for (const type of ["events", "read"]) arrivals.addEventListener(type, () => setMessage(countElement, String(countUnreadEvents() || "")));
+  const runPoll = () =>
+    pollEvents().catch(() => {}).then(() => setTimeout(runPoll, EVENT_INTERVAL_MS)); // The banner reports outages.
+  for (const type of ["events", "read"]) {
+    arrivals.addEventListener(type, () => setMessage(countElement, String(countUnreadEvents() || "")));
+  }
   runPoll();
 }
 

@@ -28,7 +28,8 @@ function createAccountRow(view, status, { name, defaultStyle = "" }) {
   row.style.append(...[...styleNames].map((style) => new Option(formatStyleName(style), style)));
   row.style.hidden = styleNames.size < 2;
   row.style.ariaLabel = row.style.title = `The style that the mixes of ${name} start from`;
-  row.style.addEventListener("change", () => runAction(row.style, () => callAgent("SetDefaultStyle", { name, defaultStyle: row.style.value })));
+  row.style.addEventListener("change", () =>
+    runAction(row.style, () => callAgent("SetDefaultStyle", { name, defaultStyle: row.style.value })));
   row.remove.hidden = row.reset.hidden = name === BUILT_IN_OWNER || name === status.account.name;
   row.remove.ariaLabel = `Remove ${name}`;
   row.remove.addEventListener("click", () => {
@@ -49,14 +50,16 @@ function createAccountRow(view, status, { name, defaultStyle = "" }) {
 
 export function createPeopleView(session, signal) {
   const view = cloneTemplate("people");
-  const updateRows = createRowUpdater(view.rows, (account) => account.name, (account) => createAccountRow(view, session.status, account));
+  const updateRows =
+    createRowUpdater(view.rows, (account) => account.name, (account) => createAccountRow(view, session.status, account));
   async function loadAccounts() {
     updateRows((await callAgent("ListAccounts")).accounts);
     setMessage(view.message, "");
   }
   handleSubmit(view.form, view.add, view.error, async () => {
     const name = view.name.value.trim();
-    const response = await callAgent("AddAccount", { name, role: view.isOwner.checked ? "ACCOUNT_ROLE_OWNER" : "ACCOUNT_ROLE_DESIGNER" });
+    const response =
+      await callAgent("AddAccount", { name, role: view.isOwner.checked ? "ACCOUNT_ROLE_OWNER" : "ACCOUNT_ROLE_DESIGNER" });
     view.form.reset();
     showInvitation(view, session.status, name, response);
   });

@@ -1,4 +1,5 @@
-// The designer's photos. A photo is { key, name } with the `id` of a stored file, the `png` of a sample, or the `file` of an upload.
+// The designer's photos.
+// A photo is { key, name } with the `id` of a stored file, the `png` of a sample, or the `file` of an upload.
 
 import { callAgent, uploadFile } from "./api.js";
 import { formatBytes } from "./files.js";
@@ -29,8 +30,12 @@ export const selectPhotos = (photos) =>
 /** Throws for a file that would fail only after it was sent. */
 async function checkFile(file) {
   const { usedBytes, quotaBytes } = getWorkspace();
-  if (file.size > MAX_PHOTO_BYTES) throw new Error(`This file is larger than ${formatBytes(MAX_PHOTO_BYTES)}. Export a smaller copy.`);
-  if (file.size > quotaBytes - usedBytes) throw new Error(`It does not fit in your ${formatBytes(quotaBytes)}. Remove some photos.`);
+  if (file.size > MAX_PHOTO_BYTES) {
+    throw new Error(`This file is larger than ${formatBytes(MAX_PHOTO_BYTES)}. Export a smaller copy.`);
+  }
+  if (file.size > quotaBytes - usedBytes) {
+    throw new Error(`It does not fit in your ${formatBytes(quotaBytes)}. Remove some photos.`);
+  }
   await file.slice(0, 1).arrayBuffer().catch(() => {
     throw new Error("This cannot be read. If it is a directory, open it and drop the photos inside.");
   });
@@ -54,7 +59,8 @@ async function sendUpload(upload) {
 
 /** The smallest files go first, so that a large one holds up no other. */
 function startUploads() {
-  const waiting = uploads.filter((upload) => upload.fraction === undefined).sort((left, right) => left.file.size - right.file.size);
+  const waiting =
+    uploads.filter((upload) => upload.fraction === undefined).sort((left, right) => left.file.size - right.file.size);
   const activeCount = countUnfinishedUploads() - waiting.length;
   waiting.slice(0, MAX_ACTIVE_UPLOAD_COUNT - activeCount).forEach(sendUpload);
   announceChange();
@@ -63,7 +69,9 @@ function startUploads() {
 /** Adds all of files, or throws and adds none. */
 export function addPhotos(files) {
   const count = listOwnPhotos().length + files.length;
-  if (count > MAX_PHOTO_COUNT) throw new Error(`That would be ${count} photos, and the limit is ${MAX_PHOTO_COUNT}. None was added.`);
+  if (count > MAX_PHOTO_COUNT) {
+    throw new Error(`That would be ${count} photos, and the limit is ${MAX_PHOTO_COUNT}. None was added.`);
+  }
   uploads = uploads.concat([...files].map((file) => ({ key: crypto.randomUUID(), name: file.name, file })));
   startUploads();
 }

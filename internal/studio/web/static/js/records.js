@@ -35,7 +35,8 @@ export function createRecordsView(session, signal) {
   async function loadHolders() {
     const { holders = [] } = await callAgent("ListUses", { limit: 1 });
     updateHolders(holders.map((holder) =>
-      [holder.studio, formatStyleName(holder.style), HOLDING_TEXTS[holder.disclosure], holder.mixCount, formatTime(holder.latestUnixMs)]));
+      [holder.studio, formatStyleName(holder.style), HOLDING_TEXTS[holder.disclosure], holder.mixCount,
+        formatTime(holder.latestUnixMs)]));
     setMessage(view.holderMessage, holders.length ? "" : "No other studio has received anything of your styles.");
   }
 

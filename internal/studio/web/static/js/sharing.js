@@ -12,7 +12,8 @@ import { startPolling } from "./tasks.js";
 const STATUS_INTERVAL_MS = 3000;
 /** For the partners and the styles' groups, which cost more to list. */
 const SLOW_INTERVAL_MS = 10000;
-const CHANGED_MESSAGE = "Someone has changed this style’s sharing meanwhile. Your changes were not saved, and the form now shows theirs.";
+const CHANGED_MESSAGE =
+  "Someone has changed this style’s sharing meanwhile. Your changes were not saved, and the form now shows theirs.";
 
 /** Adds an unchecked checkbox for each of studios that has none. */
 function addStudioChoices(container, studios) {
@@ -34,7 +35,9 @@ function fillForm(view, { sharing: { isSharedWithAll, studios = [], requiresAppr
 function readForm(view) {
   const fields = new FormData(view.form);
   const studios = fields.get("audience") === "list" ? fields.getAll("studio") : [];
-  if (fields.get("audience") === "list" && studios.length === 0) throw new Error("Choose at least one studio, or “No other studio”.");
+  if (fields.get("audience") === "list" && studios.length === 0) {
+    throw new Error("Choose at least one studio, or “No other studio”.");
+  }
   return { isSharedWithAll: fields.get("audience") === "all", studios, requiresApproval: view.requiresApproval.checked };
 }
 
@@ -106,7 +109,9 @@ export function createSharingView(session, signal) {
     const { value: description, defaultValue: earlierDescription } = view.description;
     async function commitChange() {
       const { isConfirmed } = await setSharing(request);
-      if (description !== earlierDescription) await callAgent("UpdatePolicy", { styleDescriptions: { [request.style ?? ""]: description } });
+      if (description !== earlierDescription) {
+        await callAgent("UpdatePolicy", { styleDescriptions: { [request.style ?? ""]: description } });
+      }
       isEdited = false;
       await loadStatus();
       showToast(isConfirmed ? "Saved. It applies from now on."
@@ -124,7 +129,8 @@ export function createSharingView(session, signal) {
     showToast("Saved. It applies from now on.");
   }));
   view.uses.append(createStyleUseList(session, signal));
-  startPolling(signal, () => STATUS_INTERVAL_MS, loadStatus, (error) => setMessage(view.loadError, `${error.message} This page keeps trying.`));
+  startPolling(signal, () => STATUS_INTERVAL_MS, loadStatus, (error) =>
+    setMessage(view.loadError, `${error.message} This page keeps trying.`));
   startPolling(signal, () => SLOW_INTERVAL_MS, loadGroups, () => {});
   // Withdrawing needs no partner list, so it works while the coordinator is unreachable.
   startPolling(signal, () => SLOW_INTERVAL_MS, loadPartners,

@@ -21,7 +21,8 @@ const OWNER_SECTIONS = [["sharing", createSharingView], ["records", createRecord
 function describeCondition(status) {
   if (status.problem) return `Your studio’s agent has a problem: ${status.problem}. Please tell your studio’s owner.`;
   if (status.limits?.isPaused) return "Your studio’s owner has paused training. Finished mixes still draw.";
-  const activity = status.styles?.find((style) => style.activity)?.activity ?? "it reads your sketches and connects to the consortium";
+  const activity =
+    status.styles?.find((style) => style.activity)?.activity ?? "it reads your sketches and connects to the consortium";
   if (!status.isReady) return `Your studio’s agent is starting: ${activity}. Finished mixes already draw.`;
   if (status.isConnected) return "";
   return "Your studio is not connected to the consortium. Mixes in progress resume by themselves, and finished mixes still draw.";
@@ -49,7 +50,8 @@ export function showShell(root, initialStatus, signOut) {
     const [, name, number] = location.hash.match(/^#\/(\w+)(?:\/(\d+))?$/) ?? [];
     const createSection = sections.get(name);
     const createView = createSection || (name === "new" && createNewMixView) || (number && createMixView);
-    shell.content.replaceChildren(createView ? createView(session, viewController.signal, number) : cloneTemplate("welcome").element);
+    shell.content.replaceChildren(createView ? createView(session, viewController.signal, number)
+      : cloneTemplate("welcome").element);
     shell.columns.dataset.layout = createSection ? "section" : createView ? "detail" : "list";
     for (const link of shell.navigation.children) {
       link.ariaCurrent = link.dataset.section === (createSection ? name : "mixes") ? "page" : null;
@@ -67,7 +69,9 @@ export function showShell(root, initialStatus, signOut) {
   document.title = `sketchmix · ${initialStatus.studio}`;
   shell.studio.textContent = initialStatus.studio;
   shell.account.textContent = initialStatus.account.name;
-  for (const link of shell.navigation.children) link.hidden = link.dataset.section !== "mixes" && !sections.has(link.dataset.section);
+  for (const link of shell.navigation.children) {
+    link.hidden = link.dataset.section !== "mixes" && !sections.has(link.dataset.section);
+  }
   shell.sidebar.append(sidebar.element);
   shell.signOut.addEventListener("click", signOut);
   shell.skip.addEventListener("click", () => shell.content.focus());

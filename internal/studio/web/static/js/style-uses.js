@@ -20,13 +20,16 @@ function createStyleUseRow(ownStudio, created) {
   const { label } = created.styles.find((style) => style.studio === ownStudio);
   row.name.append(`${selector} · ${requester}, `, createElement("bdi", "", designer));
   row.approve.addEventListener("click", () => {
-    const text = `${formatShares(created)}. ${requester} will be able to draw in ${label}, also unmixed. That cannot be taken back.`;
+    const text =
+      `${formatShares(created)}. ${requester} will be able to draw in ${label}, also unmixed. That cannot be taken back.`;
     openDialog({ title: `Approve mix ${selector} of ${requester}?`, text, confirmLabel: "Approve" },
       () => callAgent("ApproveMix", { mix: selector }));
   });
   row.veto.addEventListener("click", () => {
-    const text = `Your studio leaves this mix and sends nothing more for it. What ${requester} has received cannot be taken back.`;
-    openDialog({ title: `Veto mix ${selector} of ${requester}?`, text, confirmLabel: "Veto" }, () => callAgent("VetoMix", { mix: selector }));
+    const text =
+      `Your studio leaves this mix and sends nothing more for it. What ${requester} has received cannot be taken back.`;
+    openDialog({ title: `Veto mix ${selector} of ${requester}?`, text, confirmLabel: "Veto" }, () =>
+      callAgent("VetoMix", { mix: selector }));
   });
   function update(mix) {
     const { revision } = mix.styles.find((style) => style.label === label);
