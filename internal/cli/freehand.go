@@ -15,7 +15,8 @@ import (
 
 func newFreehandCommand() *cobra.Command {
 	return newGroupCommand("freehand", "Make and score test sketches of real garment photos",
-		"  sketchmix freehand pairs ~/photos test-set", newFreehandPairsCommand(), newFreehandScoreCommand(), newTrainFinderCommand())
+		"  sketchmix freehand pairs ~/photos test-set",
+		newFreehandPairsCommand(), newFreehandScoreCommand(), newTrainFinderCommand())
 }
 
 // createParallelContext returns the command's context, in which training uses every core.
@@ -28,8 +29,8 @@ func newFreehandPairsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "pairs PHOTO_DIR OUTPUT_DIR",
 		Short: "Sketch a directory of photos in procedural styles, displaced as if drawn freehand",
-		Long: "Writes one studio per style to OUTPUT_DIR/studios, every 16th photo to OUTPUT_DIR/held-out, and its true sketches to\n" +
-			"OUTPUT_DIR/references. It skips photos whose garment does not differ in color from the backdrop.",
+		Long: "Writes one studio per style to OUTPUT_DIR/studios, every 16th photo to OUTPUT_DIR/held-out, and its\n" +
+			"true sketches to OUTPUT_DIR/references. It skips photos whose garment does not differ in color from the backdrop.",
 		Example: "  sketchmix freehand pairs ~/photos test-set --styles marker,wash,pencil",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -51,8 +52,8 @@ func newFreehandScoreCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "score SKETCH_DIR REFERENCE_DIR",
 		Short: "Compare sketches with references, and print the scores as JSON",
-		Long: "margin is 0 for sketches that ignore their photos. style_distance and pixel_error are 0 for the references and 1 for\n" +
-			"blank paper. gray_share is the share of the ink that is not in a line.",
+		Long: "margin is 0 for sketches that ignore their photos. style_distance and pixel_error are 0 for the references and\n" +
+			"1 for blank paper. gray_share is the share of the ink that is not in a line.",
 		Example: "  sketchmix freehand score output/mixes/0 test-set/references/brush",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {

@@ -16,10 +16,11 @@ func newLeakageCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "leakage",
 		Short: "Measure whether a logo in one sketch or photo can be recovered from a studio's uploads",
-		Long: "Plants logos in a copy of the pairs in memory, trains in this process, and estimates the logos from what would be\n" +
-			"uploaded. It contacts nothing and changes no file. docs/leakage.md explains the columns.",
-		Example: "  sketchmix leakage --model sketch32-v2 --trials 8\n  sketchmix leakage --model sketch128-v2 --data ~/pairs --pairs 200",
-		Args:    cobra.NoArgs,
+		Long: "Plants logos in a copy of the pairs in memory, trains in this process, and estimates the logos from\n" +
+			"what would be uploaded. It contacts nothing and changes no file. docs/leakage.md explains the columns.",
+		Example: "  sketchmix leakage --model sketch32-v2 --trials 8\n" +
+			"  sketchmix leakage --model sketch128-v2 --data ~/pairs --pairs 200",
+		Args: cobra.NoArgs,
 	}
 	options := leakage.Options{LogoCount: 4, MixCount: 2, SimulationCount: 64}
 	flags := command.Flags()
@@ -34,7 +35,8 @@ func newLeakageCommand() *cobra.Command {
 			return fmt.Errorf("--model is %q, expected a built-in model such as %s", *modelName, gan.DefaultModelName)
 		}
 		var pairs *dataset.Pairs
-		ctx, channelCount, results := createParallelContext(command), dataset.GetModelChannelCount(config.ImageSize), leakage.Results{}
+		ctx, results := createParallelContext(command), leakage.Results{}
+		channelCount := dataset.GetModelChannelCount(config.ImageSize)
 		if *dataDirectory != "" {
 			if pairs, err = dataset.LoadPairs(ctx, *dataDirectory, "", config.ImageSize, channelCount); err != nil {
 				return err
@@ -45,7 +47,8 @@ func newLeakageCommand() *cobra.Command {
 		for options.Seed = range *trialCount {
 			if *dataDirectory == "" {
 				studio := synthetic.TestBed{Photos: synthetic.VariedPhotos}.SampleMix(options.Seed).Studios[0]
-				pairs = studio.RenderPairs(min(max(options.PairCount, dataset.MinPairCount), maxProceduralPairCount), config.ImageSize)
+				pairCount := min(max(options.PairCount, dataset.MinPairCount), maxProceduralPairCount)
+				pairs = studio.RenderPairs(pairCount, config.ImageSize)
 			}
 			if err := leakage.Measure(ctx, config, pairs, options, results); err != nil {
 				return err

@@ -53,11 +53,12 @@ func (a *audit) explainValues(values ...[]byte) {
 func (a *audit) checkMessage(encoded encodedMessage) {
 	require.NoError(a.t, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded.data, encoded.message))
 	if proto.Size(encoded.message) != len(encoded.data) {
-		a.violations[fmt.Sprintf("%s: unknown or repeated field in %s", encoded.source, proto.MessageName(encoded.message))] = true
+		a.violations[encoded.source+": unknown or repeated field in "+string(proto.MessageName(encoded.message))] = true
 	}
 	require.NoError(a.t, protorange.Range(encoded.message.ProtoReflect(), func(path protopath.Values) error {
 		last := path.Index(-1)
-		if last.Step.Kind() == protopath.FieldAccessStep && !a.isExplained(encoded.source, last.Step.FieldDescriptor(), last.Value) {
+		if last.Step.Kind() == protopath.FieldAccessStep &&
+			!a.isExplained(encoded.source, last.Step.FieldDescriptor(), last.Value) {
 			a.violations[fmt.Sprintf("%s: %s", encoded.source, last.Step.FieldDescriptor().FullName())] = true
 		}
 		return nil

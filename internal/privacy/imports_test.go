@@ -29,5 +29,6 @@ func listForbiddenImports(t *testing.T, pattern string) []string {
 func TestPromise5CoordinatorImportsNoImageOrGeneratorCode(t *testing.T) {
 	t.Parallel()
 	require.Empty(t, listForbiddenImports(t, "github.com/sketchmix/sketchmix/internal/coordinator/..."))
-	require.Contains(t, listForbiddenImports(t, "github.com/sketchmix/sketchmix/internal/dataset"), "image/png", "the check can fail")
+	require.Contains(t, listForbiddenImports(t, "github.com/sketchmix/sketchmix/internal/dataset"), "image/png",
+		"the check can fail")
 }

@@ -31,7 +31,7 @@ const privateText = "unreleased-collection"
 
 // tampering changes a trainer's results.
 type tampering struct {
-	// getSecret, if not nil, returns bytes that are added to the first weights of each head, or of each trunk if isInTrunk is set.
+	// getSecret, if not nil, returns bytes that are added to each head, or of each trunk if isInTrunk is set.
 	getSecret func(pairs *dataset.Pairs, base []byte) []byte
 	isInTrunk bool
 	// failsOnce makes the first final head fail with privateText.
@@ -77,7 +77,9 @@ func (r *recordingTrainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) 
 	return result, err
 }
 
-func startRecordedAgent(t *testing.T, home string, styleIndex int, builtIn training.Model, trainer *recordingTrainer) *studiotest.Agent {
+func startRecordedAgent(
+	t *testing.T, home string, styleIndex int, builtIn training.Model, trainer *recordingTrainer,
+) *studiotest.Agent {
 	directory := filepath.Join(t.TempDir(), privateText)
 	pairs := synthetic.NewStudio(1, styleIndex).RenderPairs(dataset.MinPairCount, builtIn.ImageSize)
 	require.NoError(t, dataset.WritePairs(directory, pairs))
@@ -88,7 +90,9 @@ func startRecordedAgent(t *testing.T, home string, styleIndex int, builtIn train
 		return trainer, err
 	}
 	trainer.pairs = pairs
-	return studiotest.StartAgent(t, studio.Config{Home: home, DataDirectory: directory, SlotCount: 1, Models: []training.Model{recorded}})
+	return studiotest.StartAgent(t, studio.Config{
+		Home: home, DataDirectory: directory, SlotCount: 1, Models: []training.Model{recorded},
+	})
 }
 
 // auditMix runs one mix with an agent per element of tamperings, and audits what the nodes received and stored.
@@ -102,7 +106,8 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 	var trainers []*recordingTrainer
 	var homes []string
 	for index, id := range studioIDs {
-		trainers, homes = append(trainers, &recordingTrainer{tampering: tamperings[index]}), append(homes, cluster.EnrollStudio(id).Home)
+		trainers = append(trainers, &recordingTrainer{tampering: tamperings[index]})
+		homes = append(homes, cluster.EnrollStudio(id).Home)
 		agents = append(agents, startRecordedAgent(t, homes[index], index, builtIn, trainers[index]))
 	}
 	agents[0].RequestMix("coats", privateText, studioIDs[1:]...)
@@ -134,7 +139,8 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 
 // fixedTexts are the texts, other than studio IDs and the model's names, that a node may see.
 var fixedTexts = []string{
-	"node-1", "node-2", "node-3", "coats", "owner", "admin", "its training fails and is being retried; its agent's log has the error",
+	"node-1", "node-2", "node-3", "coats", "owner", "admin",
+	"its training fails and is being retried; its agent's log has the error",
 }
 
 func TestPromise5CoordinatorGetsOnlySchemaFieldsDeltasAndSealedHeads(t *testing.T) {

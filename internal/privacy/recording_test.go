@@ -80,9 +80,14 @@ func (r *recordedRequest) Write(data []byte) (int, error) {
 
 // headerPatterns lists the headers that a request may have.
 var headerPatterns = map[string]string{
-	apiv1.InstanceHeader: `^[0-9a-f]{1,16}(,[0-9a-f]{1,16}){0,7}$`,
-	"Content-Type":       `^application/(connect\+)?proto$`, "Content-Length": `^\d+$`, "Connect-Protocol-Version": `^1$`, "Connect-Timeout-Ms": `^\d+$`,
-	"Accept-Encoding": `^(gzip|identity)$`, "Connect-Accept-Encoding": `^gzip$`, "User-Agent": `^connect-go/[\w.-]+ \(go[\w.:-]+\)$`,
+	apiv1.InstanceHeader:       `^[0-9a-f]{1,16}(,[0-9a-f]{1,16}){0,7}$`,
+	"Content-Type":             `^application/(connect\+)?proto$`,
+	"Content-Length":           `^\d+$`,
+	"Connect-Protocol-Version": `^1$`,
+	"Connect-Timeout-Ms":       `^\d+$`,
+	"Accept-Encoding":          `^(gzip|identity)$`,
+	"Connect-Accept-Encoding":  `^gzip$`,
+	"User-Agent":               `^connect-go/[\w.-]+ \(go[\w.:-]+\)$`,
 }
 
 // listMessages requires that each request calls a method of the schema, and splits its body into messages.
@@ -94,7 +99,8 @@ func (r *requestRecorder) listMessages(t *testing.T) (messages []encodedMessage)
 			require.Contains(t, headerPatterns, name)
 			require.Regexp(t, headerPatterns[name], strings.Join(values, ","))
 		}
-		descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(request.uri[1:], "/", ".")))
+		methodName := protoreflect.FullName(strings.ReplaceAll(request.uri[1:], "/", "."))
+		descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(methodName)
 		require.NoError(t, err, request.uri)
 		input := descriptor.(protoreflect.MethodDescriptor).Input()
 		if request.header.Get("Content-Type") == "application/proto" {
@@ -108,7 +114,8 @@ func (r *requestRecorder) listMessages(t *testing.T) (messages []encodedMessage)
 			if end > len(body) {
 				break // The connection closed within its last message.
 			}
-			messages, body = append(messages, encodedMessage{sourceRequest, dynamicpb.NewMessage(input), body[prefixBytes:end]}), body[end:]
+			messages = append(messages, encodedMessage{sourceRequest, dynamicpb.NewMessage(input), body[prefixBytes:end]})
+			body = body[end:]
 		}
 	}
 	return messages
@@ -116,7 +123,10 @@ func (r *requestRecorder) listMessages(t *testing.T) (messages []encodedMessage)
 
 // readLog returns every command in the Raft log of a stopped node, which must not have truncated it.
 func readLog(t *testing.T, home, name string) (messages []encodedMessage) {
-	options := storage.Options{FS: vfs.Default, Directory: pki.GetStateDirectory(home), Logger: slog.New(slog.DiscardHandler), OnBackgroundError: func(error) {}}
+	options := storage.Options{
+		FS: vfs.Default, Directory: pki.GetStateDirectory(home), Logger: slog.New(slog.DiscardHandler),
+		OnBackgroundError: func(error) {},
+	}
 	disk, err := storage.Open(options, name, server.NewStateMachine())
 	require.NoError(t, err)
 	defer disk.Close()

@@ -122,7 +122,8 @@ func Decode(encoded []byte) (*Finder, error) {
 	network := newNetwork()
 	expectedLength := 1 + 4*len(network.Parameters) + network.Parameters.CountValues()
 	if len(encoded) != expectedLength || encoded[0] != formatVersion {
-		return nil, fmt.Errorf("garment finder has %d bytes; expected %d bytes of version %d", len(encoded), expectedLength, formatVersion)
+		return nil, fmt.Errorf("garment finder has %d bytes; expected %d bytes of version %d",
+			len(encoded), expectedLength, formatVersion)
 	}
 	remaining := encoded[1:]
 	for _, parameter := range network.Parameters {

@@ -39,7 +39,8 @@ func Train(ctx context.Context, start *Finder, stepCount int, sampleExample func
 	tape := nn.Tape{AllowsBFloat16: true}
 	for step := range stepCount {
 		tape.Reset()
-		inputs, masks := tape.NewInput(nn.NewShape(batchSize, Size, Size, featureCount)), tape.NewInput(nn.NewShape(batchSize, Size, Size, 1))
+		inputs := tape.NewInput(nn.NewShape(batchSize, Size, Size, featureCount))
+		masks := tape.NewInput(inputs.WithChannels(1))
 		err := training.RunParallel(ctx, batchSize, func(ctx context.Context, index int) error {
 			example := sampleExample(rand.New(rand.NewPCG(uint64(step), uint64(index))))
 			features, _ := computeFeatures(resizePhoto(example.Photo))

@@ -14,7 +14,10 @@ type Shirt struct{ CenterX, CenterY, Width, Height float64 }
 
 // SampleShirt returns a shirt of random position and proportions.
 func SampleShirt(random *rand.Rand) Shirt {
-	return Shirt{0.43 + 0.14*random.Float64(), 0.43 + 0.14*random.Float64(), 0.45 + 0.3*random.Float64(), 0.45 + 0.3*random.Float64()}
+	return Shirt{
+		CenterX: 0.43 + 0.14*random.Float64(), CenterY: 0.43 + 0.14*random.Float64(),
+		Width: 0.45 + 0.3*random.Float64(), Height: 0.45 + 0.3*random.Float64(),
+	}
 }
 
 // DrawMask returns the shirt's mask.

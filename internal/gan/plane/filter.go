@@ -88,8 +88,9 @@ func Remap(channels []Plane, sourceX, sourceY Plane) []Plane {
 			var sum float32
 			for tap := range rows.indices {
 				row := channels[channel].Values[rows.indices[tap]*width:]
-				sum += rows.weights[tap] * (columns.weights[0]*row[columns.indices[0]] + columns.weights[1]*row[columns.indices[1]] +
-					columns.weights[2]*row[columns.indices[2]] + columns.weights[3]*row[columns.indices[3]])
+				sum += rows.weights[tap] * (columns.weights[0]*row[columns.indices[0]] +
+					columns.weights[1]*row[columns.indices[1]] + columns.weights[2]*row[columns.indices[2]] +
+					columns.weights[3]*row[columns.indices[3]])
 			}
 			results[channel].Values[index] = sum
 		}
@@ -106,7 +107,8 @@ func (c *cubicTaps) setPosition(position float32, length int) {
 	position = Clamp(position, 0, float32(length-1))
 	index := int(position)
 	t := position - float32(index)
-	c.indices[0], c.indices[1], c.indices[2], c.indices[3] = max(index-1, 0), index, min(index+1, length-1), min(index+2, length-1)
+	c.indices[0], c.indices[1] = max(index-1, 0), index
+	c.indices[2], c.indices[3] = min(index+1, length-1), min(index+2, length-1)
 	c.weights[0], c.weights[1] = t*(t*(1-0.5*t)-0.5), 1+t*t*(1.5*t-2.5)
 	c.weights[2], c.weights[3] = t*(0.5+t*(2-1.5*t)), t*t*(0.5*t-0.5)
 }

@@ -25,7 +25,8 @@ func TestDistancesEqualExhaustiveSearch(t *testing.T) {
 			expected := limit
 			for other, value := range mask.Values {
 				if value > 0 {
-					expected = min(expected, math.Hypot(float64(index%mask.Width-other%mask.Width), float64(index/mask.Width-other/mask.Width)))
+					offsetX, offsetY := index%mask.Width-other%mask.Width, index/mask.Width-other/mask.Width
+					expected = min(expected, math.Hypot(float64(offsetX), float64(offsetY)))
 				}
 			}
 			require.InDelta(t, expected, min(float64(actual), limit), 1e-4, "seed %d", seed)

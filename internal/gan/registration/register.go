@@ -89,7 +89,9 @@ func MatchMoments(source, target plane.Plane) Warp {
 	const minDeviation = 0.02 // Below it a region is empty or a single line.
 	warp, size := NewIdentity(), source.Width
 	for axis := range warp {
-		coordinates := plane.Generate(size, size, func(x, y int) float32 { return float32(2*[2]int{x, y}[axis]+1)/float32(size) - 1 })
+		coordinates := plane.Generate(size, size, func(x, y int) float32 {
+			return float32(2*[2]int{x, y}[axis]+1)/float32(size) - 1
+		})
 		sourceMean, sourceDeviation := coordinates.ComputeWeightedMoments(source)
 		targetMean, targetDeviation := coordinates.ComputeWeightedMoments(target)
 		if min(sourceDeviation, targetDeviation) > minDeviation {

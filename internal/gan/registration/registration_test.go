@@ -46,7 +46,8 @@ func TestRegisterLeavesBlankImagesInPlace(t *testing.T) {
 func TestHullBridgesGapsInADashedOutline(t *testing.T) {
 	shirt := phototest.SampleShirt(rand.New(rand.NewPCG(3, 0)))
 	dashes := plane.Generate(128, 128, func(x, y int) float32 { return plane.ConvertBool((x+y)%10 < 6) })
-	require.Greater(t, plane.ComputeOverlap(ComputeHull(shirt.DrawOutline(128, 1).MultiplyValues(dashes)), shirt.DrawMask(128)), float32(0.9))
+	hull := ComputeHull(shirt.DrawOutline(128, 1).MultiplyValues(dashes))
+	require.Greater(t, plane.ComputeOverlap(hull, shirt.DrawMask(128)), float32(0.9))
 }
 
 func TestAlignmentTestTellsAHaloFromDisplacement(t *testing.T) {

@@ -16,8 +16,8 @@ const (
 	cropSize  = 64
 	// Muon's learning rates for the kernels, and Adam's for the tile.
 	generatorRate, criticRate, tileRate = 0.025, 0.025, 0.004
-	// toneSigma is the blur, in pixels at size 128, under which generated and real sketches are compared. With less, a hatch or stipple
-	// whose phase differs from the real one counts as an error, and turns gray.
+	// toneSigma is the blur, in pixels at size 128, under which generated and real sketches are compared. With less,
+	// a hatch or stipple whose phase differs from the real one counts as an error, and turns gray.
 	toneSigma = 1.5
 	// The weights of the other losses, where the tone loss of blank paper is 1.
 	adversarialWeight, maxEdgeWeight = 1.2, 0.42
@@ -60,7 +60,8 @@ func (c *critic) addLoss(tape *nn.Tape, sketches *nn.Tensor, label, weight float
 	const inputGain = 3 // Ink has an RMS near 1/3.
 	// Without a random shift, the strides of the critic leave a checkerboard in the generator's lines.
 	const maxShift = 4
-	sketches = tape.Crop(sketches, random.IntN(maxShift), random.IntN(maxShift), sketches.Height-maxShift, sketches.Width-maxShift)
+	top, left := random.IntN(maxShift), random.IntN(maxShift)
+	sketches = tape.Crop(sketches, top, left, sketches.Height-maxShift, sketches.Width-maxShift)
 	noise := tape.NewInput(sketches.Shape)
 	clear(noise.Values)
 	addNoise(noise.Values, instanceNoise, random)
@@ -132,7 +133,8 @@ func (r *run) trainStep() {
 func (r *run) addEdgeReward(photos, fakes *nn.Tensor) {
 	const step = finder.ChannelCount
 	tape := &r.tape
-	interior := tape.Clamp(tape.ApplyAffine(tape.Blur(tape.SliceChannels(photos, 0, 1), r.coarseTaps), 5/finder.MaskValue, -4), 0, 1)
+	coverage := tape.Blur(tape.SliceChannels(photos, 0, 1), r.coarseTaps)
+	interior := tape.Clamp(tape.ApplyAffine(coverage, 5/finder.MaskValue, -4), 0, 1) // 0 up to a coverage of 80%
 	edges := tape.NewInput(fakes.Shape)
 	clear(edges.Values)
 	for image := range photos.BatchSize {

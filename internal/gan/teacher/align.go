@@ -19,7 +19,8 @@ const (
 func AlignPairs(pairs *dataset.Pairs) *dataset.Pairs {
 	var test registration.AlignmentTest
 	registerPair := func(index int) (photo, mask, sketch plane.Plane, warp registration.Warp) {
-		photo, sketch = plane.DecodeBytes(pairs.GetPhoto(index), pairs.Size)[0], plane.DecodeBytes(pairs.GetSketch(index), pairs.Size)[0]
+		photo = plane.DecodeBytes(pairs.GetPhoto(index), pairs.Size)[0]
+		sketch = plane.DecodeBytes(pairs.GetSketch(index), pairs.Size)[0]
 		mask = selectByContrast(photo)
 		return photo, mask, sketch, registration.Register(mask, registration.FindRegion(sketch))
 	}

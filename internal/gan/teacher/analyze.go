@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// minAlignment is the alignment below which photos are registered.
+	// minAlignment is the alignment below which sketches are registered. Freehand styles measured 0.2 to 0.5.
 	minAlignment = 0.8
 	// minOverlap is the mean overlap of the registered masks with the sketches' hulls below which the finder is adapted.
 	minOverlap = 0.85
@@ -52,7 +52,7 @@ func (r *run) measureAgreement(candidate *finder.Finder) (result agreement) {
 	return agreement{isAligned: test.ComputeAlignment() >= minAlignment, overlap: result.overlap / float32(len(indices))}
 }
 
-// analyzePairs selects the finder, and prepares and registers the photos.
+// analyzePairs selects the finder, prepares the photos and registers the sketches.
 func (r *run) analyzePairs(ctx context.Context) error {
 	initial := r.measureAgreement(r.average.Finder)
 	if initial.overlap < minOverlap {
@@ -100,7 +100,7 @@ func (r *run) preparePairs(ctx context.Context) error {
 	return r.updatePairs(ctx, func(index int) { r.prepared[index] = r.average.Finder.Prepare(r.pairs.GetPhoto(index)) })
 }
 
-// refineWarps registers each photo again, by the teacher's sketch of it.
+// refineWarps registers each sketch again, onto the teacher's sketch of its photo.
 func (r *run) refineWarps(ctx context.Context) error {
 	if len(r.warps) == 0 {
 		return nil

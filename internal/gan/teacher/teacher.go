@@ -1,5 +1,5 @@
-// Package teacher is a style's one-time training on real photos: it finds the garments, registers the photos onto their
-// sketches, and trains a private GAN, the teacher, on the result. The teacher's sketches are aligned with their photos, and
+// Package teacher is a style's one-time training on real photos: it finds the garments, registers the sketches onto their
+// photos, and trains a private GAN, the teacher, on the result. The teacher's sketches are aligned with their photos, and
 // are the only sketches on which an uploaded weight is trained. journal/teacher.md has the measurements behind the constants.
 //
 // An encoded teacher is, in little-endian order: a version byte, the image size as uint16, every weight as float32, and the
@@ -90,7 +90,8 @@ func (t *Teacher) sampleTexture(tape *nn.Tape, blocks *nn.Tensor, random *rand.R
 		for pixel := range blocks.CountPixels() {
 			if mask := blocks.Values[pixel*blocks.ChannelCount]; mask > 0 {
 				row, offset := pixel/blocks.Width%blocks.Height, offsets[pixel/(blocks.Width*blocks.Height)]
-				visit(pixel*channelCount, t.tile.GetOffset(0, (row+offset/tileSize)%tileSize, (pixel%blocks.Width+offset)%tileSize), mask)
+				tileIndex := t.tile.GetOffset(0, (row+offset/tileSize)%tileSize, (pixel%blocks.Width+offset)%tileSize)
+				visit(pixel*channelCount, tileIndex, mask)
 			}
 		}
 	}

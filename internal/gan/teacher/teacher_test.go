@@ -25,7 +25,8 @@ func trainTeacher(t *testing.T, pairs *dataset.Pairs, options Options) *Teacher 
 func measureOverlap(trained *Teacher, penRadius float32) float64 {
 	shirt := phototest.SampleShirt(rand.New(rand.NewPCG(99, 0)))
 	sketch := trained.Draw(trained.Finder.Prepare(plane.EncodeBytes(shirt.DrawPhoto(testSize)...)), 0)
-	return float64(plane.ComputeOverlap(plane.DecodeBytes(sketch, testSize)[0].SelectAbove(0.5), shirt.DrawOutline(testSize, penRadius)))
+	lines := plane.DecodeBytes(sketch, testSize)[0].SelectAbove(0.5)
+	return float64(plane.ComputeOverlap(lines, shirt.DrawOutline(testSize, penRadius)))
 }
 
 func TestFreehandPairsTeachAlignedLinesAndHelpTheNextStyle(t *testing.T) {
@@ -70,7 +71,9 @@ func TestFinderAdaptsToWhatTheStudioDraws(t *testing.T) {
 	pairs, random := dataset.NewPairsWithChannels(8, testSize, dataset.ColorChannelCount), rand.New(rand.NewPCG(4, 0))
 	other := phototest.Shirt{CenterX: 0.75, CenterY: 0.5, Width: 0.35, Height: 0.6}
 	for index := range pairs.GetCount() {
-		drawn := phototest.Shirt{CenterX: 0.28, CenterY: 0.4 + 0.2*random.Float64(), Width: 0.4, Height: 0.4 + 0.3*random.Float64()}
+		drawn := phototest.Shirt{
+			CenterX: 0.28, CenterY: 0.4 + 0.2*random.Float64(), Width: 0.4, Height: 0.4 + 0.3*random.Float64(),
+		}
 		photo := drawn.DrawPhoto(testSize)
 		photo[0] = photo[0].MultiplyValues(other.DrawMask(testSize).Invert())
 		copy(pairs.GetPhoto(index), plane.EncodeBytes(photo...))

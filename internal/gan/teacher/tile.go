@@ -80,7 +80,8 @@ func computeProminences(powers []float64) []float64 {
 	for y := -tilePeriod / 2; y < tilePeriod/2; y++ {
 		for x := -tilePeriod / 2; x < tilePeriod/2; x++ {
 			if radius := math.Hypot(float64(x), float64(y)); radius >= minCycleCount {
-				stepX, stepY := int(math.Round(neighborDistance*float64(x)/radius)), int(math.Round(neighborDistance*float64(y)/radius))
+				stepX := int(math.Round(neighborDistance * float64(x) / radius))
+				stepY := int(math.Round(neighborDistance * float64(y) / radius))
 				neighbors := max(powers[getFrequencyIndex(x-stepX, y-stepY)], powers[getFrequencyIndex(x+stepX, y+stepY)])
 				prominences[getFrequencyIndex(x, y)] = powers[getFrequencyIndex(x, y)] / (neighbors + 1)
 			}

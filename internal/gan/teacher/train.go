@@ -80,7 +80,8 @@ type run struct {
 // checkpoint from which it resumes.
 func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher, error) {
 	if !pairs.IsColor || pairs.GetCount() == 0 {
-		return nil, fmt.Errorf("teacher needs color pairs; got %d pairs with %d channels", pairs.GetCount(), pairs.GetChannelCount())
+		return nil, fmt.Errorf("teacher needs color pairs; got %d pairs with %d channels",
+			pairs.GetCount(), pairs.GetChannelCount())
 	}
 	r, err := newRun(groups.SelectOneHand(pairs), options)
 	if err != nil {
@@ -188,9 +189,9 @@ func (r *run) scaleEdgeReward() {
 		share, _ := registration.ComputeHull(sketch).Erode(hullTolerance * float32(sketch.Width)).ComputeWeightedMoments(sketch)
 		interiorShare += share / float32(len(indices))
 	}
-	const peakScale = 256.0 / 27
-	outlineShare := 1 - interiorShare
-	r.edgeWeight = maxEdgeWeight * float32(math.Sqrt(r.getScale())) * peakScale * interiorShare * outlineShare * outlineShare * outlineShare
+	const outlineExponent, peakScale = 3, 256.0 / 27
+	strength := peakScale * float64(interiorShare) * math.Pow(float64(1-interiorShare), outlineExponent)
+	r.edgeWeight = maxEdgeWeight * float32(strength*math.Sqrt(r.getScale()))
 }
 
 // getScale returns the number of the pairs' pixels per pixel at size 128, for which the lengths of the losses were tuned.

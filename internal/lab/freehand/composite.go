@@ -26,14 +26,17 @@ func (c *compositor) sampleBool(probability float64) bool { return c.random.Floa
 func (c *compositor) sampleGarment() garment { return c.garments[c.random.IntN(len(c.garments))] }
 
 // transformAffine samples channels around (centerX, centerY), with scaleX and scaleY source pixels per result pixel.
-func (c *compositor) transformAffine(channels []plane.Plane, centerX, centerY, scaleX, scaleY float32, angle float64) []plane.Plane {
+func (c *compositor) transformAffine(
+	channels []plane.Plane, centerX, centerY, scaleX, scaleY float32, angle float64,
+) []plane.Plane {
 	sine, cosine := float32(math.Sin(angle)), float32(math.Cos(angle))
 	locateSources := func(center, factorX, factorY float32) plane.Plane {
 		return plane.Generate(c.width, c.height, func(x, y int) float32 {
 			return center + factorX*float32(2*x+1-c.width)/2 + factorY*float32(2*y+1-c.height)/2
 		})
 	}
-	return plane.Remap(channels, locateSources(centerX, scaleX*cosine, -scaleX*sine), locateSources(centerY, scaleY*sine, scaleY*cosine))
+	return plane.Remap(channels,
+		locateSources(centerX, scaleX*cosine, -scaleX*sine), locateSources(centerY, scaleY*sine, scaleY*cosine))
 }
 
 // placeGarment returns g with a random position, scale, rotation and reflection.
@@ -55,7 +58,9 @@ func (c *compositor) recolor(photo []plane.Plane) []plane.Plane {
 	offset := c.sampleUniform(0, 1.1) * (1 - gain)
 	for channel, source := range c.random.Perm(len(photo)) {
 		tint := c.sampleUniform(-0.04, 0.04)
-		result[channel] = photo[source].MapValues(func(value float32) float32 { return plane.Clamp(gain*value+offset+tint, 0, 1) })
+		result[channel] = photo[source].MapValues(func(value float32) float32 {
+			return plane.Clamp(gain*value+offset+tint, 0, 1)
+		})
 	}
 	return result
 }
@@ -121,7 +126,8 @@ func (c *compositor) sampleBackdrop(g garment, isCut bool) []plane.Plane {
 	case choice < 0.55 || isCut:
 		shadow := g.mask.Blur(float64(c.sampleUniform(0.8, 3)))
 		darkness, offsetX, offsetY := c.sampleUniform(0, 0.6), c.random.IntN(7)-3, c.random.IntN(7)-4
-		backdrop = overlay(c.sampleTexture(c.sampleBool(0.35)), c.fillGray(0), plane.Generate(c.width, c.height, func(x, y int) float32 {
+		texture := c.sampleTexture(c.sampleBool(0.35))
+		backdrop = overlay(texture, c.fillGray(0), plane.Generate(c.width, c.height, func(x, y int) float32 {
 			return darkness * shadow.GetPixel(x+offsetX, y+offsetY)
 		}))
 	}
@@ -140,7 +146,8 @@ func (c *compositor) sampleBackdrop(g garment, isCut bool) []plane.Plane {
 		backdrop = matched
 	}
 	unevenness, light := c.sampleUniform(0, 0.12), sampleField(c.random, c.width, c.height, 3)
-	return plane.MapChannels(backdrop, light.MapValues(func(value float32) float32 { return 1 + unevenness*value }).MultiplyValues)
+	light = light.MapValues(func(value float32) float32 { return 1 + unevenness*value })
+	return plane.MapChannels(backdrop, light.MultiplyValues)
 }
 
 // sampleExample returns a padded square photo and its mask.

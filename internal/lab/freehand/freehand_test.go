@@ -19,7 +19,9 @@ func writePhotos(t *testing.T) string {
 	for index, side := range []float64{0.7, 0.7, 0.01} {
 		shirt := phototest.SampleShirt(random)
 		shirt.Width, shirt.Height = side, side
-		photo := plane.MapChannels(shirt.DrawPhoto(256), func(channel plane.Plane) plane.Plane { return channel.Resize(128, 256) })
+		photo := plane.MapChannels(shirt.DrawPhoto(256), func(channel plane.Plane) plane.Plane {
+			return channel.Resize(128, 256)
+		})
 		require.NoError(t, writeImage(filepath.Join(directory, fmt.Sprint(index, ".png")), photo...))
 	}
 	return directory
@@ -80,7 +82,8 @@ func TestScoresSeparateContentFromStyle(t *testing.T) {
 	require.Greater(t, min(same.Margin, thick.Margin), 0.3)
 	require.Greater(t, thick.StyleDistance, 3*scoreGenerated(drawSketches(2, 1, 1)).StyleDistance)
 	blank := scoreGenerated(drawSketches(1, 1, 0))
-	require.InDeltaSlice(t, []float64{0, 1, 1, 1}, []float64{blank.Margin, blank.StyleDistance, blank.GrayShare, blank.PixelError}, 1e-6)
+	require.InDeltaSlice(t, []float64{0, 1, 1, 1},
+		[]float64{blank.Margin, blank.StyleDistance, blank.GrayShare, blank.PixelError}, 1e-6)
 	_, err := ScoreSketches(Sketches{}, drawSketches(1, 1, 1))
 	require.ErrorContains(t, err, "has no generated sketch")
 }

@@ -79,7 +79,8 @@ func ScoreSketches(generated, references Sketches) (Scores, error) {
 	var errorSum, energySum float64
 	for index, name := range names {
 		lines, otherName := listLinePoints(actual[index], threshold), names[(index+len(names)/2)%len(names)]
-		margin := computeMeanFScore(lines, references[name], threshold) - computeMeanFScore(lines, references[otherName], threshold)
+		margin := computeMeanFScore(lines, references[name], threshold) -
+			computeMeanFScore(lines, references[otherName], threshold)
 		scores.Margin += margin / float64(len(names))
 		blurred := actual[index].Blur(1)
 		for pixel, value := range references[name][0].Blur(1).Values {

@@ -81,7 +81,8 @@ func (g garment) renderSketches(random *rand.Rand, names ...string) []plane.Plan
 			index := y*width + x
 			return computeInk(site{
 				x: x, y: y, depth: depth.Values[index], edgeDistance: edgeDistances.Values[index], shade: shade.Values[index],
-				darkness: darkness.Values[index], isFold: folds.Values[index] > 0, grain: grain.Values[index], drift: drift.Values[index],
+				darkness: darkness.Values[index], isFold: folds.Values[index] > 0,
+				grain: grain.Values[index], drift: drift.Values[index],
 			})
 		}).Blur(0.6)
 	}

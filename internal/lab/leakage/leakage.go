@@ -129,8 +129,10 @@ func (e *experiment) recordEstimate(t target, source Source, estimate logo, rank
 func (e *experiment) measureGenerators(ctx context.Context) error {
 	const drawingCount = 8 // Their random strokes average out.
 	for _, source := range []Source{RequesterGenerator, PrivateTeacher} {
-		mix := ablation.Mix{Config: e.config, Seed: e.Seed, Studios: []*ablation.Studio{e.shadow, e.actual}, Weights: []float64{1, 1}}
-		mix.IsSupervised = source == PrivateTeacher
+		mix := ablation.Mix{
+			Config: e.config, Seed: e.Seed, Studios: []*ablation.Studio{e.shadow, e.actual}, Weights: []float64{1, 1},
+			Conditions: ablation.Conditions{IsSupervised: source == PrivateTeacher},
+		}
 		generator, _, err := mix.Run(ctx)
 		if err != nil {
 			return err

@@ -54,7 +54,9 @@ func newMatcher(
 }
 
 // simulateDeltas uses the same crops for every candidate, so that the deltas differ only through the logo.
-func (m *matcher) simulateDeltas(ctx context.Context, candidate logo, firstRound, roundCount int) (deltas [][]float64, err error) {
+func (m *matcher) simulateDeltas(
+	ctx context.Context, candidate logo, firstRound, roundCount int,
+) (deltas [][]float64, err error) {
 	if cached := m.deltas[candidate]; cached != nil {
 		return cached[firstRound:][:roundCount], nil
 	}

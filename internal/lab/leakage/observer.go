@@ -38,7 +38,8 @@ func newObserver(ctx context.Context, config *gan.Config, base gan.BaseView) (*o
 	result := &apiv1.RoundResult{Weights: o.layout.NewWeights(&apiv1.MixSpec{Request: &apiv1.MixRequest{}}).GetShared()}
 	for round := range config.RoundCount {
 		task := &apiv1.RoundTask{
-			Model: config.Name, Version: uint32(round), Seed: uint64(round), Shared: result.GetWeights(), LocalState: result.GetLocalState(),
+			Model: config.Name, Version: uint32(round), Seed: uint64(round),
+			Shared: result.GetWeights(), LocalState: result.GetLocalState(),
 		}
 		if result, err = base.TrainRound(ctx, task); err != nil {
 			return nil, err
@@ -51,7 +52,9 @@ func newObserver(ctx context.Context, config *gan.Config, base gan.BaseView) (*o
 
 // computeDelta returns the change of the trunk in a round. An upload goes through the codec. Otherwise the delta is exact,
 // and the round is cut to a fraction of its steps, which is enough for a signature.
-func (o *observer) computeDelta(ctx context.Context, base gan.BaseView, round int, seed uint64, isUpload bool) ([]float64, error) {
+func (o *observer) computeDelta(
+	ctx context.Context, base gan.BaseView, round int, seed uint64, isUpload bool,
+) ([]float64, error) {
 	const signatureDivisor = 16
 	task := proto.CloneOf(o.rounds[round])
 	if task.Seed = seed; !isUpload {
