@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/pebblelog"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -55,7 +56,7 @@ func writeState(t *testing.T) string {
 
 func writeVersion1State(t *testing.T) string {
 	directory := t.TempDir()
-	options := &pebble.Options{FormatMajorVersion: pebble.FormatWALSyncChunks, Logger: pebbleLogger{discardLogger}}
+	options := &pebble.Options{FormatMajorVersion: pebble.FormatWALSyncChunks, Logger: pebblelog.New(discardLogger)}
 	database, err := pebble.Open(filepath.Join(directory, "store"), options)
 	require.NoError(t, err)
 	require.NoError(t, database.Set([]byte{prefixFormat}, []byte{1}, nil))

@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sketchmix/sketchmix/internal/pebblelog"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 )
 
 func (s *Store) openPebble(directory string, isReadOnly bool) (*pebble.DB, error) {
-	logger := pebbleLogger{s.logger}
+	logger := pebblelog.New(s.logger)
 	options := &pebble.Options{
 		FS: vfs.OnDiskFull(s.fileSystem, func() {
 			logger.Fatalf("the disk of the state directory is full; free some space and start the agent again")
@@ -136,7 +136,7 @@ func (s *Store) getValue(key []byte) (value []byte, err error) {
 func (s *Store) commitBatch(options *pebble.WriteOptions, fill func(*pebble.Batch) error) error {
 	defer func() {
 		if cause := recover(); cause != nil {
-			pebbleLogger{s.logger}.Fatalf("cannot write to the state directory: %v", cause)
+			pebblelog.New(s.logger).Fatalf("cannot write to the state directory: %v", cause)
 		}
 	}()
 	return s.useDatabase(func(database *pebble.DB) error {
@@ -228,21 +228,4 @@ func (s *Store) readPage(keys keyRange) (page []envelope, isLast bool, err error
 		})
 	})
 	return page, sizeBytes < pageBytes, err
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (p pebbleLogger) Infof(format string, arguments ...any) {
-	p.logger.Debug(fmt.Sprintf(format, arguments...))
-}
-
-func (p pebbleLogger) Errorf(format string, arguments ...any) {
-	p.logger.Error(fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf ends the process, because Pebble cannot continue. After a panic, which an HTTP handler's server recovers from,
-// every later write would block.
-func (p pebbleLogger) Fatalf(format string, arguments ...any) {
-	p.Errorf(format, arguments...)
-	os.Exit(1)
 }

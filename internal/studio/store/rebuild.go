@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sketchmix/sketchmix/internal/pebblelog"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -96,7 +97,7 @@ func (s *Store) replaceDatabase(damaged *pebble.DB) {
 		err = s.rebuildDatabase()
 	}
 	if err != nil {
-		pebbleLogger{s.logger}.Fatalf("cannot rebuild the damaged database; the next start tries again: %v", err)
+		pebblelog.New(s.logger).Fatalf("cannot rebuild the damaged database; the next start tries again: %v", err)
 	}
 }
 

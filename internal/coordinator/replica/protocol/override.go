@@ -41,6 +41,12 @@ func (c *Core) OverrideRecovery(request *Request, override Override) {
 		c.config.Logger.Warn("an administrator overrode recovery", "missing", override.MissingNames, "retired_ids", override.RetiredIDs)
 	}
 	isFirstRetirement := len(override.RetiredIDs) > 0 && !slices.ContainsFunc(override.RetiredIDs, c.isRetired)
+	for _, member := range c.membership.Members {
+		// This log can predate the removal or readmission of a voter, whose ID the administrator therefore does not see.
+		if _, isCurrent := c.latestMembership.FindByID(member.ID); isFirstRetirement && member.IsVoter && !isCurrent {
+			override.RetiredIDs = append(slices.Clip(override.RetiredIDs), member.ID)
+		}
+	}
 	// A retirement cannot be withdrawn, because entries may have committed without the retired voters.
 	override.RetiredIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(override.RetiredIDs, c.override.RetiredIDs))))
 	c.override = overrideState{Override: override, expiryTick: c.tick + overrideTicks}

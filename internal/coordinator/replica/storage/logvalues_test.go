@@ -237,9 +237,6 @@ func createReplicaWithRetiredValue(t *testing.T, options Options) (value []byte)
 }
 
 func TestEveryReleaseOpensFormatVersion2(t *testing.T) {
-	if *fixtureDirectory != "" {
-		createReplicaWithRetiredValue(t, buildOptions(vfs.Default, *fixtureDirectory))
-	}
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version-2")))
 	tested := &slotReplica{t: t, options: buildOptions(vfs.Default, directory)}

@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/pebblelog"
 )
 
 const (
@@ -48,7 +47,7 @@ func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, er
 		MemTableStopWritesThreshold: 8,
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
-		Logger:                      pebbleLogger{options.Logger},
+		Logger:                      pebblelog.New(options.Logger),
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { options.OnBackgroundError(markPebbleCorruption(err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -179,21 +178,4 @@ func writeCheckpoint(writer pebble.Writer, checkpoint protocol.Checkpoint) error
 		return err
 	}
 	return writer.Set([]byte(checkpointKey), data, pebble.NoSync)
-}
-
-// pebbleLogger adapts slog to pebble.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, values ...any) {
-	l.logger.Debug("pebble: " + fmt.Sprintf(format, values...))
-}
-
-func (l pebbleLogger) Errorf(format string, values ...any) {
-	l.logger.Error("pebble: " + fmt.Sprintf(format, values...))
-}
-
-// Fatalf must not return: Pebble calls it when it cannot write its manifest, as on a full disk.
-func (l pebbleLogger) Fatalf(format string, values ...any) {
-	l.Errorf(format, values...)
-	os.Exit(1)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sketchmix/sketchmix/internal/clock"
 )
 
 // purgedNameFormat names an empty file that records the Checkpoint.PurgeIndex of the last completed purge.
@@ -52,7 +54,7 @@ func (s *store) hasValuesInPurgedSegments() bool {
 
 func (s *store) purgeDeletedValues(ctx context.Context) (err error) {
 	for hasMore := true; hasMore && err == nil; hasMore = s.hasValuesInPurgedSegments() {
-		err = errors.Join(s.flushWrites(), ctx.Err())
+		err = errors.Join(s.flushWrites(), clock.Sleep(ctx, readerPollInterval))
 	}
 	if err != nil {
 		return err
