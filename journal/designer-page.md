@@ -49,3 +49,35 @@ agent then reused its previous port, which gave the token to any local user who 
 | The list showed 25% for a studio that had been left out | It shows the actual shares |
 | Sliders read 24%, 24% and 53% | Rounding by the largest remainder |
 | The list said "Learning" beside a mix that said "Waiting" | A change of state refreshes every view |
+## Convolutional generators and kept photos
+
+The reduced photo of the first design loses the photo's aspect ratio and vanished with a reload. The agent now keeps each original
+in the account's workspace, and the page names it by ID. One photo at 256 pixels with three styles, enlarged to 384, at a load average
+of about 60:
+
+| Kept between two movements | Time per photo |
+|---|---|
+| The decoded photo only | 107 ms |
+| Each style's pure sketch only, with a 400-pixel PNG sent each time | 59 ms |
+| Both (chosen) | 35 ms, of which the blend is about 20 and enlarging and encoding are about 10 |
+
+The page asks for the six visible photos first, which the agent draws in parallel. In the browser a movement took a median of 119 ms
+of 41, at a load average of 68 and before sent photos were cached too.
+
+A download is drawn anew from the sliders at the time of the click. Saving what the tiles held had given 4 of 20 sketches, and
+would tie the download's size to the tiles'.
+
+An upload was base64 in JSON under a timeout of 45 s. It is now a plain body whose timeout restarts with each progress event.
+Through a 10 Mbit/s proxy, a 72 MB TIFF was drawn after 62 s, and a small photo added after it within 0.5 s.
+
+## Enlarging a sketch
+
+Cubic interpolation alone blurs every stroke, and a threshold would destroy washes and pencil. Each edge is instead made steeper
+between the least and the most ink around it. The SVG traces the same image at fixed tones. With two tones, a screenshot showed that
+light hatching had vanished, so there are three.
+
+## Approving
+
+Ignoring the second click of a double click does not help when a new row moves under the pointer before the first. So approval has a
+dialog that names the mix, the dialog ignores a second click, and the list adds and removes no row while the pointer is over it.
+A form carries a hash of the consent that it was filled from, and the agent refuses it once that has changed.

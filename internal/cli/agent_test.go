@@ -156,3 +156,15 @@ func TestDeviceAndOversizedFileAreRefusedBeforeReading(t *testing.T) {
 	_, err = readBoundedFile(path, 10)
 	require.ErrorContains(t, err, "exceeds the limit of 10 bytes")
 }
+
+func TestLimitsChangeWithoutARestartAndOutlastOne(t *testing.T) {
+	home := testHome{t, coordinatortest.StartCluster(t, 1).EnrollStudio("a").Home}
+	stopAgent := home.startAgent("--synthetic")
+	home.requireSuccess("studio", "limits", "--slots", "3", "--active-hours", "19:00-07:00")
+	home.requireSuccess("studio", "pause")
+	stopAgent()
+	home.startAgent("--synthetic")
+	require.Regexp(t, `Training +paused; .*19:00-07:00, on 3 slots`, home.requireSuccess("studio", "status"))
+	home.requireSuccess("studio", "resume")
+	require.Equal(t, "Training: at all hours, on 3 slots.\n", home.requireSuccess("studio", "limits", "--active-hours", ""))
+}

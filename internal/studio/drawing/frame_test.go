@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
 	"pgregory.net/rapid"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -135,3 +136,5 @@ func TestOversizedRequestIsRefusedBeforeDecoding(t *testing.T) {
 		require.ErrorContains(t, checkRequestSize(request), expected)
 	}
 }
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -34,3 +35,5 @@ func TestLargeRequestsWaitForMemoryAndSmallOnesDoNot(t *testing.T) {
 		require.EqualValues(t, designerCount-2+1, sendRequests(0, 0))
 	})
 }
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

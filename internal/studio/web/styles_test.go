@@ -2,11 +2,18 @@ package web_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
+	"github.com/sketchmix/sketchmix/internal/studio"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
@@ -47,4 +54,33 @@ func TestSharingFormRecoversAndNeverUndoesAnotherOwnersChange(t *testing.T) {
 	page.WaitForText(".style-use:only-child", "Cancelled") // The row under the pointer has been updated, and has not moved.
 	page.Click("h1", "")
 	page.WaitForCount(".style-use", "", 2)
+}
+
+func TestOwnerSeesDataProblemsSplitsAStyleAndBlendsItsParts(t *testing.T) {
+	t.Parallel()
+	const size, pairCount = 16, 2 * dataset.MinPairCount
+	page, data := browsertest.OpenPage(t), t.TempDir()
+	pairs := synthetic.NewStudio(dataSeed, 0).RenderPairs(3*pairCount, size)
+	copy(pairs.Sketches, pairs.Photos[:pairCount*size*size]) // A third of the garments are filled with ink.
+	require.NoError(t, dataset.WritePairs(data, pairs))
+	require.NoError(t, os.WriteFile(filepath.Join(data, dataset.PhotosDirectory, "unpaired.png"), nil, 0o600))
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("paris").Home
+	paris := &testStudio{t: t, config: studio.Config{Home: home, DataDirectory: data, SlotCount: 1, Models: gan.ListTestModels()}}
+
+	page.Navigate(paris.startAgent().getOwnerLink())
+	page.Click("nav a", "Our styles")
+	page.WaitForText("details li", "unpaired.png")
+	page.TypeInto(".field:last-child [name=group]", "filled")
+	page.CheckLayout("split")
+	page.Click("button", "Split into styles")
+	page.Click(".scopes button", "filled")
+	page.WaitForText("label:has(:checked)", "No other studio")
+	page.WaitForText("p", "revision")
+
+	page.Navigate(paris.URL + "/#/new")
+	page.Click(".partner", "paris/filled")
+	page.Click("button", "Start mixing")
+	page.WaitForText("h1", "With paris/filled")
+	page.WaitForCount(".tile .sketch", "", 6)
+	page.CheckLayout("own-blend")
 }
