@@ -130,7 +130,10 @@ func (n *Node) Run(ctx context.Context) error {
 	stopWatching := context.AfterFunc(ctx, func() {
 		transferCtx, cancelTransfer := context.WithTimeout(runCtx, transferTimeout)
 		defer cancelTransfer()
-		err := n.runRequest(transferCtx, func(core *protocol.Core, request *protocol.Request) { core.TransferLeadership(request, "") })
+		err := n.runRequest(
+			transferCtx,
+			func(core *protocol.Core, request *protocol.Request) { core.TransferLeadership(request, "") },
+		)
 		if err != nil {
 			n.config.Logger.Debug("stopping without a leadership transfer", "error", err)
 		}

@@ -118,7 +118,10 @@ func TestLaggingFollowerCatchesUpFromSnapshot(t *testing.T) {
 }
 
 func hasMetadata(node *testNode, metadata string) bool {
-	return slices.ContainsFunc(node.GetStatus().Members, func(member MemberStatus) bool { return string(member.Metadata) == metadata })
+	return slices.ContainsFunc(
+		node.GetStatus().Members,
+		func(member MemberStatus) bool { return string(member.Metadata) == metadata },
+	)
 }
 
 func TestLaggingFollowerNeedsNoSnapshotAfterLeaderChange(t *testing.T) {

@@ -166,7 +166,8 @@ func (s *scenario) removeNodesConcurrently() {
 	removeNode = func(target *node) {
 		target.isRemoved = true
 		others[1].process.core.RemoveMember(&protocol.Request{OnDone: func(_ any, err error) {
-			if target.isRemoved = err == nil; errors.Is(err, protocol.ErrMembershipChanged) || errors.Is(err, protocol.ErrOutcomeUnknown) {
+			if target.isRemoved = err == nil; errors.Is(err, protocol.ErrMembershipChanged) ||
+				errors.Is(err, protocol.ErrOutcomeUnknown) {
 				s.scheduleEvent(0, func() { removeNode(target) })
 			} else {
 				errs = append(errs, err)
@@ -192,7 +193,11 @@ func (s *scenario) resumeLateMemberChange() {
 	paused[0].process.scheduleInput(0, func() {
 		core.AddMember(&protocol.Request{OnDone: func(_ any, err error) { lateErr = err }}, late, baseIndex)
 	})
-	others[0].process.core.AddMember(&protocol.Request{OnDone: func(_ any, err error) { s.requireNoError(err) }}, current, baseIndex)
+	others[0].process.core.AddMember(
+		&protocol.Request{OnDone: func(_ any, err error) { s.requireNoError(err) }},
+		current,
+		baseIndex,
+	)
 	s.advanceTime(resumeTimeout + time.Second)
 	require.ErrorIs(s.t, lateErr, protocol.ErrMembershipChanged)
 	require.True(s.t, slices.ContainsFunc(core.GetStatus().Members, func(member protocol.MemberStatus) bool {

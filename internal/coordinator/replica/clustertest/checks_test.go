@@ -28,7 +28,12 @@ type history struct {
 }
 
 func newHistory() history {
-	return history{entryHashes: map[uint64]uint64{}, leaders: map[uint64]*process{}, chain: []uint64{0}, acknowledged: map[uint64]bool{}}
+	return history{
+		entryHashes:  map[uint64]uint64{},
+		leaders:      map[uint64]*process{},
+		chain:        []uint64{0},
+		acknowledged: map[uint64]bool{},
+	}
 }
 
 func (s *simulation) checkCommittedEntry(p *process, entry *raftpb.Entry) {
@@ -99,7 +104,10 @@ func (m *checkedMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() e
 		m.extendChain(data)
 		results[i] = commandResult{Result: stateResults[i], proposalID: binary.BigEndian.Uint64(data), commandCount: m.commandCount}
 	}
-	batch.Set(chainKey, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.commandCount), m.simulation.history.chain[m.commandCount]))
+	batch.Set(
+		chainKey,
+		binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.commandCount), m.simulation.history.chain[m.commandCount]),
+	)
 	return results, commit()
 }
 
@@ -143,7 +151,10 @@ func (s *simulation) requireProgress() {
 	}
 	s.workload.isFinishing = true
 	if !s.runUntil(healTimeout, func() bool { return s.workload.isFinalMixComplete }) {
-		s.failRun("no progress: the final mix did not complete; the live mixes are %v", s.listActiveNodes()[0].process.machine.machine.ListLiveMixes(""))
+		s.failRun(
+			"no progress: the final mix did not complete; the live mixes are %v",
+			s.listActiveNodes()[0].process.machine.machine.ListLiveMixes(""),
+		)
 	}
 }
 

@@ -35,9 +35,23 @@ func (s *simulation) startFaults() {
 		arrivalTimes:         map[direction]time.Duration{},
 	}
 	faults := []func(*node){
-		s.killProcess, s.cutPower, s.cutAllPower, s.isolateNode, s.blockDirection, s.splitCluster, s.pauseProcess, s.stallDisk,
-		s.disturbClock, s.reportFalsePeerDown, s.transferLeadership, s.wipeDisk, s.rollBackDisk, s.corruptDisk, s.rollBackDecidingVoter,
-		s.cutAllPowerAndWipe, s.rollBackNextVoter,
+		s.killProcess,
+		s.cutPower,
+		s.cutAllPower,
+		s.isolateNode,
+		s.blockDirection,
+		s.splitCluster,
+		s.pauseProcess,
+		s.stallDisk,
+		s.disturbClock,
+		s.reportFalsePeerDown,
+		s.transferLeadership,
+		s.wipeDisk,
+		s.rollBackDisk,
+		s.corruptDisk,
+		s.rollBackDecidingVoter,
+		s.cutAllPowerAndWipe,
+		s.rollBackNextVoter,
 	}
 	s.random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	faults = faults[:2+s.random.IntN(len(faults)-1)]
@@ -287,7 +301,8 @@ func (s *simulation) startReplacement() {
 			return true
 		}
 		members := p.core.GetStatus().Members
-		if len(members) > 0 && !slices.ContainsFunc(members, func(member protocol.MemberStatus) bool { return member.Name == target.peer.Name }) {
+		if len(members) > 0 &&
+			!slices.ContainsFunc(members, func(member protocol.MemberStatus) bool { return member.Name == target.peer.Name }) {
 			target.isRemoved = true
 			return false
 		}

@@ -64,8 +64,11 @@ func (s *simulation) createNodes(memberCount int) {
 	for i := range memberCount + 1 {
 		name := fmt.Sprint("node-", i+1)
 		s.nodes = append(s.nodes, &node{
-			simulation: s, peer: protocol.Peer{Name: name, PeerAddress: name}, fs: vfs.NewCrashableMem(), tickInterval: protocol.TickInterval,
-			diskLatency: pickValue(s, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
+			simulation:   s,
+			peer:         protocol.Peer{Name: name, PeerAddress: name},
+			fs:           vfs.NewCrashableMem(),
+			tickInterval: protocol.TickInterval,
+			diskLatency:  pickValue(s, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
 		})
 		s.peers = append(s.peers, s.nodes[i].peer)
 	}
@@ -73,7 +76,9 @@ func (s *simulation) createNodes(memberCount int) {
 		options := node.buildOptions(node.fs)
 		lock, err := storage.LockDirectory(options)
 		s.requireNoError(err)
-		s.requireNoError(storage.CreateInitialReplica(options, node.peer.Name, storage.Genesis{ClusterID: "test", Peers: s.peers[:memberCount]}))
+		s.requireNoError(
+			storage.CreateInitialReplica(options, node.peer.Name, storage.Genesis{ClusterID: "test", Peers: s.peers[:memberCount]}),
+		)
 		s.requireNoError(lock.Close())
 		node.startProcess()
 	}
@@ -88,7 +93,8 @@ func (n *node) buildOptions(fs vfs.FS) storage.Options {
 
 func (p *process) getOptions() storage.Options {
 	return p.buildOptions(errorfs.Wrap(p.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if !strings.HasPrefix(operation.Path, logDirectory) || operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || p.remainingLogWrites < 0 {
+		if !strings.HasPrefix(operation.Path, logDirectory) || operation.Kind.ReadOrWrite() != errorfs.OpIsWrite ||
+			p.remainingLogWrites < 0 {
 			return nil
 		}
 		if p.remainingLogWrites == 0 {
@@ -108,8 +114,12 @@ func (n *node) startProcess() {
 	getTime := func() time.Time { return time.Unix(0, int64(s.now)) }
 	p.sharedEntries = sharing.NewCache(cmp.Or(s.minSharedBytes, sharing.MinSharedBytes), getTime)
 	p.core = protocol.NewCore(protocol.Config{
-		Name: n.peer.Name, Seeds: s.peers, Logger: s.newLogger(n.peer.Name), Retention: s.retention, SuspensionDelay: s.suspensionDelay,
-		Random: rand.New(rand.NewPCG(s.random.Uint64(), 0)),
+		Name:            n.peer.Name,
+		Seeds:           s.peers,
+		Logger:          s.newLogger(n.peer.Name),
+		Retention:       s.retention,
+		SuspensionDelay: s.suspensionDelay,
+		Random:          rand.New(rand.NewPCG(s.random.Uint64(), 0)),
 	})
 	n.process, n.pausedUntil = p, 0
 	lock, err := storage.LockDirectory(p.getOptions())

@@ -121,7 +121,11 @@ func (s *scenario) copyDisks() {
 
 // rollBackNode restarts target with the disk of copyDisks, unless that exceeds the bound on nodes with lost data.
 func (s *scenario) rollBackNode(target *node) (isRolledBack bool) {
-	s.damageDisk("rollback", target, func() { target.fs, target.diskStalledUntil, isRolledBack = cloneDisk(s.oldDisks[target]), 0, true })
+	s.damageDisk(
+		"rollback",
+		target,
+		func() { target.fs, target.diskStalledUntil, isRolledBack = cloneDisk(s.oldDisks[target]), 0, true },
+	)
 	target.startProcess()
 	return isRolledBack
 }

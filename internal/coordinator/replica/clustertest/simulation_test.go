@@ -194,7 +194,8 @@ func (s *simulation) newLogger(name string) *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime})).With("node", name)
+	return slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime})).
+		With("node", name)
 }
 
 func hashBytes(seed uint64, data []byte) uint64 {

@@ -56,11 +56,16 @@ func (s *simulation) startWorkload() {
 	s.requireNoError(err)
 	s.workload.setup = []*statepb.Command{{Operation: &statepb.Command_RegisterModel{RegisterModel: registered}}}
 	for _, studio := range studioIDs {
-		s.workload.setup = append(s.workload.setup,
-			&statepb.Command{Studio: studio, Operation: &statepb.Command_Invite{Invite: &statepb.Invite{InvitationFingerprint: []byte(studio), ExpiresUnixMs: 1}}},
+		s.workload.setup = append(
+			s.workload.setup,
+			&statepb.Command{
+				Studio:    studio,
+				Operation: &statepb.Command_Invite{Invite: &statepb.Invite{InvitationFingerprint: []byte(studio), ExpiresUnixMs: 1}},
+			},
 			&statepb.Command{Studio: studio, Operation: &statepb.Command_Enroll{Enroll: &statepb.Enroll{
 				InvitationFingerprint: []byte(studio), KeyFingerprint: []byte(studio), Sharing: &apiv1.Sharing{IsSharedWithAll: true},
-			}}})
+			}}},
+		)
 	}
 	s.repeatOnRandomNode(60*time.Millisecond, s.startRead)
 	s.repeatOnRandomNode(100*time.Millisecond, s.proposeMaintenance)
@@ -159,8 +164,16 @@ func (s *simulation) advanceMixes(p *process) {
 		mix = mixes[len(mixes)-1]
 	}
 	if mix.GetStatus().GetVersion() == 3 {
-		completion := &apiv1.CompleteMixRequest{Mix: mix.GetSpec().GetNumber(), Version: 3, MemberCount: uint32(len(mix.GetStatus().GetMembers()))}
-		s.proposeCommand(p, &statepb.Command{Studio: mix.GetSpec().GetRequester(), Operation: &statepb.Command_CompleteMix{CompleteMix: completion}}, nil)
+		completion := &apiv1.CompleteMixRequest{
+			Mix:         mix.GetSpec().GetNumber(),
+			Version:     3,
+			MemberCount: uint32(len(mix.GetStatus().GetMembers())),
+		}
+		s.proposeCommand(
+			p,
+			&statepb.Command{Studio: mix.GetSpec().GetRequester(), Operation: &statepb.Command_CompleteMix{CompleteMix: completion}},
+			nil,
+		)
 		return
 	}
 	for range 2 {
@@ -173,11 +186,15 @@ func (s *simulation) createMix(p *process, id string, cohort []string) {
 	for _, studio := range cohort {
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: studio, WeightPpm: 1000})
 	}
-	s.proposeCommand(p, &statepb.Command{Studio: cohort[0], Operation: &statepb.Command_CreateMix{CreateMix: request}}, func(result state.Result) {
-		if id == finalMixID && result.Mix.GetStatus().GetState() == apiv1.MixState_MIX_STATE_COMPLETE {
-			s.workload.isFinalMixComplete = true
-		}
-	})
+	s.proposeCommand(
+		p,
+		&statepb.Command{Studio: cohort[0], Operation: &statepb.Command_CreateMix{CreateMix: request}},
+		func(result state.Result) {
+			if id == finalMixID && result.Mix.GetStatus().GetState() == apiv1.MixState_MIX_STATE_COMPLETE {
+				s.workload.isFinalMixComplete = true
+			}
+		},
+	)
 }
 
 func (s *simulation) uploadDelta(p *process, mix *apiv1.Mix, studio string) {
@@ -187,16 +204,20 @@ func (s *simulation) uploadDelta(p *process, mix *apiv1.Mix, studio string) {
 	slot, digest := deltaSlot{mix: mix.GetSpec().GetNumber(), round: status.GetRound(), studio: studio}, model.Digest(payload)
 	header := &apiv1.DeltaHeader{Mix: slot.mix, Round: slot.round, BaseVersion: status.GetVersion(), Phase: status.GetPhase()}
 	upload := &statepb.Upload{Header: header, Digest: digest, Payload: payload}
-	s.proposeCommand(p, &statepb.Command{Studio: studio, Operation: &statepb.Command_Upload{Upload: upload}}, func(result state.Result) {
-		if result.Refusal != nil {
-			return
-		}
-		if known := s.workload.acknowledgedDeltas[slot]; known != nil && !bytes.Equal(known, digest) {
-			s.failRun("two deltas were acknowledged for %+v", slot)
-		}
-		s.counts["delta acknowledged"]++
-		s.workload.acknowledgedDeltas[slot] = digest
-	})
+	s.proposeCommand(
+		p,
+		&statepb.Command{Studio: studio, Operation: &statepb.Command_Upload{Upload: upload}},
+		func(result state.Result) {
+			if result.Refusal != nil {
+				return
+			}
+			if known := s.workload.acknowledgedDeltas[slot]; known != nil && !bytes.Equal(known, digest) {
+				s.failRun("two deltas were acknowledged for %+v", slot)
+			}
+			s.counts["delta acknowledged"]++
+			s.workload.acknowledgedDeltas[slot] = digest
+		},
+	)
 }
 
 // verifyReceipts requires that each acknowledged delta of a closed round is in that round's receipt exactly once, and
@@ -218,7 +239,11 @@ func (s *simulation) verifyReceipts(checked *checkedMachine) {
 				}
 			}
 			for _, contribution := range receipt.GetContributions() {
-				slot := deltaSlot{number, receipt.GetRound(), mix.GetSpec().GetRequest().GetCohort()[contribution.GetMemberIndex()].GetStudio()}
+				slot := deltaSlot{
+					number,
+					receipt.GetRound(),
+					mix.GetSpec().GetRequest().GetCohort()[contribution.GetMemberIndex()].GetStudio(),
+				}
 				if recorded[slot] != nil {
 					s.failRun("the delta of %+v was counted twice", slot)
 				}

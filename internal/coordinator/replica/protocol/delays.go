@@ -7,6 +7,8 @@ const (
 	probeTicks = heartbeatTicks
 	// smoothingTicks is the time constant of a connection's mean delay.
 	smoothingTicks = float64(ticksPerSecond)
+	// decayDivisor slows the fall of that mean, because the connections of a lossy node stall at different times.
+	decayDivisor = 2
 	// maxDelayTicks caps a sample, so that the mean forgets a long outage within seconds.
 	maxDelayTicks = ticksPerSecond / 2
 	// maxBaselineTicks is the longest round trip that is attributed to distance.
@@ -17,6 +19,8 @@ const (
 	priorSegmentCount = 20
 	// writeSampleCount is the number of log writes whose median is the disk's delay. Two outliers do not move it.
 	writeSampleCount = 5
+	// stalledWriteTicks (0.4 s) is the duration from which one write counts by itself. A median of those would take seconds.
+	stalledWriteTicks = 20
 	// writeSampleTicks is how long those samples describe an idle disk.
 	writeSampleTicks = 2 * ticksPerSecond
 )
@@ -25,8 +29,8 @@ const (
 type Delays struct {
 	// Disk is the median duration of its recent log writes.
 	Disk float64
-	// Control and Bulk are the mean delays beyond the usual round trip with which it reaches a majority on each kind of
-	// connection. One bad peer does not raise them.
+	// Control and Bulk are the mean delays beyond the usual round trip with which it reaches a majority, on the control
+	// connections and on both kinds. One bad peer raises only Bulk, and only while entries wait for its shared proposals.
 	Control, Bulk float64
 	// Loss is, likewise, the share of TCP segments that it retransmits.
 	Loss float64
@@ -58,7 +62,8 @@ func (e *delayEstimator) updateMean(tick uint64) float64 {
 	}
 	// One tick of slack hides the quantization of the round trip.
 	dueTick := min(e.answeredTick+probeTicks+e.baselineTicks+1, tick)
-	e.meanTicks += (float64(min(tick-dueTick, maxDelayTicks)) - e.meanTicks) / smoothingTicks
+	step := (float64(min(tick-dueTick, maxDelayTicks)) - e.meanTicks) / smoothingTicks
+	e.meanTicks += max(step, step/decayDivisor)
 	return e.meanTicks
 }
 
@@ -101,10 +106,12 @@ func (c *Core) measureDelays() Delays {
 		peer.sentSegments *= 1 - 1/smoothingTicks
 		peer.retransmittedSegments *= 1 - 1/smoothingTicks
 		loss = append(loss, peer.retransmittedSegments/(peer.sentSegments+priorSegmentCount))
-		control, bulk = append(control, peer.controlDelay.updateMean(c.tick)), append(bulk, peer.bulkDelay.updateMean(c.tick))
+		controlTicks := peer.controlDelay.updateMean(c.tick)
+		control, bulk = append(control, controlTicks), append(bulk, max(controlTicks, peer.bulkDelay.updateMean(c.tick)))
 	}
 	return Delays{
-		Disk: c.measureDiskDelay(), Control: selectMajorityValue(control), Bulk: selectMajorityValue(bulk), Loss: selectMajorityValue(loss),
+		Disk: c.measureDiskDelay(), Control: selectMajorityValue(control), Bulk: selectMajorityValue(bulk),
+		Loss: selectMajorityValue(loss),
 	}
 }
 
@@ -128,7 +135,11 @@ func (c *Core) measureDiskDelay() float64 {
 	}
 	samples := c.health.writeTicks
 	if c.appends.running != nil {
-		samples[0] = max(samples[0], c.tick-c.appends.running.startedTick)
+		ageTicks := c.tick - c.appends.running.startedTick
+		if latestTicks := max(ageTicks, samples[len(samples)-1]); latestTicks >= stalledWriteTicks {
+			return float64(latestTicks)
+		}
+		samples[0] = max(samples[0], ageTicks)
 	}
 	slices.Sort(samples[:])
 	return float64(samples[len(samples)/2])

@@ -25,6 +25,7 @@ func (c *Core) handleMessageWithoutData(message Message) {
 		c.election.leaderContactTick = c.tick
 	}
 	identity := &Identity{ClusterID: message.ClusterID, Name: c.config.Name, ID: self.ID, JoinIndex: membership.Position.Index}
+	_, isCurrentID := c.latestMembership.FindByID(self.ID)
 	isLeaderless := c.tick-c.election.leaderContactTick > readmissionTimeoutTicks
 	switch {
 	case !isMember || self.IsLeaving:
@@ -32,7 +33,7 @@ func (c *Core) handleMessageWithoutData(message Message) {
 	case self.ID == c.incarnation:
 		c.config.Logger.Info("joined the cluster as a learner", "cluster_id", message.ClusterID)
 		c.effects.Admission = identity
-	case isLeaderless && announcement.HasSuspension && self.IsVoter && membership.Position == c.latestMembership.Position:
+	case isLeaderless && announcement.HasSuspension && self.IsVoter && isCurrentID:
 		// Readmission needs a commit, and during a suspension the commit may need this node. An empty log is the oldest
 		// possible disk, so the rules of recovery cover it.
 		c.config.Logger.Warn("no leader can readmit this node during a suspension; recovering under its old Raft ID")

@@ -38,7 +38,13 @@ func (c *Core) OverrideRecovery(request *Request, override Override) {
 		return
 	}
 	if !c.isOverridden() {
-		c.config.Logger.Warn("an administrator overrode recovery", "missing", override.MissingNames, "retired_ids", override.RetiredIDs)
+		c.config.Logger.Warn(
+			"an administrator overrode recovery",
+			"missing",
+			override.MissingNames,
+			"retired_ids",
+			override.RetiredIDs,
+		)
 	}
 	isFirstRetirement := len(override.RetiredIDs) > 0 && !slices.ContainsFunc(override.RetiredIDs, c.isRetired)
 	for _, member := range c.membership.Members {

@@ -186,5 +186,8 @@ func (c *Core) sweepRequests(isEnded func(*Request) bool) {
 		return areAllEnded
 	})
 	c.reads.pending = slices.DeleteFunc(c.reads.pending, func(read pendingRead) bool { return isEnded(read.request) })
-	c.members.operations = slices.DeleteFunc(c.members.operations, func(operation operation) bool { return isEnded(operation.request) })
+	c.members.operations = slices.DeleteFunc(
+		c.members.operations,
+		func(operation operation) bool { return isEnded(operation.request) },
+	)
 }

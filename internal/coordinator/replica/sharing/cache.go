@@ -47,7 +47,8 @@ func (c *Cache) isShared(entry *raftpb.Entry) bool {
 
 // findSharedProposal returns nil unless message is a proposal of which all peers get a copy.
 func (c *Cache) findSharedProposal(message protocol.Message) *raftpb.Entry {
-	if entries := message.Raft.GetEntries(); message.Raft.GetType() == raftpb.MsgProp && len(entries) == 1 && c.isShared(entries[0]) {
+	if entries := message.Raft.GetEntries(); message.Raft.GetType() == raftpb.MsgProp && len(entries) == 1 &&
+		c.isShared(entries[0]) {
 		return entries[0]
 	}
 	return nil

@@ -114,7 +114,11 @@ func TestWaitForACopyEndsWithTheConnectionOfItsProposer(t *testing.T) {
 		receiveCopy(connection.proposeBatch(1))
 		startTime := time.Now()
 		time.AfterFunc(copyTimeout/4, proposerDecoder.EndConnection)
-		require.ErrorContains(t, connection.decodeAppend(connection.encodeAppend(connection.proposeBatch(2)), nil), "connection of its proposer ended")
+		require.ErrorContains(
+			t,
+			connection.decodeAppend(connection.encodeAppend(connection.proposeBatch(2)), nil),
+			"connection of its proposer ended",
+		)
 		require.Equal(t, copyTimeout/4, time.Since(startTime))
 
 		receiveCopy(connection.proposeBatch(3))

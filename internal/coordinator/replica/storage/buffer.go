@@ -107,7 +107,11 @@ func (b *writeBuffer) encodeWrites(db *pebble.DB, batch *pebble.Batch) error {
 }
 
 // mergeScan visits the keys that scan produces in ascending order, as changed by writes.
-func mergeScan(writes map[string][]byte, scan func(visit func(key, value []byte) bool) error, visit func(key, value []byte) bool) error {
+func mergeScan(
+	writes map[string][]byte,
+	scan func(visit func(key, value []byte) bool) error,
+	visit func(key, value []byte) bool,
+) error {
 	keys, shouldContinue := slices.Sorted(maps.Keys(writes)), true
 	visitWrite := func() {
 		shouldContinue = writes[keys[0]] == nil || visit([]byte(keys[0]), writes[keys[0]])

@@ -134,7 +134,10 @@ func TestCrashAtEveryCallLosesNoAcknowledgedValue(t *testing.T) {
 		recovered.options.FS = image.fs
 		recovered.openDisk()
 		require.GreaterOrEqual(recovered.t, recovered.lastIndex, image.acknowledgedIndex)
-		require.True(recovered.t, maps.EqualFunc(expectedByIndex[recovered.lastIndex], readAllKeys(recovered.t, recovered.machine.store), bytes.Equal))
+		require.True(
+			recovered.t,
+			maps.EqualFunc(expectedByIndex[recovered.lastIndex], readAllKeys(recovered.t, recovered.machine.store), bytes.Equal),
+		)
 		require.NoError(recovered.t, recovered.disk.Close())
 	}
 	t.Logf("opened %d crash images", len(recorder.images))
@@ -207,7 +210,10 @@ func TestValueThatIsReplacedWhileItMovesKeepsItsNewContents(t *testing.T) {
 	})), "/data"))
 	insertValues := func(content byte) {
 		for keyNumber := range byte(2 * extraPinnedCount) {
-			tested.commitCommands(buildSlotCommand(operationInsert, keyNumber, []byte{content}), buildSlotCommand(operationSet, 255, make([]byte, 600)))
+			tested.commitCommands(
+				buildSlotCommand(operationInsert, keyNumber, []byte{content}),
+				buildSlotCommand(operationSet, 255, make([]byte, 600)),
+			)
 		}
 	}
 	insertValues(1)

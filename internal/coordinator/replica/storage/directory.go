@@ -78,7 +78,10 @@ type identityFile struct {
 }
 
 func computeIdentityChecksum(identity protocol.Identity) uint32 {
-	return crc32.Checksum(fmt.Appendf(nil, "%q %q %d %d", identity.ClusterID, identity.Name, identity.ID, identity.JoinIndex), crcTable)
+	return crc32.Checksum(
+		fmt.Appendf(nil, "%q %q %d %d", identity.ClusterID, identity.Name, identity.ID, identity.JoinIndex),
+		crcTable,
+	)
 }
 
 // LockDirectory creates the data directory if necessary and locks it against other processes.
@@ -154,7 +157,10 @@ func CreateInitialReplica(options Options, name string, genesis Genesis) error {
 	var entries []*raftpb.Entry
 	if genesis.FirstCommand != nil {
 		data := protocol.EncodeBatch(protocol.Batch{Commands: [][]byte{genesis.FirstCommand}})
-		entries = append(entries, &raftpb.Entry{Term: new(checkpoint.Applied.Term), Index: new(checkpoint.Applied.Index + 1), Data: data})
+		entries = append(
+			entries,
+			&raftpb.Entry{Term: new(checkpoint.Applied.Term), Index: new(checkpoint.Applied.Index + 1), Data: data},
+		)
 	}
 	return createReplica(options, checkpoint, entries, func(db *pebble.DB) (identity protocol.Identity, err error) {
 		var inputs []byte
@@ -203,7 +209,10 @@ func createReplica(
 		return writeCheckpoint(db, checkpoint)
 	})
 	if err == nil {
-		err = errors.Join(createLog(options, fs.PathJoin(root, logName), checkpoint.Applied, entries), writeIdentity(fs, root, identity))
+		err = errors.Join(
+			createLog(options, fs.PathJoin(root, logName), checkpoint.Applied, entries),
+			writeIdentity(fs, root, identity),
+		)
 	}
 	if err != nil {
 		return errors.Join(err, fs.RemoveAll(root))
@@ -244,7 +253,8 @@ func writeIdentity(fs vfs.FS, root string, identity protocol.Identity) error {
 	if err != nil {
 		return err
 	}
-	err = json.NewEncoder(file).Encode(identityFile{FormatVersion: formatVersion, Identity: identity, Checksum: computeIdentityChecksum(identity)})
+	err = json.NewEncoder(file).
+		Encode(identityFile{FormatVersion: formatVersion, Identity: identity, Checksum: computeIdentityChecksum(identity)})
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

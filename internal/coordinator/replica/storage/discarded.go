@@ -26,7 +26,15 @@ func reclaimDiscardedReplicas(options Options) error {
 		if errors.Join(usageErr, sizeErr) != nil || usage.AvailBytes >= requiredFreeSpaceFactor*sizeBytes {
 			continue
 		}
-		options.Logger.Warn("deleting discarded data to make space for a snapshot", "path", path, "size_bytes", sizeBytes, "free_bytes", usage.AvailBytes)
+		options.Logger.Warn(
+			"deleting discarded data to make space for a snapshot",
+			"path",
+			path,
+			"size_bytes",
+			sizeBytes,
+			"free_bytes",
+			usage.AvailBytes,
+		)
 		if err := options.FS.RemoveAll(path); err != nil {
 			return err
 		}

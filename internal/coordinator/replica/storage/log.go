@@ -68,7 +68,11 @@ func (l *segmentLog) appendTask(task protocol.AppendTask) error {
 	locations := make([]entryLocation, len(task.Entries))
 	for i, entry := range task.Entries {
 		next := record{
-			kind: kindEntry, term: entry.GetTerm(), index: entry.GetIndex(), entryType: uint16(entry.GetType()), payload: entry.GetData(),
+			kind:      kindEntry,
+			term:      entry.GetTerm(),
+			index:     entry.GetIndex(),
+			entryType: uint16(entry.GetType()),
+			payload:   entry.GetData(),
 		}
 		locations[i] = entryLocation{
 			term: next.term, segment: l.writer.Sequence, offset: l.writer.offset, sizeBytes: next.getSizeBytes(), cached: entry,
@@ -116,7 +120,11 @@ func appendLocation(entries []entryLocation, location entryLocation) []entryLoca
 
 func (l *segmentLog) rotateSegment() error {
 	previous := l.writer
-	header := segmentHeader{Sequence: previous.Sequence + 1, PreviousBytes: previous.offset, FirstSequence: l.pool.getFirstSequence()}
+	header := segmentHeader{
+		Sequence:      previous.Sequence + 1,
+		PreviousBytes: previous.offset,
+		FirstSequence: l.pool.getFirstSequence(),
+	}
 	// After a power loss, a spare can have its old name and its new contents, so it must be one that a replay skips.
 	next, err := createSegment(l.fs, l.directory, header, l.state, l.pool.takeSpare(previous.FirstSequence))
 	if err != nil {

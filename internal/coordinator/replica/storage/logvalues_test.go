@@ -59,7 +59,10 @@ type slotReplica struct {
 
 func createSlotReplica(t require.TestingT, options Options) *slotReplica {
 	require.NoError(t, createDirectory(options.FS, options.Directory))
-	require.NoError(t, CreateInitialReplica(options, testName, Genesis{ClusterID: "test", Peers: []protocol.Peer{{Name: testName}}}))
+	require.NoError(
+		t,
+		CreateInitialReplica(options, testName, Genesis{ClusterID: "test", Peers: []protocol.Peer{{Name: testName}}}),
+	)
 	created := &slotReplica{t: t, options: options, expected: kv.Memory{}}
 	created.openDisk()
 	return created
@@ -81,7 +84,9 @@ func (r *slotReplica) openDisk() {
 // commitCommands also truncates the log behind the last flush.
 func (r *slotReplica) commitCommands(commands ...[]byte) {
 	r.lastIndex++
-	entries := []*raftpb.Entry{{Term: new(uint64(1)), Index: new(r.lastIndex), Data: protocol.EncodeBatch(protocol.Batch{Commands: commands})}}
+	entries := []*raftpb.Entry{
+		{Term: new(uint64(1)), Index: new(r.lastIndex), Data: protocol.EncodeBatch(protocol.Batch{Commands: commands})},
+	}
 	require.NoError(r.t, r.disk.AppendTask(protocol.AppendTask{
 		Entries: entries, HardState: protocol.HardState{Term: 1, Commit: r.lastIndex}, TruncateIndex: r.flushedIndex,
 	}))
@@ -100,7 +105,12 @@ func (r *slotReplica) flushStore() {
 func (r *slotReplica) installSnapshot(stream []byte) {
 	snapshot, err := r.disk.ReceiveSnapshot(bytes.NewReader(stream))
 	require.NoError(r.t, err)
-	require.NoError(r.t, r.disk.AppendTask(protocol.AppendTask{Snapshot: &snapshot, HardState: protocol.HardState{Term: 1, Commit: snapshot.Applied.Index}}))
+	require.NoError(
+		r.t,
+		r.disk.AppendTask(
+			protocol.AppendTask{Snapshot: &snapshot, HardState: protocol.HardState{Term: 1, Commit: snapshot.Applied.Index}},
+		),
+	)
 	_, err = r.disk.ApplyTask(protocol.ApplyTask{Snapshot: &snapshot})
 	require.NoError(r.t, err)
 	r.lastIndex, r.flushedIndex = snapshot.Applied.Index, snapshot.Applied.Index
@@ -198,7 +208,10 @@ func TestSnapshotKeepsItsValuesWhileTheirSegmentsAreReplaced(t *testing.T) {
 func TestLongLivedValuesPinABoundedNumberOfSegments(t *testing.T) {
 	tested := createSlotReplica(t, buildOptions(vfs.NewMem(), "/data"))
 	for keyNumber := range byte(200) {
-		tested.commitCommands(buildSlotCommand(operationInsert, keyNumber, []byte{keyNumber}), buildSlotCommand(operationInsert, 255, make([]byte, 600)))
+		tested.commitCommands(
+			buildSlotCommand(operationInsert, keyNumber, []byte{keyNumber}),
+			buildSlotCommand(operationInsert, 255, make([]byte, 600)),
+		)
 		tested.flushStore()
 	}
 	require.Less(t, tested.countSegments(), maxSpareCount+extraPinnedCount+8)

@@ -32,7 +32,13 @@ func newSegmentPool(fs vfs.FS, directory string, firstSequence uint64) (*segment
 	sequences, err := listNumberedFiles(fs, directory, segmentNameFormat)
 	spares := slices.DeleteFunc(sequences, func(sequence uint64) bool { return sequence >= firstSequence })
 	slices.Sort(spares)
-	return &segmentPool{fs: fs, directory: directory, firstSequence: firstSequence, spares: spares, pinCounts: map[uint64]int{}}, err
+	return &segmentPool{
+		fs:            fs,
+		directory:     directory,
+		firstSequence: firstSequence,
+		spares:        spares,
+		pinCounts:     map[uint64]int{},
+	}, err
 }
 
 func (p *segmentPool) getFirstSequence() uint64 {

@@ -71,7 +71,10 @@ func createSegment(
 	var salt [8]byte
 	_, _ = rand.Read(salt[:]) // crypto/rand never returns an error.
 	writer := &segmentWriter{
-		segmentHeader: header, file: file, buffer: bufio.NewWriterSize(file, writeBufferBytes), salt: binary.LittleEndian.Uint64(salt[:]),
+		segmentHeader: header,
+		file:          file,
+		buffer:        bufio.NewWriterSize(file, writeBufferBytes),
+		salt:          binary.LittleEndian.Uint64(salt[:]),
 	}
 	writer.writeRecord(record{kind: kindSegment, payload: encodeFixed(header)})
 	if err := errors.Join(writer.commitGroup(state), file.Close()); err != nil {

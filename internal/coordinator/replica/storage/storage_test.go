@@ -46,7 +46,13 @@ func (m *setMachine) Apply(batch kv.Batch, commands [][]byte, commit func() erro
 }
 
 func buildOptions(fs vfs.FS, directory string) Options {
-	return Options{FS: fs, Directory: directory, SegmentBytes: 600, Logger: slog.New(slog.DiscardHandler), OnBackgroundError: func(error) {}}
+	return Options{
+		FS:                fs,
+		Directory:         directory,
+		SegmentBytes:      600,
+		Logger:            slog.New(slog.DiscardHandler),
+		OnBackgroundError: func(error) {},
+	}
 }
 
 func buildEntry(term, index uint64) *raftpb.Entry {
@@ -57,12 +63,18 @@ func buildEntry(term, index uint64) *raftpb.Entry {
 // createTestReplica commits entries 2 to 9, one write each, and flushes the store at entry 5.
 func createTestReplica(t require.TestingT, options Options) {
 	require.NoError(t, createDirectory(options.FS, options.Directory))
-	require.NoError(t, CreateInitialReplica(options, testName, Genesis{ClusterID: "test", Peers: []protocol.Peer{{Name: testName}}}))
+	require.NoError(
+		t,
+		CreateInitialReplica(options, testName, Genesis{ClusterID: "test", Peers: []protocol.Peer{{Name: testName}}}),
+	)
 	disk, err := Open(options, testName, &setMachine{})
 	require.NoError(t, err)
 	for index := uint64(2); index <= 9; index++ {
 		entries := []*raftpb.Entry{buildEntry(1, index)}
-		require.NoError(t, disk.AppendTask(protocol.AppendTask{Entries: entries, HardState: protocol.HardState{Term: 1, Commit: index}}))
+		require.NoError(
+			t,
+			disk.AppendTask(protocol.AppendTask{Entries: entries, HardState: protocol.HardState{Term: 1, Commit: index}}),
+		)
 		_, err := disk.ApplyTask(protocol.ApplyTask{Entries: entries})
 		require.NoError(t, err)
 		if index == 5 {
@@ -215,7 +227,10 @@ func TestLogMatchesModelAcrossPowerLoss(t *testing.T) {
 			term++
 			task := protocol.AppendTask{HardState: protocol.HardState{Term: term}}
 			if droppedCount := rapid.IntRange(-1, len(expected)).Draw(t, "dropped count"); droppedCount < 0 {
-				base, expected = protocol.Position{Term: term, Index: base.Index + rapid.Uint64Range(1, 9).Draw(t, "snapshot distance")}, nil
+				base, expected = protocol.Position{
+					Term:  term,
+					Index: base.Index + rapid.Uint64Range(1, 9).Draw(t, "snapshot distance"),
+				}, nil
 				task.Snapshot = &protocol.Snapshot{Checkpoint: protocol.Checkpoint{Applied: base}}
 			} else if droppedCount > 0 {
 				base, expected = protocol.GetPosition(expected[droppedCount-1]), expected[droppedCount:]

@@ -28,7 +28,12 @@ func createReplicaWithSuspension(t *testing.T, options Options) {
 		require.NoError(t, err)
 		data, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: change})
 		require.NoError(t, err)
-		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(created.lastIndex + 1), Type: raftpb.EntryConfChange.Enum(), Data: data}
+		entry := &raftpb.Entry{
+			Term:  new(uint64(1)),
+			Index: new(created.lastIndex + 1),
+			Type:  raftpb.EntryConfChange.Enum(),
+			Data:  data,
+		}
 		require.NoError(t, created.disk.AppendTask(protocol.AppendTask{Entries: []*raftpb.Entry{entry}}))
 		require.NoError(t, created.disk.Close())
 	}

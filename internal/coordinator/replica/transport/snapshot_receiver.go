@@ -79,7 +79,12 @@ func (t *Transport) startTransfer(ctx context.Context, message protocol.Message)
 }
 
 // receiveSnapshot uses the rest of a connection for the stream that follows message.
-func (t *Transport) receiveSnapshot(ctx context.Context, message protocol.Message, connection *peerConnection, reader io.Reader) error {
+func (t *Transport) receiveSnapshot(
+	ctx context.Context,
+	message protocol.Message,
+	connection *peerConnection,
+	reader io.Reader,
+) error {
 	connection.timeout = resumeTimeout
 	if len(message.Raft.GetContext()) == 0 {
 		if err := t.config.OnSnapshot(message, reader); err != nil {

@@ -18,7 +18,9 @@ import (
 
 func buildAppend(sizeBytes int) protocol.Message {
 	return protocol.Message{ClusterID: "test", To: "node-2", Raft: &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), Term: new(uint64(3)), Entries: []*raftpb.Entry{{Index: new(uint64(7)), Data: make([]byte, sizeBytes)}},
+		Type:    raftpb.MsgApp.Enum(),
+		Term:    new(uint64(3)),
+		Entries: []*raftpb.Entry{{Index: new(uint64(7)), Data: make([]byte, sizeBytes)}},
 	}}
 }
 
@@ -96,7 +98,11 @@ func TestOnlyNodesOfTheSameAuthorityConnect(t *testing.T) {
 	require.NoError(t, err)
 	administrator, err := authority.IssueClient(pki.RoleAdmin, "admin")
 	require.NoError(t, err)
-	_, receiver := startTransport(t, issueNode(t, authority, "node-2"), func(protocol.Message) { t.Error("a message was delivered") })
+	_, receiver := startTransport(
+		t,
+		issueNode(t, authority, "node-2"),
+		func(protocol.Message) { t.Error("a message was delivered") },
+	)
 	for _, credentials := range []*pki.Credentials{administrator, issueNode(t, otherAuthority, "node-1")} {
 		sender, _ := startTransport(t, credentials, nil)
 		connection, err := sender.connectToPeer(t.Context(), receiver)
