@@ -1,4 +1,4 @@
-# The tools of the example, the experiments and the checks. The package itself needs only numpy and safetensors.
+# The tools of the example, sketchmix.builtin and the checks. A trainer needs only numpy and safetensors.
 channels:
   - conda-forge
 dependencies:

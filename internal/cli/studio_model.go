@@ -12,7 +12,7 @@ import (
 )
 
 func newStudioModelCommand() *cobra.Command {
-	return newGroupCommand("model", "Choose the external models that this studio trains", "  sketchmix studio model enable style-gan-v1",
+	return newGroupCommand("model", "Choose the external models that this studio trains", "  sketchmix studio model enable style-gan-v2",
 		newModelEnableCommand(), newModelDisableCommand(), newModelListCommand())
 }
 
@@ -20,7 +20,7 @@ func newModelEnableCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:     "enable NAME",
 		Short:   "Take part in mixes of a model that the administrator has registered, and list the tensors that it shares",
-		Example: "  sketchmix studio model enable style-gan-v1",
+		Example: "  sketchmix studio model enable style-gan-v2",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
 		response, err := call.agent.EnableModel(call.ctx, connect.NewRequest(&apiv1.ModelSelector{Name: call.arguments[0]}))
@@ -48,7 +48,7 @@ func newModelDisableCommand() *cobra.Command {
 	return attachAgentCall(&cobra.Command{
 		Use:     "disable NAME",
 		Short:   "Stop training a model and leave its live mixes; finished generators stay",
-		Example: "  sketchmix studio model disable style-gan-v1",
+		Example: "  sketchmix studio model disable style-gan-v2",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
 		_, err := call.agent.DisableModel(call.ctx, connect.NewRequest(&apiv1.ModelSelector{Name: call.arguments[0]}))

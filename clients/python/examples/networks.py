@@ -1,77 +1,87 @@
-"""The networks of the example: a discriminator trunk of 378,144 weights, and a generator with one style vector per member."""
+"""The example's generator and discriminator. Each is a dictionary of weights for the functions of sketchmix.builtin.network."""
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch.nn import functional
 
-IMAGE_SIZE, REGION_COUNT, PROJECTION_SIZE = 16, 5, 32
-TRUNK_WIDTHS, TRUNK_STRIDES, FILTER_NORMS = (1, 32, 32, 128, 288), (1, 1, 2, 2), (1.4, 1.4, 0.7, 0.7)
-HEAD_SHAPE = (REGION_COUNT, PROJECTION_SIZE * len(TRUNK_STRIDES))
-WIDTH, DEPTH, TEXTURE_COUNT, TEXTURE_MARGIN = 16, 3, 3, 4
-STYLE_SIZES = [DEPTH * 2 * WIDTH, TEXTURE_COUNT * (IMAGE_SIZE + TEXTURE_MARGIN) ** 2]
+from sketchmix.builtin import network
+from sketchmix.builtin.network import Weights, apply_activation, apply_layer
+
+WIDTH, CRITIC_WIDTH, EMBEDDING_SIZE, PLANE_SHAPE = 32, 16, 16, (3, 60, 60, 1)
+
+# Each layer's kernel size, input channels and output channels.
+BODY_LAYERS = {
+    "body.0_input": (4, 3, WIDTH),
+    "body.1_down": (3, WIDTH, WIDTH),
+    "body.2_block": (3, WIDTH, WIDTH),
+    "body.3_up": (1, WIDTH, WIDTH),
+    "body.4_block": (3, WIDTH, WIDTH),
+    "body.5_gate": (1, WIDTH, 2 * WIDTH),
+}
+CRITIC_LAYERS = {
+    "critic.sketch": (4, 1, CRITIC_WIDTH),
+    "critic.condition": (2, 3, CRITIC_WIDTH),
+    "critic.down": (3, CRITIC_WIDTH, CRITIC_WIDTH),
+    "critic.logit": (3, CRITIC_WIDTH, 1),
+}
+# The cohort averages these kernels. Every other weight of the discriminator is in a member's head.
+TRUNK_NAMES = {f"{name}.weight" for name in [*BODY_LAYERS, "critic.sketch"]}
 
 
-def compute_mask(photos: Tensor) -> Tensor:
-    """Returns a soft foreground mask from each pixel's contrast with the left and right edges."""
-    contrast = (photos - photos[..., [0, -1]].flatten(1).median(1).values.view(-1, 1, 1, 1)).abs()
-    typical = contrast.square().sum((2, 3), keepdim=True) / contrast.sum((2, 3), keepdim=True).clamp_min(1e-6)
-    return (contrast / typical.clamp_min(1e-6) * 1.6 - 0.3).clamp(0, 1)
+def create_layers(layers: dict[str, tuple[int, int, int]], deviation: float = 1) -> Weights:
+    weights = {}
+    for name, (size, input_count, output_count) in layers.items():
+        weights[f"{name}.weight"] = deviation * torch.randn(size, size, input_count, output_count)
+        weights[f"{name}.bias"] = torch.zeros(output_count)
+    return weights
 
 
-def compute_regions(photos: Tensor) -> Tensor:
-    """Returns soft masks of the background, the outer and inner contour, and the shallow and deep interior."""
-    mask = compute_mask(photos)
-    coverage = functional.avg_pool2d(mask, 3, 1, 1)
-    background, interior = (1 - 8 * coverage).clamp(0, 1), (5 * coverage - 4).clamp(0, 1)
-    deep, contour = interior * (12 * functional.avg_pool2d(coverage, 3, 1, 1) - 10.8).clamp(0, 1), 1 - background - interior
-    return torch.cat([background, contour * (1 - mask), contour * mask, interior - deep, deep + 0.05 * interior], 1)
+def create_generator() -> Weights:
+    output = create_layers({"output": (1, WIDTH, 4 * (1 + PLANE_SHAPE[0]))}, 0.1)
+    output["output.bias"] += 1  # A noise plane with a gain of 0 gets no gradient.
+    return create_layers(BODY_LAYERS) | output | {"planes": 0.3 * torch.randn(PLANE_SHAPE)}
 
 
-class Trunk(nn.Module):
-    """Maps a batch of sketches to each image's projected channel means and deviations per region, in HEAD_SHAPE."""
-
-    def __init__(self, mix_seed: int) -> None:
-        super().__init__()
-        shapes = zip(TRUNK_WIDTHS, TRUNK_WIDTHS[1:], TRUNK_STRIDES, strict=False)
-        self.layers = nn.ModuleList(nn.Conv2d(inputs, outputs, 3, stride, 1, bias=False) for inputs, outputs, stride in shapes)
-        # The projections are never uploaded, and keep a head from showing any single channel's statistics.
-        random = torch.Generator().manual_seed(mix_seed)
-        self.projections = [torch.linalg.qr(torch.randn(2 * width, PROJECTION_SIZE, generator=random)).Q for width in TRUNK_WIDTHS[1:]]
-
-    def forward(self, sketches: Tensor, regions: Tensor) -> Tensor:
-        hidden, statistics = sketches, []
-        for weight, stride, norm, projection in zip(self.parameters(), TRUNK_STRIDES, FILTER_NORMS, self.projections, strict=True):
-            filters = norm * functional.normalize(weight.flatten(1)).view_as(weight)
-            hidden = functional.leaky_relu(functional.conv2d(hidden, filters, None, stride, 1), -0.5)
-            regions = functional.avg_pool2d(regions, stride)
-            pooling, features = functional.normalize(regions.flatten(2) + 1e-4, p=1, dim=2), hidden.flatten(2).mT
-            mean = pooling @ features
-            deviation = ((pooling @ features.square() - mean.square()).clamp_min(0) + 1e-4).sqrt()
-            statistics.append(torch.cat([mean, deviation], 2) @ projection)
-        return torch.cat(statistics, 2)
+def create_discriminator() -> Weights:
+    gains = {f"{name}.gain": torch.zeros(shape[2]) for name, shape in BODY_LAYERS.items()}
+    return create_layers(BODY_LAYERS | CRITIC_LAYERS) | gains | create_layers({"projection": (3, WIDTH, EMBEDDING_SIZE)}, 0.1)
 
 
-class Generator(nn.Module):
-    """Maps photos to sketches. A style holds normalization scales and shifts, and texture planes."""
+def draw_ink(generator: Weights, photos: Tensor, seed: int | None = None) -> Tensor:
+    """Returns ink from 0 to 1. The clamp passes a part of the gradient, so that a blank generator can recover."""
+    ink = network.generate_ink(generator, photos, int(torch.randint(2**62, ())) if seed is None else seed)
+    return ink.clamp(0, 1) + 0.1 * (ink - ink.detach())
 
-    def __init__(self, style_count: int) -> None:
-        super().__init__()
-        self.styles = nn.Parameter(torch.cat([torch.zeros(STYLE_SIZES[0]), 0.025 * torch.randn(STYLE_SIZES[1])]).repeat(style_count, 1))
-        widths = [3 + TEXTURE_COUNT] + [WIDTH] * (DEPTH - 1)
-        self.layers = nn.ModuleList(
-            nn.Sequential(nn.Conv2d(width, WIDTH, 3, padding=1, bias=False), nn.BatchNorm2d(WIDTH, affine=False)) for width in widths
-        )
-        self.output = nn.Conv2d(WIDTH, 1, 3, padding=1)
 
-    def forward(self, photos: Tensor, weights: Tensor) -> Tensor:
-        """weights has one row per photo and one column per style."""
-        affine, textures = (4 * weights @ self.styles).split(STYLE_SIZES, 1)
-        affine = affine.view(-1, DEPTH, 2, WIDTH, 1, 1)
-        crops = textures.view(len(photos), TEXTURE_COUNT, IMAGE_SIZE + TEXTURE_MARGIN, -1).unfold(2, IMAGE_SIZE, 1).unfold(3, IMAGE_SIZE, 1)
-        rows, columns = torch.randint(TEXTURE_MARGIN + 1, (2, len(photos)))
-        textures = crops[torch.arange(len(photos)), :, rows, columns]
-        hidden = torch.cat([photos, compute_mask(photos), 0.2 * torch.randn_like(photos), textures], 1)
-        for index, layer in enumerate(self.layers):
-            hidden = functional.leaky_relu(layer(hidden) * (1 + affine[:, index, 0]) + affine[:, index, 1], 0.2)
-        sketches: Tensor = 0.3 * self.output(hidden)
-        return sketches
+def embed_photos(discriminator: Weights, photos: Tensor) -> Tensor:
+    """Returns what embed_sketches gives for a real sketch of each photo. The distance between the two judges a sketch."""
+    return 0.2 * apply_layer(discriminator, "projection", network.compute_features(discriminator, photos))
+
+
+def embed_sketches(sketches: Tensor) -> Tensor:
+    """The tone channels are blurred, so that none is a small copy of the sketch."""
+    tones, contrasts = functional.avg_pool2d(network.compute_filter_responses(sketches), 2).hsplit([network.TONE_CHANNEL_COUNT])
+    return torch.cat([functional.avg_pool2d(tones, 3, 1, 1), contrasts], 1)
+
+
+def compute_logits(discriminator: Weights, sketches: Tensor, photos: Tensor) -> Tensor:
+    """Returns the critic's verdict on each patch. The noise keeps it from using invisible differences."""
+    strokes = apply_layer(discriminator, "critic.sketch", sketches + 0.1 * torch.randn_like(sketches), 2)
+    features = apply_activation(2 * strokes + apply_layer(discriminator, "critic.condition", photos, 2))
+    return apply_layer(discriminator, "critic.logit", apply_activation(apply_layer(discriminator, "critic.down", features, 2)))
+
+
+def compute_distance(first: Tensor, second: Tensor) -> Tensor:
+    return (first - second).square().sum(1).mean()
+
+
+def compute_generator_loss(fakes: Tensor, targets: Tensor, discriminator: Weights, photos: Tensor) -> Tensor:
+    """The distance positions the lines, and the critic keeps them from turning gray. The discriminator gets no gradient."""
+    frozen = {name: weight.detach() for name, weight in discriminator.items()}
+    adversarial_loss = functional.softplus(-compute_logits(frozen, fakes, photos)).mean()
+    return compute_distance(embed_sketches(fakes), targets) + 0.02 * adversarial_loss
+
+
+def compute_critic_loss(discriminator: Weights, reals: Tensor, fakes: Tensor, photos: Tensor) -> Tensor:
+    logits = compute_logits(discriminator, torch.cat([reals, fakes.detach()]), torch.cat([photos, photos]))
+    return functional.softplus(-logits[: len(reals)]).mean() + functional.softplus(logits[len(reals) :]).mean()

@@ -1,115 +1,185 @@
-"""An external trainer in PyTorch. The cohort averages a discriminator trunk, and then each studio computes its style head."""
+"""The built-in method as an external trainer in PyTorch, for color photos of 128 pixels whose sketches line up with them.
+
+1. A private teacher learns the studio's style, and draws the only sketches on which an uploaded weight is trained.
+2. In each round the studio trains the discriminator on those sketches and against a live generator. The trunk is averaged.
+3. The studio finishes its head on the final trunk.
+4. The requester trains one generator per partner against that partner's discriminator, and blends their sketches.
+"""
 
 import argparse
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
-import safetensors.torch
+import numpy as np
+import safetensors.numpy
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
+import networks
 import sketchmix
-from networks import HEAD_SHAPE, IMAGE_SIZE, Generator, Trunk, compute_regions
+from networks import compute_critic_loss, compute_distance, compute_generator_loss, draw_ink, embed_photos, embed_sketches
+from sketchmix.builtin.blend import transport_ink
+from sketchmix.builtin.network import Weights, select_weights
+from sketchmix.builtin.plane import encode_bytes
+
+MODEL_NAME, IMAGE_SIZE, CROP_SIZE, BATCH_SIZE, LEARNING_RATE = "style-gan-v2", 128, 48, 4, 0.05
+
+# A style's relative error is 0 for a perfect match and 1 for blank paper.
+MAX_GOOD_ERROR = 0.6
 
 
-def export_tensors(module: nn.Module) -> sketchmix.Tensors:
-    return {name: tensor.numpy() for name, tensor in module.state_dict().items()}
+def get_manifest_name(name: str) -> str:
+    return f"trunk.{name}" if name in networks.TRUNK_NAMES else f"head.{name}"
 
 
-def load_tensors(module: nn.Module, tensors: sketchmix.Tensors) -> None:
-    module.load_state_dict({name: torch.tensor(tensors[name]) for name in module.state_dict()})
+def import_weights(tensors: sketchmix.Tensors, prefix: str) -> Weights:
+    return select_weights({name: torch.tensor(array) for name, array in tensors.items()}, prefix)
 
 
-def split_pairs(pairs: sketchmix.Pairs, index: int) -> tuple[sketchmix.Pairs, sketchmix.Pairs]:
-    return sketchmix.Pairs(pairs.photos[:index], pairs.sketches[:index]), sketchmix.Pairs(pairs.photos[index:], pairs.sketches[index:])
+def export_weights(weights: Weights, get_name: Callable[[str], str]) -> sketchmix.Tensors:
+    return {get_name(name): weight.detach().numpy() for name, weight in weights.items()}
 
 
-def sample_batch(pairs: sketchmix.Pairs, size: int) -> tuple[Tensor, Tensor, Tensor]:
-    """Returns photos, sketches and regions."""
-    indices = torch.randint(len(pairs.photos), (size,)).numpy()
-    photos, sketches = (torch.tensor(images[indices, None]) / 255 for images in (pairs.photos, pairs.sketches))
-    return photos, sketches, compute_regions(photos)
+def convert_photos(photos: sketchmix.Images) -> Tensor:
+    return torch.tensor(photos).permute(0, 3, 1, 2) / 128 - 1
 
 
-def compute_energy(fakes: Tensor, statistics: Tensor, heads: Tensor) -> Tensor:
-    """Most of the loss is on the batch mean. It is relative to the heads, whose scale grows as the trunk trains."""
-    distance = 0.9 * (statistics.mean(0) - heads).square().mean() + 0.1 * (statistics - heads).square().mean()
-    return 3 * distance / heads.square().mean() + 10 * (fakes - fakes.clamp(0, 1)).square().mean()
+def sample_crops(pairs: sketchmix.Pairs) -> tuple[Tensor, Tensor]:
+    """Returns photos and sketches. The first BATCH_SIZE pairs are held out."""
+    indexes = torch.randint(BATCH_SIZE, len(pairs.photos), (BATCH_SIZE, 1, 1)).numpy()
+    tops, lefts = torch.randint(IMAGE_SIZE - CROP_SIZE + 1, (2, BATCH_SIZE, 1, 1)).numpy()
+    crops = indexes, tops + np.arange(CROP_SIZE)[:, None], lefts + np.arange(CROP_SIZE)
+    return convert_photos(pairs.photos[crops]), torch.tensor(pairs.sketches[crops])[:, None] / 255
+
+
+def minimize_loss(
+    weights: list[Tensor], compute_loss: Callable[[], Tensor], step_count: int, report_progress: Callable[[float], None]
+) -> float:
+    """Trains weights with a learning rate that falls to 0, and returns the mean loss."""
+    optimizer = torch.optim.Adam([weight.requires_grad_() for weight in weights], betas=(0.8, 0.99), fused=True)
+    loss_sum = 0.0
+    for step in range(step_count):
+        report_progress(step / step_count)
+        optimizer.param_groups[0]["lr"] = LEARNING_RATE * min(1, (step + 1) / 5, 2 - 2 * step / step_count)
+        optimizer.zero_grad()
+        (loss := compute_loss()).backward()
+        optimizer.step()
+        loss_sum += loss.item()
+    for weight in weights:
+        weight.requires_grad_(False)
+    return loss_sum / step_count
+
+
+def split_progress(task: sketchmix.TrainingTask, stage: int, stage_count: int) -> Callable[[float], None]:
+    return lambda fraction: task.report_progress((stage + fraction) / stage_count)
 
 
 @dataclass
 class StyleTrainer:
-    trunk_step_count: int = 8
-    generator_step_count: int = 500
+    generator_step_count: int = 1000
+    # A member takes round_step_count steps in all rounds together, and then those that it lacks of head_step_count.
+    round_step_count: int = 800
+    head_step_count: int = 1000
+    # The teacher of each style, with the version of the pairs that it learned. It must not outlive a deleted pair.
+    teachers: dict[str, tuple[str, Weights]] = field(default_factory=dict)
+
+    def get_teacher(self, task: sketchmix.TrainingTask, report_progress: Callable[[float], None]) -> Weights:
+        pairs = task.read_pairs()
+        if task.style not in self.teachers or self.teachers[task.style][0] != pairs.version:
+            teacher, critic = networks.create_generator(), networks.create_layers(networks.CRITIC_LAYERS)
+
+            def compute_loss() -> Tensor:
+                photos, reals = sample_crops(pairs)
+                fakes = draw_ink(teacher, photos)
+                critic_loss = compute_critic_loss(critic, reals, fakes, photos)
+                return compute_generator_loss(fakes, embed_sketches(reals), critic, photos) + critic_loss
+
+            minimize_loss([*teacher.values(), *critic.values()], compute_loss, self.generator_step_count, report_progress)
+            self.teachers[task.style] = pairs.version, teacher
+        return self.teachers[task.style][1]
 
     def train_round(self, task: sketchmix.RoundTask) -> sketchmix.RoundResult:
         torch.manual_seed(task.seed)
-        pairs, trunk, probe = task.read_pairs(), Trunk(task.mix_seed), Generator(1)
-        load_tensors(trunk, task.tensors)
-        if "head" in task.trainable_names:  # The head is a running mean of the statistics of real sketches.
-            mean = trunk(*sample_batch(pairs, 256)[1:]).mean(0).detach().numpy()
-            return sketchmix.RoundResult({"head": task.tensors["head"] + (mean - task.tensors["head"]) / (task.row_count + 1)})
-        if task.local_state:
-            load_tensors(probe, task.local_state)
-        optimizer = torch.optim.Adam(probe.parameters(), 8e-3, (0.8, 0.99))
-        for weight in trunk.parameters():  # An Adam step changes a filter's output in proportion to its size.
-            optimizer.add_param_group({"params": weight, "lr": min(2e-3, 0.1 / weight[0].numel())})
-        for step in range(self.trunk_step_count):  # The probe closes the gap to the real statistics, and the trunk widens it.
-            task.report_progress(step / self.trunk_step_count)
-            photos, sketches, regions = sample_batch(pairs, 16)
-            fakes = probe(photos, torch.ones(16, 1))
-            real, fake = trunk(sketches, regions), trunk(fakes, regions)
-            optimizer.zero_grad()
-            compute_energy(fakes, fake, real.detach().mean(0)).backward(inputs=list(probe.parameters()), retain_graph=True)
-            gap, variance = (real - fake).mean(0).square().mean(), (real.var(0) + fake.var(0)).mean()
-            (variance / gap).log().backward(inputs=list(trunk.parameters()))
-            optimizer.step()
-        return sketchmix.RoundResult(export_tensors(trunk), local_state=export_tensors(probe))
+        pairs, teacher = task.read_pairs(), self.get_teacher(task, split_progress(task, 0, 2))
+        trunk = import_weights(task.tensors, "trunk.")
+        # The head stays in local_state until the per-member phase, and starts from this task's secret seed.
+        head = import_weights(task.local_state, "head.") or {
+            name: weight for name, weight in networks.create_discriminator().items() if name not in trunk
+        }
+        live = import_weights(task.local_state, "live.") or networks.create_generator()
+
+        def compute_loss() -> Tensor:
+            photos, discriminator = sample_crops(pairs)[0], trunk | head
+            reals, fakes = draw_ink(teacher, photos), draw_ink(live, photos)
+            targets = embed_sketches(reals)
+            return (
+                compute_distance(embed_photos(discriminator, photos), targets)
+                + compute_critic_loss(discriminator, reals, fakes, photos)
+                + compute_generator_loss(fakes, targets, discriminator, photos)
+            )
+
+        trained, completed_step_count = [*head.values(), *live.values()], int(task.local_state.get("step_count", 0))
+        if task.phase == 0:
+            trained, step_count = [*trained, *trunk.values()], self.round_step_count // task.round_count
+        else:
+            step_count = self.head_step_count - min(completed_step_count, self.round_step_count)
+        loss = minimize_loss(trained, compute_loss, step_count, split_progress(task, 1, 2))
+        local_state = export_weights(head, get_manifest_name) | export_weights(live, "live.{}".format)
+        local_state["step_count"] = np.array(completed_step_count + step_count)
+        return sketchmix.RoundResult(
+            export_weights(head if task.phase else trunk, get_manifest_name), local_state, {"total": loss}
+        )
+
+    def learn_style(
+        self, discriminator: Weights, pairs: sketchmix.Pairs, report_progress: Callable[[float], None]
+    ) -> tuple[Weights, float]:
+        """Returns a generator of a partner's style, and its relative error on held-out photos."""
+        generator = networks.create_generator()
+
+        def compute_loss() -> Tensor:
+            photos = sample_crops(pairs)[0]
+            targets = embed_photos(discriminator, photos).relu()
+            return compute_generator_loss(draw_ink(generator, photos), targets, discriminator, photos)
+
+        minimize_loss(list(generator.values()), compute_loss, self.generator_step_count, report_progress)
+        held_out = convert_photos(pairs.photos[:BATCH_SIZE])
+        return generator, measure_error(draw_ink(generator, held_out), embed_photos(discriminator, held_out).relu())
 
     def train_generator(self, task: sketchmix.GeneratorTask) -> sketchmix.GeneratorResult:
         torch.manual_seed(task.seed)
-        pairs, trunk, generator = task.read_pairs(), Trunk(task.mix_seed).requires_grad_(False), Generator(len(task.weights))
-        load_tensors(trunk, task.tensors)
-        # Every pure style and the requested blend are trained against the same weighted mean of the heads.
-        blends = torch.cat([torch.eye(len(task.weights)), torch.tensor([list(task.weights.values())])])
-        targets = torch.tensordot(blends, torch.tensor(task.tensors["head"]), 1)
+        pairs, member_count = task.read_pairs(), len(task.weights)
+        teacher = self.get_teacher(task, split_progress(task, 0, member_count))
+        tensors = export_weights(teacher, "0.{}".format)
+        real_embeddings = embed_sketches(torch.tensor(pairs.sketches[:BATCH_SIZE, None]) / 255)
+        errors = [measure_error(draw_ink(teacher, convert_photos(pairs.photos[:BATCH_SIZE])), real_embeddings)]
+        trunk, heads = import_weights(task.tensors, "trunk."), import_weights(task.tensors, "head.")
+        for index in range(1, member_count):
+            task.report_preview(tensors)
+            discriminator = trunk | {name: rows[index] for name, rows in heads.items()}
+            generator, error = self.learn_style(discriminator, pairs, split_progress(task, index, member_count))
+            tensors |= export_weights(generator, f"{index}.{{}}".format)
+            errors.append(error)
+        problems = [f"its relative error is {error:.2f}" if error > MAX_GOOD_ERROR else "" for error in errors]
+        return sketchmix.GeneratorResult(tensors, errors, is_converged=not any(problems), quality_problems=problems)
 
-        def draw_batch(source: sketchmix.Pairs, size: int) -> tuple[Tensor, Tensor, Tensor]:
-            photos, sketches, regions = sample_batch(source, size * len(blends))
-            fakes = generator(photos, blends.repeat(size, 1))
-            return fakes, sketches, trunk(fakes, regions).unflatten(0, (size, -1))
-
-        held_out, training = split_pairs(pairs, min(64, len(pairs.photos) // 4))
-        optimizer = torch.optim.Adam(generator.parameters(), 8e-3, (0.8, 0.99))
-        for step in range(self.generator_step_count):
-            task.report_progress(step / self.generator_step_count)
-            optimizer.param_groups[0]["lr"] = 8e-3 * min(1, 2 - 2 * step / self.generator_step_count)
-            optimizer.zero_grad()
-            fakes, sketches, statistics = draw_batch(training, 5)
-            (compute_energy(fakes, statistics, targets) + 0.5 * (fakes - sketches).square().mean()).backward()
-            optimizer.step()
-        generator.eval()
-        errors = (draw_batch(held_out, 64)[2].mean(0) - targets).norm(dim=(1, 2))
-        return sketchmix.GeneratorResult(export_tensors(generator), errors[:-1].tolist(), is_converged=False)
-
-    @torch.no_grad()
     def draw_sketches(self, task: sketchmix.DrawTask) -> sketchmix.Images:
-        torch.manual_seed(task.seed)
-        generator = Generator(len(task.weights)).eval()
-        load_tensors(generator, task.tensors)
-        weights = torch.tensor(list(task.weights.values())).repeat(len(task.photos), 1)
-        sketches: Tensor = generator(torch.tensor(task.photos[:, None]) / 255, weights)
-        return (sketches[:, 0].clamp(0, 1) * 255).round().byte().numpy()
+        photos, weights = convert_photos(task.photos), torch.tensor(list(task.weights.values()))
+        # A preview draws the styles that it lacks with the requester's.
+        generators = [import_weights(task.tensors, f"{index}.") for index in weights.nonzero()[:, 0].tolist()]
+        inks = [draw_ink(generator or import_weights(task.tensors, "0."), photos, task.seed) for generator in generators]
+        return encode_bytes(torch.stack([transport_ink(ink, weights[weights > 0]) for ink in torch.cat(inks, 1)])).numpy()
 
 
-def write_initial_weights(path: str) -> None:
-    tensors = {name: nn.init.orthogonal_(tensor) for name, tensor in Trunk(0).state_dict().items()}
-    safetensors.torch.save_file(tensors | {"head": torch.zeros(HEAD_SHAPE)}, path)
+def measure_error(sketches: Tensor, targets: Tensor) -> float:
+    """Compares means over 8x8 pixels, so that a random stroke need not be at its exact position."""
+    actual, expected = (torch.nn.functional.avg_pool2d(values, 4) for values in (embed_sketches(sketches), targets))
+    return min(1.0, float(((actual - expected).norm() + 1e-6) / (expected.norm() + 1e-6)))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description="Attach a trainer to the agent in $SKETCHMIX_HOME.")
     parser.add_argument("weights_path", nargs="?", help="only write the initial weights, for `sketchmix admin model register`")
     if weights_path := parser.parse_args().weights_path:
-        write_initial_weights(weights_path)
+        safetensors.numpy.save_file(export_weights(networks.create_discriminator(), get_manifest_name), weights_path)
     else:
-        sketchmix.run_trainer(StyleTrainer(), "style-gan-v1", IMAGE_SIZE)
+        sketchmix.run_trainer(StyleTrainer(), MODEL_NAME, IMAGE_SIZE, channel_count=3)

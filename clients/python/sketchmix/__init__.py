@@ -13,6 +13,7 @@ from sketchmix.tasks import (
     TaskCancelledError,
     Tensors,
     Trainer,
+    TrainingTask,
 )
 
 __all__ = [
@@ -28,5 +29,6 @@ __all__ = [
     "TaskCancelledError",
     "Tensors",
     "Trainer",
+    "TrainingTask",
     "run_trainer",
 ]

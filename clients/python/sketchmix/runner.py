@@ -1,10 +1,14 @@
 """The loop of one slot: acquire a task, renew its lease while the trainer works, and return the result."""
 
+import copy
+import json
 import logging
 import threading
 import time
 from base64 import b64decode, b64encode
+from collections import deque
 from contextlib import suppress
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -18,23 +22,26 @@ RETRY_INTERVAL_S = 1
 logger = logging.getLogger("sketchmix")
 
 
-def run_trainer(trainer: Trainer, model: str, image_size: int, agent: Agent | None = None) -> None:
-    """Runs the tasks of model one at a time, forever, and waits for the agent whenever it is unavailable.
+def run_trainer(trainer: Trainer, model: str, image_size: int, agent: Agent | None = None, *, channel_count: int = 1) -> None:
+    """Runs the training tasks of model one at a time, forever, and waits for the agent whenever it is unavailable.
 
-    image_size is the width and height of all images: 16, 32, 64, 128 or 256. Each concurrent call adds one slot.
+    image_size is the width and height of all images: 16, 32, 64, 128, 256 or 512. channel_count is 3 for color photos.
+    A deep copy of trainer draws on a second thread, so that a designer does not wait for training. If trainer cannot be copied,
+    it draws between its tasks. Each concurrent call adds one slot.
     Raises AgentError if the agent refuses the trainer, for example because the model is not enabled.
     """
-    slot = Slot(trainer, model, image_size, agent or Agent())
-    is_connected = True
-    while True:
-        try:
-            slot.run_next_task()
-            is_connected = True
-        except OSError as error:
-            if is_connected:
-                logger.warning("the agent in %s is unavailable, and the trainer retries every second: %s", slot.agent.home, error)
-            is_connected = False
-            time.sleep(RETRY_INTERVAL_S)
+    slot = Slot(trainer, model, image_size, agent or Agent(), channel_count)
+    try:
+        drawing_slot = replace(slot, trainer=copy.deepcopy(trainer), is_draw_only=True)
+    except Exception as error:
+        logger.warning("drawings wait for training, because the trainer cannot be copied: %r", error)
+        slot.run_tasks()
+        return
+    threading.Thread(target=drawing_slot.run_tasks, daemon=True).start()
+    try:
+        slot.run_tasks()
+    finally:
+        drawing_slot.is_stopped = True
 
 
 def encode_tensors(tensors: Tensors) -> str:
@@ -46,8 +53,13 @@ def decode_tensors(encoded: str) -> Tensors:
     return safetensors.numpy.load(b64decode(encoded)) if encoded else {}
 
 
-def decode_images(pixels: bytes | bytearray, image_size: int) -> Images:
-    return np.frombuffer(bytearray(pixels), np.uint8).reshape(-1, image_size, image_size)
+def decode_images(pixels: bytes | bytearray, image_size: int, channel_count: int = 1) -> Images:
+    images = np.frombuffer(bytearray(pixels), np.uint8).reshape(-1, image_size, image_size, channel_count)
+    return images if channel_count > 1 else images[..., 0]
+
+
+def decode_weights(members: list[Message]) -> dict[str, float]:
+    return {"/".join(filter(None, [member["studio"], member.get("style")])): member.get("weight", 0.0) for member in members}
 
 
 class Lease:
@@ -56,14 +68,16 @@ class Lease:
     def __init__(self, agent: Agent, lease_id: str) -> None:
         self.completed_fraction = 0.0
         self.is_cancelled = False
+        self.unsent_previews: deque[str] = deque(maxlen=1)
         threading.Thread(target=self.renew_until_ended, args=(agent, lease_id), daemon=True).start()
 
     def renew_until_ended(self, agent: Agent, lease_id: str) -> None:
         response: Message = {}
         with suppress(OSError, AgentError):
             while not response.get("hasEnded"):
-                request = {"leaseId": lease_id, "progress": {"completedFraction": self.completed_fraction}}
-                response = agent.call_method("ExecutorService/RenewLease", request)
+                preview = self.unsent_previews.pop() if self.unsent_previews else ""
+                progress = {"completedFraction": self.completed_fraction, "generator": preview}
+                response = agent.call_method("ExecutorService/RenewLease", {"leaseId": lease_id, "progress": progress})
                 self.is_cancelled = response.get("isCancelled", False)
         self.is_cancelled = True
 
@@ -74,21 +88,47 @@ class Lease:
             raise ValueError(f"completed_fraction is {completed_fraction}, expected 0 to 1")
         self.completed_fraction = float(completed_fraction)
 
+    def report_preview(self, tensors: Tensors) -> None:
+        self.unsent_previews.append(encode_tensors(tensors))
 
+
+@dataclass
 class Slot:
     """Translates between the agent's messages and one trainer. Proto3 JSON omits every field that has its default value."""
 
-    def __init__(self, trainer: Trainer, model: str, image_size: int, agent: Agent) -> None:
-        self.trainer, self.model, self.image_size, self.agent = trainer, model, image_size, agent
-        self.data_version = ""
-        self.pairs: Pairs | None = None
+    trainer: Trainer
+    model: str
+    image_size: int
+    agent: Agent
+    channel_count: int = 1
+    is_draw_only: bool = False
+    is_stopped: bool = False
+    pairs: Pairs | None = None
+
+    def run_tasks(self) -> None:
+        is_connected = True
+        while not self.is_stopped:
+            try:
+                self.run_next_task()
+                is_connected = True
+            except (OSError, AgentError) as error:
+                if not self.is_draw_only and isinstance(error, AgentError):
+                    raise
+                if not self.is_draw_only and is_connected:
+                    logger.warning("the agent in %s is unavailable; retrying every second: %s", self.agent.home, error)
+                is_connected = False
+                time.sleep(RETRY_INTERVAL_S)
+
+    def get_image_format(self) -> Message:
+        return {"imageSize": self.image_size, "channelCount": self.channel_count}
 
     def run_next_task(self) -> None:
-        response = self.agent.call_method("ExecutorService/AcquireTask", {"model": self.model, "imageSize": self.image_size})
-        if response.get("dataVersion", "") != self.data_version:
-            self.data_version, self.pairs = response.get("dataVersion", ""), None
+        request = self.get_image_format() | {"model": self.model, "isDrawOnly": self.is_draw_only}
+        response = self.agent.call_method("ExecutorService/AcquireTask", request)
         if not (message := response.get("lease")):
             return
+        if self.pairs and "task" in message and self.pairs.version != response.get("dataVersion"):
+            self.pairs = None
         lease, start_cpu_s = Lease(self.agent, message["id"]), time.process_time()
         report: Message
         try:
@@ -106,56 +146,69 @@ class Slot:
         except (AgentError, OSError) as error:
             logger.error("the agent did not accept the result: %s", error)
             # If the agent could not read the result, its lease is still open.
-            self.agent.call_method("ExecutorService/CompleteTask", identification | {"error": f"the result was not accepted: {error}"})
+            self.agent.call_method(
+                "ExecutorService/CompleteTask", identification | {"error": f"the result was not accepted: {error}"}
+            )
 
     def train_task(self, message: Message, lease: Lease) -> Message:
-        fields = message["task"].get("round") or message["task"]["generator"]
+        fields, style = message["task"].get("round") or message["task"]["generator"], message["task"].get("style", "")
         common: dict[str, Any] = {
             "tensors": decode_tensors(message["tensors"]),
             "seed": int(fields.get("seed", 0)),
             "mix_seed": int(fields.get("mixSeed", 0)),
-            "read_pairs": self.read_pairs,
+            "style": style,
+            "weights": decode_weights(fields.get("members") or fields.get("cohort", [])),
+            "local_state": decode_tensors(fields.get("localState", "")),
+            "read_pairs": lambda: self.read_pairs(style),
             "report_progress": lease.report_progress,
         }
         if "generator" in message["task"]:
-            return self.train_generator(GeneratorTask(**common, weights={row["studio"]: row["weight"] for row in fields["members"]}))
+            return {"style": style} | self.train_generator(GeneratorTask(**common, report_preview=lease.report_preview))
         task = RoundTask(
             **common,
             phase=fields.get("phase", 0),
             version=fields.get("version", 0),
             row_count=fields.get("rowCount", 0),
             trainable_names=message["trainableTensors"],
-            local_state=decode_tensors(fields.get("localState", "")),
+            is_requester=fields.get("isRequester", False),
+            round_count=fields.get("roundCount", 0),
+            head_seed=int(fields.get("headSeed", 0)),
         )
         result = self.trainer.train_round(task)
-        return {"tensors": encode_tensors(result.tensors), "result": {"round": {"localState": encode_tensors(result.local_state or {})}}}
+        # As strings, because JSON has no NaN.
+        losses = {name: json.dumps(float(loss)) for name, loss in result.losses.items()}
+        encoded = {"localState": encode_tensors(result.local_state or {}), "losses": losses}
+        return {"style": style, "tensors": encode_tensors(result.tensors), "result": {"round": encoded}}
 
     def train_generator(self, task: GeneratorTask) -> Message:
         result = self.trainer.train_generator(task)
         if len(result.held_out_errors) != len(task.weights) or not np.isfinite(result.held_out_errors).all():
             raise ValueError(f"held_out_errors is {result.held_out_errors}, expected {len(task.weights)} finite values")
-        styles = [{"studio": studio, "heldOutError": float(result.held_out_errors[index])} for index, studio in enumerate(task.weights)]
+        verdicts = zip(result.held_out_errors, result.quality_problems or [""] * len(task.weights), strict=True)
+        styles = [{"heldOutError": float(error), "qualityProblem": problem} for error, problem in verdicts]
         generator = {"generator": encode_tensors(result.tensors), "styles": styles, "isConverged": bool(result.is_converged)}
         return {"result": {"generator": generator}}
 
     def draw_sketches(self, fields: Message) -> Message:
-        photos = decode_images(b64decode(fields["photos"]), fields["imageSize"])
-        weights = {row["studio"]: row.get("weight", 0.0) for row in fields["members"]}
-        sketches = self.trainer.draw_sketches(DrawTask(decode_tensors(fields["generator"]), photos, weights, int(fields.get("seed", 0))))
-        if sketches.dtype != np.uint8 or sketches.shape != photos.shape:
-            raise ValueError(f"the sketches are {sketches.dtype} of shape {sketches.shape}, expected uint8 of shape {photos.shape}")
+        photos = decode_images(b64decode(fields["photos"]), fields["imageSize"], fields["channelCount"])
+        tensors, weights = decode_tensors(fields["generator"]), decode_weights(fields["members"])
+        sketches = self.trainer.draw_sketches(DrawTask(tensors, photos, weights, int(fields.get("seed", 0))))
+        if sketches.dtype != np.uint8 or sketches.shape != photos.shape[:3]:
+            raise ValueError(f"the sketches are {sketches.dtype} of shape {sketches.shape}, expected uint8 of {photos.shape[:3]}")
         return {"sketches": b64encode(sketches.tobytes()).decode()}
 
-    def read_pairs(self) -> Pairs:
-        photos, sketches = bytearray(), bytearray()
+    def read_pairs(self, style: str) -> Pairs:
+        version, photos, sketches = None, bytearray(), bytearray()
         while self.pairs is None:
-            request = {"imageSize": self.image_size, "firstIndex": len(photos) // self.image_size**2}
+            request = self.get_image_format() | {"style": style, "firstIndex": len(sketches) // self.image_size**2}
             page = self.agent.call_method("ExecutorService/ReadPairs", request)
-            if page["dataVersion"] != self.data_version:
-                self.data_version, photos, sketches = page["dataVersion"], bytearray(), bytearray()
+            if version not in (None, page["dataVersion"]):
+                version, photos, sketches = None, bytearray(), bytearray()
                 continue
+            version = page["dataVersion"]
             photos += b64decode(page["photos"])
             sketches += b64decode(page["sketches"])
-            if len(photos) == page["pairCount"] * self.image_size**2:
-                self.pairs = Pairs(decode_images(photos, self.image_size), decode_images(sketches, self.image_size))
+            if len(sketches) == page["pairCount"] * self.image_size**2:
+                photo_array = decode_images(photos, self.image_size, self.channel_count)
+                self.pairs = Pairs(photo_array, decode_images(sketches, self.image_size), version)
         return self.pairs

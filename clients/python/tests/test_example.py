@@ -7,11 +7,14 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
-SHORT_TRAINER = "import sketchmix, style_gan; sketchmix.run_trainer(style_gan.StyleTrainer(2, 150), 'style-gan-v1', 16)"
+SHORT_TRAINER = """
+import sketchmix, style_gan
+sketchmix.run_trainer(style_gan.StyleTrainer(250, 150, 200), style_gan.MODEL_NAME, style_gan.IMAGE_SIZE, channel_count=3)
+"""
 
 
 def test_example_trains_its_trunk_and_draws_the_partners_style(executable: Path, tmp_path: Path) -> None:
-    studio = {"pairs": 500, "compute_slots": 1, "compute_slowdown": 1, "uplink_kbps": 1000, "downlink_kbps": 4000}
+    studio = {"pairs": 100, "compute_slots": 1, "compute_slowdown": 1, "uplink_kbps": 1000, "downlink_kbps": 4000}
     mix = {"at_s": 0, "requester": "a", "weights": {"a": 0.2, "b": 0.8}}
     scenario = {"seed": 1, "coordinator_nodes": 1, "studios": [studio | {"id": "a"}, studio | {"id": "b"}], "mixes": [mix]}
     (tmp_path / "scenario.json").write_text(json.dumps(scenario))
@@ -21,5 +24,5 @@ def test_example_trains_its_trunk_and_draws_the_partners_style(executable: Path,
     command = [str(executable), "simulate", "scenario.json", "--output", ".", "--timeout", "10m", *model]
     subprocess.run([*command, "--", sys.executable, "-c", SHORT_TRAINER], cwd=tmp_path, env=environment, check=True)
     report = json.loads((tmp_path / "report.json").read_text())
-    assert report["max_upload_bytes"] > 1000  # A head takes less, and so does a trunk delta that was rounded to 0.
+    assert report["max_upload_bytes"] > 1000
     assert report["mixes"][0]["shares"][1] > 0.5

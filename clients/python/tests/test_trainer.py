@@ -1,9 +1,13 @@
 """Tests of the package against the real agent."""
 
+import ctypes
 import multiprocessing
 import os
 import shutil
 import signal
+import socket
+import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -36,18 +40,24 @@ class FakeTrainer:
             os.kill(os.getpid(), signal.Signals[fault])
         while fault == "endless":
             task.report_progress(0)
+        if fault == "gil":
+            ctypes.PyDLL(None).sleep(12)
         if fault == "exception":
             raise MemoryError
         if task.trainable_names == ["head"]:
-            return sketchmix.RoundResult({"head": np.full(2, self.scale, np.float32)})
+            return sketchmix.RoundResult({"head": np.full(2, self.scale, np.float32)}, task.local_state)
+        assert (list(task.weights.values()), task.round_count) == ([0.75, 0.25], 2)
         step = self.scale * STEP if not task.local_state else task.local_state["step"]
         tensors = {"trunk": np.asfortranarray(task.tensors["trunk"] + step)}
         faults: dict[str, sketchmix.Tensors] = {"foreign": {"generator.weight": STEP}, "nan": {"trunk": STEP * np.nan}}
-        return sketchmix.RoundResult(tensors | faults.get(fault, {}), {"step": step})
+        return sketchmix.RoundResult(
+            tensors | faults.get(fault, {}), {"step": step, "is_requester": np.array(task.is_requester)}, {"distance": np.nan}
+        )
 
     def train_generator(self, task: sketchmix.GeneratorTask) -> sketchmix.GeneratorResult:
         details: sketchmix.Tensors = {
             "weights": np.array(list(task.weights.values())),
+            "is_requester": task.local_state["is_requester"],
             "sketch_shape": np.array(task.read_pairs().sketches.shape),
         }
         return sketchmix.GeneratorResult(task.tensors | details, [0.0, 0.5], is_converged=True)
@@ -102,6 +112,7 @@ def assert_generator_is_right(consortium: Consortium, model: str) -> None:
     np.testing.assert_allclose(generator["trunk"], 4 * STEP, atol=0.0015)
     np.testing.assert_allclose(generator["head"], [[1, 1], [3, 3]], rtol=0.02)
     assert generator["weights"].tolist() == [0.75, 0.25]
+    assert generator["is_requester"]
     assert generator["sketch_shape"].tolist() == [2000, IMAGE_SIZE, IMAGE_SIZE]
 
 
@@ -129,12 +140,57 @@ def test_failed_task_is_explained_and_repeated(
 
 
 @pytest.mark.parametrize("fault", ["SIGKILL", "SIGSTOP"])
-def test_task_of_a_lost_trainer_runs_on_the_next(consortium: Consortium, model: str, start_trainer: StartTrainer, fault: str) -> None:
-    start_trainer("a", FakeTrainer(1, fault))
-    wait_until("the lease is lost", lambda: "1 lost" in consortium.describe_model(model))
+def test_task_of_a_lost_trainer_runs_on_the_next(
+    consortium: Consortium, model: str, start_trainer: StartTrainer, fault: str
+) -> None:
+    process_id = start_trainer("a", FakeTrainer(1, fault)).pid
+    assert process_id
+    wait_until("the trainer is lost", lambda: os.waitid(os.P_PID, process_id, os.WEXITED | os.WSTOPPED | os.WNOWAIT | os.WNOHANG))
     start_trainer("a", FakeTrainer(1))
+    wait_until("the lease is lost", lambda: "1 lost" in consortium.describe_model(model))
     start_trainer("b", FakeTrainer(3))
     assert_generator_is_right(consortium, model)
+
+
+def test_trainer_that_holds_the_gil_keeps_its_task(consortium: Consortium, model: str, start_trainer: StartTrainer) -> None:
+    start_trainer("a", FakeTrainer(1, "gil"))
+    start_trainer("b", FakeTrainer(3))
+    assert_generator_is_right(consortium, model)
+    assert "0 failed, 0 lost" in consortium.describe_model(model)
+
+
+class PreviewingTrainer(FakeTrainer):
+    def train_generator(self, task: sketchmix.GeneratorTask) -> sketchmix.GeneratorResult:
+        task.report_preview(task.tensors)
+        while True:
+            task.report_progress(0.5)
+            time.sleep(0.05)
+
+
+def test_preview_is_drawn_while_the_trainer_trains(consortium: Consortium, model: str, start_trainer: StartTrainer) -> None:
+    start_trainer("a", PreviewingTrainer(1))
+    start_trainer("b", FakeTrainer(3))
+    arguments = ["draw", model, "pairs-a/photos/000000.png", "--weights", "b=1", "--preview", "--output", "previews"]
+    wait_until("the preview is drawn", lambda: consortium.call_command("a", *arguments).returncode == 0)
+    consortium.run_command("a", "mix", "cancel", model)
+
+
+def test_nothing_is_sent_to_another_program_on_the_port_of_the_agent(tmp_path: Path) -> None:
+    received = bytearray()
+
+    def imitate_agent(server: socket.socket) -> None:
+        with server.accept()[0] as connection:
+            while request := connection.recv(1 << 16):
+                received.extend(request)
+                connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 2\r\n\r\n{}")
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        (tmp_path / "identity").mkdir()
+        (tmp_path / "agent-address").write_text(f"http://127.0.0.1:{server.getsockname()[1]}\nsecret-token\n")
+        threading.Thread(target=imitate_agent, args=[server], daemon=True).start()
+        with pytest.raises(ConnectionError, match="not the studio's agent"):
+            sketchmix.Agent(tmp_path).call_method("ExecutorService/CompleteTask", {"tensors": "secret-weights"})
+    assert b"secret" not in received
 
 
 def test_trainer_outlives_a_wiped_agent(consortium: Consortium, model: str, start_trainer: StartTrainer) -> None:
@@ -170,6 +226,8 @@ def test_trainer_of_a_disabled_model_is_refused(consortium: Consortium, model: s
     ],
 )
 def test_registration_says_why_it_refuses(consortium: Consortium, name: str, size: int, dtype: type, message: str) -> None:
-    result = consortium.register_model({"name": "refused", "phases": [{"rounds": 1, "tensors": ["*"]}]}, {name: np.zeros(size, dtype)})
+    result = consortium.register_model(
+        {"name": "refused", "phases": [{"rounds": 1, "tensors": ["*"]}]}, {name: np.zeros(size, dtype)}
+    )
     assert result.returncode != 0
     assert message in result.stderr

@@ -3,6 +3,8 @@ package compute
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -80,6 +82,7 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err == nil:
+			e.logLosses(ctx, request.Job, &current.result)
 			return &current.result, nil
 		case current.buildErr != nil:
 			return nil, current.buildErr
@@ -97,6 +100,20 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 		if err := clock.Sleep(ctx, min(maxRetryDelay, minRetryDelay<<min(failureCount-1, maxDoublingCount))); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// logLosses uses the debug level for the built-in models, which run thousands of rounds a minute at peak.
+func (e *Engine) logLosses(ctx context.Context, job *scheduler.Job, result *Result) {
+	level, losses, version := slog.LevelInfo, result.Output.GetRound().GetLosses(), result.Task.GetRound().GetVersion()
+	if job.Pool == builtInPool {
+		level = slog.LevelDebug
+	}
+	if head := result.Task.GetHead(); head != nil {
+		losses, version = result.Output.GetHead().GetLosses(), head.GetVersion()
+	}
+	if len(losses) > 0 {
+		e.logger.Log(ctx, level, "training losses", "mix", job.Mix, "version", version, "losses", fmt.Sprintf("%.1000s", fmt.Sprint(losses)))
 	}
 }
 

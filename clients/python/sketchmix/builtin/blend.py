@@ -1,0 +1,53 @@
+"""Combines several styles' sketches of one photo, as internal/gan/blend does.
+
+inks has the shape (style, size, size) and values from 0 to 1. weights has one positive value per style, with a sum of 1.
+"""
+
+import torch
+from torch import Tensor
+from torch.nn import functional
+
+from sketchmix.builtin.network import compute_filter_responses
+from sketchmix.builtin.plane import blur_with_zero_border
+
+STEP_COUNT, BIN_COUNT = 16, 6
+
+
+def compute_weighted_mean(values: Tensor, weights: Tensor) -> Tensor:
+    return torch.einsum("s,s...->...", weights, values)
+
+
+@torch.enable_grad()
+def match_features(inks: Tensor, weights: Tensor, guide: Tensor) -> Tensor:
+    """Changes the cross-fade until its filter responses, averaged over pixels of a similar guide, are the styles' mean."""
+    mean, target = compute_weighted_mean(inks, weights), compute_weighted_mean(compute_filter_responses(inks[:, None]), weights)
+    memberships = (1 - (guide.flatten() * (BIN_COUNT - 1) - torch.arange(BIN_COUNT)[:, None]).abs()).relu()
+    ink, velocity = mean.clone(), torch.zeros_like(mean)
+    for step in range(STEP_COUNT):
+        responses = compute_filter_responses(ink.requires_grad_()[None])
+        residuals = responses.detach() - target
+        bin_means = residuals.flatten(1) @ memberships.T / (memberships.sum(1) + 1) @ memberships
+        (gradient,) = torch.autograd.grad(responses, ink, bin_means.view_as(target) + 0.2 * blur_with_zero_border(residuals, 1.5))
+        velocity = 0.7 * velocity + gradient + 0.5 * (ink.detach() - mean)
+        ink = (ink.detach() - 0.12 * min(1, 2 - 2 * step / STEP_COUNT) * velocity).clamp(0, 1)
+    return ink
+
+
+def transport_ink(inks: Tensor, weights: Tensor) -> Tensor:
+    """Moves the cross-fade's ink toward darker neighbors, so that a thin and a thick line become one medium line."""
+    stroke_scale, mean, low = max(1, inks.shape[-1] / 64), compute_weighted_mean(inks, weights), inks.amin(0)
+    spreads = inks.amax(0) - low
+    capacities = spreads * (4 * functional.max_pool2d(spreads[None], 3, 1, 1)[0] - 2).clamp(0, 1)
+    coverages = (mean - low) / (spreads + 1e-4)
+    capacity_sums = blur_with_zero_border(capacities, 2.5 * stroke_scale) + 1e-3
+
+    def average_neighbors(values: Tensor) -> Tensor:
+        return blur_with_zero_border(capacities * values, 2.5 * stroke_scale) / capacity_sums
+
+    darkness = blur_with_zero_border(mean, 0.6 * stroke_scale)
+    priorities = 20 * stroke_scale * (darkness - average_neighbors(darkness)) + coverages.logit(1e-4)
+    thresholds = torch.zeros_like(mean)
+    for step in range(1, STEP_COUNT + 1):
+        changes = ((1 + step / (2 * STEP_COUNT)) * priorities - thresholds).sigmoid() - coverages
+        thresholds += 4 * stroke_scale * average_neighbors(changes)
+    return mean.addcmul(capacities, changes)

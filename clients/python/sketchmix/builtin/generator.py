@@ -1,0 +1,78 @@
+"""Loads the file of `sketchmix mix export`, and draws as `sketchmix draw --size model` does."""
+
+import json
+import math
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import safetensors
+import safetensors.torch
+import torch
+from torch import Tensor
+
+from sketchmix.builtin import blend, finder, network, outline, plane, teacher
+from sketchmix.builtin.pcg import PCG
+from sketchmix.tasks import Images
+
+PHOTO_SHAPES = {"sketch16-v2": (16, 16), "sketch32-v2": (32, 32), "sketch128-v2": (128, 128, 3), "sketch256-v2": (256, 256, 3)}
+MIN_TRANSPORT_SIZE = 32
+
+
+@dataclass(frozen=True)
+class Generator:
+    """The generator of a mix of a built-in model."""
+
+    tensors: network.Weights
+    photo_shape: tuple[int, ...]
+    """(size, size) for luminance, or (size, size, 3) for red, green and blue."""
+    weights: dict[str, float]
+    """The exported blend, by STUDIO or STUDIO/STYLE."""
+    seed: int
+
+    def draw_sketch(self, photo: Images, weights: dict[str, float] | None = None, seed: int | None = None) -> Images:
+        """Returns the sketch of one photo, in which 0 is paper and 255 is full ink. A style that weights omits counts as 0."""
+        if photo.dtype != np.uint8 or photo.shape != self.photo_shape:
+            raise ValueError(f"photo is {photo.dtype} of shape {photo.shape}, expected uint8 of shape {self.photo_shape}")
+        weights = self.weights if weights is None else weights
+        if not (weights.keys() <= self.weights.keys() and 0 < sum(weights.values()) < math.inf and min(weights.values()) >= 0):
+            raise ValueError(f"weights is {weights}, expected nonnegative numbers with a positive sum for {list(self.weights)}")
+        labels = [label for label in self.weights if weights.get(label, 0) > 0]
+        shares = torch.tensor([weights[label] / sum(weights.values()) for label in labels])
+        prepared = self.prepare_photo(photo)
+        photo_seed = PCG(self.seed if seed is None else seed, zlib.crc32(photo.tobytes())).generate_uint64()
+        inks = plane.decode_bytes(torch.stack([self.draw_style(label, prepared, photo_seed) for label in labels]))
+        if len(labels) == 1:
+            ink = inks[0]
+        elif len(photo) < MIN_TRANSPORT_SIZE:
+            ink = blend.match_features(inks, shares, plane.decode_bytes(prepared[0]))
+        else:
+            ink = blend.transport_ink(inks, shares)
+        return plane.encode_bytes(ink).numpy()
+
+    def prepare_photo(self, photo: Images) -> Tensor:
+        values = plane.decode_bytes(torch.from_numpy(photo.copy()))
+        if photo.ndim == 2:
+            return outline.prepare_photo(values)
+        return finder.prepare_photo(network.select_weights(self.tensors, "finder."), values.permute(2, 0, 1))
+
+    def draw_style(self, label: str, prepared: Tensor, seed: int) -> Tensor:
+        weights = network.select_weights(self.tensors, f"style.{label}.")
+        if "teacher.tile" in weights:
+            ink = teacher.generate_ink(network.select_weights(weights, "teacher."), prepared, seed)
+        else:
+            ink = network.generate_ink(weights, prepared[None] / 128 - 1, PCG(seed, seed).generate_uint64())[0, 0]
+        sketch = plane.encode_bytes(ink)
+        return finder.erase_backdrop(sketch, prepared) if len(self.photo_shape) == 3 else sketch
+
+
+def load_generator(path: str | Path) -> Generator:
+    with safetensors.safe_open(path, "pt") as file:
+        metadata = file.metadata() or {}
+    header = json.loads(metadata.get("sketchmix_generator", "{}"))
+    if header.get("model") not in PHOTO_SHAPES:
+        raise ValueError(f"{path} holds model {metadata.get('sketchmix_model')!r}, expected an export of {list(PHOTO_SHAPES)}")
+    weights = {member["studio"]: member["weight"] for member in header["members"]}
+    seed = int(metadata.get("sketchmix_seed", 0))
+    return Generator(safetensors.torch.load_file(path), PHOTO_SHAPES[header["model"]], weights, seed)
