@@ -117,7 +117,7 @@ def assert_generator_is_right(consortium: Consortium, model: str) -> None:
 
 
 def test_mix_waits_for_trainers_and_then_draws(consortium: Consortium, model: str, start_trainer: StartTrainer) -> None:
-    wait_until("the mix names the cause", lambda: "No trainer of model" in consortium.run_command("a", "mix", "status", model))
+    wait_until("the mix names the cause", lambda: "no trainer of model" in consortium.run_command("a", "mix", "status", model))
     start_trainer("a", FakeTrainer(1))
     start_trainer("b", FakeTrainer(3))
     assert_generator_is_right(consortium, model)
