@@ -173,9 +173,9 @@ func isOlderStatus(status, other *apiv1.MixStatus) bool {
 		(other.GetState().IsFinal() && !status.GetState().IsFinal())
 }
 
-// mergeStatus returns the newer status. A coordinator that was restored from a backup ends a mix at an older version;
+// MergeStatus returns the newer status. A coordinator that was restored from a backup ends a mix at an older version;
 // the result then has its final state and the held version.
-func mergeStatus(held, received *apiv1.MixStatus) *apiv1.MixStatus {
+func MergeStatus(held, received *apiv1.MixStatus) *apiv1.MixStatus {
 	switch {
 	case !isOlderStatus(received, held):
 		return received
@@ -193,7 +193,7 @@ func (s *subscription) reconcileMix(result *apiv1.Mix) *apiv1.Mix {
 		switch mix := s.mixes[result.GetSpec().GetNumber()]; {
 		case mix == nil:
 		case isOlderStatus(result.GetStatus(), mix.status):
-			result = &apiv1.Mix{Spec: result.GetSpec(), Status: mergeStatus(mix.status, result.GetStatus()), Usage: result.GetUsage()}
+			result = &apiv1.Mix{Spec: result.GetSpec(), Status: MergeStatus(mix.status, result.GetStatus()), Usage: result.GetUsage()}
 		case isOlderStatus(mix.status, result.GetStatus()):
 			mix.status = result.GetStatus()
 		}
@@ -239,7 +239,7 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 		mix.position.Hash = mix.spec.GetGenesisHash()
 	}
 	s.client.config.Observer.ObserveMix(mix.spec, event.GetStatus(), requestTime)
-	mix.status = mergeStatus(mix.status, event.GetStatus())
+	mix.status = MergeStatus(mix.status, event.GetStatus())
 	mix.isHeld, mix.areVersionsDeferred = false, event.GetAreVersionsDeferred()
 	for _, version := range event.GetVersions() {
 		s.client.config.Observer.ObserveVersion(event.GetMix(), version)

@@ -23,11 +23,12 @@ var scryptWorkFactor = 18
 
 func newStudioBackupCommand() *cobra.Command {
 	command := attachAgentCall(&cobra.Command{
-		Use:     "backup FILE",
-		Short:   "Write the studio's key, accounts, mixes, generators and ledger to a new encrypted file",
-		Long:    "Write an age-encrypted backup while the agent runs. It holds no photos or sketches: back those up separately.",
-		Example: "  sketchmix studio backup /media/usb/studio-07.age\n  sketchmix studio backup studio-07.age --passphrase-file passphrase.txt",
-		Args:    cobra.ExactArgs(1),
+		Use:   "backup FILE",
+		Short: "Write the studio's key, accounts, mixes, generators and ledger to a new encrypted file",
+		Long:  "Write an age-encrypted backup while the agent runs. It holds no photos or sketches: back those up separately.",
+		Example: "  sketchmix studio backup /media/usb/studio-07.age\n" +
+			"  sketchmix studio backup studio-07.age --passphrase-file passphrase.txt",
+		Args: cobra.ExactArgs(1),
 	}, func(call agentCall) error {
 		path := call.arguments[0]
 		if err := checkFileAbsent(path); err != nil {
@@ -41,7 +42,10 @@ func newStudioBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient) }); err != nil {
+		if err := atomicfile.WriteStream(
+			path,
+			func(file io.Writer) error { return encryptBackup(call, file, recipient) },
+		); err != nil {
 			return err
 		}
 		fmt.Fprintf(call.output, "Wrote %s. Only its passphrase can restore it.\n", path)

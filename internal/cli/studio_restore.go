@@ -15,8 +15,9 @@ func newStudioRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Restore a backup into a home that has no state",
-		Long: "Restore a backup into --home. No existing file is replaced: if the studio has already joined again in that home, its\n" +
-			"new key is kept. After losing a machine, also ask for a new invitation and run `studio join`, which revokes the old key.",
+		Long: "Restore a backup into --home. No existing file is replaced: if the studio has already joined again\n" +
+			"in that home, its new key is kept. After losing a machine, also ask for a new invitation and run\n" +
+			"`studio join`, which revokes the old key.",
 		Example: "  sketchmix studio restore /media/usb/studio-07.age",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, arguments []string) error { return restoreStudio(command, arguments[0]) },
@@ -51,12 +52,20 @@ func restoreStudio(command *cobra.Command, path string) error {
 		return err
 	}
 	if printsJSON, _ := command.Flags().GetBool("json"); printsJSON {
-		return writeJSON(command.OutOrStdout(), map[string]any{"home": getHome(command), "is_identity_restored": isIdentityRestored})
+		return writeJSON(
+			command.OutOrStdout(),
+			map[string]any{"home": getHome(command), "is_identity_restored": isIdentityRestored},
+		)
 	}
 	restored := "the mixes, generators and ledger, and kept this home's key and accounts"
 	if isIdentityRestored {
 		restored = "the key, accounts, mixes, generators and ledger"
 	}
-	_, err = fmt.Fprintf(command.OutOrStdout(), "Restored %s. Start the agent with:\n  sketchmix studio run --home %s --data DIR\n", restored, getHome(command))
+	_, err = fmt.Fprintf(
+		command.OutOrStdout(),
+		"Restored %s. Start the agent with:\n  sketchmix studio run --home %s --data DIR\n",
+		restored,
+		getHome(command),
+	)
 	return err
 }

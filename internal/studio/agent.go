@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/events"
@@ -64,7 +65,12 @@ func New(config Config) (*Agent, error) {
 		config: config, studio: studio, logger: config.Logger.With("studio", studio), credentials: credentials,
 		group: lifecycle.NewGroup(),
 	}
-	if agent.store, err = store.Open(config.fileSystem, store.GetDirectory(config.Home), store.FormatOwner(credentials), agent.logger); err != nil {
+	if agent.store, err = store.Open(
+		config.fileSystem,
+		store.GetDirectory(config.Home),
+		store.FormatOwner(credentials),
+		agent.logger,
+	); err != nil {
 		return nil, err
 	}
 	if err := agent.openComponents(); err != nil {
@@ -125,7 +131,8 @@ func (a *Agent) openMixes() (err error) {
 	a.detector = events.NewDetector(a.studio)
 	a.mixes, err = mixes.Open(mixes.Config{
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring,
-		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
+		RetiredModels: retired.ListModelNames(),
+		Group:         a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
 		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange,
 	})
 	return err

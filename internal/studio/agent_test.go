@@ -28,7 +28,14 @@ func TestMixCompletesWithEveryMembersRow(t *testing.T) {
 	_, studios := enrollStudios(t, 3)
 	requester := studios[0]
 	startAgents(studios...)
-	callAgent(requester, requester.api.CreateMix, &apiv1.CreateLocalMixRequest{Id: "coats", Weights: []*apiv1.StudioWeight{{Studio: "c", Weight: 1}, {Studio: "b", Weight: 3}}})
+	callAgent(
+		requester,
+		requester.api.CreateMix,
+		&apiv1.CreateLocalMixRequest{
+			Id:      "coats",
+			Weights: []*apiv1.StudioWeight{{Studio: "c", Weight: 1}, {Studio: "b", Weight: 3}},
+		},
+	)
 	stream, err := requester.api.WatchMixes(requester.ctx, connect.NewRequest(&apiv1.WatchMixesRequest{Mix: "coats"}))
 	require.NoError(t, err)
 	var last *apiv1.LocalMix
@@ -165,10 +172,16 @@ func TestPayloadIsReusedAfterRefusedRound(t *testing.T) {
 	startAgents(studios...)
 	requester.createMix("coats", "b")
 	coordinatortest.WaitUntil(t, "a delta is stored", func() bool {
-		delta, err := requester.agent.store.GetDelta(callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetSpec().GetNumber())
+		delta, err := requester.agent.store.GetDelta(
+			callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetSpec().GetNumber(),
+		)
 		return err == nil && delta != nil
 	})
-	requester.waitForMix("coats", "has a refused round", func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetStatus().GetRefusedRoundCount() > 0 })
+	requester.waitForMix(
+		"coats",
+		"has a refused round",
+		func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetStatus().GetRefusedRoundCount() > 0 },
+	)
 	requester.stopAgent()
 	requester.startAgent()
 	close(blocker.opened)
@@ -179,22 +192,30 @@ func TestPayloadIsReusedAfterRefusedRound(t *testing.T) {
 
 func TestOverloadedStudioSkipsRoundsAndStillContributesItsRow(t *testing.T) {
 	const mixCount = 20
-	_, studios := enrollStudios(t, 3)
+	definition, err := loadmodel.NewModel(2000)
+	require.NoError(t, err)
+	_, studios := enrollStudios(t, 3, definition)
+	for _, studio := range studios {
+		studio.useLoadModels()
+	}
 	requester, stalled := studios[0], studios[2]
 	// A skip is denied unless the others have shorter backlogs, which on a loaded host takes many slots.
 	requester.config.SlotCount, studios[1].config.SlotCount = 512, 512
 	startAgents(studios...)
 	stalled.agent.compute.SetSuspended(true)
 	for i := range mixCount {
-		requester.createMix(fmt.Sprint("mix-", i), "b", "c")
+		request := newCreateRequest(fmt.Sprint("mix-", i), "b", "c")
+		request.Model = definition.GetManifest().GetName()
+		callAgent(requester, requester.api.CreateMix, request)
 	}
 	coordinatortest.WaitUntil(t, "a skip is granted", func() bool { return stalled.getStatus().GetGrantedSkipCount() > 0 })
-	tasks, _ := stalled.trainer.getTasks()
-	require.Empty(t, tasks)
+	deltas, _ := stalled.readLedger()
+	require.Empty(t, deltas)
 	stalled.agent.compute.SetSuspended(false)
 	for i := range mixCount {
-		requester.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
-		requester.requireGenerator(fmt.Sprint("mix-", i), "a", "b", "c")
+		mix := requester.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
+		require.EqualValues(t, 1, mix.GetMix().GetStatus().GetMembers()[2].GetRowCount())
+		require.Len(t, mix.GetGenerator().GetStyles(), 3)
 	}
 }
 
@@ -211,8 +232,8 @@ func TestLargeSyntheticDeltasGiveVerifiedHistory(t *testing.T) {
 		recorder, err := history.OpenRecorder(paths[i], name)
 		require.NoError(t, err)
 		recorders = append(recorders, recorder)
-		studio.config.Models = nil
-		studio.config.ConfigureCompute, studio.config.NewCodec, studio.config.Observer = simdata.UseLoadModels, simdata.NewLoadCodec, recorder
+		studio.useLoadModels()
+		studio.config.Observer = recorder
 	}
 	startAgents(studios...)
 	request := newCreateRequest("large", "b")
@@ -242,10 +263,21 @@ func TestChangedDataDirectoryLosesNoMix(t *testing.T) {
 	blocker.waitUntilReached(t)
 
 	require.NoError(t, os.Rename(directory, directory+"-unmounted"))
-	coordinatortest.WaitUntil(t, "the missing directory is reported", func() bool { return member.getStatus().GetProblem() != "" })
+	coordinatortest.WaitUntil(
+		t,
+		"the missing directory is reported",
+		func() bool { return member.getStatus().GetProblem() != "" },
+	)
 	close(blocker.opened)
-	require.NoError(t, dataset.WritePairs(directory+"-unmounted", synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+5, testImageSize)))
+	require.NoError(
+		t,
+		dataset.WritePairs(directory+"-unmounted", synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+5, testImageSize)),
+	)
 	require.NoError(t, os.Rename(directory+"-unmounted", directory))
 	studios[0].requireFinalState("coats", stateComplete)
-	coordinatortest.WaitUntil(t, "the new pairs are loaded", func() bool { return member.getStatus().GetPairCount() == dataset.MinPairCount+5 })
+	coordinatortest.WaitUntil(
+		t,
+		"the new pairs are loaded",
+		func() bool { return member.getStatus().GetPairCount() == dataset.MinPairCount+5 },
+	)
 }

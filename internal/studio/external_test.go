@@ -6,10 +6,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -56,15 +58,45 @@ func (s *testStudio) completeExternalTask(failure string) {
 	for granted == nil {
 		granted = callAgent(s, executors.AcquireTask, &apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}).GetLease()
 	}
+	callAgent(s, executors.CompleteTask, s.buildExternalReport(granted, failure))
+}
+
+func (s *testStudio) buildExternalReport(granted *apiv1.Lease, failure string) *apiv1.CompleteTaskRequest {
+	var err error
 	report := &apiv1.CompleteTaskRequest{LeaseId: granted.GetId(), Error: failure}
 	if granted.GetTask().GetRound() != nil {
 		trained := model.NamedTensor{Name: granted.GetTrainableTensors()[0], Shape: []int{8}, Values: slices.Repeat([]float32{s.trainer.rowValue}, 8)}
 		report.Tensors, err = safetensors.EncodeTensors([]model.NamedTensor{trained}, nil)
-		require.NoError(s.t, err)
+		assert.NoError(s.t, err)
 	} else {
 		report.Result = &apiv1.TrainingResult{Generator: &apiv1.GeneratorResult{Generator: granted.GetTensors(), Styles: []*apiv1.StyleResult{{}, {}}}}
 	}
-	callAgent(s, executors.CompleteTask, report)
+	return report
+}
+
+// runExternalTrainers acts as each studio's trainer until the first studio's mix "coats" is complete. The number of tasks varies,
+// because a task is aborted while the other studio has no trainer.
+func runExternalTrainers(studios ...*testStudio) {
+	var trainers sync.WaitGroup
+	defer trainers.Wait()
+	ctx, cancel := context.WithCancel(studios[0].ctx)
+	defer cancel()
+	for _, studio := range studios {
+		token, err := os.ReadFile(agentclient.GetOwnerTokenPath(studio.config.Home))
+		require.NoError(studio.t, err)
+		executors := studio.openExecutorClient(string(token))
+		trainers.Go(func() {
+			for ctx.Err() == nil {
+				request := &apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}
+				response, err := executors.AcquireTask(ctx, connect.NewRequest(request))
+				if err == nil && response.Msg.GetLease() != nil {
+					// The report of an aborted task is refused.
+					_, _ = executors.CompleteTask(ctx, connect.NewRequest(studio.buildExternalReport(response.Msg.GetLease(), "")))
+				}
+			}
+		})
+	}
+	studios[0].requireFinalState("coats", stateComplete)
 }
 
 func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
@@ -77,12 +109,7 @@ func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
 	requester.createMix("built-in", "b")
 	requester.requireFinalState("built-in", stateComplete)
 
-	for range averagedRoundCount + perMemberRoundCount {
-		requester.completeExternalTask("")
-		member.completeExternalTask("")
-	}
-	requester.completeExternalTask("")
-	requester.requireFinalState("coats", stateComplete)
+	runExternalTrainers(requester, member)
 	exported := callAgent(requester, requester.api.ExportGenerator, &apiv1.ExportGeneratorRequest{Mix: "coats"}).GetSafetensors()
 	require.Contains(t, string(exported), `"sketchmix_mix_id":"coats"`)
 	tensors, err := safetensors.DecodeTensors(exported)
@@ -112,13 +139,7 @@ func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 	require.Contains(t, member.getStatus().GetProblem(), "unreleased-collection.png")
 	mix := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})
 	require.NotContains(t, mix.String(), "unreleased-collection")
-	member.completeExternalTask("")
-	for range averagedRoundCount + perMemberRoundCount - 1 {
-		requester.completeExternalTask("")
-		member.completeExternalTask("")
-	}
-	requester.completeExternalTask("")
-	requester.requireFinalState("coats", stateComplete)
+	runExternalTrainers(requester, member)
 	require.Empty(t, member.getStatus().GetProblem())
 }
 

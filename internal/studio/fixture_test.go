@@ -3,7 +3,6 @@ package studio
 import (
 	"context"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -35,17 +35,31 @@ const (
 
 func TestMain(m *testing.M) {
 	dataScanInterval = 50 * time.Millisecond
-	os.Exit(m.Run())
+	goleak.VerifyTestMain(m)
 }
 
 func newTestModel(t *testing.T, name string, roundTimeout time.Duration) *apiv1.Model {
 	newTensor := func(name string, kind apiv1.TensorKind) *apiv1.Tensor {
-		return &apiv1.Tensor{Name: name, Shape: []uint32{8}, Kind: kind, FractionBits: 16, MaxDeltaNorm: 1 << 24, QuantizerStepPermille: 10}
+		return &apiv1.Tensor{
+			Name:                  name,
+			Shape:                 []uint32{8},
+			Kind:                  kind,
+			FractionBits:          16,
+			MaxDeltaNorm:          1 << 24,
+			QuantizerStepPermille: 10,
+		}
 	}
 	definition, err := model.NewModel(&apiv1.Manifest{
-		Name: name, RoundTimeoutMs: uint64(roundTimeout.Milliseconds()),
-		Tensors: []*apiv1.Tensor{newTensor("trunk", apiv1.TensorKind_TENSOR_KIND_AVERAGED), newTensor("head", apiv1.TensorKind_TENSOR_KIND_PER_MEMBER)},
-		Phases:  []*apiv1.Phase{{RoundCount: averagedRoundCount, Tensors: []string{"trunk"}}, {RoundCount: perMemberRoundCount, Tensors: []string{"head"}}},
+		Name:           name,
+		RoundTimeoutMs: uint64(roundTimeout.Milliseconds()),
+		Tensors: []*apiv1.Tensor{
+			newTensor("trunk", apiv1.TensorKind_TENSOR_KIND_AVERAGED),
+			newTensor("head", apiv1.TensorKind_TENSOR_KIND_PER_MEMBER),
+		},
+		Phases: []*apiv1.Phase{
+			{RoundCount: averagedRoundCount, Tensors: []string{"trunk"}},
+			{RoundCount: perMemberRoundCount, Tensors: []string{"head"}},
+		},
 	}, make([]float32, 8), make([]float32, 8))
 	require.NoError(t, err)
 	return definition
@@ -64,7 +78,12 @@ type fakeTrainer struct {
 	generatorTasks []*apiv1.GeneratorTask
 }
 
-func (f *fakeTrainer) Pretrain(context.Context, *dataset.Pairs, *apiv1.PretrainTask, func(*apiv1.PretrainProgress)) (*apiv1.PretrainResult, error) {
+func (f *fakeTrainer) Pretrain(
+	context.Context,
+	*dataset.Pairs,
+	*apiv1.PretrainTask,
+	func(*apiv1.PretrainProgress),
+) (*apiv1.PretrainResult, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.pretrainCount++
@@ -74,7 +93,11 @@ func (f *fakeTrainer) Pretrain(context.Context, *dataset.Pairs, *apiv1.PretrainT
 // TrainHead counts as one more round for roundHook.
 func (f *fakeTrainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) (*apiv1.HeadResult, error) {
 	result, err := f.TrainRound(ctx, &apiv1.RoundTask{
-		Phase: 1, Version: task.GetVersion(), Shared: task.GetShared(), LocalState: task.GetLocalState(), HeadSeed: task.GetHeadSeed(),
+		Phase:      1,
+		Version:    task.GetVersion(),
+		Shared:     task.GetShared(),
+		LocalState: task.GetLocalState(),
+		HeadSeed:   task.GetHeadSeed(),
 	})
 	return &apiv1.HeadResult{Weights: result.GetWeights()}, err
 }
@@ -94,10 +117,17 @@ func (f *fakeTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*a
 	return result, nil
 }
 
-func (f *fakeTrainer) TrainGenerator(ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error) {
+func (f *fakeTrainer) TrainGenerator(
+	ctx context.Context,
+	task *apiv1.GeneratorTask,
+	reportProgress func(*apiv1.GeneratorResult),
+) (*apiv1.GeneratorResult, error) {
 	if task.GetIsPreview() {
 		encoded, err := proto.Marshal(task)
-		return &apiv1.GeneratorResult{Generator: encoded, Styles: slices.Repeat([]*apiv1.StyleResult{{}}, len(task.GetMembers()))}, err
+		return &apiv1.GeneratorResult{
+			Generator: encoded,
+			Styles:    slices.Repeat([]*apiv1.StyleResult{{}}, len(task.GetMembers())),
+		}, err
 	}
 	f.mutex.Lock()
 	f.generatorTasks = append(f.generatorTasks, proto.CloneOf(task))
@@ -105,7 +135,10 @@ func (f *fakeTrainer) TrainGenerator(ctx context.Context, task *apiv1.GeneratorT
 	encoded, err := proto.Marshal(task)
 	result := &apiv1.GeneratorResult{Generator: encoded, IsConverged: true}
 	for _, member := range task.GetMembers() {
-		result.Styles = append(result.Styles, &apiv1.StyleResult{Studio: member.GetStudio(), HeldOutError: 0.25, WarmStart: []byte(member.GetStudio())})
+		result.Styles = append(
+			result.Styles,
+			&apiv1.StyleResult{Studio: member.GetStudio(), HeldOutError: 0.25, WarmStart: []byte(member.GetStudio())},
+		)
 	}
 	if reportProgress != nil {
 		reportProgress(&apiv1.GeneratorResult{Generator: []byte("preview"), CompletedFraction: 0.5})
@@ -186,9 +219,18 @@ func enrollStudios(t *testing.T, studioCount int, definitions ...*apiv1.Model) (
 func newTestStudio(t *testing.T, home string, rowValue float32, definition *apiv1.Model) *testStudio {
 	trainer := &fakeTrainer{rowValue: rowValue}
 	return &testStudio{t: t, ctx: coordinatortest.NewContext(t), trainer: trainer, config: Config{
-		Home: home, SlotCount: 1, Data: simdata.NewDrawnSource(0, 0, dataset.MinPairCount),
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-		Models: []Model{{Definition: definition, ImageSize: testImageSize, Pretrain: trainer.Pretrain, NewTrainer: func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return trainer, nil }}},
+		Home:      home,
+		SlotCount: 1,
+		Data:      simdata.NewDrawnSource(0, 0, dataset.MinPairCount),
+		Logger:    slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Models: []Model{
+			{
+				Definition: definition,
+				ImageSize:  testImageSize,
+				Pretrain:   trainer.Pretrain,
+				NewTrainer: func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return trainer, nil },
+			},
+		},
 	}}
 }
 
@@ -222,7 +264,11 @@ func (s *testStudio) startAgent() {
 }
 
 // callAgent calls a unary method that must succeed.
-func callAgent[Request, Response any](studio *testStudio, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) *Response {
+func callAgent[Request, Response any](
+	studio *testStudio,
+	method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	request *Request,
+) *Response {
 	studio.t.Helper()
 	response, err := method(studio.ctx, connect.NewRequest(request))
 	require.NoError(studio.t, err)
@@ -261,7 +307,11 @@ func (s *testStudio) waitForMix(selector, description string, condition func(*ap
 // requireFinalState waits until the mix has ended.
 func (s *testStudio) requireFinalState(selector string, expected apiv1.MixState) *apiv1.LocalMix {
 	s.t.Helper()
-	mix := s.waitForMix(selector, "has ended", func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetStatus().GetState().IsFinal() })
+	mix := s.waitForMix(
+		selector,
+		"has ended",
+		func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetStatus().GetState().IsFinal() },
+	)
 	require.Equal(s.t, expected, mix.GetMix().GetStatus().GetState(), mix.GetExplanation())
 	return mix
 }
@@ -315,4 +365,8 @@ func (s *testStudio) waitForPause(selector string, memberIndex int, expected str
 	return s.waitForMix(selector, "is paused with "+expected, func(mix *apiv1.LocalMix) bool {
 		return strings.Contains(mix.GetMix().GetStatus().GetMembers()[memberIndex].GetPauseReason(), expected)
 	})
+}
+
+func (s *testStudio) useLoadModels() {
+	s.config.Models, s.config.ConfigureCompute, s.config.NewCodec = nil, simdata.UseLoadModels, simdata.NewLoadCodec
 }

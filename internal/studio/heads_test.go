@@ -67,8 +67,7 @@ func TestChangedKeyOfARequesterNeedsTheOwnersApproval(t *testing.T) {
 	deltas, _ := member.readLedger()
 	require.Len(t, deltas, testRoundCount)
 	require.True(t, callAgent(member, member.api.GetMix, getNumberSelector(mix)).GetNeedsApproval())
-	_, err := member.agent.mixes.ApproveMix(member.ctx, mix.GetMix().GetSpec().GetNumber())
-	require.NoError(t, err)
+	callAgent(member, member.api.ApproveMix, getNumberSelector(mix))
 	requester.requireFinalState("second", stateComplete)
 	requester.requireGenerator("second", "a", "b")
 }
@@ -106,4 +105,14 @@ func TestWarmStartsAreUsedOnlyWithAllTheirStylesAndEndWithTheirMix(t *testing.T)
 		mix, _ := requester.agent.client.GetMix(requester.ctx, 1)
 		return mix.GetStatus().GetIsDeleted()
 	})
+}
+
+func TestUntrainedHeadIsReported(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	studios[1].trainer.rowValue = 0
+	startAgents(studios...)
+	studios[0].createMix("coats", "b")
+	mix := studios[0].requireFinalState("coats", stateComplete)
+	require.False(t, mix.GetGenerator().GetIsConverged())
+	require.Contains(t, mix.GetExplanation(), "for b, its trainer left its head untrained")
 }

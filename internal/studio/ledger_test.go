@@ -75,7 +75,12 @@ func TestLedgerEqualsTheBytesThatAProxyReceives(t *testing.T) {
 	requester.stopAgent()
 	proxy.tunnels.Wait()
 
-	records, err := store.Open(vfs.Default, store.GetDirectory(requester.config.Home), requester.agent.store.GetOwner(), slog.New(slog.DiscardHandler))
+	records, err := store.Open(
+		vfs.Default,
+		store.GetDirectory(requester.config.Home),
+		requester.agent.store.GetOwner(),
+		slog.New(slog.DiscardHandler),
+	)
 	require.NoError(t, err)
 	defer records.Close()
 	var totalBytes uint64

@@ -51,7 +51,11 @@ func startUnsyncedMix(t *testing.T) (*coordinatortest.Cluster, *testStudio, *del
 	requester.createMix("coats", "b", "c")
 	require.NoError(t, requester.agent.store.Sync())
 	startAgents(studios[1:]...)
-	coordinatortest.WaitUntil(t, "the last averaged version is delivered", func() bool { return slices.Contains(deliveries.getVersions(), averagedRoundCount) })
+	coordinatortest.WaitUntil(
+		t,
+		"the last averaged version is delivered",
+		func() bool { return slices.Contains(deliveries.getVersions(), averagedRoundCount) },
+	)
 	return cluster, requester, deliveries
 }
 
@@ -123,5 +127,9 @@ func TestResponseAheadOfTheSessionIsNotFollowedByAnOlderView(t *testing.T) {
 	response.Status.Version++
 	response.Status.Round++
 	require.NoError(t, requester.agent.mixes.RecordResponse(response))
-	require.EqualValues(t, 1, callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetVersion())
+	require.EqualValues(
+		t,
+		1,
+		callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetVersion(),
+	)
 }

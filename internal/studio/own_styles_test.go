@@ -83,7 +83,10 @@ func TestNothingLearnedFromADeletedPairIsUploaded(t *testing.T) {
 	_, studios := enrollStudios(t, 2)
 	member, directory := studios[1], t.TempDir()
 	member.config.Data, member.config.DataDirectory = nil, directory
-	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+5, testImageSize)))
+	require.NoError(
+		t,
+		dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount+5, testImageSize)),
+	)
 	blocker := member.blockRounds(2)
 	startAgents(studios...)
 	studios[0].createMix("coats", "b")
@@ -92,7 +95,11 @@ func TestNothingLearnedFromADeletedPairIsUploaded(t *testing.T) {
 	sketches, err := filepath.Glob(filepath.Join(directory, "sketches", "*"))
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(sketches[0]))
-	coordinatortest.WaitUntil(t, "the deletion is seen", func() bool { return member.agent.compute.Styles.GetRevision("") != oldRevision })
+	coordinatortest.WaitUntil(
+		t,
+		"the deletion is seen",
+		func() bool { return member.agent.compute.Styles.GetRevision("") != oldRevision },
+	)
 	close(blocker.opened)
 
 	styles := studios[0].requireFinalState("coats", stateComplete).GetGenerator().GetStyles()

@@ -42,7 +42,11 @@ func TestRestartResumesMixesAndKeepsGenerators(t *testing.T) {
 
 	requester.requireFinalState("interrupted", stateComplete)
 	requester.requireGenerator("interrupted", "a", "b")
-	require.Equal(t, finished.GetGenerator().GetDurableUnixMs(), requester.requireFinalState("finished", stateComplete).GetGenerator().GetDurableUnixMs())
+	require.Equal(
+		t,
+		finished.GetGenerator().GetDurableUnixMs(),
+		requester.requireFinalState("finished", stateComplete).GetGenerator().GetDurableUnixMs(),
+	)
 	requester.stopAgent()
 	require.Len(t, requester.trainer.generatorTasks, 2)
 	require.Equal(t, 1, requester.trainer.pretrainCount)
@@ -154,7 +158,10 @@ func TestDamagedGeneratorIsTrainedAgainAndNoOtherIs(t *testing.T) {
 		requester.requireFinalState(id, stateComplete)
 	}
 	requester.stopAgent()
-	require.NoError(t, os.Truncate(filepath.Join(store.GetGeneratorDirectory(store.GetDirectory(requester.config.Home)), "1"), 100))
+	require.NoError(
+		t,
+		os.Truncate(filepath.Join(store.GetGeneratorDirectory(store.GetDirectory(requester.config.Home)), "1"), 100),
+	)
 	requester.startAgent()
 	coordinatortest.WaitUntil(t, "the generator is stored again", func() bool {
 		generator, _ := requester.agent.mixes.ReadGenerator(1)
@@ -238,7 +245,11 @@ func TestHighWaterMarkSurvivesRestartAndUnknownMixFails(t *testing.T) {
 	handler := requester.agent.mixes
 	require.EqualValues(t, 2, handler.ListKnownMixes()[0].Version)
 	handler.HandleEvent(client.Event{Spec: created.GetSpec(), Status: created.GetStatus()})
-	require.EqualValues(t, 2, callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetVersion())
+	require.EqualValues(
+		t,
+		2,
+		callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetVersion(),
+	)
 	handler.HandleSynchronized([]uint64{created.GetSpec().GetNumber()})
 	require.Contains(t, requester.requireFinalState("coats", stateFailed).GetExplanation(), "no record of this mix")
 }

@@ -31,7 +31,11 @@ func backUpCluster(t *testing.T, cluster *coordinatortest.Cluster) (restore func
 
 func (s *testStudio) setSharing(sharing *apiv1.Sharing) {
 	callAgent(s, s.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: sharing})
-	coordinatortest.WaitUntil(s.t, "the coordinator has the consent", func() bool { return !s.agent.consent.GetState().IsPending })
+	coordinatortest.WaitUntil(
+		s.t,
+		"the coordinator has the consent",
+		func() bool { return !s.agent.consent.GetState().IsPending },
+	)
 }
 
 func TestRunningAgentLearnsThatARestoreFailedItsMix(t *testing.T) {
@@ -58,7 +62,8 @@ func TestRestoredCoordinatorGetsTheNarrowerConsent(t *testing.T) {
 	member.setSharing(&apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true})
 	restore()
 	coordinatortest.WaitUntil(t, "the coordinator requires the approval again", func() bool {
-		return callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0].GetRequiresApproval()
+		partners := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()
+		return partners[0].GetRequiresApproval()
 	})
 }
 
@@ -79,7 +84,11 @@ func TestRestoredAgentTakesTheNarrowerConsentAndNeverWidensIt(t *testing.T) {
 		return studio.getStatus().GetSharing().GetRequiresApproval() && !studio.agent.consent.GetState().IsPending
 	})
 	require.Equal(t, []string{"c"}, studio.getStatus().GetSharing().GetStudios())
-	require.Equal(t, []string{"c"}, callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing().GetStudios())
+	require.Equal(
+		t,
+		[]string{"c"},
+		callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing().GetStudios(),
+	)
 }
 
 func TestDeletedMixStaysDeletedAfterLostState(t *testing.T) {

@@ -32,7 +32,12 @@ type Options struct {
 // AddFlags adds the options as hidden flags.
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	own := pflag.NewFlagSet("simulation", pflag.ContinueOnError)
-	own.Float64Var(&o.ComputeSlowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
+	own.Float64Var(
+		&o.ComputeSlowdown,
+		"compute-slowdown",
+		0,
+		"simulation: a task holds its slot for this multiple of its CPU time",
+	)
 	own.BoolVar(&o.SharesSlots, "shared-slots", false, "simulation: workers run the tasks of --slots instead of adding slots")
 	own.BoolVar(&o.IsSynthetic, "synthetic", false, "simulation: serve the synthetic-N models and load no images")
 	own.StringVar(&o.DrawnData, "drawn-data", "", "simulation: render the data set from `"+simdata.DrawnDataSyntax+"`")

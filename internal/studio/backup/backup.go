@@ -54,7 +54,9 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 		}
 	}
 	// A generator is stored before its record shows it, so the archive has the generator of each of its records.
-	err = records.ExportRecords(func(key, value []byte) error { return writeRecord(&storepb.BackupRecord{Key: key, Value: value}) })
+	err = records.ExportRecords(
+		func(key, value []byte) error { return writeRecord(&storepb.BackupRecord{Key: key, Value: value}) },
+	)
 	if err != nil {
 		return err
 	}
@@ -67,7 +69,8 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 // enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
 func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err error) {
 	if _, err := os.Stat(store.GetDirectory(home)); err == nil {
-		return false, fmt.Errorf("%s exists and may hold generators; restore into another --home, or move that directory away", store.GetDirectory(home))
+		return false, fmt.Errorf("%s exists and may hold generators and a ledger; restore into another --home, "+
+			"or stop the agent and move that directory away", store.GetDirectory(home))
 	}
 	if err := os.MkdirAll(pki.GetStateDirectory(home), 0o700); err != nil {
 		return false, err
@@ -84,23 +87,20 @@ func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err 
 		return false, err
 	}
 	generatorDirectory := store.GetGeneratorDirectory(store.GetDirectory(home))
-	if err := moveMissingFiles(store.GetGeneratorDirectory(store.GetDirectory(staging)), generatorDirectory); err != nil {
+	if err := moveMissingFiles(store.GetGeneratorDirectory(store.GetDirectory(staging)), generatorDirectory, "*"); err != nil {
 		return false, err
 	}
 	return isIdentityRestored, atomicfile.Rename(store.GetDirectory(staging), store.GetDirectory(home))
 }
 
-// moveMissingFiles moves the files of sourceDirectory, except those that destinationDirectory has.
-func moveMissingFiles(sourceDirectory, destinationDirectory string) error {
-	entries, err := os.ReadDir(sourceDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+// moveMissingFiles moves the files that match pattern, except those that destinationDirectory has.
+func moveMissingFiles(sourceDirectory, destinationDirectory, pattern string) error {
+	names, err := fs.Glob(os.DirFS(sourceDirectory), pattern)
 	err = errors.Join(err, os.MkdirAll(destinationDirectory, 0o700))
-	for _, entry := range entries {
-		destination := filepath.Join(destinationDirectory, entry.Name())
+	for _, name := range names {
+		destination := filepath.Join(destinationDirectory, name)
 		if _, statErr := os.Lstat(destination); statErr != nil {
-			err = errors.Join(err, atomicfile.Rename(filepath.Join(sourceDirectory, entry.Name()), destination))
+			err = errors.Join(err, atomicfile.Rename(filepath.Join(sourceDirectory, name), destination))
 		}
 	}
 	return err
@@ -115,14 +115,25 @@ func installIdentity(staging, home string) (bool, error) {
 	if errors.Is(err, pki.ErrNoIdentity) {
 		return true, atomicfile.Rename(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home))
 	}
-	if err == nil && (existing.GetIdentity().Name != archived.GetIdentity().Name || existing.GetConsortiumID() != archived.GetConsortiumID()) {
-		err = fmt.Errorf("the backup is of %s in consortium %s, but %s belongs to %s in consortium %s; use another --home",
-			archived.GetIdentity().Name, archived.GetConsortiumID(), home, existing.GetIdentity().Name, existing.GetConsortiumID())
+	if err == nil &&
+		(existing.GetIdentity().Name != archived.GetIdentity().Name || existing.GetConsortiumID() != archived.GetConsortiumID()) {
+		err = fmt.Errorf(
+			"the backup is of %s in consortium %s, but %s belongs to %s in consortium %s; use another --home",
+			archived.GetIdentity().Name,
+			archived.GetConsortiumID(),
+			home,
+			existing.GetIdentity().Name,
+			existing.GetConsortiumID(),
+		)
 	}
 	if err != nil {
 		return false, err
 	}
-	return false, sealing.MergeKeyrings(staging, home)
+	// These files describe the restored mixes. The accounts and workers of a lost machine must not come back.
+	for _, pattern := range []string{"deleted-mixes.json", "own-styles.json", "revisions-*.json"} {
+		err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
+	}
+	return false, errors.Join(err, sealing.MergeKeyrings(staging, home))
 }
 
 func extractArchive(input *bufio.Reader, home string) (err error) {
@@ -132,7 +143,11 @@ func extractArchive(input *bufio.Reader, home string) (err error) {
 		return err
 	}
 	if version := record.GetFormatVersion(); version == 0 || version > store.FormatVersion {
-		return fmt.Errorf("its format version is %d, expected 1 to %d; a newer backup needs a newer sketchmix", version, store.FormatVersion)
+		return fmt.Errorf(
+			"its format version is %d, expected 1 to %d; a newer backup needs a newer sketchmix",
+			version,
+			store.FormatVersion,
+		)
 	}
 	if err := os.Mkdir(pki.GetIdentityDirectory(home), 0o700); err != nil {
 		return err

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -29,10 +31,13 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	records := openStore(t, home)
 	require.NoError(t, records.PutGenerator(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}},
 		&storepb.Generator{Generator: []byte("generator")}))
+	keyring, err := sealing.OpenKeyring(home)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "revisions-flats.json"), nil, 0o600))
 	var archive bytes.Buffer
 	require.NoError(t, WriteArchive(&archive, home, records))
 
-	_, err := RestoreArchive(bytes.NewReader(archive.Bytes()), home)
+	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()), home)
 	require.ErrorContains(t, err, "may hold generators")
 	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()), cluster.EnrollStudio("studio-b").Home)
 	require.ErrorContains(t, err, "belongs to studio-b")
@@ -49,6 +54,10 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	credentials, err := pki.OpenCredentials(enrolled.Home)
 	require.NoError(t, err)
 	require.Equal(t, enrolled.Credentials.GetIdentity(), credentials.GetIdentity())
+	merged, err := sealing.OpenKeyring(enrolled.Home)
+	require.NoError(t, err)
+	require.Equal(t, keyring.GetPublicKey(), merged.GetPublicKey())
+	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(enrolled.Home), "revisions-flats.json"))
 	generator, err := openStore(t, enrolled.Home).GetGenerator(7)
 	require.NoError(t, err)
 	require.Equal(t, "generator", string(generator.GetGenerator()))

@@ -54,7 +54,9 @@ func ReadPassphraseFile(path string) (Passphrase, error) {
 // NewRecipient refuses a passphrase that is short or that cannot be typed. workFactor is as in age.ScryptRecipient.
 func (p Passphrase) NewRecipient(workFactor int) (age.Recipient, error) {
 	if !utf8.ValidString(p.Text) || strings.ContainsAny(p.Text, "\x00\r") || strings.HasPrefix(p.Text, `{\rtf`) {
-		return nil, errors.New("the passphrase is not plain text in UTF-8 or in UTF-16 with a byte order mark; save its file as UTF-8 text")
+		return nil, errors.New(
+			"the passphrase is not plain text in UTF-8 or in UTF-16 with a byte order mark; save its file as UTF-8 text",
+		)
 	}
 	text := norm.NFC.String(p.Text)
 	if length := utf8.RuneCountInString(text); length < minPassphraseLength {
@@ -72,7 +74,8 @@ func (p Passphrase) NewRecipient(workFactor int) (age.Recipient, error) {
 func (p Passphrase) ListIdentities() (identities []age.Identity, err error) {
 	// The encoder replaces invalid text and does not fail.
 	powerShellFile, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(norm.NFC.String(p.Text) + "\r\n")
-	for _, text := range slices.Compact([]string{norm.NFC.String(p.Text), cmp.Or(p.undecodedLine, p.Text), getFirstLine(powerShellFile)}) {
+	texts := []string{norm.NFC.String(p.Text), cmp.Or(p.undecodedLine, p.Text), getFirstLine(powerShellFile)}
+	for _, text := range slices.Compact(texts) {
 		identity, err := age.NewScryptIdentity(text)
 		if err != nil {
 			return nil, err

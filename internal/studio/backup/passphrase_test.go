@@ -53,7 +53,7 @@ func TestPassphraseOpensItsBackupInAnyEncoding(t *testing.T) {
 }
 
 func TestPassphraseThatCannotBeTypedIsRefused(t *testing.T) {
-	for _, contents := range []string{"une longue cl\xe9", "u\x00n\x00e\x00 \x00c\x00l\x00e\x00f\x00", `{\rtf1\ansi\ansicpg1252`} {
+	for _, contents := range []string{"une longue cl\xe9", "u\x00n\x00e\x00 \x00c\x00l\x00e\x00f\x00", `{\rtf1\ansi`} {
 		_, err := readPassphrase(t, contents).NewRecipient(1)
 		require.ErrorContains(t, err, "not plain text")
 	}

@@ -66,7 +66,13 @@ func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, er
 		return mix, err
 	}
 	err = r.UpdateRecord(mix.GetSpec().GetNumber(), func(record *storepb.MixRecord) error {
-		record.Name, record.RepeatedMix = cmp.Or(record.GetName(), request.Name), cmp.Or(record.GetRepeatedMix(), request.RepeatedMix)
+		record.Name, record.RepeatedMix = cmp.Or(
+			record.GetName(),
+			request.Name,
+		), cmp.Or(
+			record.GetRepeatedMix(),
+			request.RepeatedMix,
+		)
 		return nil
 	})
 	return mix, errors.Join(err, r.store.Sync())
@@ -81,7 +87,10 @@ func normalizeOwnStyles(requested []*apiv1.StudioWeight) (normalized []*apiv1.St
 		total += own.GetWeight()
 	}
 	for _, own := range requested {
-		normalized = append(normalized, &apiv1.StudioWeight{Studio: own.GetStudio(), Style: own.GetStyle(), Weight: own.GetWeight() / total})
+		normalized = append(
+			normalized,
+			&apiv1.StudioWeight{Studio: own.GetStudio(), Style: own.GetStyle(), Weight: own.GetWeight() / total},
+		)
 	}
 	return normalized
 }
@@ -103,7 +112,11 @@ func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 		return nil, errors.Join(findErr, err)
 	case existing != nil && (!areOwnStylesEqual(existing.GetOwnStyles(), request.OwnStyles) ||
 		((isLocal || IsLocal(existingSpec)) && !proto.Equal(existingSpec.GetRequest(), request.Mix))):
-		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED, "mix ID %q belongs to another request; choose another ID", id)
+		return nil, apiv1.NewRefusal(
+			apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,
+			"mix ID %q belongs to another request; choose another ID",
+			id,
+		)
 	case isLocal && existing != nil:
 		return existing.GetMix(), nil
 	case isLocal:
@@ -135,10 +148,24 @@ func (r *Runner) createLocalMix(request Request) (*apiv1.Mix, error) {
 		}
 	}
 	genesisHash := sha256.Sum256([]byte(rand.Text()))
-	record := &storepb.MixRecord{Name: request.Name, OwnStyles: request.OwnStyles, RepeatedMix: request.RepeatedMix, Mix: &apiv1.Mix{
-		Spec:   &apiv1.MixSpec{Number: number, Request: request.Mix, GenesisHash: genesisHash[:], CreatedUnixMs: time.Now().UnixMilli()},
-		Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, HasFinishedRounds: true, Members: []*apiv1.MemberStatus{{}}},
-	}}
+	record := &storepb.MixRecord{
+		Name:        request.Name,
+		OwnStyles:   request.OwnStyles,
+		RepeatedMix: request.RepeatedMix,
+		Mix: &apiv1.Mix{
+			Spec: &apiv1.MixSpec{
+				Number:        number,
+				Request:       request.Mix,
+				GenesisHash:   genesisHash[:],
+				CreatedUnixMs: time.Now().UnixMilli(),
+			},
+			Status: &apiv1.MixStatus{
+				State:             apiv1.MixState_MIX_STATE_RUNNING,
+				HasFinishedRounds: true,
+				Members:           []*apiv1.MemberStatus{{}},
+			},
+		},
+	}
 	mix := r.addLiveMix(record)
 	defer mix.reconcileWork()
 	return record.GetMix(), r.saveRecord(record)

@@ -16,7 +16,14 @@ import (
 // newScriptLayout returns a model with 8 averaged rounds and 2 per-member rounds.
 func newScriptLayout(t *testing.T) *model.Layout {
 	newTensor := func(name string, kind apiv1.TensorKind) *apiv1.Tensor {
-		return &apiv1.Tensor{Name: name, Shape: []uint32{1}, Kind: kind, FractionBits: 16, MaxDeltaNorm: 1 << 20, QuantizerStepPermille: 10}
+		return &apiv1.Tensor{
+			Name:                  name,
+			Shape:                 []uint32{1},
+			Kind:                  kind,
+			FractionBits:          16,
+			MaxDeltaNorm:          1 << 20,
+			QuantizerStepPermille: 10,
+		}
 	}
 	definition, err := model.NewModel(&apiv1.Manifest{
 		Name: "script", RoundTimeoutMs: 60_000,
@@ -35,10 +42,16 @@ func newScriptLayout(t *testing.T) *model.Layout {
 // this studio's.
 func parseInputs(t *testing.T, step *datadriven.TestData) mixInputs {
 	inputs := mixInputs{
-		spec:   &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{}, {}, {}}}},
-		status: &apiv1.MixStatus{}, memberIndex: slices.Index([]string{"requester", "partner"}, step.Cmd),
-		isCurrent: !step.HasArg("stored-status"), isBuiltIn: !step.HasArg("external"), isApprovalPending: step.HasArg("approval-pending"),
-		hasTrained: step.HasArg("trained"), hasSentHead: step.HasArg("sent-head"),
+		spec:        &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{}, {}, {}}}},
+		status:      &apiv1.MixStatus{},
+		memberIndex: slices.Index([]string{"requester", "partner"}, step.Cmd),
+		isCurrent: !step.HasArg(
+			"stored-status",
+		),
+		isBuiltIn:         !step.HasArg("external"),
+		isApprovalPending: step.HasArg("approval-pending"),
+		hasTrained:        step.HasArg("trained"),
+		hasSentHead:       step.HasArg("sent-head"),
 	}
 	if !step.HasArg("unsealed") {
 		inputs.spec.Request.HeadKey = []byte("key")

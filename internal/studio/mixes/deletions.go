@@ -29,7 +29,12 @@ func (r *Runner) getDeletionsPath() string {
 
 // loadDeletions also repeats the deletions that the store has lost.
 func (r *Runner) loadDeletions() error {
-	if err := jsonfile.ReadFile(r.getDeletionsPath(), deletionsFormatVersion, &r.deletions); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadFile(
+		r.getDeletionsPath(),
+		deletionsFormatVersion,
+		&r.deletions,
+	); err != nil &&
+		!errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	for _, number := range r.deletions.Mixes {

@@ -55,7 +55,11 @@ func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) erro
 	if IsLocal(m.spec) {
 		return m.runner.runLocked(ctx, func() error { return m.runner.endLocally(m, apiv1.MixState_MIX_STATE_COMPLETE, "") })
 	}
-	request := &apiv1.CompleteMixRequest{Mix: m.spec.GetNumber(), Version: status.GetVersion(), MemberCount: uint32(status.CountActiveMembers())}
+	request := &apiv1.CompleteMixRequest{
+		Mix:         m.spec.GetNumber(),
+		Version:     status.GetVersion(),
+		MemberCount: uint32(status.CountActiveMembers()),
+	}
 	m.runner.mutex.Lock()
 	request.ComputeMs = uint64(m.computeTime.Milliseconds())
 	m.runner.mutex.Unlock()
@@ -118,7 +122,9 @@ func (r *Runner) publishGenerator(number uint64, info *apiv1.GeneratorInfo, sour
 		}
 	}
 	err := r.UpdateRecord(number, func(record *storepb.MixRecord) error {
-		if status := record.GetMix().GetStatus(); isGeneratorCurrent(info, status) && !isGeneratorCurrent(record.GetGenerator(), status) {
+		if status := record.GetMix().
+			GetStatus(); isGeneratorCurrent(info, status) &&
+			!isGeneratorCurrent(record.GetGenerator(), status) {
 			record.Generator, record.RecoveryError = info, ""
 			record.UsedRevisions = mergeRevisions(record.GetUsedRevisions(), r.studio, sources)
 		}

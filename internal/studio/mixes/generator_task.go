@@ -66,7 +66,11 @@ func (r *Runner) openHead(inputs generatorInputs, memberIndex int) ([]float32, e
 	if inputs.sealedHeads[memberIndex] == nil {
 		return nil, errHeadMissing
 	}
-	plaintext, isFinal, err := r.config.Keyring.OpenHead(inputs.record.GetMix().GetSpec(), memberIndex, inputs.sealedHeads[memberIndex])
+	plaintext, isFinal, err := r.config.Keyring.OpenHead(
+		inputs.record.GetMix().GetSpec(),
+		memberIndex,
+		inputs.sealedHeads[memberIndex],
+	)
 	switch {
 	case err != nil || (memberIndex == 0 && len(plaintext) == 0):
 		return nil, err
@@ -105,7 +109,10 @@ func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorS
 
 func listMembers(styles []*apiv1.GeneratorStyle) (members []*apiv1.MemberStyle) {
 	for _, style := range styles {
-		members = append(members, &apiv1.MemberStyle{Studio: style.GetStudio(), Style: style.GetStyle(), Weight: style.GetWeight()})
+		members = append(
+			members,
+			&apiv1.MemberStyle{Studio: style.GetStudio(), Style: style.GetStyle(), Weight: style.GetWeight()},
+		)
 	}
 	return members
 }
@@ -155,7 +162,10 @@ func (r *Runner) trainGenerator(ctx context.Context, kind scheduler.Kind, inputs
 	if err != nil {
 		return nil, nil, err
 	}
-	return &storepb.Generator{Info: r.describeResult(info, result), Generator: result.Output.GetGenerator().GetGenerator()}, result, nil
+	return &storepb.Generator{
+		Info:      r.describeResult(info, result),
+		Generator: result.Output.GetGenerator().GetGenerator(),
+	}, result, nil
 }
 
 // describeResult returns a copy of info with the quality verdict and the revisions of the studio's own styles.
@@ -164,7 +174,10 @@ func (r *Runner) describeResult(info *apiv1.GeneratorInfo, result *compute.Resul
 	info.IsConverged = result.Output.GetGenerator().GetIsConverged()
 	for i, trained := range result.Output.GetGenerator().GetStyles() {
 		style := info.GetStyles()[i]
-		style.HeldOutError, style.QualityProblem = trained.GetHeldOutError(), cmp.Or(style.GetQualityProblem(), trained.GetQualityProblem())
+		style.HeldOutError, style.QualityProblem = trained.GetHeldOutError(), cmp.Or(
+			style.GetQualityProblem(),
+			trained.GetQualityProblem(),
+		)
 		info.IsConverged = info.GetIsConverged() && style.GetQualityProblem() == ""
 		if style.GetStudio() == r.studio {
 			style.Revision = result.Revisions[style.GetStyle()]

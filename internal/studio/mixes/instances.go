@@ -2,7 +2,6 @@ package mixes
 
 import (
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
@@ -19,7 +18,8 @@ const (
 type instancesFile struct {
 	FormatVersion int      `json:"format_version"`
 	Instances     []uint64 `json:"instances"`
-	// Location is the host and the path of the home. A copy of the home elsewhere is no successor either.
+	// Location is the path of the home. A copy at another path is no successor either. The host name is left out, because that
+	// of a laptop or a container changes.
 	Location string `json:"location"`
 }
 
@@ -29,11 +29,11 @@ func RegisterInstance(home string) ([]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	host, _ := os.Hostname() // Without it, the path alone identifies the home.
 	path := filepath.Join(home, "instances.json")
-	next := instancesFile{FormatVersion: instancesFormatVersion, Instances: []uint64{rand.Uint64() | 1}, Location: host + ":" + absoluteHome}
+	next := instancesFile{FormatVersion: instancesFormatVersion, Instances: []uint64{rand.Uint64() | 1}, Location: absoluteHome}
 	// Without a readable file, the agent only waits until the coordinator finds its predecessor offline.
-	if previous := (instancesFile{}); jsonfile.ReadFile(path, instancesFormatVersion, &previous) == nil && previous.Location == next.Location {
+	if previous := (instancesFile{}); jsonfile.ReadFile(path, instancesFormatVersion, &previous) == nil &&
+		previous.Location == next.Location {
 		next.Instances = append(next.Instances, previous.Instances[:min(len(previous.Instances), maxInstanceCount-1)]...)
 	}
 	return next.Instances, jsonfile.WriteFile(path, next)

@@ -9,6 +9,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -87,9 +88,27 @@ func (m *liveMix) getModelName() string { return m.spec.GetRequest().GetModel() 
 // getStyle returns the studio's style that trains in the rounds.
 func (m *liveMix) getStyle() string { return m.spec.GetRequest().GetCohort()[m.memberIndex].GetStyle() }
 
+func (m *liveMix) isBuiltIn() bool { return m.runner.compute.GetImageSize(m.getModelName()) > 0 }
+
+// explainDelay covers the requester's further styles once the generator needs them.
+func (m *liveMix) explainDelay() compute.Delay {
+	delay := m.runner.compute.ExplainDelay(m.spec.GetNumber(), m.getModelName(), m.getStyle())
+	for _, own := range m.record.GetOwnStyles() {
+		if delay.Reason == "" && m.getStatus().GetHasFinishedRounds() {
+			delay = m.runner.compute.ExplainDelay(m.spec.GetNumber(), m.getModelName(), own.GetStyle())
+		}
+	}
+	return delay
+}
+
 // getMembership requires a plan.
 func (m *liveMix) getMembership() scheduler.Membership {
-	return scheduler.Membership{Spec: m.spec, Layout: m.plan, MemberIndex: m.memberIndex, Pool: m.runner.compute.GetPool(m.getModelName())}
+	return scheduler.Membership{
+		Spec:        m.spec,
+		Layout:      m.plan,
+		MemberIndex: m.memberIndex,
+		Pool:        m.runner.compute.GetPool(m.getModelName()),
+	}
 }
 
 // saveStatus replaces the status. The caller then calls reconcileWork.
@@ -126,8 +145,8 @@ func (m *liveMix) collectInputs() mixInputs {
 	runner := m.runner
 	inputs := mixInputs{
 		spec: m.spec, status: m.getStatus(), memberIndex: m.memberIndex, isCurrent: m.isCurrent,
-		plan: m.plan, isBuiltIn: runner.compute.GetImageSize(m.getModelName()) > 0, blockingReason: m.modelProblem,
-		delayReason:   runner.compute.ExplainDelay(m.spec.GetNumber(), m.getModelName(), m.getStyle()).Reason,
+		plan: m.plan, isBuiltIn: m.isBuiltIn(), blockingReason: m.modelProblem,
+		delayReason:   m.explainDelay().Reason,
 		roundDuration: m.getRoundDuration(), hasTrained: len(m.training.localState) > 0, hasSentHead: m.hasSentHead,
 	}
 	if !IsLocal(m.spec) {

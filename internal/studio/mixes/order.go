@@ -3,31 +3,20 @@ package mixes
 // This file keeps promise 3 across restarts: the agent neither trains on nor shows a version that is older than one
 // that it trained on or showed before. journal/version-order.md compares the designs.
 
-import (
-	"google.golang.org/protobuf/proto"
-
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-)
+import apiv1 "github.com/sketchmix/sketchmix/api/v1"
 
 // deliverVersion makes the weights' version available to the mix's work. After a crash, or with a lost or old state
 // directory, the weights are behind what an earlier process used. resumeVersion is not, because it comes from a linearizable
 // read of this process. So the versions below it are only replayed, and no fsync is needed. The caller holds the mutex.
 func (m *liveMix) deliverVersion() {
-	if m.isCurrent && m.weights != nil && m.weights.GetVersion() >= m.resumeVersion && m.weights.GetVersion() > m.deliveredVersion {
+	if m.isCurrent && m.weights != nil && m.weights.GetVersion() >= m.resumeVersion &&
+		m.weights.GetVersion() > m.deliveredVersion {
 		m.deliveredVersion = m.weights.GetVersion()
-		m.runner.config.Observer.ObserveDelivery(m.spec.GetNumber(), &apiv1.Receipt{Version: m.weights.GetVersion(), Hash: m.weights.GetHash()})
+		m.runner.config.Observer.ObserveDelivery(
+			m.spec.GetNumber(),
+			&apiv1.Receipt{Version: m.weights.GetVersion(), Hash: m.weights.GetHash()},
+		)
 	}
-}
-
-// keepHighWaterMark returns ended with the version and round of held if that is newer. A coordinator that was restored
-// from a backup ends a mix at an older version, and the client knows only the statuses of this process.
-func keepHighWaterMark(ended *apiv1.Mix, held *apiv1.MixStatus) *apiv1.Mix {
-	if ended.GetStatus().GetVersion() >= held.GetVersion() {
-		return ended
-	}
-	merged := proto.CloneOf(ended)
-	merged.Status.Version, merged.Status.Round = held.GetVersion(), held.GetRound()
-	return merged
 }
 
 // SyncProgress makes the versions of all records durable. It must precede the display of a mix, because a restarted agent

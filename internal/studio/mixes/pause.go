@@ -45,7 +45,10 @@ func (r *Runner) runPauseLoop(ctx context.Context) error {
 func (m *liveMix) dropMember(ctx context.Context, studio, reason string) error {
 	m.runner.logger.Warn("dropping a member from a mix", "mix", m.spec.GetNumber(), "member", studio, "reason", reason)
 	if IsLocal(m.spec) {
-		return m.runner.runLocked(ctx, func() error { return m.runner.endLocally(m, apiv1.MixState_MIX_STATE_FAILED, studio+": "+reason) })
+		return m.runner.runLocked(
+			ctx,
+			func() error { return m.runner.endLocally(m, apiv1.MixState_MIX_STATE_FAILED, studio+": "+reason) },
+		)
 	}
 	request := &apiv1.DropMembersRequest{Mix: m.spec.GetNumber(), Studios: []string{studio}, Reason: reason}
 	_, err := lifecycle.CallWithRetry(ctx, func() (*apiv1.Mix, error) { return m.runner.client.DropMembers(ctx, request) })

@@ -52,7 +52,8 @@ func (m *liveMix) trainPreviewGenerator(ctx context.Context) error {
 		return err
 	}
 	inputs.isPreview = true
-	generator, _, err := m.runner.trainGenerator(ctx, scheduler.KindGenerator, inputs, nil)
+	// The lowest priority keeps a preview from delaying any mix.
+	generator, _, err := m.runner.trainGenerator(ctx, scheduler.KindRecovery, inputs, nil)
 	if err == nil {
 		m.setPreview(ctx, generator, 0)
 	}

@@ -74,7 +74,7 @@ func (m *liveMix) estimateRemainingMs() *uint64 {
 // findProblem returns Progress.Problem. The caller holds the mutex.
 func (m *liveMix) findProblem() string {
 	runner, reason := m.runner, m.decision.reason
-	switch delay := runner.compute.ExplainDelay(m.spec.GetNumber(), m.getModelName(), m.getStyle()); {
+	switch delay := m.explainDelay(); {
 	case reason == "" || m.decision.work.kind == workWithdrawal:
 	case reason != delay.Reason:
 		return reason

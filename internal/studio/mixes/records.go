@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -74,7 +75,9 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		record.OwnStyles = r.ownStyles.Mixes[latest.GetSpec().GetRequest().GetId()]
 	}
 	if mix != nil {
-		record, latest = proto.CloneOf(mix.record), keepHighWaterMark(latest, mix.getStatus())
+		// The client has merged only the statuses of this process.
+		record, latest = proto.CloneOf(mix.record), proto.CloneOf(latest)
+		latest.Status = client.MergeStatus(mix.getStatus(), latest.GetStatus())
 		mix.cancel()
 		delete(r.liveMixes, number)
 		r.compute.SetForecast(number, nil)
@@ -105,7 +108,8 @@ func (r *Runner) endLocally(mix *liveMix, state apiv1.MixState, reason string) e
 // validateMix checks the properties that the agent indexes by.
 func (r *Runner) validateMix(mix *apiv1.Mix) error {
 	spec := mix.GetSpec()
-	if spec.FindMember(r.studio) < 0 || len(spec.GetGenesisHash()) < 8 || len(mix.GetStatus().GetMembers()) != len(spec.GetRequest().GetCohort()) {
+	if spec.FindMember(r.studio) < 0 || len(spec.GetGenesisHash()) < 8 ||
+		len(mix.GetStatus().GetMembers()) != len(spec.GetRequest().GetCohort()) {
 		return fmt.Errorf("the coordinator sent a malformed state of mix %d; report this to the administrator", spec.GetNumber())
 	}
 	return nil

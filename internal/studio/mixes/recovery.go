@@ -129,6 +129,9 @@ func (r *Runner) recoverGenerator(ctx context.Context, number uint64) error {
 		return err
 	}
 	spec := record.GetMix().GetSpec()
+	if name := spec.GetRequest().GetModel(); slices.Contains(r.config.RetiredModels, name) {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_RETIRED, "its model %s is retired", name)
+	}
 	layout, err := r.findLayout(spec)
 	if err != nil {
 		return err
@@ -152,7 +155,11 @@ func (r *Runner) downloadWeights(ctx context.Context, mix *apiv1.Mix, plan *mode
 		return err
 	}
 	if weights.GetVersion() != status.GetVersion() {
-		return fmt.Errorf("the coordinator served version %d, expected the final version %d", weights.GetVersion(), status.GetVersion())
+		return fmt.Errorf(
+			"the coordinator served version %d, expected the final version %d",
+			weights.GetVersion(),
+			status.GetVersion(),
+		)
 	}
 	if spec.IsSealed() || !plan.HasRows() {
 		return nil
@@ -160,7 +167,8 @@ func (r *Runner) downloadWeights(ctx context.Context, mix *apiv1.Mix, plan *mode
 	// A departed member's row is deleted. Training on the initial row would put a wrong style under that member's name.
 	rows := weights.EncodeCheckpoint().GetRows()
 	for index, member := range status.GetMembers() {
-		if member.IsActive() && !slices.ContainsFunc(rows, func(row *apiv1.Row) bool { return int(row.GetMemberIndex()) == index }) {
+		if member.IsActive() &&
+			!slices.ContainsFunc(rows, func(row *apiv1.Row) bool { return int(row.GetMemberIndex()) == index }) {
 			return headError{spec.GetRequest().GetCohort()[index].GetStudio(), errHeadMissing}
 		}
 	}

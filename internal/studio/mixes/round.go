@@ -60,10 +60,11 @@ func (m *liveMix) requestSkip(ctx context.Context, job *scheduler.Job) {
 		return
 	}
 	m.skipRound = round
+	roundCount := m.runner.compute.CountSkipRounds(job)
 	m.runner.compute.SetSpeculative(job, true)
 	m.runner.group.StartGoroutine(func() {
 		// The event that confirms the skip may cancel ctx before the reply arrives, so the call uses the mix's context.
-		if m.runner.client.SkipRounds(m.ctx, m.spec.GetNumber(), round, 1) == nil {
+		if m.runner.client.SkipRounds(m.ctx, m.spec.GetNumber(), round, roundCount) == nil {
 			m.runner.compute.RecordGrantedSkip()
 			_ = clock.Sleep(ctx, skipEventTimeout)
 		}
@@ -110,7 +111,11 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 		return nil, err
 	}
 	delta := &storepb.Delta{
-		Phase: key.phase, Base: key.base, Payload: encoded.Payload, Sources: result.Sources, Revision: result.Revisions[m.getStyle()],
+		Phase:    key.phase,
+		Base:     key.base,
+		Payload:  encoded.Payload,
+		Sources:  result.Sources,
+		Revision: result.Revisions[m.getStyle()],
 	}
 	digest := model.Digest(encoded.Payload)
 	return delta, m.runner.runLocked(ctx, func() error {
@@ -131,7 +136,8 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 // buildTask gives each attempt a new seed. The caller holds the mutex.
 func (m *liveMix) buildTask(key workKey, localState []byte, isPreview bool) *apiv1.TrainingTask {
 	_, roundCount := m.plan.CountAveragedRounds()
-	headSeed, cohort := m.runner.config.Keyring.DeriveHeadSeed(m.spec), listMembers(listGeneratorStyles(&storepb.MixRecord{Mix: m.record.GetMix()}))
+	headSeed := m.runner.config.Keyring.DeriveHeadSeed(m.spec)
+	cohort := listMembers(listGeneratorStyles(&storepb.MixRecord{Mix: m.record.GetMix()}))
 	if key.kind == workHead {
 		return &apiv1.TrainingTask{Head: &apiv1.HeadTask{
 			Model: m.getModelName(), MixSeed: m.spec.GetSeed(), Seed: rand.Uint64(), HeadSeed: headSeed, IsPreview: isPreview,
@@ -155,7 +161,13 @@ func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (enc
 		if m.plan.IsPerMember(task.GetPhase()) {
 			base = task.GetRow()
 		}
-		return m.codec.EncodeDeltaWithFeedback(task.GetPhase(), base, result.Output.GetRound().GetWeights(), residual, budgetBytes)
+		return m.codec.EncodeDeltaWithFeedback(
+			task.GetPhase(),
+			base,
+			result.Output.GetRound().GetWeights(),
+			residual,
+			budgetBytes,
+		)
 	}
 	// A requester whose generator does not use its own head uploads an empty one.
 	var plaintext []byte
@@ -164,6 +176,11 @@ func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (enc
 			return encoded, err
 		}
 	}
-	encoded.Payload, err = m.runner.config.Keyring.SealHead(m.spec, m.memberIndex, plaintext, !result.Task.GetHead().GetIsPreview())
+	encoded.Payload, err = m.runner.config.Keyring.SealHead(
+		m.spec,
+		m.memberIndex,
+		plaintext,
+		!result.Task.GetHead().GetIsPreview(),
+	)
 	return encoded, err
 }

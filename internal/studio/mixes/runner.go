@@ -25,6 +25,8 @@ import (
 // Config holds the settings and dependencies of a Runner.
 type Config struct {
 	Home, Studio string
+	// RetiredModels can no longer be trained.
+	RetiredModels []string
 	// NewCodec is the function NewCodec, except in a load test.
 	NewCodec func(plan *model.Layout) Codec
 	// OnChange, if set, receives each change of a record. previous is nil for a new mix. It must not block or call the runner.

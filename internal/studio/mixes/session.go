@@ -71,7 +71,11 @@ func (r *Runner) leaveUnrecordedMix(event client.Event) {
 	if event.Status.GetState().IsFinal() || index < 0 || index >= len(members) || !members[index].IsActive() {
 		return
 	}
-	request := &apiv1.DropMembersRequest{Mix: event.Spec.GetNumber(), Studios: []string{r.studio}, Reason: errNumberReused.Error()}
+	request := &apiv1.DropMembersRequest{
+		Mix:     event.Spec.GetNumber(),
+		Studios: []string{r.studio},
+		Reason:  errNumberReused.Error(),
+	}
 	_, err := r.client.DropMembers(r.group.GetContext(), request)
 	r.logger.Warn("leaving a mix whose number belongs to an earlier one", "mix", request.GetMix(), "error", err)
 }

@@ -67,7 +67,8 @@ func findRevision[T styleRevision](list []T, expected styleRevision) int {
 func mergeRevisions(held []*storepb.StyleRevision, studio string, sources []*apiv1.PairSource) []*storepb.StyleRevision {
 	// The first source is the newest.
 	for _, source := range slices.Backward(sources) {
-		if used := (&storepb.StyleRevision{Studio: studio, Style: source.GetStyle(), Revision: source.GetRevision()}); findRevision(held, used) < 0 {
+		used := &storepb.StyleRevision{Studio: studio, Style: source.GetStyle(), Revision: source.GetRevision()}
+		if findRevision(held, used) < 0 {
 			held = append(slices.Clip(held), used)
 		}
 	}

@@ -35,7 +35,8 @@ func (m *liveMix) reconcileUploads(previous decision) {
 	member := m.getMember()
 	for upload := range m.uploads {
 		isPreview := upload.round == 0
-		isDelivered := member.GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED || member.GetContributionCount() > upload.contributionCount
+		isDelivered := member.GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED ||
+			member.GetContributionCount() > upload.contributionCount
 		switch {
 		case isPreview && m.decision.preview == previous.preview,
 			!isPreview && m.decision.work == previous.work && upload.round == m.getStatus().GetRound():
@@ -69,7 +70,10 @@ func (m *liveMix) uploadToRounds(ctx context.Context, job *scheduler.Job, delta 
 		case errors.Is(err, styles.ErrInvalidSources):
 		case code == apiv1.RefusalCode_REFUSAL_CODE_MALFORMED_DELTA, code == apiv1.RefusalCode_REFUSAL_CODE_NORM_EXCEEDED,
 			code == apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET:
-			discardErr := m.runner.runLocked(ctx, func() error { return m.runner.store.PutDelta(m.spec.GetNumber(), &storepb.Delta{}) })
+			discardErr := m.runner.runLocked(
+				ctx,
+				func() error { return m.runner.store.PutDelta(m.spec.GetNumber(), &storepb.Delta{}) },
+			)
 			err = errors.Join(fmt.Errorf("the coordinator refused the payload: %w", err), discardErr)
 		case err == nil, code == apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, code == apiv1.RefusalCode_REFUSAL_CODE_ROUND_CLOSED:
 			err = m.waitUntil(ctx, hasRoundClosed)

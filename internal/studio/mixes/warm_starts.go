@@ -24,7 +24,8 @@ func (r *Runner) addWarmStarts(task *apiv1.GeneratorTask, styles []*apiv1.Genera
 	numbers, _ := r.store.ListWarmStartMixes() // Training works without warm starts.
 	for _, number := range numbers {
 		record, _ := r.store.GetMix(number)
-		if record.GetMix().GetSpec().GetRequest().GetModel() != task.GetModel() || hasDroppedContributor(record.GetMix().GetStatus()) {
+		if record.GetMix().GetSpec().GetRequest().GetModel() != task.GetModel() ||
+			hasDroppedContributor(record.GetMix().GetStatus()) {
 			continue
 		}
 		indexes := matchStyles(record.GetGenerator().GetStyles(), styles)

@@ -9,7 +9,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
-// Watcher is a subscription to changes of mixes. It holds the numbers of changed mixes and no states, so a slow reader costs little.
+// Watcher is a subscription to changes of mixes. It holds the numbers of changed mixes and no states, so a slow
+// reader costs little.
 type Watcher struct {
 	runner *Runner
 	// mix is the watched mix, or 0 for all of the studio's own.

@@ -181,7 +181,13 @@ func (k *Keyring) SealHead(spec *apiv1.MixSpec, memberIndex int, plaintext []byt
 			return nil, err
 		}
 	}
-	ciphertext, err := hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(spec, memberIndex, isFinal), plaintext)
+	ciphertext, err := hpke.Seal(
+		recipient,
+		hpke.HKDFSHA256(),
+		hpke.ChaCha20Poly1305(),
+		buildInfo(spec, memberIndex, isFinal),
+		plaintext,
+	)
 	return model.FrameHead(ciphertext, isFinal), err
 }
 

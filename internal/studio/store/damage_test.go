@@ -35,7 +35,13 @@ func newStoredMix(number uint64) (*storepb.MixRecord, *storepb.Generator, *apiv1
 	record := newRecord(apiv1.MixState_MIX_STATE_COMPLETE)
 	record.Mix.Spec.Number, record.Mix.Spec.Request.Id = number, fmt.Sprint("mix-", number)
 	record.Name, record.Generator = fmt.Sprint("name ", number), &apiv1.GeneratorInfo{Version: 3}
-	return record, &storepb.Generator{Info: record.GetGenerator(), Generator: random}, &apiv1.LedgerEntry{Mix: number, Digest: random}
+	return record, &storepb.Generator{
+			Info:      record.GetGenerator(),
+			Generator: random,
+		}, &apiv1.LedgerEntry{
+			Mix:    number,
+			Digest: random,
+		}
 }
 
 // writeState leaves half of the mixes in a table, and the other half in the log.
@@ -44,7 +50,10 @@ func writeState(t *testing.T) string {
 	store := openDiskStore(t, directory)
 	for number := uint64(1); number <= storedMixCount; number++ {
 		record, generator, entry := newStoredMix(number)
-		require.NoError(t, errors.Join(store.PutGenerator(record, generator), store.PutMix(record), store.PutLedgerEntry(entry, number)))
+		require.NoError(
+			t,
+			errors.Join(store.PutGenerator(record, generator), store.PutMix(record), store.PutLedgerEntry(entry, number)),
+		)
 		require.NoError(t, store.Sync())
 		if number == storedMixCount/2 {
 			require.NoError(t, store.database.Flush())

@@ -47,7 +47,11 @@ func decodeEnvelope(data []byte) (record envelope, sizeBytes int, err error) {
 		crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
 		return envelope{}, 0, errDamagedEnvelope
 	}
-	record = envelope{sequence: binary.LittleEndian.Uint64(data[4:]), key: data[envelopeHeaderBytes:keyEnd], value: data[keyEnd:end]}
+	record = envelope{
+		sequence: binary.LittleEndian.Uint64(data[4:]),
+		key:      data[envelopeHeaderBytes:keyEnd],
+		value:    data[keyEnd:end],
+	}
 	return record, int(end) + crc32.Size, nil
 }
 

@@ -107,6 +107,16 @@ func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator 
 	return err
 }
 
+// removeInterruptedWrites removes the temporary files that a crash has left, which would outlive the deletion of their mixes.
+func (s *Store) removeInterruptedWrites() error {
+	directory := GetGeneratorDirectory(s.directory)
+	names, err := fs.Glob(os.DirFS(directory), ".*.tmp")
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(directory, name)))
+	}
+	return err
+}
+
 // restoreRecordsFromGenerators records each mix that has a generator and no record.
 func (s *Store) restoreRecordsFromGenerators() error {
 	mixes, err := listMixFiles(GetGeneratorDirectory(s.directory))
@@ -139,7 +149,10 @@ func (s *Store) ListWarmStartMixes() ([]uint64, error) {
 // GetWarmStarts returns the warm starts of a mix in the order of its generator's styles, or nil if they are unreadable.
 func (s *Store) GetWarmStarts(mix uint64) [][]byte {
 	stored := &storepb.WarmStarts{}
-	if contents, err := blobfile.Read(getMixPath(s.getWarmStartDirectory(), mix)); err != nil || proto.Unmarshal(contents, stored) != nil {
+	if contents, err := blobfile.Read(
+		getMixPath(s.getWarmStartDirectory(), mix),
+	); err != nil ||
+		proto.Unmarshal(contents, stored) != nil {
 		return nil
 	}
 	return stored.GetWarmStarts()

@@ -52,7 +52,10 @@ func (s *Store) setMix(writer pebble.Writer, record *storepb.MixRecord) error {
 	encoded, err := proto.Marshal(record)
 	err = errors.Join(err, s.setValue(writer, makeKey(prefixMix, mix), encoded))
 	if spec.FindMember(s.getStudio()) == 0 {
-		err = errors.Join(err, s.setValue(writer, makeTextKey(prefixID, spec.GetRequest().GetId()), binary.AppendUvarint(nil, mix)))
+		err = errors.Join(
+			err,
+			s.setValue(writer, makeTextKey(prefixID, spec.GetRequest().GetId()), binary.AppendUvarint(nil, mix)),
+		)
 	}
 	if !record.GetMix().GetStatus().GetState().IsFinal() {
 		err = errors.Join(err, s.setValue(writer, makeKey(prefixLive, mix), nil))

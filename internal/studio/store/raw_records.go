@@ -104,7 +104,12 @@ func decodeLogChunk(data []byte) (position byte, payload []byte, sizeBytes int) 
 	}
 	sizeBytes = headerBytes + int(binary.LittleEndian.Uint16(data[4:]))
 	if sizeBytes > len(data) ||
-		bits.RotateLeft32(crc32.Checksum(data[typeOffset:sizeBytes], castagnoli), 17)+checksumMask != binary.LittleEndian.Uint32(data) {
+		bits.RotateLeft32(
+			crc32.Checksum(data[typeOffset:sizeBytes], castagnoli),
+			17,
+		)+checksumMask != binary.LittleEndian.Uint32(
+			data,
+		) {
 		return 0, nil, 0
 	}
 	return (data[typeOffset] - 1) % 4, data[headerBytes:sizeBytes], sizeBytes

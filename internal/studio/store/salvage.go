@@ -107,7 +107,10 @@ func (s *Store) isTailDamaged() (isDamaged bool, err error) {
 		return isDamaged, err
 	}
 	var readableSequence uint64
-	err = s.visitReadableBatches(s.directory, func(batch []byte) { readableSequence = max(readableSequence, findLastSequence(batch)) })
+	err = s.visitReadableBatches(
+		s.directory,
+		func(batch []byte) { readableSequence = max(readableSequence, findLastSequence(batch)) },
+	)
 	return writtenSequence > readableSequence, err
 }
 

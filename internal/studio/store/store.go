@@ -90,7 +90,7 @@ func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Sto
 	if err := store.openDatabase(); err != nil {
 		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), store.lock.Close())
 	}
-	if err := store.restoreRecordsFromGenerators(); err != nil {
+	if err := errors.Join(store.removeInterruptedWrites(), store.restoreRecordsFromGenerators()); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil

@@ -28,7 +28,9 @@ func openTestStore(t *testing.T, fileSystem vfs.FS) *Store {
 
 func newRecord(state apiv1.MixState) *storepb.MixRecord {
 	request := &apiv1.MixRequest{Id: "coats", Cohort: []*apiv1.Share{{Studio: "studio-a"}, {Studio: "studio-b"}}}
-	return &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7, Request: request}, Status: &apiv1.MixStatus{State: state}}}
+	return &storepb.MixRecord{
+		Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7, Request: request}, Status: &apiv1.MixStatus{State: state}},
+	}
 }
 
 func fillLiveMix(t *testing.T, store *Store) {
@@ -101,7 +103,12 @@ func TestLocalMixesAreListedByTime(t *testing.T) {
 	expected := []uint64{FirstLocalMix + 2, 2, FirstLocalMix + 1, 1, FirstLocalMix}
 	for i, number := range expected {
 		record := newRecord(apiv1.MixState_MIX_STATE_COMPLETE)
-		record.Mix.Spec.Number, record.Mix.Spec.CreatedUnixMs, record.Name = number, int64(100-i), strings.Repeat("n", pageBytes/2)
+		record.Mix.Spec.Number, record.Mix.Spec.CreatedUnixMs, record.Name = number, int64(
+			100-i,
+		), strings.Repeat(
+			"n",
+			pageBytes/2,
+		)
 		require.NoError(t, store.PutMix(record))
 	}
 	for limit := 1; limit <= len(expected); limit++ {

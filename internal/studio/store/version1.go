@@ -38,7 +38,11 @@ func (s *Store) readVersion1Records(directory string) (map[string]envelope, erro
 		}
 	}
 	if !isIntact {
-		s.logger.Warn("the database of the previous release is damaged; its intact records are migrated", "copy", s.directory+version1CopySuffix)
+		s.logger.Warn(
+			"the database of the previous release is damaged; its intact records are migrated",
+			"copy",
+			s.directory+version1CopySuffix,
+		)
 		if _, err := vfs.Clone(s.fileSystem, s.fileSystem, directory, s.directory+version1CopySuffix, vfs.CloneSync); err != nil {
 			return nil, err
 		}
@@ -95,7 +99,10 @@ func (s *Store) convertVersion1Records(values map[string][]byte) (map[string]env
 // convertVersion1Generator also keeps a generator whose mix record is lost, because the coordinator lists that mix again.
 func (s *Store) convertVersion1Generator(key string, values map[string][]byte) error {
 	record, generator := &storepb.MixRecord{}, &storepb.Generator{}
-	if err := errors.Join(proto.Unmarshal(values[string(prefixMix)+key[1:]], record), proto.Unmarshal(values[key], generator)); err != nil {
+	if err := errors.Join(
+		proto.Unmarshal(values[string(prefixMix)+key[1:]], record),
+		proto.Unmarshal(values[key], generator),
+	); err != nil {
 		return err
 	}
 	if record.GetMix() == nil && len(key) == len(makeKey(prefixMix, 0)) {

@@ -45,12 +45,20 @@ func StartAgent(t *testing.T, config studio.Config) *Agent {
 	t.Cleanup(agent.Stop)
 	agent.AgentServiceClient, err = agentclient.Open(config.Home)
 	require.NoError(t, err)
-	coordinatortest.WaitUntil(t, "the agent is ready", func() bool { return CallMethod(t, agent.GetStatus, &apiv1.GetAgentStatusRequest{}).GetIsReady() })
+	coordinatortest.WaitUntil(
+		t,
+		"the agent is ready",
+		func() bool { return CallMethod(t, agent.GetStatus, &apiv1.GetAgentStatusRequest{}).GetIsReady() },
+	)
 	return agent
 }
 
 // CallMethod calls a unary method that must succeed.
-func CallMethod[Request, Response any](t *testing.T, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) *Response {
+func CallMethod[Request, Response any](
+	t *testing.T,
+	method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	request *Request,
+) *Response {
 	t.Helper()
 	response, err := method(coordinatortest.NewContext(t), connect.NewRequest(request))
 	require.NoError(t, err)

@@ -49,7 +49,12 @@ func ParseDrawnData(text string) (styles.RenderedSource, error) {
 		err = errors.Join(err, apiv1.CheckStyleName(name))
 	}
 	if err != nil || min(studioIndex, pairCount, nativeSize) < 0 || pairCount > maxPairCount {
-		return nil, fmt.Errorf("--drawn-data is %q, expected %s such as 7:0:2000, with at most %d pairs", text, DrawnDataSyntax, maxPairCount)
+		return nil, fmt.Errorf(
+			"--drawn-data is %q, expected %s such as 7:0:2000, with at most %d pairs",
+			text,
+			DrawnDataSyntax,
+			maxPairCount,
+		)
 	}
 	if len(names) > 1 {
 		pairCount = max(pairCount/len(names), dataset.MinPairCount)
