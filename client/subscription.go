@@ -63,6 +63,8 @@ type subscription struct {
 	mixes         map[uint64]*trackedMix
 	queuedMixes   map[uint64]*trackedMix // those that wait for a download slot
 	downloadCount int
+	// requesterDownloadCounts divides downloadCount by the mixes' requesters.
+	requesterDownloadCounts map[string]int
 }
 
 // RunSession delivers events to handler until ctx ends or a permanent failure occurs, and returns the reason.
@@ -73,6 +75,7 @@ func (c *Client) RunSession(ctx context.Context, handler SessionHandler) error {
 	if handler != nil {
 		started := &subscription{
 			client: c, handler: handler, ctx: ctx, mixes: map[uint64]*trackedMix{}, queuedMixes: map[uint64]*trackedMix{},
+			requesterDownloadCounts: map[string]int{},
 		}
 		if !c.swapSubscription(nil, started) {
 			return errors.New("RunSession is already running with a handler")
@@ -287,26 +290,13 @@ func (s *subscription) queueDownload(mix *trackedMix) {
 	}
 }
 
-// compareDownloads puts the mixes that wait for this studio first, and then the oldest.
-func (s *subscription) compareDownloads(first, second *trackedMix) int {
-	getRank := func(mix *trackedMix) int {
-		index := mix.spec.FindMember(s.client.config.Studio)
-		if members := mix.status.GetMembers(); index >= 0 && index < len(members) &&
-			(members[index].GetRole() == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || (index == 0 && mix.status.GetHasFinishedRounds())) {
-			return 0
-		}
-		return 1
-	}
-	return cmp.Or(cmp.Compare(getRank(first), getRank(second)), cmp.Compare(first.position.Mix, second.position.Mix))
-}
-
 func (s *subscription) startDownloads() {
-	for s.downloadCount < maxDownloadCount && len(s.queuedMixes) > 0 {
-		mix := slices.MinFunc(slices.Collect(maps.Values(s.queuedMixes)), s.compareDownloads)
+	for mix := s.selectDownload(); mix != nil; mix = s.selectDownload() {
 		delete(s.queuedMixes, mix.position.Mix)
 		if mix.needsDownload() {
 			mix.isDownloading = true
 			s.downloadCount++
+			s.requesterDownloadCounts[mix.getRequester()]++
 			download := &versionDownload{client: s.client, known: mix.position, lastVersion: mix.findLastMissingVersion()}
 			s.downloads.Go(func() { s.downloadMix(mix, download) })
 		}
@@ -322,6 +312,7 @@ func (s *subscription) downloadMix(mix *trackedMix, download *versionDownload) {
 	err := download.run(s.ctx)
 	s.runLocked(func() {
 		s.downloadCount--
+		s.requesterDownloadCounts[mix.getRequester()]--
 		s.startDownloads()
 	})
 	if (err != nil || download.known.Version == position.Version) && s.ctx.Err() == nil {

@@ -120,7 +120,7 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 		if err != nil {
 			return err
 		}
-		return m.sendPayload(upload, header, delta.GetPayload())
+		return m.sendPayload(upload, job, header, delta.GetPayload())
 	})
 	return header.GetRound(), err
 }
@@ -142,7 +142,7 @@ func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
 
 // sendPayload uploads payload. One fsync, shared with other mixes, first makes the delta, the mix's record and the ledger
 // entry durable.
-func (m *liveMix) sendPayload(upload *openUpload, header *apiv1.DeltaHeader, payload []byte) error {
+func (m *liveMix) sendPayload(upload *openUpload, job *scheduler.Job, header *apiv1.DeltaHeader, payload []byte) error {
 	// Pairs may have been deleted during the wait for the uplink.
 	checkCtx, cancel := context.WithTimeout(upload.ctx, lifecycle.RetryInterval)
 	defer cancel()
@@ -157,8 +157,12 @@ func (m *liveMix) sendPayload(upload *openUpload, header *apiv1.DeltaHeader, pay
 	if err != nil {
 		return m.runner.group.CheckStoreError(err)
 	}
+	uploadDelta := m.runner.client.UploadDelta
+	if job.IsInterleaved() {
+		uploadDelta = m.runner.client.UploadDeltaInterleaved
+	}
 	if err = upload.ctx.Err(); err == nil {
-		err = m.runner.client.UploadDelta(upload.ctx, header, payload)
+		err = uploadDelta(upload.ctx, header, payload)
 	}
 	_ = m.runner.group.CheckStoreError(m.runner.ledger.EndUpload(entry))
 	return err
