@@ -657,9 +657,7 @@ type ReadPairsRequest struct {
 	// 1 or 3. 0 means 1.
 	ChannelCount uint32 `protobuf:"varint,3,opt,name=channel_count,json=channelCount,proto3" json:"channel_count,omitempty"`
 	// Empty for the default style.
-	Style string `protobuf:"bytes,4,opt,name=style,proto3" json:"style,omitempty"`
-	// From a worker, in place of image_size, channel_count and style.
-	Base          *BaseSelector `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
+	Style         string `protobuf:"bytes,4,opt,name=style,proto3" json:"style,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,13 +720,6 @@ func (x *ReadPairsRequest) GetStyle() string {
 	return ""
 }
 
-func (x *ReadPairsRequest) GetBase() *BaseSelector {
-	if x != nil {
-		return x.Base
-	}
-	return nil
-}
-
 type ReadPairsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A reader starts again if this differs between two pages.
@@ -736,10 +727,8 @@ type ReadPairsResponse struct {
 	// Of the whole data set.
 	PairCount uint32 `protobuf:"varint,2,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
 	// As in DrawTask.photos and CompleteTaskRequest.sketches.
-	Photos   []byte `protobuf:"bytes,3,opt,name=photos,proto3" json:"photos,omitempty"`
-	Sketches []byte `protobuf:"bytes,4,opt,name=sketches,proto3" json:"sketches,omitempty"`
-	// In a worker's first page: PretrainResult.base.
-	Base          []byte `protobuf:"bytes,5,opt,name=base,proto3" json:"base,omitempty"`
+	Photos        []byte `protobuf:"bytes,3,opt,name=photos,proto3" json:"photos,omitempty"`
+	Sketches      []byte `protobuf:"bytes,4,opt,name=sketches,proto3" json:"sketches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,13 +787,6 @@ func (x *ReadPairsResponse) GetPhotos() []byte {
 func (x *ReadPairsResponse) GetSketches() []byte {
 	if x != nil {
 		return x.Sketches
-	}
-	return nil
-}
-
-func (x *ReadPairsResponse) GetBase() []byte {
-	if x != nil {
-		return x.Base
 	}
 	return nil
 }
@@ -1351,22 +1333,20 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\atensors\x18\x05 \x01(\fR\atensors\x12\x1a\n" +
 	"\bsketches\x18\x06 \x01(\fR\bsketches\x12\x14\n" +
 	"\x05style\x18\a \x01(\tR\x05style\"\x16\n" +
-	"\x14CompleteTaskResponse\"\xbd\x01\n" +
+	"\x14CompleteTaskResponse\"\x8d\x01\n" +
 	"\x10ReadPairsRequest\x12\x1d\n" +
 	"\n" +
 	"image_size\x18\x01 \x01(\rR\timageSize\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\rR\n" +
 	"firstIndex\x12#\n" +
 	"\rchannel_count\x18\x03 \x01(\rR\fchannelCount\x12\x14\n" +
-	"\x05style\x18\x04 \x01(\tR\x05style\x12.\n" +
-	"\x04base\x18\x05 \x01(\v2\x1a.sketchmix.v1.BaseSelectorR\x04base\"\x9d\x01\n" +
+	"\x05style\x18\x04 \x01(\tR\x05style\"\x89\x01\n" +
 	"\x11ReadPairsResponse\x12!\n" +
 	"\fdata_version\x18\x01 \x01(\tR\vdataVersion\x12\x1d\n" +
 	"\n" +
 	"pair_count\x18\x02 \x01(\rR\tpairCount\x12\x16\n" +
 	"\x06photos\x18\x03 \x01(\fR\x06photos\x12\x1a\n" +
-	"\bsketches\x18\x04 \x01(\fR\bsketches\x12\x12\n" +
-	"\x04base\x18\x05 \x01(\fR\x04base\"#\n" +
+	"\bsketches\x18\x04 \x01(\fR\bsketches\"#\n" +
 	"\rModelSelector\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xcf\x01\n" +
 	"\n" +
@@ -1395,13 +1375,14 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\x05tasks\x18\x03 \x01(\v2\x18.sketchmix.v1.TaskCountsR\x05tasks\"\x14\n" +
 	"\x12ListWorkersRequest\"E\n" +
 	"\x13ListWorkersResponse\x12.\n" +
-	"\aworkers\x18\x01 \x03(\v2\x14.sketchmix.v1.WorkerR\aworkers2\xdb\x02\n" +
+	"\aworkers\x18\x01 \x03(\v2\x14.sketchmix.v1.WorkerR\aworkers2\xa1\x03\n" +
 	"\x0fExecutorService\x12R\n" +
 	"\vAcquireTask\x12 .sketchmix.v1.AcquireTaskRequest\x1a!.sketchmix.v1.AcquireTaskResponse\x12O\n" +
 	"\n" +
 	"RenewLease\x12\x1f.sketchmix.v1.RenewLeaseRequest\x1a .sketchmix.v1.RenewLeaseResponse\x12U\n" +
 	"\fCompleteTask\x12!.sketchmix.v1.CompleteTaskRequest\x1a\".sketchmix.v1.CompleteTaskResponse\x12L\n" +
-	"\tReadPairs\x12\x1e.sketchmix.v1.ReadPairsRequest\x1a\x1f.sketchmix.v1.ReadPairsResponseB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
+	"\tReadPairs\x12\x1e.sketchmix.v1.ReadPairsRequest\x1a\x1f.sketchmix.v1.ReadPairsResponse\x12D\n" +
+	"\bReadBase\x12\x1a.sketchmix.v1.BaseSelector\x1a\x1c.sketchmix.v1.PretrainResultB-Z+github.com/sketchmix/sketchmix/api/v1;apiv1b\x06proto3"
 
 var (
 	file_api_v1_executor_proto_rawDescOnce sync.Once
@@ -1444,6 +1425,7 @@ var file_api_v1_executor_proto_goTypes = []any{
 	(*GeneratorResult)(nil),         // 24: sketchmix.v1.GeneratorResult
 	(*TrainingResult)(nil),          // 25: sketchmix.v1.TrainingResult
 	(*Manifest)(nil),                // 26: sketchmix.v1.Manifest
+	(*PretrainResult)(nil),          // 27: sketchmix.v1.PretrainResult
 }
 var file_api_v1_executor_proto_depIdxs = []int32{
 	21, // 0: sketchmix.v1.AcquireTaskRequest.model_digests:type_name -> sketchmix.v1.AcquireTaskRequest.ModelDigestsEntry
@@ -1454,25 +1436,26 @@ var file_api_v1_executor_proto_depIdxs = []int32{
 	23, // 5: sketchmix.v1.DrawTask.members:type_name -> sketchmix.v1.MemberStyle
 	24, // 6: sketchmix.v1.RenewLeaseRequest.progress:type_name -> sketchmix.v1.GeneratorResult
 	25, // 7: sketchmix.v1.CompleteTaskRequest.result:type_name -> sketchmix.v1.TrainingResult
-	2,  // 8: sketchmix.v1.ReadPairsRequest.base:type_name -> sketchmix.v1.BaseSelector
-	26, // 9: sketchmix.v1.LocalModel.manifest:type_name -> sketchmix.v1.Manifest
-	15, // 10: sketchmix.v1.LocalModel.trainer_tasks:type_name -> sketchmix.v1.TaskCounts
-	12, // 11: sketchmix.v1.ListLocalModelsResponse.models:type_name -> sketchmix.v1.LocalModel
-	15, // 12: sketchmix.v1.Worker.tasks:type_name -> sketchmix.v1.TaskCounts
-	18, // 13: sketchmix.v1.ListWorkersResponse.workers:type_name -> sketchmix.v1.Worker
-	0,  // 14: sketchmix.v1.ExecutorService.AcquireTask:input_type -> sketchmix.v1.AcquireTaskRequest
-	5,  // 15: sketchmix.v1.ExecutorService.RenewLease:input_type -> sketchmix.v1.RenewLeaseRequest
-	7,  // 16: sketchmix.v1.ExecutorService.CompleteTask:input_type -> sketchmix.v1.CompleteTaskRequest
-	9,  // 17: sketchmix.v1.ExecutorService.ReadPairs:input_type -> sketchmix.v1.ReadPairsRequest
+	26, // 8: sketchmix.v1.LocalModel.manifest:type_name -> sketchmix.v1.Manifest
+	15, // 9: sketchmix.v1.LocalModel.trainer_tasks:type_name -> sketchmix.v1.TaskCounts
+	12, // 10: sketchmix.v1.ListLocalModelsResponse.models:type_name -> sketchmix.v1.LocalModel
+	15, // 11: sketchmix.v1.Worker.tasks:type_name -> sketchmix.v1.TaskCounts
+	18, // 12: sketchmix.v1.ListWorkersResponse.workers:type_name -> sketchmix.v1.Worker
+	0,  // 13: sketchmix.v1.ExecutorService.AcquireTask:input_type -> sketchmix.v1.AcquireTaskRequest
+	5,  // 14: sketchmix.v1.ExecutorService.RenewLease:input_type -> sketchmix.v1.RenewLeaseRequest
+	7,  // 15: sketchmix.v1.ExecutorService.CompleteTask:input_type -> sketchmix.v1.CompleteTaskRequest
+	9,  // 16: sketchmix.v1.ExecutorService.ReadPairs:input_type -> sketchmix.v1.ReadPairsRequest
+	2,  // 17: sketchmix.v1.ExecutorService.ReadBase:input_type -> sketchmix.v1.BaseSelector
 	1,  // 18: sketchmix.v1.ExecutorService.AcquireTask:output_type -> sketchmix.v1.AcquireTaskResponse
 	6,  // 19: sketchmix.v1.ExecutorService.RenewLease:output_type -> sketchmix.v1.RenewLeaseResponse
 	8,  // 20: sketchmix.v1.ExecutorService.CompleteTask:output_type -> sketchmix.v1.CompleteTaskResponse
 	10, // 21: sketchmix.v1.ExecutorService.ReadPairs:output_type -> sketchmix.v1.ReadPairsResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	27, // 22: sketchmix.v1.ExecutorService.ReadBase:output_type -> sketchmix.v1.PretrainResult
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_executor_proto_init() }

@@ -1174,7 +1174,7 @@ type StoredBase struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Every revision that shaped it. The first is that of pair_ids.
 	Sources []*PairSource `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
-	// The pairs in the order of training, each as the hash of its files.
+	// The pairs in the order of training, as in PretrainTask.previous_pair_ids.
 	PairIds []uint64 `protobuf:"fixed64,3,rep,packed,name=pair_ids,json=pairIds,proto3" json:"pair_ids,omitempty"`
 	// The version of the previous or parent base from which the training started; empty if there was none.
 	OriginVersion string `protobuf:"bytes,4,opt,name=origin_version,json=originVersion,proto3" json:"origin_version,omitempty"`

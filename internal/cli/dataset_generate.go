@@ -23,11 +23,16 @@ func newDatasetGenerateCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	styleIndex := command.Flags().Uint8("style", 0, "`number` of the drawing style; 0 to 44 are distinct")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
+	printsJSON := command.Flags().Bool("json", false, "print the directory and the pair count as JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if entries, _ := os.ReadDir(arguments[0]); len(entries) > 0 {
 			return fmt.Errorf("directory %q is not empty: pass a new directory", arguments[0])
 		}
-		return dataset.WritePairs(arguments[0], synthetic.NewStudio(1, int(*styleIndex)).RenderPairs(generatedPairCount, generatedSizePixels))
+		pairs := synthetic.NewStudio(1, int(*styleIndex)).RenderPairs(generatedPairCount, generatedSizePixels)
+		if err := dataset.WritePairs(arguments[0], pairs); err != nil || !*printsJSON {
+			return err
+		}
+		return writeJSON(command.OutOrStdout(), map[string]any{"directory": arguments[0], "pair_count": generatedPairCount})
 	}
 	return command
 }

@@ -53,7 +53,7 @@ func TestEveryCommandHasHelpWithAValidExample(t *testing.T) {
 // commandsWithoutData run a service, write files, or print only a confirmation. Some print nothing but JSON.
 var commandsWithoutData = []string{
 	"cluster dashboard", "cluster recover", "coordinator run",
-	"dataset generate", "demo", "freehand pairs", "freehand score", "freehand train-finder", "leakage", "scenario generate",
+	"demo", "freehand pairs", "freehand score", "freehand train-finder", "leakage", "scenario generate",
 	"studio run",
 }
 

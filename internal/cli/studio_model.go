@@ -35,7 +35,7 @@ func printEnabledModel(output io.Writer, enabled *apiv1.LocalModel) error {
 	for _, tensor := range manifest.GetTensors() {
 		use := "averaged over the cohort"
 		if tensor.GetKind() == apiv1.TensorKind_TENSOR_KIND_PER_MEMBER {
-			use = "served to the requester"
+			use = "sealed to the requester"
 		}
 		if slices.ContainsFunc(manifest.GetPhases(), func(phase *apiv1.Phase) bool { return slices.Contains(phase.GetTensors(), tensor.GetName()) }) {
 			rows = append(rows, []any{tensor.GetName(), fmt.Sprint(tensor.GetShape()), use})

@@ -94,8 +94,8 @@ func writeConsortium(t *testing.T, directory string) {
 	running := startNode(t, directory, models[0].Definition)
 	var isBlocking atomic.Bool
 	blockingModel := models[0]
-	blockingModel.NewTrainer = func(pairs *dataset.Pairs, base []byte) (training.StyleTrainer, error) {
-		trainer, err := models[0].NewTrainer(pairs, base)
+	blockingModel.NewTrainer = func(base []byte) (training.StyleTrainer, error) {
+		trainer, err := models[0].NewTrainer(base)
 		return blockingTrainer{trainer, &isBlocking}, err
 	}
 	var agents []*studiotest.Agent

@@ -38,7 +38,7 @@ func pretrainBase(t testing.TB, config *Config, pairs *dataset.Pairs, task *apiv
 }
 
 func createTrainer(t testing.TB, config *Config, pairs *dataset.Pairs) training.StyleTrainer {
-	trainer, err := config.NewTrainer(nil, pretrainBase(t, config, pairs, &apiv1.PretrainTask{Seed: 1}).GetBase())
+	trainer, err := config.NewTrainer(pretrainBase(t, config, pairs, &apiv1.PretrainTask{Seed: 1}).GetBase())
 	require.NoError(t, err)
 	return trainer
 }
@@ -100,7 +100,7 @@ func BenchmarkMix(b *testing.B) {
 	for _, config := range listConfigs() {
 		b.Run(fmt.Sprint(config.ImageSize), func(b *testing.B) {
 			short := getShortConfig(config.Name)
-			trainer, err := config.NewTrainer(nil, pretrainBase(b, short, renderPairs(short, 0, 16), nil).GetBase())
+			trainer, err := config.NewTrainer(pretrainBase(b, short, renderPairs(short, 0, 16), nil).GetBase())
 			require.NoError(b, err)
 			task := trainPartner(b, config, trainer)
 			b.Run("member", func(b *testing.B) {

@@ -5,7 +5,7 @@ type BaseView struct{ *trainer }
 
 // InspectBase returns a view of a result of Pretrain. The view is also a trainer.
 func (c *Config) InspectBase(encodedBase []byte) (BaseView, error) {
-	styleTrainer, err := c.NewTrainer(nil, encodedBase)
+	styleTrainer, err := c.NewTrainer(encodedBase)
 	if err != nil {
 		return BaseView{}, err
 	}

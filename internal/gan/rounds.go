@@ -7,7 +7,6 @@ import (
 	"math"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/nn"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -31,7 +30,7 @@ type trainer struct {
 }
 
 // NewTrainer returns the trainer for a result of Pretrain. It keeps encodedBase, which must not change afterwards.
-func (c *Config) NewTrainer(_ *dataset.Pairs, encodedBase []byte) (training.StyleTrainer, error) {
+func (c *Config) NewTrainer(encodedBase []byte) (training.StyleTrainer, error) {
 	decoded, err := c.decodeBase(encodedBase)
 	if err != nil {
 		return nil, err

@@ -84,9 +84,9 @@ func startRecordedAgent(
 	pairs := synthetic.NewStudio(1, styleIndex).RenderPairs(dataset.MinPairCount, builtIn.ImageSize)
 	require.NoError(t, dataset.WritePairs(directory, pairs))
 	recorded := builtIn
-	recorded.NewTrainer = func(pairs *dataset.Pairs, base []byte) (_ training.StyleTrainer, err error) {
+	recorded.NewTrainer = func(base []byte) (_ training.StyleTrainer, err error) {
 		trainer.base = base
-		trainer.StyleTrainer, err = builtIn.NewTrainer(pairs, base)
+		trainer.StyleTrainer, err = builtIn.NewTrainer(base)
 		return trainer, err
 	}
 	trainer.pairs = pairs

@@ -41,7 +41,7 @@ func (r *recomputation) addMember(builtIn training.Model, recorded *recordingTra
 	for index := range recorded.pairs.GetCount() {
 		require.False(r.t, bytes.Contains(recorded.base, recorded.pairs.GetSketch(index)), "the base holds real sketch %d", index)
 	}
-	trainer, err := builtIn.NewTrainer(nil, recorded.base)
+	trainer, err := builtIn.NewTrainer(recorded.base)
 	require.NoError(r.t, err)
 	keyring, err := sealing.OpenKeyring(home)
 	require.NoError(r.t, err)

@@ -228,7 +228,7 @@ func newTestStudio(t *testing.T, home string, rowValue float32, definition *apiv
 				Definition: definition,
 				ImageSize:  testImageSize,
 				Pretrain:   trainer.Pretrain,
-				NewTrainer: func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return trainer, nil },
+				NewTrainer: func([]byte) (training.StyleTrainer, error) { return trainer, nil },
 			},
 		},
 	}}

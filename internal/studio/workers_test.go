@@ -33,7 +33,7 @@ type testWorker struct {
 	studio  *testStudio
 	config  worker.Config
 	trainer *fakeTrainer
-	pairs   atomic.Pointer[dataset.Pairs]
+	base    atomic.Pointer[string]
 	stop    context.CancelFunc
 	result  chan error
 }
@@ -59,8 +59,8 @@ func (s *testStudio) addWorker(name string) *testWorker {
 	require.NoError(s.t, err)
 	added := &testWorker{name: name, studio: s, trainer: &fakeTrainer{rowValue: s.trainer.rowValue}}
 	trained := s.config.Models[0]
-	trained.NewTrainer = func(pairs *dataset.Pairs, _ []byte) (training.StyleTrainer, error) {
-		added.pairs.Store(pairs)
+	trained.NewTrainer = func(base []byte) (training.StyleTrainer, error) {
+		added.base.Store(new(string(base)))
 		return added.trainer, nil
 	}
 	added.config = worker.Config{Token: token, Addresses: token.GetAddresses(), Models: []Model{trained}, SlotCount: 1, Logger: s.config.Logger}
@@ -161,10 +161,10 @@ func TestRevocationCutsOnlyThatWorker(t *testing.T) {
 	studio.stopAgent()
 	studio.startAgent()
 	other.waitUntilOnline()
-	revoked.pairs.Store(nil)
+	revoked.base.Store(nil)
 	revoked.startWorker()
 	require.ErrorContains(t, <-revoked.result, "the token is revoked")
-	require.Nil(t, revoked.pairs.Load())
+	require.Nil(t, revoked.base.Load())
 }
 
 func TestFaultyWorkersChangeNoResult(t *testing.T) {
@@ -207,19 +207,19 @@ func TestWorkerFollowsTheDataSet(t *testing.T) {
 	writePairs(dataset.MinPairCount)
 	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) {
 		studio.config.Data, studio.config.DataDirectory = nil, directory
-		studio.config.Models[0].ImageSize = 256 // The data set then takes three pages.
+		studio.config.Models[0].Pretrain = func(
+			_ context.Context, pairs *dataset.Pairs, _ *apiv1.PretrainTask, _ func(*apiv1.PretrainProgress),
+		) (*apiv1.PretrainResult, error) {
+			return &apiv1.PretrainResult{Base: fmt.Append(nil, pairs.GetCount())}, nil
+		}
 	})
 	desk := studio.addWorker("desk")
 	desk.startWorker()
 	desk.waitUntilOnline()
 	writePairs(dataset.MinPairCount + 1)
-	coordinatortest.WaitUntil(t, "the worker has the new pair", func() bool {
-		pairs := desk.pairs.Load()
-		return pairs != nil && pairs.GetCount() == dataset.MinPairCount+1
+	coordinatortest.WaitUntil(t, "the worker has the base of the new revision", func() bool {
+		return *desk.base.Load() == fmt.Sprint(dataset.MinPairCount+1)
 	})
-	expected, err := dataset.LoadPairs(studio.ctx, directory, dataset.DefaultStyle, 256, dataset.ColorChannelCount)
-	require.NoError(t, err)
-	require.Equal(t, expected, desk.pairs.Load())
 }
 
 func TestWorkerOfAnotherReleaseIsRefused(t *testing.T) {

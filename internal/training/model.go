@@ -17,9 +17,9 @@ type Model struct {
 	// model should call it about once a second, with a checkpoint about every 20 seconds of work.
 	Pretrain func(ctx context.Context, pairs *dataset.Pairs, task *apiv1.PretrainTask,
 		reportProgress func(*apiv1.PretrainProgress)) (*apiv1.PretrainResult, error)
-	// NewTrainer returns the trainer of one style. pairs holds exactly the pairs on which Pretrain trained base, in the
-	// same order. The agent keeps the trainer for all mixes of that revision, so it can cache what it derives from base.
-	NewTrainer func(pairs *dataset.Pairs, base []byte) (StyleTrainer, error)
+	// NewTrainer returns the trainer for a result of Pretrain, which holds all that the mixes need of the style's pairs. The
+	// agent keeps the trainer for all mixes of that revision, so it can cache what it derives from base.
+	NewTrainer func(base []byte) (StyleTrainer, error)
 }
 
 // GetName returns the name in the model's manifest.

@@ -45,6 +45,9 @@ const (
 	// ExecutorServiceReadPairsProcedure is the fully-qualified name of the ExecutorService's ReadPairs
 	// RPC.
 	ExecutorServiceReadPairsProcedure = "/sketchmix.v1.ExecutorService/ReadPairs"
+	// ExecutorServiceReadBaseProcedure is the fully-qualified name of the ExecutorService's ReadBase
+	// RPC.
+	ExecutorServiceReadBaseProcedure = "/sketchmix.v1.ExecutorService/ReadBase"
 )
 
 // ExecutorServiceClient is a client for the sketchmix.v1.ExecutorService service.
@@ -57,8 +60,10 @@ type ExecutorServiceClient interface {
 	// CompleteTask ends a lease, also that of a cancelled task. It is refused if the result is invalid. The result of a
 	// lost lease is ignored.
 	CompleteTask(context.Context, *connect.Request[v1.CompleteTaskRequest]) (*connect.Response[v1.CompleteTaskResponse], error)
-	// ReadPairs returns one page of the studio's data set.
+	// ReadPairs returns one page of a style's pairs to an external trainer. It refuses a worker.
 	ReadPairs(context.Context, *connect.Request[v1.ReadPairsRequest]) (*connect.Response[v1.ReadPairsResponse], error)
+	// ReadBase returns a style's one-time training, which is all that a worker needs of it.
+	ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error)
 }
 
 // NewExecutorServiceClient constructs a client for the sketchmix.v1.ExecutorService service. By
@@ -96,6 +101,12 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("ReadPairs")),
 			connect.WithClientOptions(opts...),
 		),
+		readBase: connect.NewClient[v1.BaseSelector, v1.PretrainResult](
+			httpClient,
+			baseURL+ExecutorServiceReadBaseProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ReadBase")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -105,6 +116,7 @@ type executorServiceClient struct {
 	renewLease   *connect.Client[v1.RenewLeaseRequest, v1.RenewLeaseResponse]
 	completeTask *connect.Client[v1.CompleteTaskRequest, v1.CompleteTaskResponse]
 	readPairs    *connect.Client[v1.ReadPairsRequest, v1.ReadPairsResponse]
+	readBase     *connect.Client[v1.BaseSelector, v1.PretrainResult]
 }
 
 // AcquireTask calls sketchmix.v1.ExecutorService.AcquireTask.
@@ -127,6 +139,11 @@ func (c *executorServiceClient) ReadPairs(ctx context.Context, req *connect.Requ
 	return c.readPairs.CallUnary(ctx, req)
 }
 
+// ReadBase calls sketchmix.v1.ExecutorService.ReadBase.
+func (c *executorServiceClient) ReadBase(ctx context.Context, req *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error) {
+	return c.readBase.CallUnary(ctx, req)
+}
+
 // ExecutorServiceHandler is an implementation of the sketchmix.v1.ExecutorService service.
 type ExecutorServiceHandler interface {
 	// AcquireTask waits up to 10 seconds for a task.
@@ -137,8 +154,10 @@ type ExecutorServiceHandler interface {
 	// CompleteTask ends a lease, also that of a cancelled task. It is refused if the result is invalid. The result of a
 	// lost lease is ignored.
 	CompleteTask(context.Context, *connect.Request[v1.CompleteTaskRequest]) (*connect.Response[v1.CompleteTaskResponse], error)
-	// ReadPairs returns one page of the studio's data set.
+	// ReadPairs returns one page of a style's pairs to an external trainer. It refuses a worker.
 	ReadPairs(context.Context, *connect.Request[v1.ReadPairsRequest]) (*connect.Response[v1.ReadPairsResponse], error)
+	// ReadBase returns a style's one-time training, which is all that a worker needs of it.
+	ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error)
 }
 
 // NewExecutorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -172,6 +191,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("ReadPairs")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceReadBaseHandler := connect.NewUnaryHandler(
+		ExecutorServiceReadBaseProcedure,
+		svc.ReadBase,
+		connect.WithSchema(executorServiceMethods.ByName("ReadBase")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sketchmix.v1.ExecutorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ExecutorServiceAcquireTaskProcedure:
@@ -182,6 +207,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceCompleteTaskHandler.ServeHTTP(w, r)
 		case ExecutorServiceReadPairsProcedure:
 			executorServiceReadPairsHandler.ServeHTTP(w, r)
+		case ExecutorServiceReadBaseProcedure:
+			executorServiceReadBaseHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -205,4 +232,8 @@ func (UnimplementedExecutorServiceHandler) CompleteTask(context.Context, *connec
 
 func (UnimplementedExecutorServiceHandler) ReadPairs(context.Context, *connect.Request[v1.ReadPairsRequest]) (*connect.Response[v1.ReadPairsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.ExecutorService.ReadPairs is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ReadBase(context.Context, *connect.Request[v1.BaseSelector]) (*connect.Response[v1.PretrainResult], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.ExecutorService.ReadBase is not implemented"))
 }

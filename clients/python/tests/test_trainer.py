@@ -81,7 +81,7 @@ def model(consortium: Consortium, tmp_path: Path) -> str:
     result = consortium.register_model(manifest, {"trunk": np.zeros((2, 3)), "head": np.zeros(2)})
     assert result.returncode == 0, result.stderr
     for studio in "ab":
-        assert "served to the requester" in consortium.run_command(studio, "studio", "model", "enable", tmp_path.name)
+        assert "sealed to the requester" in consortium.run_command(studio, "studio", "model", "enable", tmp_path.name)
     consortium.run_command("a", "mix", "create", "--id", tmp_path.name, "--model", tmp_path.name, "--with", "b=25%")
     return tmp_path.name
 
@@ -103,14 +103,14 @@ def start_trainer(consortium: Consortium, model: str) -> Iterator[StartTrainer]:
 
 
 def assert_generator_is_right(consortium: Consortium, model: str) -> None:
-    """Requires that studio a trained with scale 1, and studio b with scale 3."""
+    """Requires that studio a trained with scale 1, and studio b with scale 1.5, which the coordinator does not clip."""
     wait_until("the mix has ended", lambda: "endedUnixMs" in consortium.read_mix(model)["mix"]["status"])
     assert consortium.read_mix(model)["explanation"] == "Complete."
     path = consortium.directory / f"{model}.safetensors"
     consortium.run_command("a", "mix", "export", model, str(path))
     generator = safetensors.numpy.load_file(path)
-    np.testing.assert_allclose(generator["trunk"], 4 * STEP, atol=0.0015)
-    np.testing.assert_allclose(generator["head"], [[1, 1], [3, 3]], rtol=0.02)
+    np.testing.assert_allclose(generator["trunk"], 2.5 * STEP, atol=0.0015)
+    np.testing.assert_allclose(generator["head"], [[1, 1], [1.5, 1.5]], rtol=0.02)
     assert generator["weights"].tolist() == [0.75, 0.25]
     assert generator["is_requester"]
     assert generator["sketch_shape"].tolist() == [2000, IMAGE_SIZE, IMAGE_SIZE]
@@ -119,7 +119,7 @@ def assert_generator_is_right(consortium: Consortium, model: str) -> None:
 def test_mix_waits_for_trainers_and_then_draws(consortium: Consortium, model: str, start_trainer: StartTrainer) -> None:
     wait_until("the mix names the cause", lambda: "no trainer of model" in consortium.run_command("a", "mix", "status", model))
     start_trainer("a", FakeTrainer(1))
-    start_trainer("b", FakeTrainer(3))
+    start_trainer("b", FakeTrainer(1.5))
     assert_generator_is_right(consortium, model)
     consortium.run_command("a", "draw", model, "pairs-a/photos/000000.png", "--weights", "b=1", "--output", "sketches")
     assert b"a=0,b=1" in (consortium.directory / "sketches" / "000000.png").read_bytes()
@@ -135,7 +135,7 @@ def test_failed_task_is_explained_and_repeated(
     Slot(FakeTrainer(100, fault), model, IMAGE_SIZE, sketchmix.Agent(consortium.directory / "a")).run_next_task()
     assert message in caplog.text
     start_trainer("a", FakeTrainer(1))
-    start_trainer("b", FakeTrainer(3))
+    start_trainer("b", FakeTrainer(1.5))
     assert_generator_is_right(consortium, model)
 
 
@@ -148,13 +148,13 @@ def test_task_of_a_lost_trainer_runs_on_the_next(
     wait_until("the trainer is lost", lambda: os.waitid(os.P_PID, process_id, os.WEXITED | os.WSTOPPED | os.WNOWAIT | os.WNOHANG))
     start_trainer("a", FakeTrainer(1))
     wait_until("the lease is lost", lambda: "1 lost" in consortium.describe_model(model))
-    start_trainer("b", FakeTrainer(3))
+    start_trainer("b", FakeTrainer(1.5))
     assert_generator_is_right(consortium, model)
 
 
 def test_trainer_that_holds_the_gil_keeps_its_task(consortium: Consortium, model: str, start_trainer: StartTrainer) -> None:
     start_trainer("a", FakeTrainer(1, "gil"))
-    start_trainer("b", FakeTrainer(3))
+    start_trainer("b", FakeTrainer(1.5))
     assert_generator_is_right(consortium, model)
     assert "0 failed, 0 lost" in consortium.describe_model(model)
 
@@ -169,7 +169,7 @@ class PreviewingTrainer(FakeTrainer):
 
 def test_preview_is_drawn_while_the_trainer_trains(consortium: Consortium, model: str, start_trainer: StartTrainer) -> None:
     start_trainer("a", PreviewingTrainer(1))
-    start_trainer("b", FakeTrainer(3))
+    start_trainer("b", FakeTrainer(1.5))
     arguments = ["draw", model, "pairs-a/photos/000000.png", "--weights", "b=1", "--preview", "--output", "previews"]
     wait_until("the preview is drawn", lambda: consortium.call_command("a", *arguments).returncode == 0)
     consortium.run_command("a", "mix", "cancel", model)
@@ -199,7 +199,7 @@ def test_trainer_outlives_a_wiped_agent(consortium: Consortium, model: str, star
     consortium.kill_process("a")
     shutil.rmtree(consortium.directory / "a" / "state")
     consortium.start_agent("a")
-    start_trainer("b", FakeTrainer(3))
+    start_trainer("b", FakeTrainer(1.5))
     assert_generator_is_right(consortium, model)
 
 

@@ -31,7 +31,7 @@ func NewStudio(ctx context.Context, config *gan.Config, pairs *dataset.Pairs, ta
 
 // LoadStudio returns the studio whose Base is base.
 func LoadStudio(config *gan.Config, base []byte) (*Studio, error) {
-	trainer, err := config.NewTrainer(nil, base)
+	trainer, err := config.NewTrainer(base)
 	return &Studio{Base: base, trainer: trainer}, err
 }
 

@@ -50,7 +50,7 @@ func trainGenerator(ctx context.Context, builtIn training.Model, pairs *dataset.
 	if err != nil {
 		return nil, err
 	}
-	trainer, trainerErr := builtIn.NewTrainer(nil, pretrained.GetBase())
+	trainer, trainerErr := builtIn.NewTrainer(pretrained.GetBase())
 	layout, err := model.NewLayout(builtIn.Definition)
 	if err := errors.Join(trainerErr, err); err != nil {
 		return nil, err

@@ -72,7 +72,7 @@ func (c *catalog) findEntry(name string) catalogEntry {
 	}
 	if extra, isFound := c.findExtraModel(name); isFound {
 		layout, layoutErr := c.buildLayout(extra.Definition)
-		if trainer, err := extra.NewTrainer(nil, nil); err == nil && layoutErr == nil {
+		if trainer, err := extra.NewTrainer(nil); err == nil && layoutErr == nil {
 			c.entries[name] = catalogEntry{layout: layout, extraTrainer: trainer}
 		}
 	}

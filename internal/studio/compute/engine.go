@@ -33,7 +33,7 @@ type Config struct {
 	// PreparedModels is as in styles.Config.
 	PreparedModels []string
 	// FindExtraModel, if set, returns a model that is enabled without being listed. It needs no pairs and no one-time training,
-	// so its NewTrainer receives nil for both.
+	// so its NewTrainer receives nil.
 	FindExtraModel func(name string) (training.Model, bool)
 	// Data is nil for a studio that trains only extra models.
 	Data styles.DataSource

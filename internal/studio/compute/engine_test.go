@@ -17,7 +17,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -46,7 +45,7 @@ func startEngine(t *testing.T, home string, limits *apiv1.ComputeLimits, runTask
 	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(home), 0o700))
 	f, group := &fixture{runTask: runTask}, lifecycle.NewGroup()
 	extra := training.Model{
-		Definition: gan.ListDefinitions()[0], NewTrainer: func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return f, nil },
+		Definition: gan.ListDefinitions()[0], NewTrainer: func([]byte) (training.StyleTrainer, error) { return f, nil },
 	}
 	var err error
 	f.Engine, err = Open(Config{

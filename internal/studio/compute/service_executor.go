@@ -74,7 +74,7 @@ func (s executorService) AcquireTask(ctx context.Context, request *connect.Reque
 
 func formatDataVersion(revision uint64) string { return strconv.FormatUint(revision, 10) }
 
-// acquireWorkerTask gives a task only to a worker that has the agent's models and has dropped its outdated pairs.
+// acquireWorkerTask gives a task only to a worker that has the agent's models and has dropped its outdated bases.
 func (s executorService) acquireWorkerTask(ctx context.Context, request *apiv1.AcquireTaskRequest) (*apiv1.AcquireTaskResponse, error) {
 	for _, builtIn := range s.config.Models {
 		if name := builtIn.GetName(); !bytes.Equal(request.GetModelDigests()[name], s.findEntry(name).layout.GetDigest()) {
@@ -108,8 +108,8 @@ func (s executorService) CompleteTask(ctx context.Context, request *connect.Requ
 func (s executorService) ReadPairs(
 	ctx context.Context, request *connect.Request[apiv1.ReadPairsRequest],
 ) (*connect.Response[apiv1.ReadPairsResponse], error) {
-	if request.Msg.GetBase() != nil {
-		return s.readBasePage(request.Msg.GetBase(), int(request.Msg.GetFirstIndex()))
+	if workerport.GetWorkerName(ctx) != "" {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("a worker may not read the studio's pairs"))
 	}
 	if err := validateImageFormat(request.Msg.GetImageSize(), request.Msg.GetChannelCount()); err != nil {
 		return nil, err
@@ -126,22 +126,14 @@ func (s executorService) ReadPairs(
 	}), nil
 }
 
-func (s executorService) readBasePage(selector *apiv1.BaseSelector, firstIndex int) (*connect.Response[apiv1.ReadPairsResponse], error) {
-	base := s.Styles.FindBase(selector.GetModel(), selector.GetStyle())
-	if base == nil || base.Version != selector.GetVersion() {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the data set changed during its download"))
+func (s executorService) ReadBase(
+	_ context.Context, request *connect.Request[apiv1.BaseSelector],
+) (*connect.Response[apiv1.PretrainResult], error) {
+	base := s.Styles.FindBase(request.Msg.GetModel(), request.Msg.GetStyle())
+	if base == nil || base.Version != request.Msg.GetVersion() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the base has been replaced"))
 	}
-	pairs := base.Pairs
-	start := min(firstIndex, pairs.GetCount()) * pairs.Size * pairs.Size
-	end := min(start+pagePixelCount, len(pairs.Sketches))
-	response := &apiv1.ReadPairsResponse{
-		DataVersion: base.Version, PairCount: uint32(pairs.GetCount()),
-		Photos: pairs.Photos[start*pairs.GetChannelCount() : end*pairs.GetChannelCount()], Sketches: pairs.Sketches[start:end],
-	}
-	if firstIndex == 0 {
-		response.Base = base.Result.GetBase()
-	}
-	return connect.NewResponse(response), nil
+	return connect.NewResponse(base.Result), nil
 }
 
 func validateImageFormat(size, channelCount uint32) error {

@@ -135,7 +135,7 @@ func (f *fixture) restartLibrary() {
 	for index, name := range []string{smallModel, largeModel} {
 		config.Models = append(config.Models, training.Model{
 			Definition: &apiv1.Model{Manifest: &apiv1.Manifest{Name: name}}, ImageSize: smallSize << index, Pretrain: f.pretrainBase,
-			NewTrainer: func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return nil, nil },
+			NewTrainer: func([]byte) (training.StyleTrainer, error) { return nil, nil },
 		})
 	}
 	var err error

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
@@ -14,9 +13,10 @@ type Base struct {
 	Model, Style string
 	// Version identifies this run of the one-time training, also across restarts.
 	Version string
-	// Sources lists the revisions that shaped the base. The first is that of Pairs.
+	// Sources lists the revisions that shaped the base. The first is that of PairIDs.
 	Sources []*apiv1.PairSource
-	Pairs   *dataset.Pairs
+	// PairIDs are the results of dataset.Pairs.ComputeID.
+	PairIDs []uint64
 	Result  *apiv1.PretrainResult
 	Trainer training.StyleTrainer
 }
@@ -194,7 +194,7 @@ func (l *Library) selectParent(prepared *preparation) (parent *Base, mustWait bo
 		base := l.findBase(modelName, candidate.name)
 		switch pending := candidate.preparations[modelName]; {
 		case base != nil:
-			isLarger := parent == nil || base.Pairs.GetCount() > parent.Pairs.GetCount()
+			isLarger := parent == nil || len(base.PairIDs) > len(parent.PairIDs)
 			if isLarger && l.validateSources(child.name, base.Sources) == sourcesValid {
 				parent = base
 			}

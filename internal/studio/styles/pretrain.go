@@ -12,72 +12,57 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
-// maxPairBytes bounds the pixels that one trainer holds in memory: 4,096 pairs at 128 pixels. One-time training takes fewer
+// maxPairBytes bounds the pixels that a one-time training holds in memory: 4,096 pairs at 128 pixels. It takes fewer
 // samples than that.
 const maxPairBytes = 256 << 20
 
-func (l *Library) readPairs(ctx context.Context, current run, entries []dataset.Entry) (*dataset.Pairs, []uint64, error) {
+func (l *Library) readPairs(ctx context.Context, current run) (pairs *dataset.Pairs, ids []uint64, err error) {
 	size := current.model.ImageSize
 	options := l.buildLoadOptions(size, dataset.GetModelChannelCount(size), &current.activity, StageLoad)
-	pairs, entries, err := current.revision.snapshot.ReadPairs(ctx, entries, options)
-	return pairs, dataset.ListIDs(entries), err
+	entries := current.revision.index.SelectEntries(maxPairBytes / (size * size * (options.ChannelCount + 1)))
+	if pairs, _, err = current.revision.snapshot.ReadPairs(ctx, entries, options); err != nil {
+		return nil, nil, err
+	}
+	for index := range pairs.GetCount() {
+		ids = append(ids, pairs.ComputeID(index))
+	}
+	return pairs, ids, checkSketchCount(pairs.CountDistinctSketches())
 }
 
 // loadBase returns nil if the stored base cannot be used.
-func (l *Library) loadBase(ctx context.Context, current run) (*Base, error) {
+func (l *Library) loadBase(_ context.Context, current run) (*Base, error) {
 	stored, err := l.readStoredBase(current.preparation, baseExtension)
 	if stored == nil {
 		return nil, err
 	}
-	entriesByID := map[uint64]dataset.Entry{}
-	for _, entry := range current.revision.index.Entries {
-		entriesByID[entry.ID] = entry
-	}
-	var entries []dataset.Entry
-	for _, id := range stored.GetPairIds() {
-		if entry, isPresent := entriesByID[id]; isPresent {
-			entries = append(entries, entry)
-		}
-	}
-	pairs, ids, err := l.readPairs(ctx, current, entries)
-	if err != nil || !slices.Equal(ids, stored.GetPairIds()) {
-		return nil, err
-	}
-	base, err := newBase(current, stored, pairs)
+	base, err := newBase(current, stored)
 	if err != nil {
 		l.config.Logger.Warn("a stored one-time training is unusable and runs again", "style", current.style.name, "error", err)
 	}
 	return base, nil
 }
 
-func newBase(current run, stored *apiv1.StoredBase, pairs *dataset.Pairs) (*Base, error) {
-	trainer, err := current.model.NewTrainer(pairs, stored.GetResult().GetBase())
+func newBase(current run, stored *apiv1.StoredBase) (*Base, error) {
+	trainer, err := current.model.NewTrainer(stored.GetResult().GetBase())
 	if err != nil {
 		return nil, err
 	}
 	return &Base{
 		Model: current.model.GetName(), Style: current.style.name, Version: stored.GetVersion(),
-		Sources: stored.GetSources(), Pairs: pairs, Result: stored.GetResult(), Trainer: trainer,
+		Sources: stored.GetSources(), PairIDs: stored.GetPairIds(), Result: stored.GetResult(), Trainer: trainer,
 	}, nil
 }
 
 // trainBase runs the one-time training, from its checkpoint if that has the same inputs, and stores the result.
 func (l *Library) trainBase(ctx context.Context, current run, previous, parent *Base) (*Base, error) {
-	size := current.model.ImageSize
-	maxPairCount := maxPairBytes / (size * size * (dataset.GetModelChannelCount(size) + 1))
-	pairs, ids, err := l.readPairs(ctx, current, current.revision.index.SelectEntries(maxPairCount))
-	if err == nil {
-		err = checkSketchCount(pairs.CountDistinctSketches())
-	}
+	pairs, ids, err := l.readPairs(ctx, current)
 	if err != nil {
 		return nil, err
 	}
 	task, stored := &apiv1.PretrainTask{Seed: rand.Uint64()}, &apiv1.StoredBase{Sources: current.sources, PairIds: ids}
 	if previous != nil {
 		task.PreviousBase, stored.OriginVersion = previous.Result.GetBase(), previous.Version
-		for index := range previous.Pairs.GetCount() {
-			task.PreviousPairIds = append(task.PreviousPairIds, previous.Pairs.ComputeID(index))
-		}
+		task.PreviousPairIds = previous.PairIDs
 	} else if parent != nil {
 		task.ParentBase, stored.OriginVersion = parent.Result.GetBase(), parent.Version
 	}
@@ -103,7 +88,7 @@ func (l *Library) trainBase(ctx context.Context, current run, previous, parent *
 		return nil, fmt.Errorf("one-time training of model %s: %w", current.model.GetName(), err)
 	}
 	stored.Version = cryptorand.Text()
-	base, err := newBase(current, stored, pairs)
+	base, err := newBase(current, stored)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -42,8 +41,8 @@ func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
 	page := browsertest.OpenPage(t)
 	models := compute.ListBuiltInModels()
 	model, resumed := models[0], make(chan struct{})
-	model.NewTrainer = func(pairs *dataset.Pairs, base []byte) (training.StyleTrainer, error) {
-		trainer, err := models[0].NewTrainer(pairs, base)
+	model.NewTrainer = func(base []byte) (training.StyleTrainer, error) {
+		trainer, err := models[0].NewTrainer(base)
 		return pausingTrainer{trainer, resumed}, err
 	}
 	cluster := coordinatortest.StartCluster(t, 1, model.Definition)

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -12,7 +11,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -53,7 +51,7 @@ func (c *trainerCache) buildRequest() *apiv1.AcquireTaskRequest {
 	return &apiv1.AcquireTaskRequest{ModelDigests: c.digests, DataVersion: c.dataVersion}
 }
 
-// replaceBases drops the trainers that response does not list, with their pairs, and downloads the first listed one.
+// replaceBases drops the trainers that response does not list, and downloads the first listed one.
 func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.AcquireTaskResponse) error {
 	c.mutex.Lock()
 	maps.DeleteFunc(c.trainers, func(version string, _ training.StyleTrainer) bool {
@@ -86,38 +84,18 @@ func (c *trainerCache) loadTrainer(ctx context.Context, selector *apiv1.BaseSele
 	if trainer := c.findTrainer(selector.GetVersion()); trainer != nil {
 		return trainer, nil
 	}
-	selected := c.models[selector.GetModel()] // The agent has checked that the worker has all its models.
-	pairs, base, err := c.downloadBase(ctx, selector, selected.ImageSize)
+	response, err := c.agent.ReadBase(ctx, connect.NewRequest(selector))
 	if err != nil {
 		return nil, err
 	}
-	trainer, err := selected.NewTrainer(pairs, base)
+	// The agent has checked that the worker has all its models.
+	trainer, err := c.models[selector.GetModel()].NewTrainer(response.Msg.GetBase())
 	if err != nil {
 		return nil, err
 	}
-	c.logger.Info("data set loaded into memory", "model", selector.GetModel(), "style", selector.GetStyle(), "pair_count", pairs.GetCount())
+	c.logger.Info("style loaded into memory", "model", selector.GetModel(), "style", selector.GetStyle())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.trainers[selector.GetVersion()] = trainer
 	return trainer, nil
-}
-
-func (c *trainerCache) downloadBase(ctx context.Context, selector *apiv1.BaseSelector, size int) (*dataset.Pairs, []byte, error) {
-	pairs := dataset.NewPairsWithChannels(0, size, dataset.GetModelChannelCount(size))
-	var base []byte
-	for {
-		request := &apiv1.ReadPairsRequest{Base: selector, FirstIndex: uint32(pairs.GetCount())}
-		response, err := c.agent.ReadPairs(ctx, connect.NewRequest(request))
-		if err != nil {
-			return nil, nil, err
-		}
-		page := response.Msg
-		if len(page.GetPhotos()) == 0 {
-			return nil, nil, errors.New("the agent sent a page without pairs")
-		}
-		pairs.Photos, pairs.Sketches = append(pairs.Photos, page.GetPhotos()...), append(pairs.Sketches, page.GetSketches()...)
-		if base = append(base, page.GetBase()...); pairs.GetCount() >= int(page.GetPairCount()) {
-			return pairs, base, nil
-		}
-	}
 }

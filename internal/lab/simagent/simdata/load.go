@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
@@ -27,7 +26,7 @@ func findLoadModel(name string) (training.Model, bool) {
 		return training.Model{}, false
 	}
 	definition, err := loadmodel.NewModel(deltaBytes)
-	newTrainer := func(*dataset.Pairs, []byte) (training.StyleTrainer, error) { return loadTrainer{}, nil }
+	newTrainer := func([]byte) (training.StyleTrainer, error) { return loadTrainer{}, nil }
 	return training.Model{Definition: definition, NewTrainer: newTrainer}, err == nil
 }
 
