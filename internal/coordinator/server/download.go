@@ -22,7 +22,9 @@ const (
 )
 
 // splitMessage returns the chunks of message that follow held, or all of them if held is a part of another message.
-func splitMessage(message interface{ MarshalVT() ([]byte, error) }, held *apiv1.ChunkPosition, chunkBytes int) ([]*apiv1.Chunk, error) {
+func splitMessage(
+	message interface{ MarshalVT() ([]byte, error) }, held *apiv1.ChunkPosition, chunkBytes int,
+) ([]*apiv1.Chunk, error) {
 	encoded, err := message.MarshalVT()
 	checksum, offset := crc32.ChecksumIEEE(encoded), 0
 	if held.GetChecksum() == checksum && int(held.GetOffsetBytes()) < len(encoded) {
@@ -45,7 +47,9 @@ func (s *Server) reserveDownload(ctx context.Context, message proto.Message) (fu
 	return func() { s.downloadPool.releaseBytes(owner, sizeBytes) }, nil
 }
 
-func (s *service) GetModel(ctx context.Context, request *connect.Request[apiv1.GetModelRequest]) (*connect.Response[apiv1.GetModelResponse], error) {
+func (s *service) GetModel(
+	ctx context.Context, request *connect.Request[apiv1.GetModelRequest],
+) (*connect.Response[apiv1.GetModelResponse], error) {
 	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, _ string, response *apiv1.GetModelResponse) (err error) {
 		readModel := func() (*apiv1.Model, error) { return machine.GetModel(store, request.Msg.GetName()) }
 		if held := request.Msg.GetResume(); held != nil {
@@ -64,12 +68,17 @@ func (s *service) GetModel(ctx context.Context, request *connect.Request[apiv1.G
 	})
 }
 
-func (s *service) GetVersions(ctx context.Context, request *connect.Request[apiv1.GetVersionsRequest], stream *connect.ServerStream[apiv1.GetVersionsResponse]) error {
+func (s *service) GetVersions(
+	ctx context.Context, request *connect.Request[apiv1.GetVersionsRequest],
+	stream *connect.ServerStream[apiv1.GetVersionsResponse],
+) error {
 	return s.encodeError(ctx, s.sendVersions(ctx, request.Msg, stream))
 }
 
 // sendVersions holds one version at a time, and no lock while it sends.
-func (s *Server) sendVersions(ctx context.Context, request *apiv1.GetVersionsRequest, stream *connect.ServerStream[apiv1.GetVersionsResponse]) error {
+func (s *Server) sendVersions(
+	ctx context.Context, request *apiv1.GetVersionsRequest, stream *connect.ServerStream[apiv1.GetVersionsResponse],
+) error {
 	caller, after := getCall(ctx).studio.id, request.GetAfter()
 	var mix *apiv1.Mix
 	err := s.viewLinearizable(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
@@ -104,9 +113,18 @@ func (s *Server) sendVersions(ctx context.Context, request *apiv1.GetVersionsReq
 		if err != nil {
 			return err
 		}
-		sent = next
+		if sent = next; isWaitingForMember(mix, caller) {
+			getCall(ctx).studio.hasDownloaded.Store(true)
+		}
 	}
 	return nil
+}
+
+// isWaitingForMember reports whether the mix expects a delta or the generator of the studio.
+func isWaitingForMember(mix *apiv1.Mix, studioID string) bool {
+	index, status := mix.GetSpec().FindMember(studioID), mix.GetStatus()
+	return status.GetMembers()[index].GetRole() == apiv1.MemberRole_MEMBER_ROLE_EXPECTED ||
+		index == 0 && status.GetHasFinishedRounds()
 }
 
 func sendVersion(
