@@ -68,7 +68,8 @@ func TestNamedStylesAreSharedBlendedAndRefreshed(t *testing.T) {
 	require.Regexp(t, `^NUMBER.*\n1 +a +maria .*the style.*\n\nHOLDER.*\na +flats +the style +1 `,
 		partner.requireSuccess("studio", "uses", deleted))
 	require.NotContains(t, partner.requireSuccess("studio", "uses", "styles/private"), "maria")
-	partner.requireFailure("never trained on a pair at", "studio", "uses", "photos/misspelled")
+	partner.requireFailure("no record of a photo at", "studio", "uses", "photos/misspelled")
+	partner.requireFailure("not of sketches", "studio", "uses", "styles/flats/sketches")
 
 	cluster.StopNode("node-1")
 	require.Regexp(t, `(?s)State +complete.*a/kenji +50.0%.*a/Maria +50.0%`,

@@ -57,6 +57,11 @@ func normalizePath(name string) string {
 	return foldName(path.Join(".", strings.ReplaceAll(strings.Trim(name, `"`), `\`, "/")))
 }
 
+// listPathKeys returns both meanings of name: relative to the data set's directory, and to its photos directory.
+func listPathKeys(name string) []string {
+	return []string{normalizePath(name), path.Join(PhotosDirectory, normalizePath(name))}
+}
+
 // PathSet finds which of a list of photos and directories contains a photo.
 type PathSet map[string][]int
 
@@ -64,7 +69,7 @@ type PathSet map[string][]int
 func NewPathSet(paths []string) PathSet {
 	set := PathSet{}
 	for index, name := range paths {
-		for _, key := range []string{normalizePath(name), path.Join(PhotosDirectory, normalizePath(name))} {
+		for _, key := range listPathKeys(name) {
 			set[key] = append(set[key], index)
 		}
 	}
@@ -117,6 +122,16 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 		if !isMatched[line] {
 			problem := Problem{definitions[owner].path, fmt.Sprintf("line %q matches no pair; correct or remove it", lines[line])}
 			defined[owner].problems = append(defined[owner].problems, problem)
+			if enclosing := l.findEnclosingStyle(lines[line]); enclosing != nil {
+				enclosing.unmatchedDefinition = problem.Path
+			}
+			for _, key := range listPathKeys(lines[line]) {
+				for _, enclosingLine := range slices.Concat(set.FindContaining(key)...) {
+					if other := owners[enclosingLine]; other != owner {
+						defined[other].unmatchedDefinition = problem.Path
+					}
+				}
+			}
 		}
 	}
 	for index, entry := range definitions {
@@ -124,6 +139,16 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 			l.Styles = append(l.Styles, defined[index])
 		}
 	}
+}
+
+// findEnclosingStyle returns the style in whose directories a definition's line is, or nil.
+func (l *Listing) findEnclosingStyle(line string) *Style {
+	for _, style := range l.Styles {
+		if strings.HasPrefix(normalizePath(line), normalizePath(style.root)+"/") {
+			return style
+		}
+	}
+	return l.FindStyle(DefaultStyle)
 }
 
 // DefineStyle writes or replaces the definition that makes the pairs at paths a style, without moving them. Each path is that

@@ -25,7 +25,8 @@ type Listing struct {
 	// Problems lists the entries of the styles directory that give no style.
 	Problems []Problem
 	// visited holds the resolved directories of all images.
-	visited map[string]string
+	visited           map[string]string
+	directoryStatuses directoryStatuses
 }
 
 // Style is the list of one style's pairs.
@@ -33,10 +34,15 @@ type Style struct {
 	Name string
 
 	directory string
-	pairs     []filePair
-	problems  []Problem
+	// root is the directory of the style's layout, relative to directory. It is empty for a definition.
+	root     string
+	pairs    []filePair
+	problems []Problem
 	// hasUnnamedSides is set if only the content tells which file of a pair is the photo.
 	hasUnnamedSides bool
+	// unmatchedDefinition is the path of a definition with a line inside this style that matches no pair, or "". If that line's
+	// files were renamed, they are now among this style's pairs.
+	unmatchedDefinition string
 }
 
 // styleRoot is a directory with one of the layouts.
@@ -47,12 +53,12 @@ type styleRoot struct {
 
 // Scan lists the image files of every style in directory without opening them.
 func Scan(ctx context.Context, directory string) (*Listing, error) {
-	listing := &Listing{}
+	images := newWalker(directory)
+	listing := &Listing{directoryStatuses: images.directoryStatuses}
 	roots, definitions, err := listing.findStyles(directory)
 	if err != nil {
 		return nil, err
 	}
-	images := newWalker(directory)
 	for _, root := range roots {
 		for _, subdirectory := range root.subdirectories {
 			images.reserveTree(path.Join(root.path, subdirectory))
@@ -62,6 +68,7 @@ func Scan(ctx context.Context, directory string) (*Listing, error) {
 		style, err := images.scanStyle(ctx, root.name, root.path, root.subdirectories)
 		switch {
 		case err == nil:
+			style.root = root.path
 			listing.Styles = append(listing.Styles, style)
 		case root.name == DefaultStyle || ctx.Err() != nil:
 			return nil, err
@@ -77,6 +84,7 @@ func Scan(ctx context.Context, directory string) (*Listing, error) {
 
 // findStyles returns an error unless directory has at least one style.
 func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions []definition, err error) {
+	l.directoryStatuses.recordStatus(directory)
 	subdirectories, layoutErr := findLayout(directory)
 	if layoutErr == nil {
 		roots = append(roots, styleRoot{DefaultStyle, ".", subdirectories})
@@ -87,6 +95,7 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 	if err != nil {
 		return nil, nil, err
 	}
+	l.directoryStatuses.recordStatus(filepath.Join(directory, stylesName))
 	pathsByName := map[string]string{}
 	for _, entry := range entries {
 		entryPath := path.Join(stylesName, entry.Name())
@@ -109,6 +118,7 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 			}
 			definitions = append(definitions, definition{name: name, path: entryPath, prefixes: prefixes, isValid: err == nil})
 		} else if err == nil {
+			l.directoryStatuses.recordStatus(filepath.Join(directory, entryPath))
 			if subdirectories, err = findLayout(filepath.Join(directory, entryPath)); err == nil {
 				roots = append(roots, styleRoot{name, entryPath, subdirectories})
 			}
@@ -137,7 +147,7 @@ func readStylesDirectory(directory string) (name string, entries []os.DirEntry, 
 
 // CheckLayout returns an error unless directory has the subdirectories of at least one style. It reads no image.
 func CheckLayout(directory string) error {
-	_, _, err := (&Listing{}).findStyles(directory)
+	_, _, err := (&Listing{directoryStatuses: directoryStatuses{}}).findStyles(directory)
 	return err
 }
 
@@ -156,6 +166,17 @@ func (l *Listing) ContainsPath(path string) bool {
 		return false
 	}
 	return l.visited[resolved] != "" || l.visited[filepath.Dir(resolved)] != ""
+}
+
+// HasChangedDirectory reports whether a file has been added, removed or renamed since the scan. It reads only the status of
+// each directory, so it misses a file that was overwritten in place.
+func (l *Listing) HasChangedDirectory() bool {
+	for path, scanned := range l.directoryStatuses {
+		if current, _ := readFileStatus(path); current != scanned {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Listing) listKeys() map[versionKey]bool {
@@ -180,7 +201,7 @@ func (s *Style) GetFingerprint() string {
 			digest.Write(key[:])
 		}
 	}
-	_, _ = fmt.Fprint(digest, s.problems)
+	_, _ = fmt.Fprint(digest, s.problems, s.unmatchedDefinition)
 	return hex.EncodeToString(digest.Sum(nil))
 }
 

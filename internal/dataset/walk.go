@@ -33,18 +33,25 @@ type walker struct {
 	problems []Problem
 	// visited maps each resolved directory to its first relative path, which ends cycles of symbolic links.
 	visited map[string]string
+	// directoryStatuses holds the status that each directory had before it was read.
+	directoryStatuses directoryStatuses
 	// reserved maps the resolved root of each tree that will be walked to its relative path.
 	reserved map[string]string
 	// pendingLinks holds the symbolic links to directories that walkTree has yet to follow.
 	pendingLinks []string
 }
 
+// directoryStatuses is by path. The status of a directory that cannot be read is the zero value.
+type directoryStatuses map[string]fileStatus
+
+func (d directoryStatuses) recordStatus(path string) { d[path], _ = readFileStatus(path) }
+
 func isSystemEntry(entry fs.DirEntry) bool {
 	return strings.HasPrefix(entry.Name(), ".") || slices.Contains(systemNames, strings.ToLower(entry.Name()))
 }
 
 func newWalker(root string) *walker {
-	return &walker{root: root, visited: map[string]string{}, reserved: map[string]string{}}
+	return &walker{root: root, visited: map[string]string{}, reserved: map[string]string{}, directoryStatuses: directoryStatuses{}}
 }
 
 // resolvePath returns the absolute form of an existing path without symbolic links.
@@ -115,6 +122,7 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 		return fmt.Errorf("same directory as %q; remove the link", first)
 	}
 	w.visited[resolved] = directory
+	w.directoryStatuses.recordStatus(resolved)
 	entries, err := os.ReadDir(resolved)
 	if err != nil {
 		return err

@@ -51,8 +51,8 @@ func (s *Server) newRevisionFilter(request *apiv1.ListUsesRequest) (func(*storep
 	if paths := request.GetPaths(); len(paths) > 0 {
 		for _, path := range paths {
 			if len(s.compute.Styles.ListRevisionsWithPairs([]string{path})) == 0 {
-				return nil, apiv1.NewInvalidRequest("the agent has never trained on a pair at %q; "+
-					"a path is absolute, or relative to the data directory", path)
+				return nil, apiv1.NewInvalidRequest("the agent has no record of a photo at %q; expected a photo or a "+
+					"directory of photos, not of sketches, as an absolute path or relative to the data directory", path)
 			}
 		}
 		revisions = s.compute.Styles.ListRevisionsWithPairs(paths)

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -48,6 +49,7 @@ type Library struct {
 	config                     Config
 	cache                      *dataset.Cache
 	scanTrigger, changeTrigger chan struct{}
+	startedScanCount           atomic.Uint64
 
 	mutex sync.Mutex // guards the fields below, and those of every style and preparation
 	// changed is closed and replaced by every update.
@@ -56,6 +58,9 @@ type Library struct {
 	// snapshot is nil before the first scan and while scanProblem is set.
 	snapshot    *Snapshot
 	scanProblem string
+	// Uploads wait while finishedScanCount is below requiredScanCount.
+	finishedScanCount, requiredScanCount uint64
+	nextDirectoryCheckTime               time.Time
 }
 
 // style is the state of one style. It stays in the library when its files are gone, because its history does.

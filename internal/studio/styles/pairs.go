@@ -61,6 +61,11 @@ func (l *Library) ReadPage(ctx context.Context, styleName string, size, channelC
 	page, options := &Page{Revision: current.number}, l.buildLoadOptions(size, channelCount, nil, "")
 	err = l.config.RunInSlot(ctx, apiv1.TaskReadPairs, func(ctx context.Context) (err error) {
 		if index == nil {
+			isKnown := map[uint64]bool{}
+			for _, entry := range current.index.Entries {
+				isKnown[entry.ID] = true
+			}
+			options.IsKnownPair = func(id uint64) bool { return isKnown[id] }
 			if index, err = current.snapshot.Import(ctx, options); err != nil {
 				return err
 			}

@@ -18,6 +18,8 @@ const (
 	minScanInterval = time.Second
 	// scanIntervalFactor keeps the scans of a large data set below 0.5% of the time.
 	scanIntervalFactor = 200
+	// directoryCheckIntervalFactor keeps the checks before uploads below 5% of the time on a slow file system.
+	directoryCheckIntervalFactor = 20
 	// emptyDataRetention is how long images and bases outlive a data set with no pairs at all, which is usually an unmounted
 	// share. Nothing is trained from them in that time.
 	emptyDataRetention = time.Hour
@@ -41,6 +43,27 @@ type revision struct {
 // RequestScan makes the library scan the data set soon.
 func (l *Library) RequestScan() { lifecycle.SendTrigger(l.scanTrigger) }
 
+// waitForCurrentScan returns after a new scan if a directory has changed since the latest one, and otherwise at once.
+func (l *Library) waitForCurrentScan(ctx context.Context) error {
+	start := time.Now()
+	l.mutex.Lock()
+	snapshot, isDue := l.snapshot, !start.Before(l.nextDirectoryCheckTime)
+	l.mutex.Unlock()
+	hasChanged := isDue && snapshot != nil && snapshot.HasChangedDirectory != nil && snapshot.HasChangedDirectory()
+	checkDuration := time.Since(start)
+	l.mutex.Lock()
+	if isDue {
+		l.nextDirectoryCheckTime = start.Add(directoryCheckIntervalFactor * checkDuration)
+	}
+	if hasChanged {
+		l.requiredScanCount = l.startedScanCount.Load() + 1
+		l.RequestScan()
+	}
+	requiredScanCount := l.requiredScanCount
+	l.mutex.Unlock()
+	return l.waitUntil(ctx, func() bool { return l.finishedScanCount >= requiredScanCount })
+}
+
 func (l *Library) getMinScanInterval() time.Duration {
 	return min(minScanInterval, l.config.MaxScanInterval)
 }
@@ -49,7 +72,7 @@ func (l *Library) runScanLoop(ctx context.Context) {
 	var purgedFingerprints map[string]string
 	lastNonEmptyTime := time.Now()
 	for {
-		start := time.Now()
+		start, scanNumber := time.Now(), l.startedScanCount.Add(1)
 		snapshot, err := l.config.Data.ScanStyles(ctx)
 		if ctx.Err() != nil {
 			return
@@ -59,6 +82,7 @@ func (l *Library) runScanLoop(ctx context.Context) {
 		// Deletions take effect at once, but imports start only after the cache has learned of the new files.
 		l.mutex.Lock()
 		l.applyScan(snapshot, fingerprints, err)
+		l.finishedScanCount = scanNumber
 		l.mutex.Unlock()
 		if pairCount > 0 {
 			lastNonEmptyTime = time.Now()
@@ -150,6 +174,8 @@ func (l *Library) reconcileImport(target *style) {
 func (l *Library) importRevision(ctx context.Context, target *style, next *revision, previous *history) (_ *history, err error) {
 	selected := l.selectDefaultModel(next.snapshot)
 	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize), &target.importing, StageImport)
+	previousPairs := previous.listLatestPairs()
+	options.IsKnownPair = func(id uint64) bool { return previousPairs[id] != nil }
 	if next.index, err = next.snapshot.Import(ctx, options); err != nil {
 		return nil, err
 	}

@@ -22,6 +22,8 @@ type Snapshot struct {
 	Problems []dataset.Problem
 	// RemoveDeletedImages, if set, removes from cache every image that is not in this snapshot.
 	RemoveDeletedImages func(cache *dataset.Cache) error
+	// HasChangedDirectory, if set, is the method of dataset.Listing.
+	HasChangedDirectory func() bool
 }
 
 // StyleSnapshot is one style of a Snapshot. Its methods are those of dataset.Style.
@@ -44,7 +46,7 @@ func (d DirectorySource) ScanStyles(ctx context.Context) (*Snapshot, error) {
 		return nil, err
 	}
 	snapshot := &Snapshot{
-		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems,
+		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, HasChangedDirectory: listing.HasChangedDirectory,
 		RemoveDeletedImages: func(cache *dataset.Cache) error { return cache.RemoveDeletedImages(listing) },
 	}
 	for _, style := range listing.Styles {
