@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
 )
 
 // The noise planes. All derive from the same white noise, so that similar textures of two styles coincide in a blend.
@@ -41,17 +43,21 @@ func blurNoise(noise []float32, passCount int) []float32 {
 	for _, value := range noise {
 		meanSquare += float64(value*value) / float64(len(noise))
 	}
-	scaled := make([]float32, len(noise))
-	addScaled(scaled, noise, float32(1/math.Sqrt(meanSquare)))
-	return scaled
+	return applyAffine(plane.Plane{Width: len(noise), Height: 1, Values: noise}, float32(1/math.Sqrt(meanSquare)), 0).Values
 }
 
 var noiseTablesBySize sync.Map
 
-func getNoiseTables(size int) [noisePlaneCount][]float32 {
+// cropNoise returns the noise planes of one sketch.
+func cropNoise(size int, seed uint64) (planes []plane.Plane) {
 	tables, isFound := noiseTablesBySize.Load(size)
 	if !isFound {
 		tables, _ = noiseTablesBySize.LoadOrStore(size, createNoiseTables(size))
 	}
-	return tables.([noisePlaneCount][]float32)
+	offsetCount := uint64(noiseTableWidth - size)
+	for _, table := range tables.([noisePlaneCount][]float32) {
+		crop := table[(seed>>32)%offsetCount*noiseTableWidth+(seed>>32)/offsetCount%offsetCount:]
+		planes = append(planes, plane.Generate(size, size, func(x, y int) float32 { return crop[y*noiseTableWidth+x] }))
+	}
+	return planes
 }

@@ -1,83 +1,60 @@
 package retired
 
 import (
-	"math"
-
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/retired/nn"
 )
 
-// The layers of a style: the base, and then the amplitude of each texture.
 const (
-	baseLayer = iota
-	waveLayer
-	grainLayer
-	blotchLayer
-	layerCount
-	textureCount = layerCount - 1
+	// A style's layers are its base and the amplitudes of its three textures: a sum of waves and two filtered noises.
+	layerCount = 4
+	// The shading filter has one output for outside the garment and one for inside.
+	shadingCount = 2
 )
 
-// The channels of a style's shading filter.
-const (
-	outerShading = iota
-	innerShading
-	shadingCount
-)
-
-// style holds the generator's weights for one studio's way of drawing:
-//
-//	ink = clamp(base + shading + Σ amplitude[k]·clamp(texture[k], -1, 1), 0, 1)
-//
-// The base and each amplitude are weighted sums of the regions. The textures are a sum of waves and two filtered noises.
+// style draws clamp(base + shading + Σ amplitude[k]·clamp(texture[k], -1, 1), 0, 1). The base and each amplitude are weighted
+// sums of the regions, and the shading filters the garment's silhouette.
 type style struct {
-	// regionWeights has the shape [region][layer]. Amplitudes are not negative.
-	regionWeights *nn.Parameter
-	// shading filters the garment's silhouette, which draws cast shadows outside the garment and bands inside it.
-	shading      *nn.Convolution
-	noiseFilters *nn.Convolution
-	waves        *waves
+	regionWeights, shadingWeights, noiseWeights, noiseBiases []float32
+	waves                                                    waves
 }
 
-// newStyle returns a plain outline with faint textures, from which training starts. Their signs and phases are the same
-// in every style, so that similar textures of two members add up in a blend.
-func newStyle(imageSize int) *style {
-	const lineInk, paperInk, amplitude, noiseGain = 0.8, 0.03, 0.08, 0.25
-	s := &style{
-		regionWeights: nn.NewParameter(regionCount * layerCount), shading: nn.NewConvolution(nn.TapCount, shadingCount, false),
-		noiseFilters: nn.NewConvolution(noisePlaneCount, noisePlaneCount, true), waves: newWaves(imageSize),
-	}
-	for band, distance := range distanceKnots {
-		weights := s.regionWeights.Values[band*layerCount:][:layerCount]
-		weights[baseLayer] = paperInk + lineInk*max(1-getMagnitude(distance), 0)
-		if band < bandCount-1 {
-			weights[waveLayer], weights[grainLayer], weights[blotchLayer] = amplitude, amplitude, amplitude
+// newStyle returns a style of zeros and views of its weights, whose names start with prefix.
+func newStyle(imageSize int, prefix string) (s style, tensors []model.NamedTensor) {
+	addTensor := func(name string, shape ...int) []float32 {
+		count := 1
+		for _, length := range shape {
+			count *= length
 		}
+		tensors = append(tensors, model.NamedTensor{Name: prefix + "." + name, Shape: shape, Values: make([]float32, count)})
+		return tensors[len(tensors)-1].Values
 	}
-	for plane := range noisePlaneCount {
-		s.noiseFilters.Weights.Values[(plane*nn.TapCount+centerTap)*noisePlaneCount+plane] = noiseGain
-	}
-	return s
+	waveCount := wavesPerScale * min(imageSize/frameUnits, 2)
+	s.regionWeights = addTensor("region_weights", regionCount, layerCount)
+	s.waves.frequencies, s.waves.weights = addTensor("wave_frequencies", waveCount, 2), addTensor("wave_weights", waveCount, 2)
+	s.waves.bias, s.shadingWeights = addTensor("wave_bias", 1), addTensor("shading.weight", tapCount, 3, 3, shadingCount)
+	s.noiseWeights = addTensor("noise_filter.weight", noisePlaneCount, 3, 3, noisePlaneCount)
+	s.noiseBiases = addTensor("noise_filter.bias", noisePlaneCount)
+	return s, tensors
 }
 
-func getMagnitude(value float32) float32 { return float32(math.Abs(float64(value))) }
-
-// listTensors returns views of the weights, whose names start with prefix.
-func (s *style) listTensors(prefix string) []model.NamedTensor {
-	tensors := []model.NamedTensor{
-		{Name: prefix + ".region_weights", Shape: []int{regionCount, layerCount}, Values: s.regionWeights.Values},
-		{Name: prefix + ".wave_frequencies", Shape: []int{s.waves.getCount(), 2}, Values: s.waves.frequencies.Values},
-		{Name: prefix + ".wave_weights", Shape: []int{s.waves.getCount(), 2}, Values: s.waves.weights.Values},
-		createFlatTensor(prefix+".wave_bias", s.waves.bias.Values),
+func (s style) drawSketch(r *regions, seed uint64) plane.Plane {
+	size := r.distance.Width
+	layers := mixPlanes(r.masks, s.regionWeights, make([]float32, layerCount))
+	textures := mixPlanes(listTaps(1, cropNoise(size, seed)...), s.noiseWeights, s.noiseBiases)
+	ink := layers[0]
+	for index, texture := range append([]plane.Plane{s.waves.drawWaves(size, seed)}, textures...) {
+		ink = addScaled(ink, clampPlane(texture, -1, 1).MultiplyValues(layers[1+index]), 1)
 	}
-	tensors = append(tensors, listConvolutionTensors(prefix+".shading", s.shading)...)
-	return append(tensors, listConvolutionTensors(prefix+".noise_filter", s.noiseFilters)...)
-}
 
-// createCopy returns a style with the same weights. A style has scratch memory, so each goroutine needs its own.
-func (s *style) createCopy(imageSize int) *style {
-	copied, tensors := newStyle(imageSize), s.listTensors("")
-	for i, tensor := range copied.listTensors("") {
-		copy(tensor.Values, tensors[i].Values)
+	// Copies of the silhouette, 2 frame units apart, widen the filter's reach.
+	silhouettes := listTaps(2*size/frameUnits, applyRamp(r.distance, 0.5, -0.5))
+	shading := mixPlanes(listTaps(1, silhouettes...), s.shadingWeights, make([]float32, shadingCount))
+	// The inner shading filters 1 - silhouette, up to sign, so that it vanishes far from the outline as the outer one does.
+	var innerSum float32
+	for i := 1; i < len(s.shadingWeights); i += shadingCount {
+		innerSum += s.shadingWeights[i]
 	}
-	return copied
+	ink = addScaled(ink, shading[0].MultiplyValues(r.outside), 1)
+	return clampPlane(addScaled(ink, applyAffine(shading[1], 1, -innerSum).MultiplyValues(r.inside), 1), 0, 1)
 }

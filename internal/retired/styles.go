@@ -1,67 +1,61 @@
+// Package retired draws with the stored generators of the models sketch16-v1, sketch32-v1 and sketch64-v1, which can no
+// longer be trained. A style of theirs is a weighted sum of soft regions of the photo, modulated by waves and noise.
+//
+// The sketches must keep the same pixels, so every operation rounds as the models' vector kernels did. A conversion to
+// float32 around a product keeps the compiler from fusing it with a sum.
 package retired
 
 import (
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/retired/nn"
-	"github.com/sketchmix/sketchmix/internal/retired/outline"
 )
 
-// ListModelNames returns the names of the retired models.
+// ListModelNames returns the names of the retired models. Each has twice the image size of the one before it.
 func ListModelNames() []string { return []string{"sketch16-v1", "sketch32-v1", "sketch64-v1"} }
+
+// GetImageSize returns the width and height in pixels of a retired model's images, or false for any other model.
+func GetImageSize(modelName string) (int, bool) {
+	if index := slices.Index(ListModelNames(), modelName); index >= 0 {
+		return frameUnits << index, true
+	}
+	return 0, false
+}
 
 // Styles holds the styles of a stored generator. Once its weights are loaded, it is safe for concurrent use.
 type Styles struct {
 	imageSize int
-	studios   []string
-	styles    []*style
+	styles    []style
+	tensors   []model.NamedTensor
 }
 
 // NewStyles returns one style per studio. The caller loads their weights through ListTensors.
 func NewStyles(imageSize int, studios []string) *Styles {
-	g := &Styles{imageSize: imageSize, studios: studios}
-	for range studios {
-		g.styles = append(g.styles, newStyle(imageSize))
+	result := &Styles{imageSize: imageSize}
+	for _, studio := range studios {
+		created, tensors := newStyle(imageSize, "style."+studio)
+		result.styles, result.tensors = append(result.styles, created), append(result.tensors, tensors...)
 	}
-	return g
+	return result
 }
 
 // ListTensors returns views of the weights, in their stored order.
-func (g *Styles) ListTensors() (tensors []model.NamedTensor) {
-	for i, s := range g.styles {
-		tensors = append(tensors, s.listTensors("style."+g.studios[i])...)
-	}
-	return tensors
-}
+func (s *Styles) ListTensors() []model.NamedTensor { return slices.Clone(s.tensors) }
 
 // Draw returns one sketch (ink) per photo (luminance): the mean of the styles under weights, which sum to 1.
-func (g *Styles) Draw(photos []uint8, weights []float32, seed uint64) []uint8 {
-	size, pixelCount := g.imageSize, g.imageSize*g.imageSize
-	detector := detectorPool.Get().(*outline.Detector)
-	defer detectorPool.Put(detector)
-	r, analysis, blend, sketches := newRenderer(size), newGeometry(size), nn.NewPlane(size), make([]uint8, len(photos))
-	styles := make([]*style, len(g.styles))
-	for i, s := range g.styles {
-		styles[i] = s.createCopy(size)
-	}
-	for first, count := 0, len(photos)/pixelCount; first < count; first += nn.BatchSize {
-		var images [nn.BatchSize][]uint8
-		var seeds [nn.BatchSize]uint64
-		for image := range images { // The last photo pads the last batch.
-			images[image] = photos[min(first+image, count-1)*pixelCount:][:pixelCount]
-			seeds[image] = rand.NewPCG(seed, uint64(crc32.ChecksumIEEE(images[image]))).Uint64()
+func (s *Styles) Draw(photos []uint8, weights []float32, seed uint64) []uint8 {
+	sketches := make([]uint8, 0, len(photos))
+	for photo := range slices.Chunk(photos, s.imageSize*s.imageSize) {
+		photoSeed := rand.NewPCG(seed, uint64(crc32.ChecksumIEEE(photo))).Uint64()
+		masks, blend := findRegions(measureGeometry(photo, s.imageSize)), plane.New(s.imageSize, s.imageSize)
+		for i, style := range s.styles {
+			blend = addScaled(blend, style.drawSketch(masks, photoSeed), weights[i])
 		}
-		analysis.setPhotos(&images, detector)
-		r.setBatch(analysis, &seeds)
-		blend.Clear()
-		for i, s := range styles {
-			r.runForward(s)
-			blend.SetWeightedSum(blend, 1, r.output, weights[i])
-		}
-		for image := range min(nn.BatchSize, count-first) {
-			blend.ReadImage(sketches[(first+image)*pixelCount:], image)
+		for _, ink := range clampPlane(blend, 0, 1).Values {
+			sketches = append(sketches, uint8(float32(ink*255)+0.5))
 		}
 	}
 	return sketches
