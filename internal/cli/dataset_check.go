@@ -73,7 +73,8 @@ func newDatasetCheckCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&options.size, "size", 0, "image size of the model in pixels (default: the one that suits each style)")
-	command.Flags().StringVar(&options.previewPath, "preview", "", "PNG `file` for the preview sheet (default: a new temporary file)")
+	command.Flags().StringVar(&options.previewPath, "preview", "",
+		"PNG `file` for the preview sheet (default: a new temporary file)")
 	command.Flags().BoolVar(&options.printsJSON, "json", false, "print the report as JSON")
 	return command
 }
@@ -88,7 +89,8 @@ func checkDataset(ctx context.Context, directory string, options datasetCheckOpt
 	}
 	previewPath := cmp.Or(options.previewPath, filepath.Join(os.TempDir(), previewFilePattern))
 	if listing.ContainsPath(filepath.Dir(previewPath)) || listing.ContainsPath(previewPath) {
-		return report, errors.New("the preview would be written among the data set's photos or sketches; give --preview a path outside them")
+		return report, errors.New("the preview would be written among the data set's photos or sketches; " +
+			"give --preview a path outside them")
 	}
 	report.Problems = append(report.Problems, listing.Problems...)
 	var rows []dataset.SheetRow
@@ -133,7 +135,8 @@ func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size
 	}
 	rows := buildPreviewRows(style.Name, sample, rowCount)
 	for groupIndex, members := range groups.FindGroups(sample) {
-		group, typical := groupReport{PairCount: len(members) * checked.PairCount / len(entries)}, members[:min(len(members), previewColumnCount)]
+		group := groupReport{PairCount: len(members) * checked.PairCount / len(entries)}
+		typical := members[:min(len(members), previewColumnCount)]
 		for _, member := range typical {
 			group.SamplePaths = append(group.SamplePaths, entries[member].Path)
 		}

@@ -12,7 +12,8 @@ import (
 )
 
 func newStudioModelCommand() *cobra.Command {
-	return newGroupCommand("model", "Choose the external models that this studio trains", "  sketchmix studio model enable style-gan-v2",
+	return newGroupCommand("model", "Choose the external models that this studio trains",
+		"  sketchmix studio model enable style-gan-v2",
 		newModelEnableCommand(), newModelDisableCommand(), newModelListCommand())
 }
 
@@ -30,14 +31,17 @@ func newModelEnableCommand() *cobra.Command {
 
 func printEnabledModel(output io.Writer, enabled *apiv1.LocalModel) error {
 	manifest := enabled.GetManifest()
-	fmt.Fprintf(output, "Enabled %s. Its mixes need an attached trainer. Only deltas of these tensors leave the studio:\n", manifest.GetName())
+	fmt.Fprintf(output, "Enabled %s. Its mixes need an attached trainer. Only deltas of these tensors leave the studio:\n",
+		manifest.GetName())
 	var rows [][]any
 	for _, tensor := range manifest.GetTensors() {
 		use := "averaged over the cohort"
 		if tensor.GetKind() == apiv1.TensorKind_TENSOR_KIND_PER_MEMBER {
 			use = "sealed to the requester"
 		}
-		if slices.ContainsFunc(manifest.GetPhases(), func(phase *apiv1.Phase) bool { return slices.Contains(phase.GetTensors(), tensor.GetName()) }) {
+		if slices.ContainsFunc(manifest.GetPhases(), func(phase *apiv1.Phase) bool {
+			return slices.Contains(phase.GetTensors(), tensor.GetName())
+		}) {
 			rows = append(rows, []any{tensor.GetName(), fmt.Sprint(tensor.GetShape()), use})
 		}
 	}

@@ -33,7 +33,8 @@ func newStudioWorkerCommand() *cobra.Command {
 		case len(arguments) > 0 && pki.ValidateName("command", arguments[0]) == nil:
 			return reportUnknownCommand(command, arguments)
 		case len(arguments) > 0 || token == "": // An argument that is no name is probably the token, which must not be printed.
-			return errors.New("pass the token in SKETCHMIX_WORKER_TOKEN or --worker-token; the studio's owner creates one with `sketchmix studio worker add NAME`")
+			return errors.New("pass the token in SKETCHMIX_WORKER_TOKEN or --worker-token; " +
+				"the studio's owner creates one with `sketchmix studio worker add NAME`")
 		}
 		if config.Token, err = pki.ParseWorkerToken(token); err != nil {
 			return err
@@ -60,8 +61,10 @@ func newStudioWorkerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&token, "worker-token", "", "the worker's `token`; prefer the variable SKETCHMIX_WORKER_TOKEN")
 	flags.StringVar(&address, "agent-address", "", "`HOST:PORT` of the agent's worker port (default: the addresses in the token)")
-	flags.IntVar(&config.SlotCount, "slots", max(1, runtime.GOMAXPROCS(0)/2), "training tasks that run at once, each on one thread")
-	flags.StringVar(&activeHours, "active-hours", "", "local `times`, such as 19:00-07:00, in which the worker takes tasks (default: always)")
+	flags.IntVar(&config.SlotCount, "slots", max(1, runtime.GOMAXPROCS(0)/2),
+		"training tasks that run at once, each on one thread")
+	flags.StringVar(&activeHours, "active-hours", "",
+		"local `times`, such as 19:00-07:00, in which the worker takes tasks (default: always)")
 	flags.Float64Var(&slowdown, "compute-slowdown", 0, "simulation: a task holds its slot for this multiple of its CPU time")
 	return command
 }
@@ -100,7 +103,8 @@ func newWorkerListCommand() *cobra.Command {
 }
 
 func formatTaskCounts(tasks *apiv1.TaskCounts) string {
-	return fmt.Sprintf("%d completed, %d failed, %d lost", tasks.GetCompletedCount(), tasks.GetFailedCount(), tasks.GetLostCount())
+	return fmt.Sprintf("%d completed, %d failed, %d lost", tasks.GetCompletedCount(),
+		tasks.GetFailedCount(), tasks.GetLostCount())
 }
 
 func newWorkerRevokeCommand() *cobra.Command {

@@ -35,7 +35,8 @@ type bmpHeader struct {
 // readBMPHeader returns nil unless the file is of a variant that this file reads.
 func readBMPHeader(file *io.SectionReader) *bmpHeader {
 	header := &bmpHeader{}
-	if binary.Read(io.NewSectionReader(file, 0, file.Size()), binary.LittleEndian, header) != nil || header.InfoBytes < bmpInfoHeaderBytes {
+	if binary.Read(io.NewSectionReader(file, 0, file.Size()), binary.LittleEndian, header) != nil ||
+		header.InfoBytes < bmpInfoHeaderBytes {
 		return nil
 	}
 	if header.InfoBytes < bmpInfoHeaderBytes+16 {
@@ -107,7 +108,8 @@ func (m maskedBMP) readRow(y int, row pixelRow) error {
 			return uint32(uint64(binary.LittleEndian.Uint32(pixel[:])&mask) * uint64(full) / uint64(mask))
 		}
 		alpha := extractChannel(m.Masks[3], math.MaxUint16)
-		row.setPixel(x, extractChannel(m.Masks[0], alpha), extractChannel(m.Masks[1], alpha), extractChannel(m.Masks[2], alpha), alpha)
+		row.setPixel(x, extractChannel(m.Masks[0], alpha), extractChannel(m.Masks[1], alpha),
+			extractChannel(m.Masks[2], alpha), alpha)
 	}
 	return nil
 }
@@ -121,7 +123,8 @@ func decodeRunLengthBMP(header *bmpHeader, file *io.SectionReader) (*image.Palet
 	for entry := range slices.Chunk(colors, 4) {
 		decoded.Palette = append(decoded.Palette, color.RGBA{R: entry[2], G: entry[1], B: entry[0], A: 0xff})
 	}
-	reader, pixelsPerByte := bufio.NewReader(io.NewSectionReader(file, int64(header.PixelOffset), file.Size())), 8/int(header.BitsPerPixel)
+	reader := bufio.NewReader(io.NewSectionReader(file, int64(header.PixelOffset), file.Size()))
+	pixelsPerByte := 8 / int(header.BitsPerPixel)
 	var err error
 	var buffer [256]byte
 	readPadded := func(byteCount int) []byte {

@@ -119,7 +119,8 @@ func (c *Cache) readImage(format cacheFormat, key versionKey) *loadedImage {
 	}
 	return &loadedImage{
 		pixels: record[pixelsOffset:checksumOffset], digest: binary.LittleEndian.Uint64(record[digestOffset:]),
-		width: int(binary.LittleEndian.Uint32(record[widthOffset:])), height: int(binary.LittleEndian.Uint32(record[heightOffset:])),
+		width:  int(binary.LittleEndian.Uint32(record[widthOffset:])),
+		height: int(binary.LittleEndian.Uint32(record[heightOffset:])),
 	}
 }
 

@@ -143,7 +143,8 @@ func decodeImage(ctx context.Context, file *io.SectionReader, target reduction) 
 		return nil, err
 	}
 	if target.part != wholeImage && config.Width <= config.Height {
-		return nil, fmt.Errorf("image of %dx%d pixels is not a side-by-side pair, which is wider than high", config.Width, config.Height)
+		return nil, fmt.Errorf("image of %dx%d pixels is not a side-by-side pair, which is wider than high",
+			config.Width, config.Height)
 	}
 	memoryBytes := min(decodeBudgetBytes, int64(config.Width)*int64(config.Height)*decodeBytesPerPixel)
 	if err := decodeBudget.Acquire(ctx, memoryBytes); err != nil {

@@ -44,7 +44,9 @@ func readDefinition(path string) (prefixes []string, err error) {
 	}
 	defer func() { _ = file.Close() }()
 	text, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-	for line := range strings.FieldsFuncSeq(string(text), func(character rune) bool { return character == '\n' || character == '\r' }) {
+	for line := range strings.FieldsFuncSeq(string(text), func(character rune) bool {
+		return character == '\n' || character == '\r'
+	}) {
 		if line = strings.TrimSpace(line); line != "" {
 			prefixes = append(prefixes, line)
 		}
@@ -113,7 +115,8 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 				target.pairs, target.hasUnnamedSides = append(target.pairs, pair), source.hasUnnamedSides
 			} else {
 				target.problems = append(target.problems, Problem{pair[photoSide].path,
-					fmt.Sprintf("the pair is in both %q and %q; remove it from one", definitions[first].path, definitions[last].path)})
+					fmt.Sprintf("the pair is in both %q and %q; remove it from one",
+						definitions[first].path, definitions[last].path)})
 			}
 			return true
 		})

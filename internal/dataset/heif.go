@@ -85,7 +85,8 @@ func readImageProperties(file *io.SectionReader) (primary, all []box) {
 		id := consumeInteger(&associations, getIDBytes(header))
 		for range consumeInteger(&associations, 1) {
 			// The highest bit marks an essential property, and indexes start at 1.
-			if index := consumeInteger(&associations, indexBytes) & (1<<(8*indexBytes-1) - 1); id == primaryID && index > 0 && index <= len(all) {
+			if index := consumeInteger(&associations, indexBytes) & (1<<(8*indexBytes-1) - 1); id == primaryID &&
+				index > 0 && index <= len(all) {
 				primary = append(primary, all[index-1])
 			}
 		}
@@ -129,7 +130,8 @@ func decodeContainerConfig(file *io.SectionReader) (image.Config, error) {
 func decodeHEIC(file *io.SectionReader) (rowSource, error) {
 	properties, all := readImageProperties(file)
 	if slices.ContainsFunc(all, func(property box) bool {
-		return property.kind == "auxC" && (bytes.Contains(property.payload, []byte("auxid:1")) || bytes.Contains(property.payload, []byte(":alpha")))
+		return property.kind == "auxC" && (bytes.Contains(property.payload, []byte("auxid:1")) ||
+			bytes.Contains(property.payload, []byte(":alpha")))
 	}) {
 		return nil, errors.New("transparency")
 	}
@@ -144,7 +146,8 @@ func decodeHEIC(file *io.SectionReader) (rowSource, error) {
 	const rangeFlagOffset = 10 // after "nclx" and three 16-bit codes
 	if slices.ContainsFunc(properties, func(property box) bool {
 		payload := property.payload
-		return property.kind == "colr" && len(payload) > rangeFlagOffset && string(payload[:4]) == "nclx" && payload[rangeFlagOffset]>>7 == 0
+		return property.kind == "colr" && len(payload) > rangeFlagOffset && string(payload[:4]) == "nclx" &&
+			payload[rangeFlagOffset]>>7 == 0
 	}) {
 		expandVideoRange(decoded)
 	}

@@ -19,7 +19,9 @@ const (
 // layouts lists the directories that can hold a style's two sides, in order of preference. All but the first are those of
 // pix2pix and CycleGAN, which do not say which side is the photo. A single directory holds side-by-side files, or files
 // whose names end in _A and _B.
-var layouts = [][]string{{PhotosDirectory, SketchesDirectory}, {"trainA", "trainB"}, {"train_A", "train_B"}, {"A", "B"}, {"train"}}
+var layouts = [][]string{
+	{PhotosDirectory, SketchesDirectory}, {"trainA", "trainB"}, {"train_A", "train_B"}, {"A", "B"}, {"train"},
+}
 
 var sideSuffixes = [sideCount]string{"_a", "_b"}
 

@@ -100,7 +100,8 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	index := &Index{Problems: slices.Clone(s.problems), Warnings: warnings}
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {
-		if s.unmatchedDefinition != "" && options.IsKnownPair != nil && pair.isComplete() && !options.IsKnownPair(pair.computeID()) {
+		if s.unmatchedDefinition != "" && options.IsKnownPair != nil && pair.isComplete() &&
+			!options.IsKnownPair(pair.computeID()) {
 			pair.images[photoSide], pair.failures[photoSide] = nil, fmt.Errorf("the new pair may be a renamed one of %q, "+
 				"where a line matches no pair; correct or remove that line", s.unmatchedDefinition)
 		}
@@ -137,7 +138,8 @@ func (i *Index) addPair(files filePair, pair loadedPair) {
 			"side-by-side files belong in one directory named train, with no photos and sketches directories"})
 	} else if max(photoRatio/sketchRatio, sketchRatio/photoRatio) > maxAspectRatioQuotient {
 		i.Warnings = append(i.Warnings, Problem{sketchPath, fmt.Sprintf(
-			"aspect ratio %.2f differs from the photo's %.2f, so the two may be misaligned; crop them alike", sketchRatio, photoRatio)})
+			"aspect ratio %.2f differs from the photo's %.2f, so the two may be misaligned; crop them alike",
+			sketchRatio, photoRatio)})
 	}
 }
 

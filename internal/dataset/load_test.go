@@ -62,7 +62,8 @@ func loadContents(t testing.TB, directory string, size int, cacheDirectory strin
 func requireMarks(t *testing.T, pairs *Pairs, expected ...uint8) {
 	require.Equal(t, len(expected), pairs.GetCount())
 	for index, mark := range expected {
-		require.Equal(t, [2]uint8{mark, mark}, [2]uint8{pairs.GetPhoto(index)[5], 255 - pairs.GetSketch(index)[5]}, "pair %d", index)
+		require.Equal(t, [2]uint8{mark, mark}, [2]uint8{pairs.GetPhoto(index)[5], 255 - pairs.GetSketch(index)[5]},
+			"pair %d", index)
 	}
 }
 
@@ -126,7 +127,8 @@ func TestEachUnusableFileIsNamed(t *testing.T) {
 	requireMarks(t, contents.Pairs, 9)
 	require.Equal(t, "photos/valid.png", contents.Entries[0].Path)
 	requireProblems(t, contents.Problems, map[string]string{
-		"sketches/corrupt.png": "corrupt", "photos/no-sketch.png": "no sketch", "sketches/no-photo.png": "no photo", "photos/raw.psd": `".psd"`,
+		"sketches/corrupt.png": "corrupt", "photos/no-sketch.png": "no sketch",
+		"sketches/no-photo.png": "no photo", "photos/raw.psd": `".psd"`,
 		"photos/twice.jpg": "ambiguous", "photos/twice.png": `"photos/twice.jpg"`, "sketches/twice.png": "ambiguous",
 		"photos/spring/1.png": `"sketches/fall/1.png"`, "sketches/fall/1.png": `"photos/spring/1.png"`,
 	})
@@ -145,12 +147,16 @@ func TestSymbolicLinksAreFollowedOnce(t *testing.T) {
 		t.Skip("creating a symbolic link needs a privilege")
 	}
 	directory := writeMarkedFiles(t, map[string]uint8{"archive/a.png": 1, "photos/linked/a.png": 1, "sketches/.keep": 0})
-	for link, target := range map[string]string{"sketches/linked": "../archive", "photos/cycle": ".", "photos/broken.png": "absent"} {
+	for link, target := range map[string]string{
+		"sketches/linked": "../archive", "photos/cycle": ".", "photos/broken.png": "absent",
+	} {
 		require.NoError(t, os.Symlink(target, filepath.Join(directory, link)))
 	}
 	contents := loadContents(t, directory, 4, "")
 	requireMarks(t, contents.Pairs, 1)
-	requireProblems(t, contents.Problems, map[string]string{"photos/cycle": "same directory", "photos/broken.png": "no such file"})
+	requireProblems(t, contents.Problems, map[string]string{
+		"photos/cycle": "same directory", "photos/broken.png": "no such file",
+	})
 }
 
 func TestMissingSubdirectoryIsAnError(t *testing.T) {
@@ -175,7 +181,9 @@ func TestListImagesOmitsOtherFiles(t *testing.T) {
 }
 
 func TestCacheAndFingerprintFollowTheFiles(t *testing.T) {
-	directory := writeMarkedFiles(t, map[string]uint8{"photos/a.png": 1, "sketches/a.png": 1, "photos/c.png": 3, "sketches/c.png": 3})
+	directory := writeMarkedFiles(t, map[string]uint8{
+		"photos/a.png": 1, "sketches/a.png": 1, "photos/c.png": 3, "sketches/c.png": 3,
+	})
 	cacheDirectory := filepath.Join(t.TempDir(), "cache")
 	var previousFingerprint string
 	requireReload := func(isChanged bool, decodedFileCount int, marks ...uint8) {

@@ -106,7 +106,8 @@ func matchExactNames(group *fileGroup) (pairs []filePair, problems []Problem) {
 		}
 	}
 	files := slices.Concat(group[photoSide], group[sketchSide])
-	reason := "ambiguous pair: " + formatPaths(files) + " differ only in case, accents' encoding or extension; keep one photo and one sketch"
+	reason := "ambiguous pair: " + formatPaths(files) +
+		" differ only in case, accents' encoding or extension; keep one photo and one sketch"
 	for _, file := range files {
 		problems = append(problems, Problem{file.path, reason})
 	}

@@ -125,7 +125,8 @@ func (r *reducedImage) measurePaper(sheet image.Rectangle) (float64, error) {
 		lighterSum += max(0, luminance-border-paperTolerance)
 		darkerSum += max(0, border-luminance-toneTolerance)
 	}
-	hasLightLines := lighterSum > minInvertedQuotient*darkerSum && computeToneFraction(luminances, border) >= minInvertedPaperFraction
+	hasLightLines := lighterSum > minInvertedQuotient*darkerSum &&
+		computeToneFraction(luminances, border) >= minInvertedPaperFraction
 	if paper < minPaperLuminance || border < maxInvertedBorderLuminance || hasLightLines {
 		return 0, fmt.Errorf("sketch is not dark lines on light paper (paper luminance %.0f and border luminance %.0f of 255); "+
 			"invert, brighten or crop it", paper, border)

@@ -66,7 +66,8 @@ func reduceImage(source rowSource, target reduction) (*reducedImage, error) {
 			}
 			weight := (min(bottom, float64(y+1)) - max(top, float64(y))) / (cellPixels * cellPixels)
 			for column := range size {
-				reduced.cells[row*size+column].addPixels(pixels, columnEdges[column], columnEdges[column+1], weight, target.isSketch)
+				reduced.cells[row*size+column].addPixels(pixels, columnEdges[column],
+					columnEdges[column+1], weight, target.isSketch)
 			}
 		}
 	}

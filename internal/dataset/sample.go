@@ -94,7 +94,8 @@ func (s *Style) orientPairs(ctx context.Context) ([]filePair, []Problem, error) 
 		return swapped, nil, ctx.Err()
 	case slices.Min(quotients) > minSwappedQuotient:
 		return s.pairs, []Problem{{path.Dir(s.pairs[0][sketchSide].path),
-			"the sketches are darker or more colorful than the photos; check that the two directories are not swapped"}}, ctx.Err()
+				"the sketches are darker or more colorful than the photos; check that the two directories are not swapped"}},
+			ctx.Err()
 	}
 	return s.pairs, nil, ctx.Err()
 }
@@ -109,7 +110,8 @@ func measurePhotoScore(ctx context.Context, content *io.SectionReader, part imag
 	var area float64
 	for _, value := range reduced.cells {
 		luminance := value.flattenAlpha(luminancePlane, white)
-		saturation := math.Abs(value.flattenAlpha(redPlane, white)-luminance) + math.Abs(value.flattenAlpha(bluePlane, white)-luminance)
+		saturation := math.Abs(value.flattenAlpha(redPlane, white)-luminance) +
+			math.Abs(value.flattenAlpha(bluePlane, white)-luminance)
 		score, area = score+value.coverage*(white-luminance+saturation), area+value.coverage
 	}
 	return score / area, nil

@@ -49,7 +49,8 @@ func NewSketchRow(label string, sketches []uint8) SheetRow {
 // NewPairRows returns a row of the photos and a row of the sketches. They keep the image size of pairs.
 func NewPairRows(label string, pairs *Pairs) []SheetRow {
 	rows := []SheetRow{
-		NewPhotoRowWithChannels(label+" photos", pairs.Photos, pairs.GetChannelCount()), NewSketchRow(label+" sketches", pairs.Sketches),
+		NewPhotoRowWithChannels(label+" photos", pairs.Photos, pairs.GetChannelCount()),
+		NewSketchRow(label+" sketches", pairs.Sketches),
 	}
 	rows[photoSide].size, rows[sketchSide].size = pairs.Size, pairs.Size
 	return rows

@@ -11,6 +11,7 @@ func readFileStatus(path string) (fileStatus, error) {
 		return fileStatus{}, err
 	}
 	return fileStatus{
-		isDirectory: info.IsDir(), isRegular: info.Mode().IsRegular(), sizeBytes: info.Size(), modifiedNs: info.ModTime().UnixNano(),
+		isDirectory: info.IsDir(), isRegular: info.Mode().IsRegular(), sizeBytes: info.Size(),
+		modifiedNs: info.ModTime().UnixNano(),
 	}, nil
 }

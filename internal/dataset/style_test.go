@@ -39,21 +39,28 @@ func requireStyles(t *testing.T, directory string, expected map[string][]uint8) 
 }
 
 func TestNamedStylesNeedNoDefaultStyle(t *testing.T) {
-	directory := writeMarkedPairs(t, map[string]uint8{"Styles/Zoe\u0308/%s/a.png": 1, "Styles/flats/%s/a.png": 2, "Styles/a b/%s/a.png": 3})
+	directory := writeMarkedPairs(t, map[string]uint8{
+		"Styles/Zoe\u0308/%s/a.png": 1, "Styles/flats/%s/a.png": 2, "Styles/a b/%s/a.png": 3,
+	})
 	writeFile(t, directory, "Styles/empty/photos/a.png", nil)
 	requireStyles(t, directory, map[string][]uint8{"Zo\u00eb": {1}, "flats": {2}})
-	requireProblems(t, scanListing(t, directory).Problems, map[string]string{"Styles/a b": "style name", "Styles/empty": `no "sketches"`})
+	requireProblems(t, scanListing(t, directory).Problems,
+		map[string]string{"Styles/a b": "style name", "Styles/empty": `no "sketches"`})
 }
 
 func TestDefinedStyleTakesItsPairsFromTheArchive(t *testing.T) {
-	directory := writeMarkedPairs(t, map[string]uint8{"%s/a.png": 1, "%s/anna/b.png": 2, "%s/anna/flats/c.png": 3, "%s/annabel/d.png": 4})
+	directory := writeMarkedPairs(t, map[string]uint8{
+		"%s/a.png": 1, "%s/anna/b.png": 2, "%s/anna/flats/c.png": 3, "%s/annabel/d.png": 4,
+	})
 	require.NoError(t, DefineStyle(t.Context(), directory, "anna", []string{"Anna/"}))
-	require.NoError(t, DefineStyle(t.Context(), directory, "flats", []string{filepath.Join(directory, "photos", "anna", "flats")}))
+	require.NoError(t, DefineStyle(t.Context(), directory, "flats",
+		[]string{filepath.Join(directory, "photos", "anna", "flats")}))
 	require.ErrorContains(t, DefineStyle(t.Context(), directory, "other", []string{"ana"}), `"ana" matches no pair`)
 	requireStyles(t, directory, map[string][]uint8{DefaultStyle: {1, 4}, "anna": {2}, "flats": {3}})
 
 	require.NoError(t, RemoveStyleDefinition(directory, "flats"))
-	windowsText, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("photos\\anna \r\n\r\n\"a.png\"\r\n")
+	windowsText, err := unicode.UTF16(unicode.LittleEndian,
+		unicode.UseBOM).NewEncoder().String("photos\\anna \r\n\r\n\"a.png\"\r\n")
 	require.NoError(t, err)
 	writeFile(t, directory, "styles/anna.txt", []byte(windowsText))
 	requireStyles(t, directory, map[string][]uint8{DefaultStyle: {4}, "anna": {1, 2, 3}})
@@ -74,7 +81,9 @@ func encodeScene(t *testing.T, sides ...int) []byte {
 }
 
 func TestPix2pixLayoutsGiveTheSamePairInEitherOrder(t *testing.T) {
-	expected := &Pairs{Size: 16, Photos: bytes.Repeat([]byte{90}, 256), Sketches: invertPixels(drawGray(16, 16, getTonedGarment).Pix)}
+	expected := &Pairs{
+		Size: 16, Photos: bytes.Repeat([]byte{90}, 256), Sketches: invertPixels(drawGray(16, 16, getTonedGarment).Pix),
+	}
 	for _, layout := range []map[string][]int{
 		{"train/1_AB.png": {sketchSide, photoSide}},
 		{"train/1.png": {photoSide, sketchSide}},
@@ -95,7 +104,9 @@ func TestPix2pixLayoutsGiveTheSamePairInEitherOrder(t *testing.T) {
 }
 
 func TestSwappedAndIdenticalSidesAreReported(t *testing.T) {
-	for expected, sides := range map[string][2]int{"swapped": {sketchSide, photoSide}, "copy of its photo": {sketchSide, sketchSide}} {
+	for expected, sides := range map[string][2]int{
+		"swapped": {sketchSide, photoSide}, "copy of its photo": {sketchSide, sketchSide},
+	} {
 		directory := t.TempDir()
 		writeFile(t, directory, "photos/1.png", encodeScene(t, sides[0]))
 		writeFile(t, directory, "sketches/1.png", encodeScene(t, sides[1]))
@@ -114,7 +125,8 @@ func TestImageSizeIsTheLargestThatTheFilesSuit(t *testing.T) {
 
 func TestGeneratedSketchIsSkipped(t *testing.T) {
 	directory, valid := writeMarkedFiles(t, map[string]uint8{"photos/a.png": 1}), encodeMarkedImage(t, 1)
-	writeFile(t, directory, "sketches/a.png", slices.Concat(valid[:33], []byte("\x00\x00\x00\x12tEXtsketchmix_mix_id\x00a...."), valid[33:]))
+	writeFile(t, directory, "sketches/a.png", slices.Concat(valid[:33],
+		[]byte("\x00\x00\x00\x12tEXtsketchmix_mix_id\x00a...."), valid[33:]))
 	requireProblems(t, loadContents(t, directory, 4, "").Problems, map[string]string{"sketches/a.png": "drawn by sketchmix"})
 }
 

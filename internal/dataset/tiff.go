@@ -119,7 +119,8 @@ func (d *tiffDecoder) readBlockLayout(width, height int) error {
 	expectedCount := d.blockCount * d.pixelFormat.planeCount
 	d.offsets, d.byteCounts = d.getValues(offsetsTag, expectedCount), d.getValues(byteCountsTag, expectedCount)
 	if len(d.offsets) < expectedCount || len(d.byteCounts) < expectedCount {
-		return fmt.Errorf("%d offsets and %d lengths of strips or tiles, expected %d", len(d.offsets), len(d.byteCounts), expectedCount)
+		return fmt.Errorf("%d offsets and %d lengths of strips or tiles, expected %d", len(d.offsets),
+			len(d.byteCounts), expectedCount)
 	}
 	return nil
 }
@@ -178,7 +179,8 @@ func (d *tiffDecoder) decodeJPEGBlock(blockIndex int, visible image.Rectangle) e
 	const markerBytes, maxTableBytes = 2, 4096
 	prefix := []byte("\xff\xd8")
 	if photometric := d.pixelFormat.photometric; photometric == photometricRGB || photometric == photometricCMYK {
-		prefix = append(prefix, "\xff\xee\x00\x0eAdobe\x00\x64\x00\x00\x00\x00\x00"...) // The segment that declares no color transform.
+		// The segment that declares no color transform.
+		prefix = append(prefix, "\xff\xee\x00\x0eAdobe\x00\x64\x00\x00\x00\x00\x00"...)
 	}
 	if tables := d.getValues(tagJPEGTables, maxTableBytes); len(tables) > 2*markerBytes {
 		for _, value := range tables[markerBytes : len(tables)-markerBytes] {
@@ -186,7 +188,8 @@ func (d *tiffDecoder) decodeJPEGBlock(blockIndex int, visible image.Rectangle) e
 		}
 	}
 	openStream := func() io.Reader {
-		return io.MultiReader(bytes.NewReader(prefix), io.NewSectionReader(d.file, d.offsets[blockIndex]+markerBytes, d.byteCounts[blockIndex]))
+		return io.MultiReader(bytes.NewReader(prefix),
+			io.NewSectionReader(d.file, d.offsets[blockIndex]+markerBytes, d.byteCounts[blockIndex]))
 	}
 	config, err := jpeg.DecodeConfig(openStream())
 	if err != nil {

@@ -38,7 +38,8 @@ func readTIFFPixelFormat(directory *tiffDirectory) (*tiffPixelFormat, error) {
 	const maxSampleCount = 16
 	f := &tiffPixelFormat{
 		order: directory.order, photometric: directory.getValue(tagPhotometric, photometricWhiteIsZero),
-		bitsPerSample: directory.getValue(tagBitsPerSample, 1), sampleCount: directory.getValue(tagSamplesPerPixel, 1), planeCount: 1,
+		bitsPerSample: directory.getValue(tagBitsPerSample, 1), sampleCount: directory.getValue(tagSamplesPerPixel, 1),
+		planeCount: 1,
 	}
 	compression, predictor := directory.getValue(tagCompression, compressionNone), directory.getValue(tagPredictor, 1)
 	f.isDifferenced = predictor == 2 && compression != compressionNone && compression != compressionPackBits
@@ -121,7 +122,9 @@ func (f *tiffPixelFormat) convertRow(samples []uint16, row pixelRow) {
 			case photometricPalette:
 				value = uint32(uint16(f.colorMap[int(pixel[0])+channel*len(f.colorMap)/ColorChannelCount]))
 			case photometricYCbCr:
-				red, green, blue, _ := color.YCbCr{Y: uint8(getSample(0) >> 8), Cb: uint8(getSample(1) >> 8), Cr: uint8(getSample(2) >> 8)}.RGBA()
+				red, green, blue, _ := color.YCbCr{
+					Y: uint8(getSample(0) >> 8), Cb: uint8(getSample(1) >> 8), Cr: uint8(getSample(2) >> 8),
+				}.RGBA()
 				value = [...]uint32{red, green, blue}[channel]
 			case photometricCMYK:
 				value = (base - min(base, value)) * (base - min(base, getSample(3))) / max(1, base)

@@ -51,7 +51,9 @@ func isSystemEntry(entry fs.DirEntry) bool {
 }
 
 func newWalker(root string) *walker {
-	return &walker{root: root, visited: map[string]string{}, reserved: map[string]string{}, directoryStatuses: directoryStatuses{}}
+	return &walker{
+		root: root, visited: map[string]string{}, reserved: map[string]string{}, directoryStatuses: directoryStatuses{},
+	}
 }
 
 // resolvePath returns the absolute form of an existing path without symbolic links.
@@ -155,7 +157,8 @@ func (w *walker) addEntry(ctx context.Context, file imageFile) error {
 	case !file.status.isRegular:
 		return errors.New("not a regular file")
 	case !slices.Contains(imageExtensions, strings.ToLower(extension)):
-		return fmt.Errorf("extension %q is not that of %s; export the file in one of these formats or remove it", extension, formatNames)
+		return fmt.Errorf("extension %q is not that of %s; export the file in one of these formats or remove it",
+			extension, formatNames)
 	}
 	w.files = append(w.files, file)
 	return nil

@@ -55,7 +55,8 @@ func WriteSketch(writer io.Writer, sketch []uint8, size int) error {
 
 // WritePairs writes pair i to directory/photos/NNNNNN.png and directory/sketches/NNNNNN.png, with NNNNNN = i.
 func WritePairs(directory string, pairs *Pairs) error {
-	if err := writeImages(filepath.Join(directory, PhotosDirectory), pairs.Photos, pairs.Size, pairs.GetChannelCount()); err != nil {
+	if err := writeImages(filepath.Join(directory, PhotosDirectory), pairs.Photos, pairs.Size,
+		pairs.GetChannelCount()); err != nil {
 		return err
 	}
 	return writeImages(filepath.Join(directory, SketchesDirectory), invertPixels(pairs.Sketches), pairs.Size, 1)

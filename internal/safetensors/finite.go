@@ -19,7 +19,8 @@ func CheckFiniteValues(file []byte) error {
 	for _, entry := range entries {
 		start, end := entry.Offsets[0], entry.Offsets[1]
 		if start < 0 || end < start || end > int64(len(data)) {
-			return fmt.Errorf("tensor %.140q has data_offsets %v, expected a range within %d bytes", entry.name, entry.Offsets, len(data))
+			return fmt.Errorf("tensor %.140q has data_offsets %v, expected a range within %d bytes",
+				entry.name, entry.Offsets, len(data))
 		}
 		dtype, isFloat := dtypes[entry.Dtype]
 		for values := data[start:end]; isFloat && len(values) >= dtype.sizeBytes; values = values[dtype.sizeBytes:] {

@@ -70,7 +70,8 @@ func DecodeTensors(file []byte) ([]model.NamedTensor, error) {
 	tensors := make([]model.NamedTensor, len(entries))
 	for i, entry := range entries {
 		if entry.Offsets[0] != offset || entry.Offsets[1] < offset || entry.Offsets[1] > int64(len(data)) {
-			return nil, fmt.Errorf("tensor %q has data_offsets %v, expected a range from %d within %d bytes: the file is truncated or damaged", entry.name, entry.Offsets, offset, len(data))
+			return nil, fmt.Errorf("tensor %q has data_offsets %v, expected a range from %d within %d bytes: "+
+				"the file is truncated or damaged", entry.name, entry.Offsets, offset, len(data))
 		}
 		if tensors[i], err = decodeTensor(entry, data[offset:entry.Offsets[1]]); err != nil {
 			return nil, fmt.Errorf("tensor %q: %w", entry.name, err)
@@ -85,11 +86,13 @@ func DecodeTensors(file []byte) ([]model.NamedTensor, error) {
 
 func splitFile(file []byte) (header, data []byte, err error) {
 	if len(file) <= sizeFieldBytes || file[sizeFieldBytes] != '{' {
-		return nil, nil, errors.New("not a safetensors file: no JSON header at byte 8; convert a PyTorch checkpoint with safetensors.torch.save_file")
+		return nil, nil, errors.New("not a safetensors file: " +
+			"no JSON header at byte 8; convert a PyTorch checkpoint with safetensors.torch.save_file")
 	}
 	headerBytes, rest := binary.LittleEndian.Uint64(file), file[sizeFieldBytes:]
 	if headerBytes > uint64(min(len(rest), maxHeaderBytes)) {
-		return nil, nil, fmt.Errorf("the safetensors header declares %d bytes, but the file has %d and the limit is %d", headerBytes, len(file), maxHeaderBytes)
+		return nil, nil, fmt.Errorf("the safetensors header declares %d bytes, but the file has %d and the limit is %d",
+			headerBytes, len(file), maxHeaderBytes)
 	}
 	return rest[:headerBytes], rest[headerBytes:], nil
 }
@@ -157,7 +160,8 @@ func decodeTensor(entry headerEntry, data []byte) (model.NamedTensor, error) {
 	tensor := model.NamedTensor{Name: entry.name, Shape: entry.Shape}
 	dtype, isSupported := dtypes[entry.Dtype]
 	if !isSupported {
-		return tensor, fmt.Errorf("dtype is %q, expected F32, F16, BF16 or F64; save only the trainable parameters, without buffers", entry.Dtype)
+		return tensor, fmt.Errorf("dtype is %q, expected F32, F16, BF16 or F64; "+
+			"save only the trainable parameters, without buffers", entry.Dtype)
 	}
 	if len(data)%dtype.sizeBytes != 0 || !hasValueCount(entry.Shape, len(data)/dtype.sizeBytes) {
 		return tensor, fmt.Errorf("shape %v of %s does not match its %d bytes", entry.Shape, entry.Dtype, len(data))
@@ -205,7 +209,9 @@ func EncodeTensors(tensors []model.NamedTensor, metadata map[string]string) ([]b
 		for _, value := range tensor.Values {
 			data = binary.LittleEndian.AppendUint32(data, math.Float32bits(value))
 		}
-		entries[tensor.Name] = headerEntry{Dtype: "F32", Shape: append([]int{}, tensor.Shape...), Offsets: []int64{start, int64(len(data))}}
+		entries[tensor.Name] = headerEntry{
+			Dtype: "F32", Shape: append([]int{}, tensor.Shape...), Offsets: []int64{start, int64(len(data))},
+		}
 	}
 	return joinFile(entries, data)
 }

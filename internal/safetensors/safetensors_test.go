@@ -61,9 +61,11 @@ func TestInvalidFileIsRefusedWithItsCause(t *testing.T) {
 		"truncated or damaged":         mixedFile[:len(mixedFile)-1],
 		"expected a range from 2":      buildFile("{"+entry+`,"b":{"dtype":"F16","shape":[1],"data_offsets":[0,2]}}`, 0, 0),
 		"1 bytes after":                buildFile("{"+entry+"}", 0, 0, 0),
-		`dtype is "I64"`:               buildFile(`{"bn.num_batches_tracked":{"dtype":"I64","shape":[],"data_offsets":[0,8]}}`, make([]byte, 8)...),
-		"does not match its 0 bytes":   buildFile(`{"a":{"dtype":"F32","shape":[65536,65536,65536,65536],"data_offsets":[0,0]}}`),
-		"does not fit a float32":       buildFile(`{"a":{"dtype":"F64","shape":[],"data_offsets":[0,8]}}`, 0, 0, 0, 0, 0, 0, 0, 0x7f),
+		`dtype is "I64"`: buildFile(`{"bn.num_batches_tracked":{"dtype":"I64","shape":[],"data_offsets":[0,8]}}`,
+			make([]byte, 8)...),
+		"does not match its 0 bytes": buildFile(`{"a":{"dtype":"F32","shape":[65536,65536,65536,65536],"data_offsets":[0,0]}}`),
+		"does not fit a float32": buildFile(`{"a":{"dtype":"F64","shape":[],"data_offsets":[0,8]}}`,
+			0, 0, 0, 0, 0, 0, 0, 0x7f),
 	} {
 		_, err := DecodeTensors(file)
 		require.ErrorContains(t, err, expected)

@@ -56,7 +56,8 @@ func (s *testStudio) completeExternalTask(failure string) {
 	executors := s.openExecutorClient(string(token))
 	var granted *apiv1.Lease
 	for granted == nil {
-		granted = callAgent(s, executors.AcquireTask, &apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}).GetLease()
+		granted = callAgent(s, executors.AcquireTask,
+			&apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}).GetLease()
 	}
 	callAgent(s, executors.CompleteTask, s.buildExternalReport(granted, failure))
 }
@@ -65,11 +66,15 @@ func (s *testStudio) buildExternalReport(granted *apiv1.Lease, failure string) *
 	var err error
 	report := &apiv1.CompleteTaskRequest{LeaseId: granted.GetId(), Error: failure}
 	if granted.GetTask().GetRound() != nil {
-		trained := model.NamedTensor{Name: granted.GetTrainableTensors()[0], Shape: []int{8}, Values: slices.Repeat([]float32{s.trainer.rowValue}, 8)}
+		trained := model.NamedTensor{
+			Name: granted.GetTrainableTensors()[0], Shape: []int{8}, Values: slices.Repeat([]float32{s.trainer.rowValue}, 8),
+		}
 		report.Tensors, err = safetensors.EncodeTensors([]model.NamedTensor{trained}, nil)
 		assert.NoError(s.t, err)
 	} else {
-		report.Result = &apiv1.TrainingResult{Generator: &apiv1.GeneratorResult{Generator: granted.GetTensors(), Styles: []*apiv1.StyleResult{{}, {}}}}
+		report.Result = &apiv1.TrainingResult{Generator: &apiv1.GeneratorResult{
+			Generator: granted.GetTensors(), Styles: []*apiv1.StyleResult{{}, {}},
+		}}
 	}
 	return report
 }
@@ -91,7 +96,8 @@ func runExternalTrainers(studios ...*testStudio) {
 				response, err := executors.AcquireTask(ctx, connect.NewRequest(request))
 				if err == nil && response.Msg.GetLease() != nil {
 					// The report of an aborted task is refused.
-					_, _ = executors.CompleteTask(ctx, connect.NewRequest(studio.buildExternalReport(response.Msg.GetLease(), "")))
+					_, _ = executors.CompleteTask(ctx,
+						connect.NewRequest(studio.buildExternalReport(response.Msg.GetLease(), "")))
 				}
 			}
 		})
@@ -146,6 +152,7 @@ func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 func TestDesignerCannotActAsATrainer(t *testing.T) {
 	studio, _ := startExternalMix(t)
 	executors := studio.openExecutorClient(callAgent(studio, studio.api.AddAccount, &apiv1.Account{Name: "maria"}).GetToken())
-	_, err := executors.AcquireTask(studio.ctx, connect.NewRequest(&apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}))
+	_, err := executors.AcquireTask(studio.ctx,
+		connect.NewRequest(&apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}))
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 }

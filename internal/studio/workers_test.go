@@ -63,7 +63,9 @@ func (s *testStudio) addWorker(name string) *testWorker {
 		added.base.Store(new(string(base)))
 		return added.trainer, nil
 	}
-	added.config = worker.Config{Token: token, Addresses: token.GetAddresses(), Models: []Model{trained}, SlotCount: 1, Logger: s.config.Logger}
+	added.config = worker.Config{
+		Token: token, Addresses: token.GetAddresses(), Models: []Model{trained}, SlotCount: 1, Logger: s.config.Logger,
+	}
 	return added
 }
 
@@ -108,7 +110,9 @@ func (w *testWorker) holdTask(mixID string) {
 
 func TestWorkerAddsASlot(t *testing.T) {
 	var blocker *barrier
-	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) { studio.config.ConfigureCompute, blocker = nil, studio.blockRounds(0) })
+	studio := startStudiosWithWorkerPort(t, func(studio *testStudio) {
+		studio.config.ConfigureCompute, blocker = nil, studio.blockRounds(0)
+	})
 	studio.createMix("blocked", "b")
 	blocker.waitUntilReached(t)
 	studio.createMix("next", "b")

@@ -9,7 +9,9 @@ import (
 
 // SlotLender runs work on another goroutine in an idle slot, with a context derived from ctx, and then calls finish.
 // It returns false, and calls neither, if no slot is idle. work returns soon after isSlotNeeded has become true.
-type SlotLender func(ctx context.Context, work func(ctx context.Context, isSlotNeeded func() bool), finish func()) (isStarted bool)
+type SlotLender func(
+	ctx context.Context, work func(ctx context.Context, isSlotNeeded func() bool), finish func(),
+) (isStarted bool)
 
 type slotLenderKey struct{}
 

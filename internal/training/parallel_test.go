@@ -15,11 +15,12 @@ func TestRunParallelProcessesEachIndexOnceOnAllThreads(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var callCounts [12]atomic.Int32
 			start := time.Now()
-			require.NoError(t, RunParallel(WithThreadCount(t.Context(), threadCount), len(callCounts), func(_ context.Context, index int) error {
-				callCounts[index].Add(1)
-				time.Sleep(time.Second)
-				return nil
-			}))
+			require.NoError(t, RunParallel(WithThreadCount(t.Context(), threadCount), len(callCounts),
+				func(_ context.Context, index int) error {
+					callCounts[index].Add(1)
+					time.Sleep(time.Second)
+					return nil
+				}))
 			require.Equal(t, time.Duration(max(1, len(callCounts)/threadCount))*time.Second, time.Since(start))
 			for index := range callCounts {
 				require.EqualValues(t, 1, callCounts[index].Load())

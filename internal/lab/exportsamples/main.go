@@ -60,8 +60,11 @@ func trainGenerator(ctx context.Context, builtIn training.Model, pairs *dataset.
 	if err != nil {
 		return nil, err
 	}
-	members := []*apiv1.MemberStyle{{Studio: "a", Weight: 0.3}, {Studio: "b", Style: "flats", Weight: 0.7, Row: head.GetWeights()}}
-	result, err := trainer.TrainGenerator(ctx, &apiv1.GeneratorTask{Model: builtIn.GetName(), Shared: trunk, Members: members}, nil)
+	members := []*apiv1.MemberStyle{
+		{Studio: "a", Weight: 0.3}, {Studio: "b", Style: "flats", Weight: 0.7, Row: head.GetWeights()},
+	}
+	result, err := trainer.TrainGenerator(ctx, &apiv1.GeneratorTask{Model: builtIn.GetName(), Shared: trunk, Members: members},
+		nil)
 	if err != nil {
 		return nil, err
 	}

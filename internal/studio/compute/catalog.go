@@ -49,7 +49,8 @@ func newCatalog(config Config) (*catalog, error) {
 	}
 	for _, name := range config.PreparedModels {
 		if !models.entries[name].isBuiltIn {
-			return nil, fmt.Errorf("model %q is not built in; the built-in models are %s, and `sketchmix studio model enable` adds others",
+			return nil, fmt.Errorf("model %q is not built in; "+
+				"the built-in models are %s, and `sketchmix studio model enable` adds others",
 				name, strings.Join(slices.Sorted(maps.Keys(models.entries)), ", "))
 		}
 	}
@@ -122,7 +123,8 @@ func (c *catalog) FindLayout(name string) (*model.Layout, error) {
 	if layout := c.findEntry(name).layout; layout != nil {
 		return layout, nil
 	}
-	return nil, fmt.Errorf("model %.80q is not built in and not enabled; the studio's owner enables it with `studio model enable`", name)
+	return nil, fmt.Errorf("model %.80q is not built in and not enabled; "+
+		"the studio's owner enables it with `studio model enable`", name)
 }
 
 // FindMixLayout returns the layout of a mix's model, after checking that the coordinator's model is the same.

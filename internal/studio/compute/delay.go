@@ -38,7 +38,9 @@ func (e *Engine) ExplainDelay(mix uint64, modelName, style string) Delay {
 		return Delay{Reason: "its training fails and is being retried", Detail: failure, NeedsOwner: true}
 	}
 	if e.IsTrainerMissing(modelName) {
-		return Delay{Reason: "no trainer is attached", Detail: "no trainer of model " + modelName + " is attached", NeedsOwner: true}
+		return Delay{
+			Reason: "no trainer is attached", Detail: "no trainer of model " + modelName + " is attached", NeedsOwner: true,
+		}
 	}
 	return Delay{}
 }

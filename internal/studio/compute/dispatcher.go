@@ -218,3 +218,10 @@ func (d *dispatcher) fillStatus(status *apiv1.AgentStatus) {
 		status.Tasks = append(status.Tasks, proto.CloneOf(d.statistics[kind]))
 	}
 }
+
+// CountSkipRounds returns how many rounds a request to skip job should cover.
+func (d *dispatcher) CountSkipRounds(job *scheduler.Job) uint32 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.scheduler.CountSkipRounds(job, time.Now())
+}

@@ -183,7 +183,8 @@ func (e *Engine) FindProblem() string {
 			case status.Problem == "":
 			case status.Name != dataset.DefaultStyle:
 				return "style " + status.Name + ": " + status.Problem
-			case status.PairCount > 0 || !e.IsReady(): // A default style whose pairs have all moved to named styles is no problem.
+			// A default style whose pairs have all moved to named styles is no problem.
+			case status.PairCount > 0 || !e.IsReady():
 				return status.Problem
 			}
 		}

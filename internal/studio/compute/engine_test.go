@@ -37,7 +37,9 @@ type fixture struct {
 	uplinkLimit atomic.Int64
 }
 
-func (f *fixture) TrainGenerator(ctx context.Context, _ *apiv1.GeneratorTask, _ func(*apiv1.GeneratorResult)) (*apiv1.GeneratorResult, error) {
+func (f *fixture) TrainGenerator(
+	ctx context.Context, _ *apiv1.GeneratorTask, _ func(*apiv1.GeneratorResult),
+) (*apiv1.GeneratorResult, error) {
 	return nil, f.runTask(ctx)
 }
 

@@ -48,7 +48,8 @@ func (e *Engine) openLimits() error {
 		return err
 	}
 	defaults := &apiv1.ComputeLimits{
-		IsPaused: new(false), SlotCount: new(uint32(max(1, runtime.GOMAXPROCS(0)/2))), MaxUplinkKbps: new(uint32(0)), ActiveHours: new(""),
+		IsPaused: new(false), SlotCount: new(uint32(max(1, runtime.GOMAXPROCS(0)/2))),
+		MaxUplinkKbps: new(uint32(0)), ActiveHours: new(""),
 	}
 	effective := mergeLimits(defaults, file.Limits, e.config.Limits)
 	if err := validateLimits(effective); err != nil {

@@ -38,7 +38,8 @@ type executorService struct{ *Engine }
 func (e *Engine) NewExecutorHandler() (path string, handler http.Handler) {
 	// Weights do not compress, and loopback and a LAN are faster than gzip.
 	return apiv1connect.NewExecutorServiceHandler(executorService{e},
-		connect.WithReadMaxBytes(maxResultBytes), connect.WithCompression("gzip", nil, nil), connect.WithInterceptors(rpc.RefusalEncoder{}))
+		connect.WithReadMaxBytes(maxResultBytes), connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(rpc.RefusalEncoder{}))
 }
 
 func getWorkerHolder(name string) lease.Holder {
@@ -52,7 +53,9 @@ func getHolder(ctx context.Context) lease.Holder {
 	return lease.Holder{Name: external.HolderName}
 }
 
-func (s executorService) AcquireTask(ctx context.Context, request *connect.Request[apiv1.AcquireTaskRequest]) (*connect.Response[apiv1.AcquireTaskResponse], error) {
+func (s executorService) AcquireTask(
+	ctx context.Context, request *connect.Request[apiv1.AcquireTaskRequest],
+) (*connect.Response[apiv1.AcquireTaskResponse], error) {
 	if workerport.GetWorkerName(ctx) != "" {
 		response, err := s.acquireWorkerTask(ctx, request.Msg)
 		if err != nil {
@@ -75,7 +78,9 @@ func (s executorService) AcquireTask(ctx context.Context, request *connect.Reque
 func formatDataVersion(revision uint64) string { return strconv.FormatUint(revision, 10) }
 
 // acquireWorkerTask gives a task only to a worker that has the agent's models and has dropped its outdated bases.
-func (s executorService) acquireWorkerTask(ctx context.Context, request *apiv1.AcquireTaskRequest) (*apiv1.AcquireTaskResponse, error) {
+func (s executorService) acquireWorkerTask(
+	ctx context.Context, request *apiv1.AcquireTaskRequest,
+) (*apiv1.AcquireTaskResponse, error) {
 	for _, builtIn := range s.config.Models {
 		if name := builtIn.GetName(); !bytes.Equal(request.GetModelDigests()[name], s.findEntry(name).layout.GetDigest()) {
 			return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INCOMPATIBLE_PROTOCOL,
@@ -89,16 +94,21 @@ func (s executorService) acquireWorkerTask(ctx context.Context, request *apiv1.A
 		digest.Write([]byte(base.Version))
 	}
 	if response.DataVersion = hex.EncodeToString(digest.Sum(nil)); response.GetDataVersion() == request.GetDataVersion() {
-		response.Lease, response.Bases = s.broker.AcquireLease(ctx, getHolder(ctx), changed, workerport.GetDisconnectSignal(ctx)), nil
+		response.Lease, response.Bases = s.broker.AcquireLease(ctx, getHolder(ctx), changed, workerport.GetDisconnectSignal(ctx)),
+			nil
 	}
 	return response, nil
 }
 
-func (s executorService) RenewLease(ctx context.Context, request *connect.Request[apiv1.RenewLeaseRequest]) (*connect.Response[apiv1.RenewLeaseResponse], error) {
+func (s executorService) RenewLease(
+	ctx context.Context, request *connect.Request[apiv1.RenewLeaseRequest],
+) (*connect.Response[apiv1.RenewLeaseResponse], error) {
 	return connect.NewResponse(s.broker.RenewLease(ctx, getHolder(ctx), request.Msg)), nil
 }
 
-func (s executorService) CompleteTask(ctx context.Context, request *connect.Request[apiv1.CompleteTaskRequest]) (*connect.Response[apiv1.CompleteTaskResponse], error) {
+func (s executorService) CompleteTask(
+	ctx context.Context, request *connect.Request[apiv1.CompleteTaskRequest],
+) (*connect.Response[apiv1.CompleteTaskResponse], error) {
 	if err := s.broker.CompleteLease(getHolder(ctx), request.Msg); err != nil {
 		return nil, apiv1.NewInvalidRequest("%v", err)
 	}

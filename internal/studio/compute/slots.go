@@ -61,24 +61,25 @@ func (e *Engine) runInOwnSlot(ctx context.Context, job *scheduler.Job, work exec
 		return err
 	})
 	var borrowedCPUTime atomic.Int64
-	workCtx = training.WithSlotLender(workCtx, func(ctx context.Context, work func(context.Context, func() bool), finish func()) bool {
-		borrowed := e.borrowSlot(job, e.ownSlots.TryAcquire)
-		if borrowed == nil {
-			return false
-		}
-		go func() {
-			// A borrowed slot is returned between two indexes and never preempted, because the job's own thread waits for it.
-			cpuTime, _ := e.runOnThread(training.WithYield(ctx, ctx.Err), func(ctx context.Context) error {
-				work(ctx, func() bool { return e.isSlotNeeded(borrowed) })
-				return nil
-			})
-			borrowedCPUTime.Add(int64(cpuTime))
-			e.ownSlots.Release()
-			e.RemoveJob(borrowed)
-			finish()
-		}()
-		return true
-	})
+	workCtx = training.WithSlotLender(workCtx,
+		func(ctx context.Context, work func(context.Context, func() bool), finish func()) bool {
+			borrowed := e.borrowSlot(job, e.ownSlots.TryAcquire)
+			if borrowed == nil {
+				return false
+			}
+			go func() {
+				// A borrowed slot is returned between two indexes and never preempted, because the job's own thread waits for it.
+				cpuTime, _ := e.runOnThread(training.WithYield(ctx, ctx.Err), func(ctx context.Context) error {
+					work(ctx, func() bool { return e.isSlotNeeded(borrowed) })
+					return nil
+				})
+				borrowedCPUTime.Add(int64(cpuTime))
+				e.ownSlots.Release()
+				e.RemoveJob(borrowed)
+				finish()
+			}()
+			return true
+		})
 	cpuTime, err := e.runOnThread(workCtx, work)
 	return cpuTime + time.Duration(borrowedCPUTime.Load()), err
 }

@@ -113,7 +113,8 @@ func (e *Engine) logLosses(ctx context.Context, job *scheduler.Job, result *Resu
 		losses, version = result.Output.GetHead().GetLosses(), head.GetVersion()
 	}
 	if len(losses) > 0 {
-		e.logger.Log(ctx, level, "training losses", "mix", job.Mix, "version", version, "losses", fmt.Sprintf("%.1000s", fmt.Sprint(losses)))
+		e.logger.Log(ctx, level, "training losses", "mix", job.Mix, "version", version, "losses",
+			fmt.Sprintf("%.1000s", fmt.Sprint(losses)))
 	}
 }
 
@@ -167,7 +168,8 @@ func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error
 		a.isRejected = errors.Is(err, lease.ErrRejected)
 		// The trainer reads the pairs during the task, so it may have used a later revision.
 		if revision := a.engine.Styles.GetRevision(a.request.Style); revision != 0 {
-			a.result.Sources = styles.MergeSources(a.result.Sources, []*apiv1.PairSource{{Style: a.request.Style, Revision: revision}})
+			a.result.Sources = styles.MergeSources(a.result.Sources,
+				[]*apiv1.PairSource{{Style: a.request.Style, Revision: revision}})
 		} else if err == nil {
 			err = errDataChanged
 		}

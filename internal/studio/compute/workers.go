@@ -26,7 +26,8 @@ func (e *Engine) serveWorkers(ctx context.Context) error {
 // AddWorker registers a worker and returns its token.
 func (e *Engine) AddWorker(name string) (*apiv1.AddWorkerResponse, error) {
 	if e.workerListener == nil {
-		return nil, apiv1.NewInvalidRequest("the agent has no worker port; restart it with `sketchmix studio run --worker-listen :7461`")
+		return nil, apiv1.NewInvalidRequest("the agent has no worker port; " +
+			"restart it with `sketchmix studio run --worker-listen :7461`")
 	}
 	token := e.workerListener.NewToken(e.config.Studio)
 	return &apiv1.AddWorkerResponse{Token: token.Encode()}, e.workers.AddWorker(name, token)

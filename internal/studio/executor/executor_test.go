@@ -69,7 +69,8 @@ func TestSlotIsFreeExactlyWhileFewerThanTheCountAreHeld(t *testing.T) {
 
 func TestActiveHours(t *testing.T) {
 	for text, expectedHours := range map[string][]int{
-		"": {0, 7, 12, 19}, "19:00-07:00": {0, 19}, "7:00 – 19:00": {7, 12}, "12:00-24:00": {12, 19}, "00:00-24:00": {0, 7, 12, 19},
+		"": {0, 7, 12, 19}, "19:00-07:00": {0, 19}, "7:00 – 19:00": {7, 12}, "12:00-24:00": {12, 19},
+		"00:00-24:00": {0, 7, 12, 19},
 	} {
 		hours, err := ParseActiveHours(text)
 		require.NoError(t, err)

@@ -57,7 +57,8 @@ func ReadModels(home string) (definitions []*apiv1.Model, err error) {
 			err = proto.Unmarshal(encoded, file)
 		}
 		if file.GetFormatVersion() > modelFormatVersion {
-			err = fmt.Errorf("format_version %d is newer than %d; install a newer sketchmix", file.GetFormatVersion(), modelFormatVersion)
+			err = fmt.Errorf("format_version %d is newer than %d; install a newer sketchmix",
+				file.GetFormatVersion(), modelFormatVersion)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("enabled model %s: %w", path, err)

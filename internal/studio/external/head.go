@@ -5,9 +5,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
-// TrainHeadInRounds runs the manifest's per-member phase inside the studio, so a trainer needs no task other than rounds.
+// trainHeadInRounds runs the manifest's per-member phase inside the studio, so a trainer needs no task other than rounds.
 // A preview has only the phase's first round.
-func TrainHeadInRounds(
+func trainHeadInRounds(
 	layout *model.Layout, task *apiv1.HeadTask, trainRound func(*apiv1.RoundTask) (*apiv1.RoundResult, error),
 ) (*apiv1.HeadResult, error) {
 	initial := layout.NewWeights(&apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{}}}})
@@ -22,8 +22,9 @@ func TrainHeadInRounds(
 	}
 	for rowCount := range roundCount {
 		result, err := trainRound(&apiv1.RoundTask{
-			Model: task.GetModel(), MixSeed: task.GetMixSeed(), Seed: task.GetSeed() + uint64(rowCount), HeadSeed: task.GetHeadSeed(),
-			Phase: uint32(len(phases) - 1), Version: task.GetVersion() + rowCount, RowCount: rowCount,
+			Model: task.GetModel(), MixSeed: task.GetMixSeed(), Seed: task.GetSeed() + uint64(rowCount),
+			HeadSeed: task.GetHeadSeed(),
+			Phase:    uint32(len(phases) - 1), Version: task.GetVersion() + rowCount, RowCount: rowCount,
 			Shared: task.GetShared(), Row: head.GetWeights(), LocalState: head.GetLocalState(),
 			RoundCount: task.GetRoundCount(), Cohort: task.GetCohort(), IsRequester: task.GetIsRequester(),
 		})

@@ -51,12 +51,14 @@ func encodeTask(manifest *apiv1.Manifest, task *apiv1.TrainingTask) (encoded *ap
 	encoded = &apiv1.Lease{Task: proto.CloneOf(task)}
 	var tensors []model.NamedTensor
 	if round := encoded.GetTask().GetRound(); round != nil {
-		tensors = append(splitVector(manifest, kindAveraged, round.GetShared()), splitVector(manifest, kindPerMember, round.GetRow())...)
+		tensors = append(splitVector(manifest, kindAveraged, round.GetShared()),
+			splitVector(manifest, kindPerMember, round.GetRow())...)
 		round.Shared, round.Row = nil, nil
 		encoded.TrainableTensors = manifest.GetPhases()[round.GetPhase()].GetTensors()
 	} else {
 		generator := encoded.GetTask().GetGenerator()
-		tensors = append(splitVector(manifest, kindAveraged, generator.GetShared()), stackRows(manifest, generator.GetMembers())...)
+		tensors = append(splitVector(manifest, kindAveraged, generator.GetShared()),
+			stackRows(manifest, generator.GetMembers())...)
 		generator.Shared = nil
 		for _, member := range generator.GetMembers() {
 			member.Row = nil
@@ -79,7 +81,8 @@ func decodeRoundResult(layout *model.Layout, task *apiv1.RoundTask, report *apiv
 	for _, tensor := range returned {
 		switch index := findTensor(targets, tensor.Name); {
 		case index < 0:
-			return fmt.Errorf("tensor %.140q is not in the manifest of model %q; return only the discriminator's tensors", tensor.Name, manifest.GetName())
+			return fmt.Errorf("tensor %.140q is not in the manifest of model %q; return only the discriminator's tensors",
+				tensor.Name, manifest.GetName())
 		case !slices.Equal(tensor.Shape, targets[index].Shape):
 			return fmt.Errorf("tensor %q has shape %v, expected %v", tensor.Name, tensor.Shape, targets[index].Shape)
 		case !slices.Contains(trainableNames, tensor.Name) && !slices.Equal(tensor.Values, targets[index].Values):

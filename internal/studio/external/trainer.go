@@ -56,7 +56,9 @@ func (t *Trainer) AcquireLease(ctx context.Context, request *apiv1.AcquireTaskRe
 // DescribeModel returns the model with the state of its trainer.
 func (t *Trainer) DescribeModel() *apiv1.LocalModel {
 	activity := t.broker.GetActivity(t.getHolder())
-	return &apiv1.LocalModel{Manifest: t.layout.GetManifest(), IsTrainerAttached: activity.IsAttached, TrainerTasks: activity.Tasks}
+	return &apiv1.LocalModel{
+		Manifest: t.layout.GetManifest(), IsTrainerAttached: activity.IsAttached, TrainerTasks: activity.Tasks,
+	}
 }
 
 // Execute runs a round, head or generator task, and returns its CPU time also when it fails. reportProgress may be nil.
@@ -64,8 +66,9 @@ func (t *Trainer) Execute(
 	ctx context.Context, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult),
 ) (_ *apiv1.TrainingResult, cpuTime time.Duration, _ error) {
 	if task.GetHead() != nil {
-		head, err := TrainHeadInRounds(t.layout, task.GetHead(), func(round *apiv1.RoundTask) (*apiv1.RoundResult, error) {
-			result, roundCPUTime, err := t.Execute(ctx, &apiv1.TrainingTask{Model: task.GetModel(), Style: task.GetStyle(), Round: round}, nil)
+		head, err := trainHeadInRounds(t.layout, task.GetHead(), func(round *apiv1.RoundTask) (*apiv1.RoundResult, error) {
+			result, roundCPUTime, err := t.Execute(ctx,
+				&apiv1.TrainingTask{Model: task.GetModel(), Style: task.GetStyle(), Round: round}, nil)
 			cpuTime += roundCPUTime
 			return result.GetRound(), err
 		})
@@ -78,7 +81,8 @@ func (t *Trainer) Execute(
 	checkReport := func(report *apiv1.CompleteTaskRequest) error {
 		// A trainer that predates named styles has used the default style's pairs, which may be shared less widely.
 		if report.GetStyle() != task.GetStyle() {
-			return fmt.Errorf("style is %.80q, expected %q; update the trainer's sketchmix package", report.GetStyle(), task.GetStyle())
+			return fmt.Errorf("style is %.80q, expected %q; update the trainer's sketchmix package",
+				report.GetStyle(), task.GetStyle())
 		}
 		if task.GetRound() != nil {
 			return decodeRoundResult(t.layout, task.GetRound(), report)
@@ -88,7 +92,9 @@ func (t *Trainer) Execute(
 		}
 		return nil
 	}
-	report, err := t.runTask(ctx, lease.Task{Queue: t.getHolder().Queue, Lease: encoded, ReportProgress: reportProgress, CheckReport: checkReport})
+	report, err := t.runTask(ctx, lease.Task{
+		Queue: t.getHolder().Queue, Lease: encoded, ReportProgress: reportProgress, CheckReport: checkReport,
+	})
 	return report.GetResult(), lease.GetCPUTime(report), err
 }
 
@@ -116,7 +122,8 @@ type Generator struct {
 func (t *Trainer) OpenGenerator(ctx context.Context, encoded []byte, styles []*apiv1.GeneratorStyle) (*Generator, error) {
 	if !t.DescribeModel().GetIsTrainerAttached() {
 		return nil, apiv1.NewInvalidRequest(
-			"model %q draws through its external trainer, and none is attached; start it, or use `sketchmix mix export`", t.getHolder().Queue)
+			"model %q draws through its external trainer, and none is attached; start it, or use `sketchmix mix export`",
+			t.getHolder().Queue)
 	}
 	return &Generator{ctx: ctx, trainer: t, encoded: encoded, styles: styles, format: t.latestRequest.Load()}, nil
 }
@@ -131,7 +138,8 @@ func (g *Generator) GetChannelCount() int { return max(1, int(g.format.GetChanne
 // next free slot, ahead of the scheduled tasks.
 func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64) ([]uint8, error) {
 	draw := &apiv1.DrawTask{
-		Generator: g.encoded, Photos: photos, ImageSize: g.format.GetImageSize(), ChannelCount: uint32(g.GetChannelCount()), Seed: seed,
+		Generator: g.encoded, Photos: photos, ImageSize: g.format.GetImageSize(),
+		ChannelCount: uint32(g.GetChannelCount()), Seed: seed,
 	}
 	for _, style := range g.styles {
 		member := &apiv1.MemberStyle{Studio: style.GetStudio(), Style: style.GetStyle(), Weight: style.GetWeight()}

@@ -34,12 +34,13 @@ func testWithLease(t *testing.T, test func(*testing.T, *fixture)) {
 		var ctx context.Context
 		ctx, f.cancelTask = context.WithCancel(t.Context())
 		go func() {
-			_, err := f.RunTask(ctx, Task{Queue: holder.Queue, ProgressTimeout: progressTimeout, CheckReport: func(report *apiv1.CompleteTaskRequest) error {
-				if len(report.GetTensors()) > 0 {
-					return errors.New("unexpected tensors")
-				}
-				return nil
-			}})
+			_, err := f.RunTask(ctx, Task{Queue: holder.Queue, ProgressTimeout: progressTimeout,
+				CheckReport: func(report *apiv1.CompleteTaskRequest) error {
+					if len(report.GetTensors()) > 0 {
+						return errors.New("unexpected tensors")
+					}
+					return nil
+				}})
 			f.results <- err
 		}()
 		require.Nil(t, f.AcquireLease(t.Context(), Holder{Queue: "other queue"}, nil, nil))
@@ -52,7 +53,9 @@ func testWithLease(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func (f *fixture) renewLease(ctx context.Context, fraction float64) *apiv1.RenewLeaseResponse {
-	return f.RenewLease(ctx, holder, &apiv1.RenewLeaseRequest{LeaseId: f.leaseID, Progress: &apiv1.GeneratorResult{CompletedFraction: fraction}})
+	return f.RenewLease(ctx, holder, &apiv1.RenewLeaseRequest{
+		LeaseId: f.leaseID, Progress: &apiv1.GeneratorResult{CompletedFraction: fraction},
+	})
 }
 
 func (f *fixture) requireLossAt(t *testing.T, expected time.Time, reason string) {
@@ -117,8 +120,10 @@ func TestCancelledTaskHoldsItsSlotUntilTheExecutorStops(t *testing.T) {
 
 func TestOnlyTheHolderCompletesALeaseAndIsToldOfARefusal(t *testing.T) {
 	testWithLease(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.CompleteLease(Holder{Queue: holder.Queue, Name: "second"}, &apiv1.CompleteTaskRequest{LeaseId: f.leaseID}))
-		require.ErrorContains(t, f.CompleteLease(holder, &apiv1.CompleteTaskRequest{LeaseId: f.leaseID, Tensors: []byte{1}}), "unexpected tensors")
+		require.NoError(t, f.CompleteLease(Holder{Queue: holder.Queue, Name: "second"},
+			&apiv1.CompleteTaskRequest{LeaseId: f.leaseID}))
+		require.ErrorContains(t, f.CompleteLease(holder, &apiv1.CompleteTaskRequest{LeaseId: f.leaseID, Tensors: []byte{1}}),
+			"unexpected tensors")
 		require.ErrorContains(t, <-f.results, "unexpected tensors")
 		require.EqualValues(t, 1, f.GetActivity(holder).Tasks.GetFailedCount())
 	})

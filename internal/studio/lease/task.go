@@ -60,7 +60,8 @@ func (b *Broker) RunTask(ctx context.Context, task Task) (*apiv1.CompleteTaskReq
 	// An earlier lease of the same task may still be being sent, so its message is not changed.
 	task.Lease = &apiv1.Lease{
 		Id: rand.Text(), Task: task.Lease.GetTask(), Draw: task.Lease.GetDraw(),
-		Tensors: task.Lease.GetTensors(), TrainableTensors: task.Lease.GetTrainableTensors(), BaseVersion: task.Lease.GetBaseVersion(),
+		Tensors: task.Lease.GetTensors(), TrainableTensors: task.Lease.GetTrainableTensors(),
+		BaseVersion: task.Lease.GetBaseVersion(),
 	}
 	offered := &lease{
 		ctx: ctx, task: task, started: make(chan struct{}), ended: make(chan struct{}),

@@ -45,7 +45,8 @@ func (m Membership) NewRoundJob(status *apiv1.MixStatus, baseVersion uint32) *Jo
 func NewGeneratorJob(mix *apiv1.Mix, pool string) *Job {
 	spec := mix.GetSpec()
 	return &Job{
-		Kind: KindGenerator, Requester: spec.GetRequester(), Mix: spec.GetNumber(), Model: spec.GetRequest().GetModel(), Pool: pool,
+		Kind: KindGenerator, Requester: spec.GetRequester(), Mix: spec.GetNumber(),
+		Model: spec.GetRequest().GetModel(), Pool: pool,
 		RequestTime: time.UnixMilli(spec.GetCreatedUnixMs()), PartnerCount: mix.GetStatus().CountActiveMembers() - 1,
 	}
 }
@@ -74,7 +75,8 @@ type futureJobs struct {
 
 // BuildForecast returns nil for a mix that is not running.
 func (m Membership) BuildForecast(status *apiv1.MixStatus) (forecast Forecast) {
-	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() || !status.GetMembers()[m.MemberIndex].IsActive() {
+	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() ||
+		!status.GetMembers()[m.MemberIndex].IsActive() {
 		return nil
 	}
 	var phaseEnd uint32

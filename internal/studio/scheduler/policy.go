@@ -99,3 +99,9 @@ func (s *Scheduler) getLargeDeltaLimit(job *Job) int {
 	computingCount := 1 + int(s.EstimateCompute(job)/max(1, s.estimates.estimateUpload(job.uploadBytes)))
 	return getLargeUploadLimit(job) + min(computingCount, s.slotCounts[job.Pool])
 }
+
+// CountSkipRounds returns how many rounds, from that of job, one skip request covers: those that can pass before the backlog has
+// ended. With a request per round, each round would wait for that request. See journal/studio-agent.md.
+func (s *Scheduler) CountSkipRounds(job *Job, now time.Time) uint32 {
+	return uint32(max(1, min(job.LaterRoundCount, int(s.estimatePoolBacklog(job.Pool, now)/roundLatency))))
+}

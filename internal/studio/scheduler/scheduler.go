@@ -268,7 +268,8 @@ func (s *Scheduler) buildStartPredicate(pool string, yielding *Job) func(*Job) b
 	}
 	return func(job *Job) bool {
 		return job.stage == stageComputeQueued && job.Pool == pool && !s.isSuspended &&
-			(!job.isPreparation() || preparationCount < s.localSlotCount) && (!job.isLarge() || s.admitsLargeDelta(job, largeDeltas))
+			(!job.isPreparation() || preparationCount < s.localSlotCount) &&
+			(!job.isLarge() || s.admitsLargeDelta(job, largeDeltas))
 	}
 }
 

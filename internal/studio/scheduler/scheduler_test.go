@@ -57,7 +57,8 @@ func TestGeneratorsAndRoundsDoNotStarveEachOther(t *testing.T) {
 	scheduler := New(1)
 	queueJobs(scheduler, &Job{Kind: KindGenerator, Mix: 1})
 	runNextJob(t, scheduler, startTime, 10*time.Second)
-	queueJobs(scheduler, &Job{Kind: KindGenerator, Mix: 2, RequestTime: startTime}, &Job{Kind: KindGenerator, Mix: 3, RequestTime: startTime.Add(20 * time.Second)})
+	queueJobs(scheduler, &Job{Kind: KindGenerator, Mix: 2, RequestTime: startTime},
+		&Job{Kind: KindGenerator, Mix: 3, RequestTime: startTime.Add(20 * time.Second)})
 	var generatorStarts []time.Duration
 	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += time.Second {
 		now := startTime.Add(elapsed)
@@ -74,7 +75,8 @@ func TestUrgentRoundPreemptsGeneratorWhoseEstimateOmitsTheWait(t *testing.T) {
 	generator := &Job{Kind: KindGenerator, RequestTime: startTime, PartnerCount: 2}
 	queueJobs(scheduler, generator)
 	scheduler.Dispatch(startTime)
-	queueJobs(scheduler, &Job{Kind: KindRound, RequestTime: startTime.Add(time.Hour)}, &Job{Kind: KindRound, RequestTime: startTime, isSpeculative: true})
+	queueJobs(scheduler, &Job{Kind: KindRound, RequestTime: startTime.Add(time.Hour)},
+		&Job{Kind: KindRound, RequestTime: startTime, isSpeculative: true})
 	require.False(t, scheduler.Preempt(generator, startTime))
 
 	urgent := &Job{Kind: KindRound, RequestTime: startTime}
@@ -90,8 +92,12 @@ func TestForecastCountsOnlyWorkThatNoOtherMemberCanDo(t *testing.T) {
 	require.NoError(t, err)
 	layout, err := model.NewLayout(definition)
 	require.NoError(t, err)
-	membership := Membership{Spec: &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{BudgetBytes: apiv1.MaxBudgetBytes, Cohort: []*apiv1.Share{{}}}}, Layout: layout, MemberIndex: 1}
-	status := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, Version: 2, Quorum: 2, Members: []*apiv1.MemberStatus{{}, {}, {}}}
+	membership := Membership{Spec: &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{
+		BudgetBytes: apiv1.MaxBudgetBytes, Cohort: []*apiv1.Share{{}},
+	}}, Layout: layout, MemberIndex: 1}
+	status := &apiv1.MixStatus{
+		State: apiv1.MixState_MIX_STATE_RUNNING, Version: 2, Quorum: 2, Members: []*apiv1.MemberStatus{{}, {}, {}},
+	}
 	scheduler := New(1)
 	requireBacklog := func(expectedSeconds float64) {
 		scheduler.SetForecast(1, membership.BuildForecast(status))
@@ -218,7 +224,8 @@ func (d *driver) dispatchAndCheck(t *rapid.T) {
 	require.LessOrEqual(t, countLargeJobs(d.uploading), maxLargeUploadCount)
 	require.LessOrEqual(t, countLargeJobs(slices.Concat(d.computing, d.uploadQueued, d.uploading)), maxLargeUploadCount+slotCount)
 	if len(d.uploadQueued) > countLargeJobs(d.uploadQueued) {
-		require.GreaterOrEqual(t, smallBytes*(len(d.uploading)-countLargeJobs(d.uploading)), smallUploadWindowBytes, "a small upload waits")
+		require.GreaterOrEqual(t, smallBytes*(len(d.uploading)-countLargeJobs(d.uploading)),
+			smallUploadWindowBytes, "a small upload waits")
 	}
 	if countLargeJobs(d.uploadQueued) > 0 {
 		require.Equal(t, maxLargeUploadCount, countLargeJobs(d.uploading), "the uplink is idle")
@@ -259,7 +266,8 @@ func TestAnySequenceKeepsLimitsWastesNoResourceAndDrains(t *testing.T) {
 			"": state.dispatchAndCheck,
 			"queue": func(t *rapid.T) {
 				for range rapid.IntRange(1, 5).Draw(t, "jobCount") {
-					job := &Job{Kind: rapid.SampledFrom([]Kind{KindRound, KindRound, KindGenerator, KindRecovery}).Draw(t, "kind"), Mix: rapid.Uint64Range(1, 9).Draw(t, "mix")}
+					job := &Job{Kind: rapid.SampledFrom([]Kind{KindRound, KindRound, KindGenerator, KindRecovery}).Draw(t,
+						"kind"), Mix: rapid.Uint64Range(1, 9).Draw(t, "mix")}
 					if job.Kind == KindRound {
 						job.EstimatedDeltaBytes = rapid.SampledFrom([]int{smallBytes, largeBytes}).Draw(t, "deltaBytes")
 					}
@@ -303,7 +311,8 @@ func TestAnySequenceKeepsLimitsWastesNoResourceAndDrains(t *testing.T) {
 
 func TestJobWaitsForASlotOfItsOwnPool(t *testing.T) {
 	scheduler := New(1)
-	external, builtIn := &Job{Kind: KindRound, Mix: 1, Pool: "external", EstimatedDeltaBytes: largeBytes}, &Job{Kind: KindRound, Mix: 2}
+	external := &Job{Kind: KindRound, Mix: 1, Pool: "external", EstimatedDeltaBytes: largeBytes}
+	builtIn := &Job{Kind: KindRound, Mix: 2}
 	queueJobs(scheduler, external, builtIn)
 	require.Same(t, builtIn, runNextJob(t, scheduler, startTime, 0))
 	require.Zero(t, scheduler.EstimateBacklog(startTime))

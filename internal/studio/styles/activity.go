@@ -75,7 +75,8 @@ func (l *Library) startActivity(target *activity, stage Stage, kind string, work
 					l.config.Logger.Error("background work failed and will be retried", "stage", stage, "error", err)
 				}
 				target.problem = err.Error()
-				target.retryTime = time.Now().Add(max(l.getMinScanInterval(), min(maxRetryDelay, retryDelayFactor*time.Since(start))))
+				target.retryTime = time.Now().Add(max(l.getMinScanInterval(),
+					min(maxRetryDelay, retryDelayFactor*time.Since(start))))
 				l.RequestScan()
 			default:
 				target.problem = ""
@@ -97,7 +98,8 @@ func (l *Library) reportProgress(target *activity, stage Stage, fraction float64
 	if elapsed < minEstimateDuration {
 		target.startFraction = fraction
 	} else if elapsed >= 2*minEstimateDuration && fraction > target.startFraction {
-		target.progress.Remaining = time.Duration(float64(elapsed-minEstimateDuration) * (1 - fraction) / (fraction - target.startFraction))
+		target.progress.Remaining = time.Duration(float64(elapsed-minEstimateDuration) *
+			(1 - fraction) / (fraction - target.startFraction))
 	}
 }
 

@@ -49,7 +49,10 @@ type fixture struct {
 // runWithFixture provides a default style that is shared with all. The library is not started.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, home: t.TempDir(), directory: filepath.Join(t.TempDir(), "pairs"), sharing: &apiv1.Sharing{IsSharedWithAll: true}}
+		f := &fixture{
+			t: t, home: t.TempDir(), directory: filepath.Join(t.TempDir(), "pairs"),
+			sharing: &apiv1.Sharing{IsSharedWithAll: true},
+		}
 		require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(f.home), 0o700))
 		f.writePairs(".", pairCount)
 		defer f.stopLibrary()
@@ -134,7 +137,8 @@ func (f *fixture) restartLibrary() {
 	}
 	for index, name := range []string{smallModel, largeModel} {
 		config.Models = append(config.Models, training.Model{
-			Definition: &apiv1.Model{Manifest: &apiv1.Manifest{Name: name}}, ImageSize: smallSize << index, Pretrain: f.pretrainBase,
+			Definition: &apiv1.Model{Manifest: &apiv1.Manifest{Name: name}}, ImageSize: smallSize << index,
+			Pretrain:   f.pretrainBase,
 			NewTrainer: func([]byte) (training.StyleTrainer, error) { return nil, nil },
 		})
 	}

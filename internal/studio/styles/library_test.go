@@ -173,7 +173,9 @@ func TestStyleInheritsOnlyWhileItsParentIsSharedAsWidely(t *testing.T) {
 		}
 		sources := f.FindBase(smallModel, "hand-1").Sources
 		f.setSharing(&apiv1.Sharing{
-			Studios: []string{"lagos"}, Styles: []*apiv1.StyleSharing{{Style: "hand-1", Sharing: &apiv1.Sharing{Studios: []string{"milan"}}}},
+			Studios: []string{"lagos"}, Styles: []*apiv1.StyleSharing{{
+				Style: "hand-1", Sharing: &apiv1.Sharing{Studios: []string{"milan"}},
+			}},
 		})
 		require.ErrorIs(t, f.checkSources("hand-1", sources), ErrInvalidSources)
 		require.Equal(t, "base 5", f.getBaseText(smallModel, "hand-1"))
@@ -183,7 +185,8 @@ func TestStyleInheritsOnlyWhileItsParentIsSharedAsWidely(t *testing.T) {
 }
 
 func TestCanInherit(t *testing.T) {
-	all, two, one := &apiv1.Sharing{IsSharedWithAll: true}, &apiv1.Sharing{Studios: []string{"a", "b"}}, &apiv1.Sharing{Studios: []string{"a"}}
+	all, two := &apiv1.Sharing{IsSharedWithAll: true}, &apiv1.Sharing{Studios: []string{"a", "b"}}
+	one := &apiv1.Sharing{Studios: []string{"a"}}
 	approved := &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}
 	for index, example := range []struct {
 		parent, child *apiv1.Sharing
@@ -192,7 +195,9 @@ func TestCanInherit(t *testing.T) {
 		{all, all, true}, {all, nil, true}, {two, one, true}, {all, approved, true}, {approved, nil, true},
 		{one, two, false}, {two, all, false}, {nil, nil, false}, {nil, one, false}, {approved, one, false},
 	} {
-		sharing := &apiv1.Sharing{Styles: []*apiv1.StyleSharing{{Style: "parent", Sharing: example.parent}, {Style: "child", Sharing: example.child}}}
+		sharing := &apiv1.Sharing{Styles: []*apiv1.StyleSharing{
+			{Style: "parent", Sharing: example.parent}, {Style: "child", Sharing: example.child},
+		}}
 		require.Equal(t, example.isExpected, canInherit(sharing, "parent", "child"), "example %d", index)
 	}
 }

@@ -108,12 +108,16 @@ func (l *Library) ReadSample(ctx context.Context, styleName string, size, count 
 
 // DefineStyle is dataset.DefineStyle for the studio's data directory. It returns once the library has the style.
 func (l *Library) DefineStyle(ctx context.Context, name string, paths []string) error {
-	return l.changeDefinition(ctx, name, true, func(directory string) error { return dataset.DefineStyle(ctx, directory, name, paths) })
+	return l.changeDefinition(ctx, name, true, func(directory string) error {
+		return dataset.DefineStyle(ctx, directory, name, paths)
+	})
 }
 
 // RemoveStyle reverts DefineStyle. The pairs return to the style in whose directories they are, and take its sharing.
 func (l *Library) RemoveStyle(ctx context.Context, name string) error {
-	return l.changeDefinition(ctx, name, false, func(directory string) error { return dataset.RemoveStyleDefinition(directory, name) })
+	return l.changeDefinition(ctx, name, false, func(directory string) error {
+		return dataset.RemoveStyleDefinition(directory, name)
+	})
 }
 
 func (l *Library) changeDefinition(ctx context.Context, name string, isDefined bool, change func(directory string) error) error {

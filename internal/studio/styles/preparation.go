@@ -211,6 +211,7 @@ func (l *Library) selectParent(prepared *preparation) (parent *Base, mustWait bo
 
 // isTrainedEarlier is a strict partial order, so no two styles wait for each other: wider sharing, then more pairs, then name.
 func isTrainedEarlier(sharing *apiv1.Sharing, first, second *style) bool {
-	order := cmp.Or(cmp.Compare(len(second.revision.index.Entries), len(first.revision.index.Entries)), cmp.Compare(first.name, second.name))
+	order := cmp.Or(cmp.Compare(len(second.revision.index.Entries), len(first.revision.index.Entries)),
+		cmp.Compare(first.name, second.name))
 	return canInherit(sharing, first.name, second.name) && (!canInherit(sharing, second.name, first.name) || order < 0)
 }

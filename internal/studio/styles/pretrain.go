@@ -67,7 +67,8 @@ func (l *Library) trainBase(ctx context.Context, current run, previous, parent *
 		task.ParentBase, stored.OriginVersion = parent.Result.GetBase(), parent.Version
 	}
 	checkpoint, _ := l.readStoredBase(current.preparation, checkpointExtension) // Without it, the training starts again.
-	if checkpoint != nil && checkpoint.GetOriginVersion() == stored.GetOriginVersion() && slices.Equal(checkpoint.GetPairIds(), ids) {
+	if checkpoint != nil && checkpoint.GetOriginVersion() == stored.GetOriginVersion() &&
+		slices.Equal(checkpoint.GetPairIds(), ids) {
 		task.Seed, task.Checkpoint = checkpoint.GetSeed(), checkpoint.GetCheckpoint()
 	}
 	l.reportProgress(&current.activity, StageTraining, 0)

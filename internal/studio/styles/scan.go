@@ -173,7 +173,8 @@ func (l *Library) reconcileImport(target *style) {
 // importRevision fills next, and returns the history that ends with it once that is durable.
 func (l *Library) importRevision(ctx context.Context, target *style, next *revision, previous *history) (_ *history, err error) {
 	selected := l.selectDefaultModel(next.snapshot)
-	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize), &target.importing, StageImport)
+	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize),
+		&target.importing, StageImport)
 	previousPairs := previous.listLatestPairs()
 	options.IsKnownPair = func(id uint64) bool { return previousPairs[id] != nil }
 	if next.index, err = next.snapshot.Import(ctx, options); err != nil {
@@ -213,7 +214,9 @@ func SelectModelBySize(models []training.Model, snapshot StyleSnapshot) training
 
 // findModel takes the name of one of Config.Models.
 func (l *Library) findModel(name string) training.Model {
-	return l.config.Models[slices.IndexFunc(l.config.Models, func(candidate training.Model) bool { return candidate.GetName() == name })]
+	return l.config.Models[slices.IndexFunc(l.config.Models, func(candidate training.Model) bool {
+		return candidate.GetName() == name
+	})]
 }
 
 func checkSketchCount(distinctCount int) error {

@@ -73,7 +73,8 @@ func (l *Library) describeStyle(target *style) Status {
 	}
 	for _, candidate := range l.config.Models {
 		if prepared := target.preparations[candidate.GetName()]; prepared != nil {
-			status.Problem, status.Progress = cmp.Or(status.Problem, prepared.problem), cmp.Or(status.Progress, l.getProgress(prepared))
+			status.Problem, status.Progress = cmp.Or(status.Problem, prepared.problem),
+				cmp.Or(status.Progress, l.getProgress(prepared))
 		}
 	}
 	return status
@@ -131,7 +132,9 @@ func (l *Library) IsReady() (isReady bool) {
 			}
 			continue
 		}
-		if slices.ContainsFunc(l.listPreparedModels(target), func(name string) bool { return l.findBase(name, target.name) == nil }) {
+		if slices.ContainsFunc(l.listPreparedModels(target), func(name string) bool {
+			return l.findBase(name, target.name) == nil
+		}) {
 			return false
 		}
 		isReady = true

@@ -30,7 +30,9 @@ type trainerCache struct {
 	trainers map[string]training.StyleTrainer
 }
 
-func newTrainerCache(agent apiv1connect.ExecutorServiceClient, models []training.Model, logger *slog.Logger) (*trainerCache, error) {
+func newTrainerCache(
+	agent apiv1connect.ExecutorServiceClient, models []training.Model, logger *slog.Logger,
+) (*trainerCache, error) {
 	cache := &trainerCache{
 		agent: agent, logger: logger,
 		models: map[string]training.Model{}, digests: map[string][]byte{}, trainers: map[string]training.StyleTrainer{},
@@ -55,7 +57,9 @@ func (c *trainerCache) buildRequest() *apiv1.AcquireTaskRequest {
 func (c *trainerCache) replaceBases(ctx context.Context, response *apiv1.AcquireTaskResponse) error {
 	c.mutex.Lock()
 	maps.DeleteFunc(c.trainers, func(version string, _ training.StyleTrainer) bool {
-		return !slices.ContainsFunc(response.GetBases(), func(base *apiv1.BaseSelector) bool { return base.GetVersion() == version })
+		return !slices.ContainsFunc(response.GetBases(), func(base *apiv1.BaseSelector) bool {
+			return base.GetVersion() == version
+		})
 	})
 	c.mutex.Unlock()
 	if bases := response.GetBases(); len(bases) > 0 {

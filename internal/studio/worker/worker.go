@@ -64,7 +64,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer transport.CloseIdleConnections()
-	w := &worker{config: config, agent: apiv1connect.NewExecutorServiceClient(&http.Client{Transport: transport}, "https://agent")}
+	w := &worker{config: config, agent: apiv1connect.NewExecutorServiceClient(&http.Client{Transport: transport},
+		"https://agent")}
 	if w.data, err = newTrainerCache(w.agent, config.Models, config.Logger); err != nil {
 		return err
 	}
@@ -137,7 +138,8 @@ func (w *worker) runTask(ctx context.Context, granted *apiv1.Lease) error {
 	var result *apiv1.TrainingResult
 	cpuTime, taskErr := w.runOnThread(taskCtx, func(ctx context.Context) error {
 		task := granted.GetTask()
-		trainer, err := w.data.loadTrainer(ctx, &apiv1.BaseSelector{Model: task.GetModel(), Style: task.GetStyle(), Version: granted.GetBaseVersion()})
+		trainer, err := w.data.loadTrainer(ctx,
+			&apiv1.BaseSelector{Model: task.GetModel(), Style: task.GetStyle(), Version: granted.GetBaseVersion()})
 		if err == nil {
 			result, err = executor.RunTask(ctx, trainer, task, progress.Store)
 		}

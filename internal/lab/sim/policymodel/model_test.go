@@ -43,9 +43,11 @@ func (w workload) buildModel(t testing.TB, weightCounts [2]int) (*apiv1.Model, *
 	for phase, kind := range []apiv1.TensorKind{apiv1.TensorKind_TENSOR_KIND_AVERAGED, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER} {
 		name := fmt.Sprint("tensor", phase)
 		manifest.Tensors = append(manifest.Tensors, &apiv1.Tensor{
-			Name: name, Shape: []uint32{uint32(weightCounts[phase])}, Kind: kind, FractionBits: 10, MaxDeltaNorm: 1 << 20, QuantizerStepPermille: 10,
+			Name: name, Shape: []uint32{uint32(weightCounts[phase])}, Kind: kind, FractionBits: 10,
+			MaxDeltaNorm: 1 << 20, QuantizerStepPermille: 10,
 		})
-		manifest.Phases = append(manifest.Phases, &apiv1.Phase{RoundCount: []uint32{w.roundCount, 1}[phase], Tensors: []string{name}})
+		manifest.Phases = append(manifest.Phases,
+			&apiv1.Phase{RoundCount: []uint32{w.roundCount, 1}[phase], Tensors: []string{name}})
 	}
 	built, err := model.NewModel(manifest, make([]float32, weightCounts[0]), make([]float32, weightCounts[1]))
 	require.NoError(t, err)
@@ -100,7 +102,8 @@ func runScenario(t testing.TB, description *scenario.Scenario, plan workload) []
 	_, c.layout = plan.buildModel(t, [2]int{4 * plan.deltaBytes[0], 4 * plan.deltaBytes[1]})
 	registered, smallLayout := plan.buildModel(t, [2]int{tensorLength, tensorLength})
 	for phase := range c.payloads {
-		c.payloads[phase], err = smallLayout.EncodeDelta(uint32(phase), make([]float32, tensorLength), make([]float32, tensorLength), apiv1.MaxBudgetBytes)
+		c.payloads[phase], err = smallLayout.EncodeDelta(uint32(phase), make([]float32, tensorLength),
+			make([]float32, tensorLength), apiv1.MaxBudgetBytes)
 		require.NoError(t, err)
 	}
 	c.payloads[1] = model.FrameHead(c.payloads[1], true)
@@ -111,7 +114,9 @@ func runScenario(t testing.TB, description *scenario.Scenario, plan workload) []
 	}
 	c.applyTick(start)
 	for i, mix := range description.Mixes {
-		c.scheduleEvent(start.Add(clock.ConvertSeconds(mix.AtSeconds)), func() { c.studios[mix.Requester].requestMix(i, description.ListCohort(mix)) })
+		c.scheduleEvent(start.Add(clock.ConvertSeconds(mix.AtSeconds)), func() {
+			c.studios[mix.Requester].requestMix(i, description.ListCohort(mix))
+		})
 	}
 	for len(c.durations) < len(description.Mixes) {
 		next := heap.Pop(&c.events).(event)
@@ -130,7 +135,11 @@ func (c *consortium) scheduleEvent(at time.Time, run func()) {
 
 func (c *consortium) enrollStudio(description scenario.Studio) {
 	id, fingerprint := description.ID, []byte(description.ID)
-	c.applyCommand(&statepb.Command{Studio: id, Operation: &statepb.Command_Invite{Invite: &statepb.Invite{InvitationFingerprint: fingerprint, ExpiresUnixMs: 1}}})
+	c.applyCommand(&statepb.Command{
+		Studio: id, Operation: &statepb.Command_Invite{Invite: &statepb.Invite{
+			InvitationFingerprint: fingerprint, ExpiresUnixMs: 1,
+		}},
+	})
 	c.applyCommand(&statepb.Command{Studio: id, Operation: &statepb.Command_Enroll{Enroll: &statepb.Enroll{
 		InvitationFingerprint: fingerprint, KeyFingerprint: fingerprint, Sharing: &apiv1.Sharing{IsSharedWithAll: true},
 	}}})
@@ -144,10 +153,13 @@ func (c *consortium) applyTick(start time.Time) {
 	presence := &statepb.Presence{Node: "node"}
 	for id, member := range c.studios {
 		backlog := member.scheduler.EstimateBacklog(c.now)
-		presence.Heartbeats = append(presence.Heartbeats, &statepb.Heartbeat{Studio: id, BacklogMs: new(uint32(backlog.Milliseconds()))})
+		presence.Heartbeats = append(presence.Heartbeats,
+			&statepb.Heartbeat{Studio: id, BacklogMs: new(uint32(backlog.Milliseconds()))})
 	}
 	c.applyCommand(&statepb.Command{Operation: &statepb.Command_Presence{Presence: presence}})
-	c.applyCommand(&statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{Term: 1, UnixMs: c.now.UnixMilli(), MonotonicMs: uint64(c.now.Sub(start).Milliseconds()) + 1}}})
+	c.applyCommand(&statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{
+		Term: 1, UnixMs: c.now.UnixMilli(), MonotonicMs: uint64(c.now.Sub(start).Milliseconds()) + 1,
+	}}})
 	c.scheduleEvent(c.now.Add(state.PresenceInterval), func() { c.applyTick(start) })
 }
 

@@ -106,7 +106,8 @@ func (s *studio) getVersionBytes(mix *liveMix, baseVersion uint32) int {
 func (s *studio) startDownload() {
 	var next *liveMix
 	for _, mix := range s.mixes {
-		if mix.heldVersion < mix.status.GetVersion() && !mix.status.GetState().IsFinal() && (next == nil || isDownloadedBefore(mix, next)) {
+		if mix.heldVersion < mix.status.GetVersion() && !mix.status.GetState().IsFinal() &&
+			(next == nil || isDownloadedBefore(mix, next)) {
 			next = mix
 		}
 	}
@@ -135,8 +136,10 @@ func (s *studio) reconcileMix(mix *liveMix) {
 	status := mix.status
 	s.scheduler.SetForecast(mix.Spec.GetNumber(), mix.BuildForecast(status))
 	role := status.GetMembers()[mix.MemberIndex].GetRole()
-	isNeeded := role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || role == apiv1.MemberRole_MEMBER_ROLE_OPTIONAL || status.GetHasFinishedRounds() && mix.MemberIndex == 0 && !status.GetState().IsFinal()
-	if mix.job != nil && isNeeded && (mix.jobVersion == status.GetVersion() || mix.job.Phase == 1 && !status.GetHasFinishedRounds()) {
+	isNeeded := role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED || role == apiv1.MemberRole_MEMBER_ROLE_OPTIONAL ||
+		status.GetHasFinishedRounds() && mix.MemberIndex == 0 && !status.GetState().IsFinal()
+	if mix.job != nil && isNeeded && (mix.jobVersion == status.GetVersion() || mix.job.Phase == 1 &&
+		!status.GetHasFinishedRounds()) {
 		mix.checkWeights()
 		return
 	}
@@ -186,14 +189,17 @@ func (s *studio) dispatchJobs() {
 	}
 	for _, job := range uploadJobs {
 		mix := s.mixes[job.Mix]
-		header := &apiv1.DeltaHeader{Mix: job.Mix, Round: mix.status.GetRound(), BaseVersion: mix.status.GetVersion(), Phase: job.Phase}
+		header := &apiv1.DeltaHeader{
+			Mix: job.Mix, Round: mix.status.GetRound(), BaseVersion: mix.status.GetVersion(), Phase: job.Phase,
+		}
 		upload := &statepb.Upload{Header: header, Payload: s.payloads[job.Phase], Digest: model.Digest(s.payloads[job.Phase])}
-		s.sendCommand(&statepb.Command{Operation: &statepb.Command_Upload{Upload: upload}}, job.EstimatedDeltaBytes, func(isAccepted bool) {
-			s.scheduler.FinishUpload(job, isAccepted, s.now)
-			if !isAccepted && mix.job == job { // The round has closed, and the payload is valid for the next one.
-				s.scheduler.QueueUpload(job, job.EstimatedDeltaBytes, s.now)
-			}
-		})
+		s.sendCommand(&statepb.Command{Operation: &statepb.Command_Upload{Upload: upload}},
+			job.EstimatedDeltaBytes, func(isAccepted bool) {
+				s.scheduler.FinishUpload(job, isAccepted, s.now)
+				if !isAccepted && mix.job == job { // The round has closed, and the payload is valid for the next one.
+					s.scheduler.QueueUpload(job, job.EstimatedDeltaBytes, s.now)
+				}
+			})
 	}
 }
 
