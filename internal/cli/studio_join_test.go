@@ -15,7 +15,9 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -58,9 +60,9 @@ func TestJoinWithANewTokenKeepsTheNeedForApproval(t *testing.T) {
 func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
 	cluster, backupPath := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...), filepath.Join(t.TempDir(), "backup")
 	owners := []testHome{{t, cluster.EnrollStudio("studio-0").Home}, {t, cluster.EnrollStudio("studio-1").Home}}
-	startAgent := func(index int) func() {
-		return owners[index].startAgent("--drawn-data", fmt.Sprintf("1:%d:200", index))
-	}
+	data := t.TempDir()
+	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(2*dataset.MinPairCount, 16)))
+	startAgent := func(index int) func() { return owners[index].startQuickAgent(data) }
 	stopFuncs := []func(){startAgent(0), startAgent(1)}
 	owners[0].requireSuccess("mix", "create", "--with", "studio-1", "--id", "before", "--wait")
 	administrator, stolen := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, filepath.Join(t.TempDir(), "stolen")}

@@ -36,8 +36,8 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	require.NoError(t, dataset.WritePairs(data, synthetic.NewStudio(1, 0).RenderPairs(257, 16)))
 	requester.requireFailure("no agent is running", "mix", "list")
 	requester.requireFailure("expected a loopback address", "studio", "run", "--data", data, "--listen", ":0")
-	stopRequester := requester.startAgent("--data", data)
-	member.startAgent("--drawn-data", "1:1:200")
+	stopRequester := requester.startQuickAgent(data)
+	member.startQuickAgent(data)
 
 	requester.requireFailure("leave nothing for your own studio", "mix", "create", "--with", "studio-b=100%")
 	requester.requireFailure("see `sketchmix mix partners`", "mix", "create", "--with", "studoi-b")
@@ -103,7 +103,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	replacement := testHome{t, filepath.Join(directory, "replacement")}
 	replacement.requireSuccess("studio", "restore", archive, "--passphrase-file", passphrase)
 	cluster.StopNode("node-1")
-	replacement.startAgent("--data", data)
+	replacement.startAgent("--data", t.TempDir()) // Drawing needs no pairs.
 	replacement.requireSuccess("draw", "spring coats", photo, "--output", filepath.Join(directory, "restored"), "--token", token)
 	require.Equal(t, blend, readTestFile(t, directory, "restored", "000256.png"))
 	require.Contains(t, replacement.requireWarnings("studio", "share", "studoi-b"), "the spelling of the studio IDs is not checked")

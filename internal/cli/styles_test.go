@@ -17,14 +17,20 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 )
 
-// startStyledStudio runs an agent of quickly trained models on a default style and the named ones. It returns its data directory.
+// startQuickAgent runs an agent whose models take only a few training steps, and returns once it is ready.
+func (s testHome) startQuickAgent(dataDirectory string) (stopAgent func()) {
+	config := studio.Config{Home: s.path, DataDirectory: dataDirectory, SlotCount: 1, Models: gan.ListTestModels()}
+	return studiotest.StartAgent(s.t, config).Stop
+}
+
+// startStyledStudio runs an agent on a default style and the named ones. It returns its data directory.
 func startStyledStudio(t *testing.T, cluster *coordinatortest.Cluster, id string, styles ...string) (testHome, string) {
 	home, data := testHome{t, cluster.EnrollStudio(id).Home}, t.TempDir()
 	for i, style := range append([]string{".."}, styles...) {
 		pairs := synthetic.NewStudio(uint64(id[0]), i).RenderPairs(dataset.MinPairCount+8, 16)
 		require.NoError(t, dataset.WritePairs(filepath.Join(data, dataset.StylesDirectory, style), pairs))
 	}
-	studiotest.StartAgent(t, studio.Config{Home: home.path, DataDirectory: data, SlotCount: 1, Models: gan.ListTestModels()})
+	home.startQuickAgent(data)
 	return home, data
 }
 
@@ -83,7 +89,7 @@ func TestOwnerSplitsAStyleAndSharesOnlyOnePart(t *testing.T) {
 	pairs := synthetic.NewStudio(1, 0).RenderPairs(3*pairCount, size)
 	copy(pairs.Sketches, pairs.Photos[:pairCount*size*size]) // A third of the garments are filled with ink.
 	require.NoError(t, dataset.WritePairs(filepath.Join(data, dataset.StylesDirectory, "archive"), pairs))
-	studiotest.StartAgent(t, studio.Config{Home: owner.path, DataDirectory: data, SlotCount: 1, Models: gan.ListTestModels()})
+	owner.startQuickAgent(data)
 	partner, _ := startStyledStudio(t, cluster, "b")
 
 	owner.requireSuccess("studio", "share", "all", "--style", "archive")

@@ -11,13 +11,14 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
-	"github.com/sketchmix/sketchmix/internal/studio/compute"
+	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/training"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
-// pausingTrainer stops at its first preview until resumed is closed.
+// pausingTrainer reports its generator as a preview, and returns it only once resumed is closed.
 type pausingTrainer struct {
 	training.StyleTrainer
 	resumed chan struct{}
@@ -26,20 +27,18 @@ type pausingTrainer struct {
 func (p pausingTrainer) TrainGenerator(
 	ctx context.Context, task *apiv1.GeneratorTask, reportProgress func(*apiv1.GeneratorResult),
 ) (*apiv1.GeneratorResult, error) {
-	return p.StyleTrainer.TrainGenerator(ctx, task, func(progress *apiv1.GeneratorResult) {
-		if reportProgress(progress); len(progress.GetGenerator()) > 0 {
-			select {
-			case <-p.resumed:
-			case <-ctx.Done():
-			}
-		}
-	})
+	result, err := p.StyleTrainer.TrainGenerator(ctx, task, func(*apiv1.GeneratorResult) {})
+	if err != nil || task.GetIsPreview() {
+		return result, err
+	}
+	reportProgress(&apiv1.GeneratorResult{Generator: result.GetGenerator(), CompletedFraction: 0.5})
+	return result, lifecycle.WaitForTrigger(ctx, p.resumed)
 }
 
 func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
 	t.Parallel()
 	page := browsertest.OpenPage(t)
-	models := compute.ListBuiltInModels()
+	models := gan.ListTestModels()
 	model, resumed := models[0], make(chan struct{})
 	model.NewTrainer = func(base []byte) (training.StyleTrainer, error) {
 		trainer, err := models[0].NewTrainer(base)
@@ -58,7 +57,7 @@ func TestDesignerMixesAndDrawsWithoutATerminal(t *testing.T) {
 	page.WaitForText("h2", "Learning to draw your blend")
 	page.WaitForText(".progress", "left")
 	page.WaitForCount(".tile .sketch", "", 6)
-	page.WaitForCount(".previews img", "", 1)
+	page.WaitForText(".previews img", "")
 	page.WaitForCount("button", "Export generator", 0)
 	page.CheckLayout("preview")
 	close(resumed)
