@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"io"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,13 +17,18 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
-// limitConnections closes every connection once it has carried limitBytes in one direction.
-func (l *faultyLink) limitConnections(isOutbound bool, limitBytes int64) {
+// limitConnections closes every connection once it has carried limitBytes in one direction. With isReset, the node may
+// lose bytes that it has not read yet. Without, it first reads them all, as it does when the link is the bottleneck.
+func (l *faultyLink) limitConnections(isOutbound, isReset bool, limitBytes int64) {
 	var byteCounts sync.Map
 	l.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
 		count, _ := byteCounts.LoadOrStore(conn, new(atomic.Int64))
 		if isWrite == isOutbound && count.(*atomic.Int64).Add(int64(sizeBytes)) > limitBytes {
 			conn.isSilent.Store(true)
+			if !isReset {
+				_ = conn.Conn.(*net.TCPConn).CloseWrite()
+				_, _ = io.Copy(io.Discard, conn.Conn)
+			}
 			_ = conn.Close()
 		}
 	}))
@@ -37,14 +44,15 @@ func TestTransfersResumeOnALinkThatBreaksBeforeEachEnds(t *testing.T) {
 	const deltaBytes, limitBytes = 384_000, 100_000
 	cluster, mix := startMix(t, 3, 2, deltaBytes)
 	sender, receiver := mix.cohort[0], mix.cohort[1]
-	sender.link.limitConnections(true, limitBytes)
-	receiver.link.limitConnections(false, limitBytes)
+	sender.link.limitConnections(true, false, limitBytes)
+	receiver.link.limitConnections(false, true, limitBytes)
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
+	require.Less(t, sender.getSentBytes(), 2*deltaBytes)
 
-	// A break loses at most the node's receive window of 128 KiB, and one chunk.
+	// A reset loses at most the node's receive window of 128 KiB, and one chunk.
 	const lateLimitBytes, maxLostBytes = 320_000, 170_000
-	sender.link.limitConnections(true, lateLimitBytes)
+	sender.link.limitConnections(true, true, lateLimitBytes)
 	sentBytes := sender.getSentBytes()
 	mix.runRounds(2, 2)
 	require.Less(t, sender.getSentBytes()-sentBytes, deltaBytes+maxLostBytes)

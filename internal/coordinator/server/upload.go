@@ -21,6 +21,8 @@ const (
 	// minBodyBytesPerSecond is the lowest average rate of a body, after an allowance of Config.BodyTimeout.
 	minBodyBytesPerSecond = 2048
 	timeoutRetryMs        = 1000
+	// drainTimeout only guards against a stream that is still open. A closed one returns its buffered data at once.
+	drainTimeout = time.Second
 )
 
 type uploadStream = bidiStream[apiv1.UploadDeltaRequest, apiv1.UploadDeltaResponse]
@@ -63,7 +65,9 @@ func (s *Server) runUpload(ctx context.Context, stream *uploadStream) error {
 		messages: make(chan receivedMessage), isHandled: make(chan struct{}, 1),
 	}
 	defer upload.claimTimer.Stop()
-	go upload.readMessages(ctx)
+	readerCtx, stopReader := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopReader()
+	go upload.readMessages(readerCtx)
 	err := upload.receiveOffer(ctx)
 	if err == nil {
 		err = upload.transferDelta(ctx)
@@ -280,10 +284,28 @@ func (u *largeUpload) receiveChunks(ctx context.Context, body *bodyProgress) err
 					u.offer.GetSizeBytes(), time.Since(body.requestTime).Round(time.Millisecond), minBodyBytesPerSecond, u.server.bodyTimeout)
 			}
 		case <-ctx.Done():
-			err = ctx.Err()
+			if err = ctx.Err(); errors.Is(context.Cause(ctx), context.Canceled) {
+				u.drainChunks(body)
+			}
 		}
 		if err != nil {
 			return err
+		}
+	}
+}
+
+// drainChunks appends the chunks that had arrived when the call's stream was closed, up to a whole receive window.
+func (u *largeUpload) drainChunks(body *bodyProgress) {
+	timeout := time.After(drainTimeout)
+	for err := error(nil); err == nil; {
+		select {
+		case received := <-u.messages:
+			if err = received.err; err == nil {
+				err = u.appendChunk(body, received.message.GetChunk())
+				sendSignal(u.isHandled)
+			}
+		case <-timeout:
+			return
 		}
 	}
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"regexp"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -20,8 +19,6 @@ const (
 	// queueRetryMs is the retry hint for a requester whose queue is full.
 	queueRetryMs = 60_000
 )
-
-var mixIDPattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,63}$`)
 
 func newInvalidRequest(format string, arguments ...any) error {
 	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, format, arguments...)
@@ -63,10 +60,10 @@ func (t *transaction) createMix(caller *studio, received *apiv1.MixRequest, resu
 // normalizeRequest validates the parts of a request that do not depend on the state. It returns a copy with the effective
 // budget and without unknown fields, which a client could otherwise use to store arbitrary data.
 func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) (*apiv1.MixRequest, error) {
+	if err := apiv1.CheckMixID(received.Id); err != nil {
+		return nil, err
+	}
 	switch cohortSize := len(received.Cohort); {
-	case !mixIDPattern.MatchString(received.Id):
-		return nil, newInvalidRequest("mix ID %.80q must have 1 to 64 letters, digits, '.', '_' or '-', and begin "+
-			"with a letter or digit", received.Id)
 	case cohortSize < apiv1.MinCohortSize || cohortSize > apiv1.MaxCohortSize:
 		return nil, newInvalidRequest("the cohort has %d studios and must have %d to %d, the requester included",
 			cohortSize, apiv1.MinCohortSize, apiv1.MaxCohortSize)

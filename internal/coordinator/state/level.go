@@ -43,7 +43,6 @@ func (t *transaction) raiseLevel(level uint32) error {
 	for _, live := range sortMixes(t.liveMixes) {
 		if !live.Status.State.IsFinal() {
 			addLevel2Fields(live.MixRecord)
-			t.recordStyleHolders(live.MixRecord)
 			t.markDirty(live)
 		}
 	}
@@ -71,19 +70,28 @@ func (mix *mixEntry) getMemberRecord(index int) *statepb.MemberRecord {
 	return mix.MemberRecords[index]
 }
 
-// indexStyleHolders reads every ended mix once, so that no later removal has to.
+// indexStyleHolders reads every mix once, so that no later removal has to. It holds one key per pair of studios.
 func (t *transaction) indexStyleHolders() error {
-	records, err := readRecords[statepb.MixRecord](t.batch, newKey(endedPrefix))
-	for _, ended := range records {
-		t.recordStyleHolders(ended)
-	}
-	return err
-}
-
-func (t *transaction) recordStyleHolders(record *statepb.MixRecord) {
-	for index, member := range record.Status.Members {
-		if member.RowCount > 0 {
-			t.recordStyleHolder(record.Spec, index)
+	holderKeys := map[string]struct{}{}
+	addHolders := func(record *statepb.MixRecord) {
+		for index, member := range record.Status.GetMembers() {
+			if index > 0 && member.RowCount > 0 {
+				holderKeys[string(getStyleHolderKey(record.Spec, index))] = struct{}{}
+			}
 		}
 	}
+	for _, live := range t.liveMixes {
+		addHolders(live.MixRecord)
+	}
+	err := t.batch.Scan(newKey(endedPrefix), newKey(endedPrefix).getUpperBound(), func(_, value []byte) bool {
+		ended := new(statepb.MixRecord)
+		if t.recordError(ended.UnmarshalVTUnsafe(value)); t.err == nil {
+			addHolders(ended)
+		}
+		return t.err == nil
+	})
+	for holderKey := range holderKeys {
+		t.batch.Set([]byte(holderKey), marker)
+	}
+	return err
 }

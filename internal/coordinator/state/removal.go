@@ -97,8 +97,12 @@ func (m *Machine) isBeingErased(mix *mixEntry, index int) bool {
 // recordStyleHolder notes that the requester can read a head of the member.
 func (t *transaction) recordStyleHolder(spec *apiv1.MixSpec, index int) {
 	if t.hasLevel2() && index > 0 {
-		t.batch.Set(newKey(styleHolderPrefix).addName(spec.Request.Cohort[index].Studio).addName(spec.GetRequester()), marker)
+		t.batch.Set(getStyleHolderKey(spec, index), marker)
 	}
+}
+
+func getStyleHolderKey(spec *apiv1.MixSpec, index int) key {
+	return newKey(styleHolderPrefix).addName(spec.Request.Cohort[index].Studio).addName(spec.GetRequester())
 }
 
 // eraseStudioAtLevel1 visits every mix of the studio in one command.
