@@ -200,3 +200,17 @@ func TestInterruptedRebuildIsRepeated(t *testing.T) {
 		require.NoDirExists(t, database+sourceSuffix)
 	}
 }
+
+func TestOnlyADamagedDatabaseOfVersion1IsKept(t *testing.T) {
+	for _, pattern := range []string{"none", "*.log", "*.sst"} {
+		directory := writeVersion1State(t)
+		paths, err := filepath.Glob(filepath.Join(directory, "store", pattern))
+		require.NoError(t, err)
+		if len(paths) > 0 {
+			invertByte(t, slices.Max(paths), 0.5)
+		}
+		require.NoError(t, openDiskStore(t, directory).Close())
+		_, err = os.Stat(filepath.Join(directory, "store"+version1CopySuffix))
+		require.Equal(t, pattern != "none", err == nil, pattern)
+	}
+}

@@ -30,7 +30,7 @@ func (s *Store) readRawRecords(directory string) (newest map[string]envelope, is
 	}
 	err = errors.Join(
 		s.visitFiles(directory, isTableFile, func(contents []byte) { isIntact = visitTable(contents, addRecord) && isIntact }),
-		s.visitFiles(directory, isLogFile, func(contents []byte) { visitLog(contents, addRecord) }))
+		s.visitFiles(directory, isLogFile, func(contents []byte) { isIntact = visitLog(contents, addRecord) && isIntact }))
 	return newest, isIntact, err
 }
 
@@ -67,9 +67,11 @@ func visitTable(contents []byte, visit recordVisitor) (isIntact bool) {
 }
 
 // visitLog visits the batches whose chunks are all intact. After a damaged chunk it searches for the next one.
-func visitLog(contents []byte, visit recordVisitor) {
+func visitLog(contents []byte, visit recordVisitor) (isIntact bool) {
 	const fullChunk, firstChunk, lastChunk = 0, 1, 3
 	var batch []byte
+	var nextSequence pebble.SeqNum
+	isIntact = true
 	for block := range slices.Chunk(contents, logBlockBytes) {
 		for len(block) > 0 {
 			position, payload, sizeBytes := decodeLogChunk(block)
@@ -82,11 +84,16 @@ func visitLog(contents []byte, visit recordVisitor) {
 				batch = append(batch, payload...)
 			}
 			if batch != nil && (position == fullChunk || position == lastChunk) {
+				// The remainder of a recycled log has lower sequence numbers, so only a gap is damage.
+				header, _ := batchrepr.ReadHeader(batch)
+				isIntact = isIntact && (nextSequence == 0 || header.SeqNum <= nextSequence)
+				nextSequence = max(nextSequence, header.SeqNum+pebble.SeqNum(header.Count))
 				visitBatch(batch, visit)
 				batch = nil
 			}
 		}
 	}
+	return isIntact
 }
 
 // decodeLogChunk returns a size of 0 unless data begins with an intact chunk. The chunk types 5 to 8 have a header of 11 bytes,

@@ -105,6 +105,9 @@ func (s *Store) convertVersion1Generator(key string, values map[string][]byte) e
 	); err != nil {
 		return err
 	}
+	if record.GetIsDeleted() {
+		return nil // A recycled log can still hold a deleted generator.
+	}
 	if record.GetMix() == nil && len(key) == len(makeKey(prefixMix, 0)) {
 		record.Mix = &apiv1.Mix{Spec: &apiv1.MixSpec{Number: binary.BigEndian.Uint64([]byte(key[1:]))}}
 	}
