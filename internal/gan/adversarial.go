@@ -35,25 +35,32 @@ func newGeneratorTrainer(generator *network.Generator, rate float32) *generatorT
 // objective is what a generator's step minimizes on one batch.
 type objective struct {
 	photos, targets *nn.Tensor
-	// critic may be nil.
-	critic *network.Critic
-	// variance is the distance of a real sketch from the targets, and the weight of the critic. The critic thus prevails in a
-	// style with random strokes, which the distance would make regular, and the distance in a style that follows the photo.
+	// variance is the distance of a real sketch from the targets. It is large in a style with random strokes, which an exact
+	// match with the targets would make regular. The distance is then averaged more widely, and the critic counts more.
 	variance float32
+	// The critic's weight is variance times criticWeightFactor, which may be 0.
+	critic             *network.Critic
+	criticWeightFactor float32
 }
 
 // runGeneratorStep updates t's generator once, and returns its sketches and their embeddings from before the update.
 func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFactor float32) (sketches, embeddings *nn.Tensor) {
 	// exactWeight is that of the distance without averaging. A larger one breaks up hatches.
 	const exactWeight, maxCriticWeight, distanceMeanRate = 0.4, 0.3, 0.02
+	// Styles that follow the photo have variances of 0.02 to 0.04, and dashes or stipple 0.06 to 0.14.
+	const maxExactVariance, minLocalWeight = 0.035, 0.1
 	tape := w.tape
 	sketches = t.generator.Generate(tape, o.photos, w.random)
 	embeddings = w.filters.EmbedSketches(tape, sketches)
 	residuals := tape.Combine(embeddings, 1, t.compensateTargets(tape, o.targets, embeddings), -1)
-	t.meanDistance += distanceMeanRate * (w.measureDistance(residuals) - t.meanDistance)
-	tape.AddSquaredError(residuals, nil, exactWeight*network.EmbeddingSize)
-	if o.critic != nil {
-		tape.AddSoftplusLoss(o.critic.ComputeLogits(tape, w.addInstanceNoise(sketches), o.photos), -1, min(o.variance, maxCriticWeight))
+	localWeight := min(max(maxExactVariance*maxExactVariance/(o.variance*o.variance), minLocalWeight), 1)
+	t.meanDistance += distanceMeanRate * (w.measureDistance(residuals, neighborTaps, localWeight) - t.meanDistance)
+	tape.AddSquaredError(residuals, nil, localWeight*exactWeight*network.EmbeddingSize)
+	if localWeight < 1 {
+		w.measureDistance(residuals, wideTaps, 2*(1-localWeight))
+	}
+	if weight := min(o.criticWeightFactor*o.variance, maxCriticWeight); weight > 0 {
+		tape.AddSoftplusLoss(o.critic.ComputeLogits(tape, w.addInstanceNoise(sketches), o.photos), -1, weight)
 	}
 	tape.Backpropagate()
 	t.optimizer.applyStep(rateFactor)
@@ -76,12 +83,13 @@ func (t *generatorTrainer) compensateTargets(tape *nn.Tape, targets, embeddings 
 	return tape.ScaleChannels(targets, gains)
 }
 
-var neighborTaps = []float32{0.5, 0.5}
+// neighborTaps let a stroke be a pixel off, and wideTaps several.
+var neighborTaps, wideTaps = []float32{0.5, 0.5}, []float32{0.2, 0.2, 0.2, 0.2, 0.2}
 
-// measureDistance returns the mean squared norm of residuals, averaged over 2×2 positions so that a stroke may be a pixel off.
-// It adds that to the loss, unless residuals is a constant.
-func (w *workspace) measureDistance(residuals *nn.Tensor) float32 {
-	return network.EmbeddingSize * w.tape.AddSquaredError(w.tape.Blur(residuals, neighborTaps), nil, network.EmbeddingSize)
+// measureDistance returns the mean squared norm of residuals after a blur with taps.
+// It adds weight times that to the loss, unless residuals is a constant.
+func (w *workspace) measureDistance(residuals *nn.Tensor, taps []float32, weight float32) float32 {
+	return network.EmbeddingSize * w.tape.AddSquaredError(w.tape.Blur(residuals, taps), nil, weight*network.EmbeddingSize)
 }
 
 func (w *workspace) detachTensor(tensor *nn.Tensor) *nn.Tensor {
@@ -96,7 +104,7 @@ var getNoiseTable = sync.OnceValue(func() []float32 {
 
 // addInstanceNoise keeps the critic from telling sketches apart by invisible differences.
 func (w *workspace) addInstanceNoise(sketches *nn.Tensor) *nn.Tensor {
-	const deviation = 0.1
+	const deviation = 0.05
 	noise, table := w.tape.NewInput(sketches.Shape), getNoiseTable()
 	for chunk := range slices.Chunk(noise.Values, len(table)/2) {
 		copy(chunk, table[w.random.IntN(len(table)/2):])

@@ -58,8 +58,7 @@ type base struct {
 	baseHeader
 	preparer preparer
 	teacher  drawer
-	// generator is the start of the live generators and of the partners' generators, and critic that of the style's heads.
-	// Both were trained on samples alone.
+	// generator is the start of the live generators, and critic that of the style's heads. Both saw only samples.
 	generator *network.Generator
 	critic    *network.Critic
 	samples   *sampleSet

@@ -30,6 +30,8 @@ type Config struct {
 	Teacher, Generator, Discriminator network.Architecture
 	// PlaneSize is the period of the generators' noise planes, and ToneWindow the argument of network.NewSketchFilters.
 	PlaneSize, ToneWindow int
+	// CandidateCount is the number of sketches per style from which drawing selects the one that lines up with the others.
+	CandidateCount int
 
 	RoundTimeoutMs uint64
 	RoundCount     int
@@ -61,21 +63,21 @@ func listConfigs() []*Config {
 		return network.Architecture{ChannelCount: channelCount, Levels: levels, GateWidth: gateWidth}
 	}
 	small := Config{
-		Name: DefaultModelName, ImageSize: 16, PlaneSize: 24, ToneWindow: 3,
+		Name: DefaultModelName, ImageSize: 16, PlaneSize: 24, ToneWindow: 3, CandidateCount: 24,
 		Teacher:        newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
 		Generator:      newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
 		Discriminator:  newArchitecture(outline.ChannelCount, 16, 1, 16, 1, 16),
-		RoundTimeoutMs: 30_000, RoundCount: 8, MomentumPermille: 200, TrunkStepPermille: 2000, HeadStepPermille: 100,
+		RoundTimeoutMs: 30_000, RoundCount: 10, MomentumPermille: 200, TrunkStepPermille: 2000, HeadStepPermille: 100,
 		DiscriminatorBatchSize: 1, GeneratorBatchSize: 2, CropSize: 16,
-		MaxPairCount: 2048, SampleCount: 768, TeacherStepCount: 2400, CriticRunCount: 3,
-		RoundStepCount: 320, HeadStepCount: 240, LiveStepCount: 40, GeneratorStepCount: 400,
+		MaxPairCount: 2048, SampleCount: 768, TeacherStepCount: 4800, CriticRunCount: 3,
+		RoundStepCount: 500, HeadStepCount: 240, LiveStepCount: 40, GeneratorStepCount: 400,
 	}
 	medium := small
 	medium.Name, medium.ImageSize, medium.CropSize, medium.PlaneSize = "sketch32-v2", 32, 32, 36
 	medium.Teacher = newArchitecture(outline.ChannelCount, 32, 1, 32, 2, 32)
 	medium.Discriminator = newArchitecture(outline.ChannelCount, 32, 1, 16, 1, 32)
-	medium.RoundTimeoutMs, medium.RoundCount, medium.TeacherStepCount = 60_000, 10, 4800
-	medium.RoundStepCount, medium.HeadStepCount, medium.LiveStepCount, medium.GeneratorStepCount = 800, 400, 60, 700
+	medium.RoundTimeoutMs, medium.CandidateCount = 60_000, 12
+	medium.RoundStepCount, medium.HeadStepCount, medium.LiveStepCount, medium.GeneratorStepCount = 1000, 300, 50, 600
 	large := medium
 	large.Name, large.ImageSize, large.CropSize, large.PlaneSize = "sketch128-v2", 128, 40, 60
 	large.Generator = newArchitecture(finder.ChannelCount, 32, 1, 32, 1, 16)
@@ -83,8 +85,10 @@ func listConfigs() []*Config {
 	large.RoundTimeoutMs, large.RoundCount, large.SampleCount, large.TeacherStepCount = 120_000, 16, 256, 0
 	large.DiscriminatorBatchSize, large.GeneratorBatchSize = 4, 4
 	large.RoundStepCount, large.HeadStepCount, large.LiveStepCount, large.GeneratorStepCount = 1200, 800, 150, 800
+	large.CandidateCount = 1
 	largest := large
 	largest.Name, largest.ImageSize, largest.CropSize, largest.SampleCount = "sketch256-v2", 256, 64, 128
+	largest.DiscriminatorBatchSize, largest.GeneratorBatchSize = 2, 2
 	return []*Config{&small, &medium, &large, &largest}
 }
 

@@ -73,19 +73,21 @@ func (g *Generator) DrawStyles(photo []uint8, seed uint64) (*Sketches, error) {
 	if g.styles == nil {
 		return &Sketches{generator: g, photo: slices.Clone(photo), seed: seed}, nil
 	}
-	return g.drawStyles(photo, seed, nil), nil
+	return g.drawStyles(photo, seed, len(g.header.Members)), nil
 }
 
-// drawStyles omits the members whose entry in weights is 0, unless weights is nil.
-func (g *Generator) drawStyles(photo []uint8, seed uint64, weights []float32) *Sketches {
+// drawStyles draws the first memberCount members.
+func (g *Generator) drawStyles(photo []uint8, seed uint64, memberCount int) *Sketches {
 	sketches, prepared := &Sketches{generator: g, inks: make([][]uint8, len(g.styles.drawers))}, g.styles.preparer.Prepare(photo)
-	seed = rand.NewPCG(seed, uint64(crc32.ChecksumIEEE(photo))).Uint64()
-	for index, style := range g.styles.drawers {
-		if weights == nil || weights[index] > 0 {
-			sketches.inks[index] = style.Draw(prepared, seed)
-			if config := g.styles.config; config.isColor() {
-				finder.EraseBackdrop(sketches.inks[index], prepared, config.ImageSize)
-			}
+	config, photoSeed := g.styles.config, rand.NewPCG(seed, uint64(crc32.ChecksumIEEE(photo))).Uint64()
+	if seed != 0 && config.isColor() {
+		prepared = displacePhoto(prepared, config.ImageSize, photoSeed)
+	}
+	aligner := newStrokeAligner(prepared, config.ImageSize)
+	for index, style := range g.styles.drawers[:memberCount] {
+		sketches.inks[index] = aligner.drawStyle(style, photoSeed, config.CandidateCount)
+		if config.isColor() {
+			finder.EraseBackdrop(sketches.inks[index], prepared, config.ImageSize)
 		}
 	}
 	if size := g.styles.config.ImageSize; size < minTransportSize {
@@ -130,13 +132,13 @@ func (s *Sketches) blendInks(weights []float32) []uint8 {
 		return plane.EncodeBytes(blend.MatchFeatures(layers, s.guide, network.NewSketchFilters(config.ToneWindow)))
 	}
 	// A pen line is about one 64th of a drawing's width.
-	return plane.EncodeBytes(blend.TransportInk(layers, max(1, float32(config.ImageSize)/64)))
+	return plane.EncodeBytes(blend.TransportInk(layers, max(1, config.ImageSize/64)))
 }
 
 // Draw returns one sketch (ink) per photo. Both are concatenated square images of GetImageSize pixels.
 //
 // Nil weights select the requested blend. Other weights are by member label, need not sum to 1, and count as 0 where absent.
-// A sketch depends only on its own photo, the weights and seed.
+// A sketch depends only on its own photo, the weights and seed. Seed 0 follows a color photo most closely.
 func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64) ([]uint8, error) {
 	if len(photos)%g.getPhotoBytes() != 0 {
 		return nil, fmt.Errorf("photos has %d bytes, expected a multiple of %d", len(photos), g.getPhotoBytes())
@@ -148,9 +150,13 @@ func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64
 	if g.styles == nil {
 		return g.retiredStyles.Draw(photos, resolved, seed), nil
 	}
+	memberCount := len(resolved)
+	for resolved[memberCount-1] == 0 {
+		memberCount--
+	}
 	sketches := make([]uint8, 0, len(photos)/g.GetChannelCount())
 	for photo := range slices.Chunk(photos, g.getPhotoBytes()) {
-		sketches = append(sketches, g.drawStyles(photo, seed, resolved).blendInks(resolved)...)
+		sketches = append(sketches, g.drawStyles(photo, seed, memberCount).blendInks(resolved)...)
 	}
 	return sketches, nil
 }

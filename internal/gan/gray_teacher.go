@@ -71,7 +71,7 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare * float64(step) / float64(stepCount)})
 		}
 		pairs, rateFactor := reals.sampleBatch(p.tape, teacherBatchSize, p.CropSize, p.random), computeRateFactor(step, stepCount)
-		goal := objective{pairs.photos, p.filters.EmbedSketches(p.tape, pairs.sketches), critic, trainer.meanDistance}
+		goal := objective{pairs.photos, p.filters.EmbedSketches(p.tape, pairs.sketches), trainer.meanDistance, critic, 1}
 		fakes, _ := p.runGeneratorStep(trainer, goal, rateFactor)
 		p.runCriticStep(adversary, pairs, fakes, rateFactor)
 	})

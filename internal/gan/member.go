@@ -36,7 +36,7 @@ const localStateVersion, localStateHeaderBytes = 1, 12
 
 // Learning rates. The head's gains and shifts must move far, because they select one style's features from a shared trunk.
 // The critic and the live generator continue from the one-time training.
-const trunkRate, projectionRate, modulationRate, liveCriticRate, liveGeneratorRate = 0.03, 0.04, 0.18, 0.01, 0.02
+const trunkRate, projectionRate, modulationRate, liveCriticRate, liveGeneratorRate = 0.03, 0.04, 0.18, 0.004, 0.02
 
 func copyParameters(destination, source nn.Parameters) {
 	for index, parameter := range destination {

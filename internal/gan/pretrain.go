@@ -7,7 +7,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/gan/teacher"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -119,39 +118,5 @@ func (p *pretraining) drawSamples(ctx context.Context) error {
 		copy(p.samples.getPhoto(index), prepared)
 		copy(p.samples.getSketch(index), p.teacher.Draw(prepared, random.Uint64()))
 		return training.Yield(ctx)
-	})
-}
-
-// pretrainCritic trains the critic's head on the initial trunk, against several generators that are each trained as a
-// requester's will be. A frozen critic guides only a generator whose faults it has seen, and that work is the same in every mix.
-func (p *pretraining) pretrainCritic(ctx context.Context) error {
-	const criticRate = 0.02
-	p.critic, p.generator = p.newInitialDiscriminator().Critic, p.newGenerator()
-	network.InitializeKernels(p.critic.ListHead(), p.random)
-	p.generator.Initialize(p.random)
-	runCount, stepCount := p.CriticRunCount, p.GeneratorStepCount
-	if p.start != nil {
-		copyParameters(p.critic.ListHead(), p.start.critic.ListHead())
-		copyParameters(p.generator.ListParameters(), p.start.generator.ListParameters())
-		runCount = 1
-	}
-	critic := newCriticTrainer(p.critic, p.critic.ListHead(), criticRate)
-	var generator *generatorTrainer
-	return p.runSteps(ctx, 0, runCount*stepCount, func(step int) {
-		if step%stepCount == 0 {
-			fraction := float64(step/stepCount+1) / float64(runCount+1)
-			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare + (1-teacherShare)*fraction})
-			p.generator.ResetStyle(p.random)
-			generator = newGeneratorTrainer(p.generator, generatorRate)
-		}
-		reals := p.samples.sampleBatch(p.tape, p.GeneratorBatchSize, p.CropSize, p.random)
-		goal := objective{photos: reals.photos, targets: p.filters.EmbedSketches(p.tape, reals.sketches)}
-		if !p.HasNoFakes {
-			goal.critic, goal.variance = p.critic, generator.meanDistance
-		}
-		fakes, _ := p.runGeneratorStep(generator, goal, computeRateFactor(step%stepCount, stepCount))
-		if !p.HasNoFakes {
-			p.runCriticStep(critic, reals, fakes, computeRateFactor(step, runCount*stepCount))
-		}
 	})
 }

@@ -2,20 +2,11 @@ package gan
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/training"
-)
-
-const (
-	// generatorRate is the learning rate of a partner's generator, which has only a few hundred steps.
-	generatorRate = 0.035
-	// criticEmphasis scales the weight of a frozen critic. Well above it, the generator exploits the critic's blind spots.
-	criticEmphasis = 1.2
 )
 
 // TrainGenerator trains a generator for each partner. The requester's own styles are drawn by their teachers.
@@ -60,8 +51,7 @@ func (t *trainer) learnStyle(ctx context.Context, task *apiv1.GeneratorTask, ind
 	style := task.GetMembers()[index]
 	result := &apiv1.StyleResult{Studio: style.GetStudio(), Style: style.GetStyle()}
 	if index > 0 && len(style.GetBase()) == 0 {
-		generator, measured, err := t.trainPartnerGenerator(ctx, task, index)
-		result.HeldOutError, result.QualityProblem = measured.Error, measured.describePartnerProblem()
+		generator, err := t.learnPartnerStyle(ctx, task, index, result)
 		return generator, result, err
 	}
 	own := t.base
@@ -73,43 +63,4 @@ func (t *trainer) learnStyle(ctx context.Context, task *apiv1.GeneratorTask, ind
 	}
 	result.HeldOutError, result.QualityProblem = own.Fit.Error, own.Fit.describeTeacherProblem()
 	return own.teacher, result, nil
-}
-
-// trainPartnerGenerator trains a generator on the requester's photos against the frozen discriminator of member index.
-func (t *trainer) trainPartnerGenerator(ctx context.Context, task *apiv1.GeneratorTask, index int) (drawer, fit, error) {
-	// previewDivisor shortens a preview's training to the point at which the style is recognizable.
-	const previewDivisor = 4
-	w := t.config.acquireWorkspace(task.GetSeed(), uint64(index))
-	defer w.releaseTape()
-	discriminator := network.NewDiscriminator(w.Discriminator)
-	trunk, head := discriminator.ListTrunk(), discriminator.ListHead()
-	err := errors.Join(loadParameters(trunk, task.GetShared()), loadParameters(head, task.GetMembers()[index].GetRow()))
-	if err != nil {
-		return nil, fit{}, fmt.Errorf("discriminator: %w", err)
-	}
-	trunk.SetTrainable(false)
-	head.SetTrainable(false)
-	generator, critic, stepCount := w.newGenerator(), discriminator.Critic, w.GeneratorStepCount
-	copyParameters(generator.ListParameters(), t.base.generator.ListParameters())
-	generator.ResetStyle(w.random)
-	if task.GetIsPreview() {
-		stepCount /= previewDivisor
-	}
-	if w.HasNoFakes {
-		critic = nil
-	}
-	trainer := newGeneratorTrainer(generator, generatorRate)
-	err = w.runSteps(ctx, 0, stepCount, func(step int) {
-		photos := t.base.samples.sampleBatch(w.tape, w.GeneratorBatchSize, w.CropSize, w.random).photos
-		goal := objective{photos, discriminator.EmbedPhotos(w.tape, photos), critic, criticEmphasis * discriminator.GetVariance()}
-		w.runGeneratorStep(trainer, goal, computeRateFactor(step, stepCount))
-	})
-	if err != nil {
-		return nil, fit{}, err
-	}
-	// A head with huge weights makes the training diverge. That is the partner's poor result, and no reason to retry the task.
-	if weights := generator.ListParameters(); loadParameters(weights, weights.AppendValues(nil)) != nil {
-		generator = w.newGenerator()
-	}
-	return generator, w.measurePartnerFit(generator, t.base.samples, discriminator), nil
 }

@@ -128,7 +128,7 @@ func (c *Config) countLiveSteps() int {
 // runLiveStep trains the live generator and the critic against each other, and returns the embeddings of the fakes.
 func (m *memberState) runLiveStep(reals batch, realEmbeddings *nn.Tensor, criticRateFactor float32) (*nn.Tensor, float32) {
 	m.liveStepCount++
-	goal := objective{reals.photos, realEmbeddings, m.discriminator.Critic, criticEmphasis * m.discriminator.GetVariance()}
+	goal := objective{reals.photos, realEmbeddings, m.discriminator.GetVariance(), m.discriminator.Critic, 1}
 	fakes, fakeEmbeddings := m.runGeneratorStep(m.live, goal, 1)
 	return fakeEmbeddings, m.runCriticStep(m.critic, reals, fakes, criticRateFactor)
 }
@@ -150,7 +150,7 @@ func (m *memberState) trainSteps(ctx context.Context, first, end int, plan sched
 		embeddings := m.discriminator.EmbedPhotos(m.tape, reals.photos)
 		distanceSum += network.EmbeddingSize * m.tape.AddSquaredError(embeddings, realEmbeddings, network.EmbeddingSize)
 		if m.stepCount%varianceInterval == 0 { // The loss is the negative log-likelihood of a Gaussian.
-			distance := m.measureDistance(m.tape.Combine(m.detachTensor(embeddings), 1, realEmbeddings, -1))
+			distance := m.measureDistance(m.tape.Combine(m.detachTensor(embeddings), 1, realEmbeddings, -1), neighborTaps, 0)
 			m.tape.GetGradients(&m.discriminator.LogVariance.Tensor)[0] = 1 - distance/m.discriminator.GetVariance()
 		}
 		if fakeEmbeddings != nil {

@@ -111,7 +111,7 @@ func (c *Critic) ListParameters() nn.Parameters { return slices.Concat(c.ListTru
 // ComputeLogits returns one logit per 4×4 pixels of sketches, which is positive where they look real for photos.
 func (c *Critic) ComputeLogits(tape *nn.Tape, sketches, photos *nn.Tensor) *nn.Tensor {
 	strokes := tape.ApplyLayer(sketches, c.sketch, 2)
-	features := tape.ApplyLeakyReLUInPlace(tape.Combine(strokes, 2, tape.ApplyLayer(photos, c.condition, 2), 1), leakySlope)
+	features := tape.ApplyLeakyReLUInPlace(tape.Combine(strokes, 2, tape.ApplyLayer(photos, c.condition, 2), 0.5), leakySlope)
 	features = applyActivated(tape, features, c.down, 2)
 	return tape.ApplyLayer(tape.Combine(features, 0.7, applyActivated(tape, features, c.block, 1), 0.7), c.logit, 1)
 }

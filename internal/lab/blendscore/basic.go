@@ -26,30 +26,35 @@ func newBasicDescriber(geometry *frame) describer {
 	for _, coverage := range geometry.edge {
 		edgeArea += coverage
 	}
-	return func(ink *plane) []float64 {
+	return func(drawn sketch) []float64 {
+		ink := drawn.cells
 		innerMean := inner.averagePlane(ink)
 		descriptor := []float64{
 			computeDotProduct(ink[:], geometry.edge[:]) / edgeArea,
 			innerMean, shadow.averagePlane(ink), near.averagePlane(ink), far.averagePlane(ink),
 		}
-		for _, wave := range hatchWaves {
-			var sum complex128
-			for _, index := range inner {
-				sum += complex(ink[index]-innerMean, 0) * wave[index]
-			}
-			descriptor = append(descriptor, cmplx.Abs(sum)/float64(max(1, len(inner))))
+		for _, cycles := range [][2]float64{{0, 1.0 / 2}, {1.0 / 2, 0}, {1.0 / 3, 1.0 / 3}} {
+			descriptor = append(descriptor, measureAmplitude(drawn, inner, innerMean, cycles[0], cycles[1]))
 		}
 		return descriptor
 	}
 }
 
-var hatchWaves = []*[cellCount]complex128{newWave(0, 1.0/2), newWave(1.0/2, 0), newWave(1.0/3, 1.0/3)}
-
-// newWave returns the complex exponential with the given frequencies in cycles per cell.
-func newWave(frequencyX, frequencyY float64) *[cellCount]complex128 {
-	var wave [cellCount]complex128
-	for index := range wave {
-		wave[index] = cmplx.Rect(1, 2*math.Pi*(frequencyX*float64(index%gridSize)+frequencyY*float64(index/gridSize)))
+// measureAmplitude returns that of the wave with the given cycles per cell. It reads the pixels, because a hatch with a period
+// of 2 cells vanishes from the cells of a larger image when it is half a cell off.
+func measureAmplitude(drawn sketch, cells region, mean, cyclesX, cyclesY float64) float64 {
+	factor := drawn.size / gridSize
+	columns, rows := make([]complex128, drawn.size), make([]complex128, drawn.size)
+	for i := range columns {
+		angle := 2 * math.Pi * float64(i) / float64(factor)
+		columns[i], rows[i] = cmplx.Rect(1, cyclesX*angle), cmplx.Rect(1, cyclesY*angle)
 	}
-	return &wave
+	var sum complex128
+	for _, cell := range cells {
+		for offset := range factor * factor {
+			x, y := cell%gridSize*factor+offset%factor, cell/gridSize*factor+offset/factor
+			sum += complex(float64(drawn.pixels[y*drawn.size+x])/255-mean, 0) * columns[x] * rows[y]
+		}
+	}
+	return cmplx.Abs(sum) / float64(max(1, len(cells))*factor*factor)
 }

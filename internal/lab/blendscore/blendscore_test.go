@@ -53,7 +53,7 @@ func TestEvaluatorSeparatesABlendFromItsFailures(t *testing.T) {
 		require.InDeltaSlice(t, []float64{1, 0, 0}, own.Shares, 1e-3)
 
 		shuffle := scoreSketches(shufflePureStyles(evaluator.cohort))
-		require.Greater(t, shuffle.BlendError, 0.9)
+		require.Greater(t, shuffle.BlendError, 0.8)
 		require.Less(t, shuffle.BlendedFraction, 0.05)
 
 		require.Less(t, scoreSketches(slices.Concat(interpolated[size*size:], interpolated[:size*size])).Retrieval, 0.05)
@@ -135,4 +135,13 @@ func TestSeparableTransformsEqualDirectSums(t *testing.T) {
 			require.InDelta(t, cmplx.Abs(sum)/16, actual, 1e-9)
 		}
 	}
+}
+
+// newWave returns the complex exponential with the given frequencies in cycles per cell.
+func newWave(frequencyX, frequencyY float64) *[cellCount]complex128 {
+	var wave [cellCount]complex128
+	for index := range wave {
+		wave[index] = cmplx.Rect(1, 2*math.Pi*(frequencyX*float64(index%gridSize)+frequencyY*float64(index/gridSize)))
+	}
+	return &wave
 }

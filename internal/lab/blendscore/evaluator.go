@@ -36,7 +36,7 @@ type cohort struct {
 	size     int
 	garments []*synthetic.Garment
 	frames   []*frame
-	pure     [][referenceRenderCount][]*plane // per member: independent renders of every garment
+	pure     [][referenceRenderCount][]sketch // per member: independent renders of every garment
 	expected []*plane                         // per garment: the interpolated renderer's mean sketch, blurred, with unit norm
 }
 
@@ -58,13 +58,13 @@ func newCohort(requester synthetic.Studio, styles []synthetic.Style, weights []f
 	for _, garment := range c.garments {
 		c.frames, c.expected = append(c.frames, newFrame(garment)), append(c.expected, &plane{})
 	}
-	c.pure = make([][referenceRenderCount][]*plane, len(styles))
+	c.pure = make([][referenceRenderCount][]sketch, len(styles))
 	for renderIndex := range referenceRenderCount {
 		for memberIndex, style := range styles {
 			c.pure[memberIndex][renderIndex] = c.renderReference(style, renderIndex)
 		}
 		for index, ink := range c.renderReference(synthetic.InterpolateStyles(styles, weights), renderIndex) {
-			addScaled(c.expected[index][:], ink[:], 1)
+			addScaled(c.expected[index][:], ink.cells[:], 1)
 		}
 	}
 	for index, sum := range c.expected {
@@ -115,19 +115,19 @@ func (c *cohort) renderSketches(style synthetic.Style, seed uint64) []uint8 {
 	return sketches
 }
 
-func (c *cohort) renderReference(style synthetic.Style, renderIndex int) []*plane {
+func (c *cohort) renderReference(style synthetic.Style, renderIndex int) []sketch {
 	return c.reduceSketches(c.renderSketches(style, uint64(1+renderIndex)))
 }
 
-func (c *cohort) reduceSketches(sketches []uint8) []*plane {
-	var planes []*plane
-	for sketch := range slices.Chunk(sketches, c.size*c.size) {
-		planes = append(planes, reduceImage(sketch, c.size, 255))
+func (c *cohort) reduceSketches(sketches []uint8) []sketch {
+	var planes []sketch
+	for pixels := range slices.Chunk(sketches, c.size*c.size) {
+		planes = append(planes, sketch{pixels, c.size, reduceImage(pixels, c.size, 255)})
 	}
 	return planes
 }
 
-func (c *cohort) parseSketches(sketches []uint8) ([]*plane, error) {
+func (c *cohort) parseSketches(sketches []uint8) ([]sketch, error) {
 	if expected := len(c.garments) * c.size * c.size; len(sketches) != expected {
 		return nil, fmt.Errorf("sketches has %d pixels, expected %d: one %dx%d sketch per photo", len(sketches), expected, c.size, c.size)
 	}
@@ -135,10 +135,10 @@ func (c *cohort) parseSketches(sketches []uint8) ([]*plane, error) {
 }
 
 // measureRetrieval returns the fraction of sketches whose most similar expected sketch is that of their own garment.
-func (c *cohort) measureRetrieval(sketches []*plane) float64 {
+func (c *cohort) measureRetrieval(sketches []sketch) float64 {
 	matchCount := 0
 	for index, ink := range sketches {
-		blurred := blurPlane(ink)
+		blurred := blurPlane(ink.cells)
 		bestIndex, bestSimilarity := -1, 0.0
 		for candidate, expected := range c.expected {
 			if similarity := computeDotProduct(blurred[:], expected[:]); similarity > bestSimilarity {

@@ -12,6 +12,13 @@ const (
 // plane holds one value per grid cell in row-major order.
 type plane [cellCount]float64
 
+// sketch is the ink of a size×size image, as drawn and per cell.
+type sketch struct {
+	pixels []uint8
+	size   int
+	cells  *plane
+}
+
 // frame is the ground-truth geometry of one garment.
 type frame struct {
 	mask, distance, tone plane

@@ -117,7 +117,8 @@ func newRegionalDescriber(geometry *frame) describer {
 	}
 	linePairs := listContourPairs(geometry, geometry.selectBand(-0.9, 0.9))
 	surroundPairs := listContourPairs(geometry, geometry.selectBand(0.9, 3.5))
-	return func(ink *plane) []float64 {
+	return func(drawn sketch) []float64 {
+		ink := drawn.cells
 		descriptor := make([]float64, 0, len(probes)+len(lagPairs)+3)
 		var roughness float64
 		for _, pairs := range lagPairs {

@@ -9,10 +9,10 @@ import (
 type descriptorSet = [][]float64
 
 // metric describes one sketch per garment. The blend error compares the second result, which may pool sketches.
-type metric func(sketches []*plane) (perSketch, pooled descriptorSet)
+type metric func(sketches []sketch) (perSketch, pooled descriptorSet)
 
 // describer returns the descriptor of a sketch of one garment.
-type describer func(ink *plane) []float64
+type describer func(ink sketch) []float64
 
 // newPerSketchMetric returns a metric that pools nothing.
 func newPerSketchMetric(frames []*frame, newDescriber func(*frame) describer) metric {
@@ -20,7 +20,7 @@ func newPerSketchMetric(frames []*frame, newDescriber func(*frame) describer) me
 	for index, geometry := range frames {
 		describers[index] = newDescriber(geometry)
 	}
-	return func(sketches []*plane) (perSketch, pooled descriptorSet) {
+	return func(sketches []sketch) (perSketch, pooled descriptorSet) {
 		for index, ink := range sketches {
 			perSketch = append(perSketch, describers[index](ink))
 		}
@@ -58,7 +58,7 @@ func newScorer(c *cohort, definition metric) (*scorer, error) {
 }
 
 // scorePlanes returns every field of Score but Retrieval, which does not depend on the metric.
-func (s *scorer) scorePlanes(sketches []*plane, weights []float64) Score {
+func (s *scorer) scorePlanes(sketches []sketch, weights []float64) Score {
 	perSketch, pooled := s.describeSketches(sketches)
 	target := mixSets(s.pooled, weights)
 	var ownDistance float64

@@ -174,9 +174,10 @@ func newSpectralMetric(frames []*frame) metric {
 	for index, geometry := range frames {
 		regions[index] = newSpectralRegions(geometry)
 	}
-	return func(sketches []*plane) (perSketch, compared descriptorSet) {
+	return func(sketches []sketch) (perSketch, compared descriptorSet) {
 		var categories [synthetic.CategoryCount]*spectralSums
-		for index, ink := range sketches {
+		for index, drawn := range sketches {
+			ink := drawn.cells
 			sums := regions[index].sumFeatures(ink)
 			perSketch = append(perSketch, sums.computeDescriptor())
 			if total := categories[index%len(categories)]; total == nil {

@@ -35,14 +35,17 @@ def match_features(inks: Tensor, weights: Tensor, guide: Tensor) -> Tensor:
 
 def transport_ink(inks: Tensor, weights: Tensor) -> Tensor:
     """Moves the cross-fade's ink toward darker neighbors, so that a thin and a thick line become one medium line."""
-    stroke_scale, mean, low = max(1, inks.shape[-1] / 64), compute_weighted_mean(inks, weights), inks.amin(0)
-    spreads = inks.amax(0) - low
-    capacities = spreads * (4 * functional.max_pool2d(spreads[None], 3, 1, 1)[0] - 2).clamp(0, 1)
+    stroke_scale, mean, low = max(1, inks.shape[-1] // 64), compute_weighted_mean(inks, weights), inks.amin(0)
+    spreads = (inks.amax(0).minimum(weights @ inks.amax((1, 2))) - low).relu()
+    capacities = spreads * ((functional.max_pool2d(spreads[None], 3, 1, 1)[0] - 0.65) / 0.2).clamp(0, 1)
     coverages = (mean - low) / (spreads + 1e-4)
-    capacity_sums = blur_with_zero_border(capacities, 2.5 * stroke_scale) + 1e-3
+
+    def sum_neighbors(values: Tensor) -> Tensor:
+        cells = functional.avg_pool2d(values[None], stroke_scale, divisor_override=1)[0]
+        return blur_with_zero_border(cells, 2.5).repeat_interleave(stroke_scale, 0).repeat_interleave(stroke_scale, 1)
 
     def average_neighbors(values: Tensor) -> Tensor:
-        return blur_with_zero_border(capacities * values, 2.5 * stroke_scale) / capacity_sums
+        return sum_neighbors(capacities * values) / (sum_neighbors(capacities) + 1e-3)
 
     darkness = blur_with_zero_border(mean, 0.6 * stroke_scale)
     priorities = 20 * stroke_scale * (darkness - average_neighbors(darkness)) + coverages.logit(1e-4)

@@ -4,6 +4,7 @@ import json
 import math
 import zlib
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -12,7 +13,7 @@ import safetensors.torch
 import torch
 from torch import Tensor
 
-from sketchmix.builtin import blend, finder, network, outline, plane, teacher
+from sketchmix.builtin import blend, finder, network, outline, plane, strokes, teacher
 from sketchmix.builtin.pcg import PCG
 from sketchmix.tasks import Images
 
@@ -40,16 +41,24 @@ class Generator:
             raise ValueError(f"weights is {weights}, expected nonnegative numbers with a positive sum for {list(self.weights)}")
         labels = [label for label in self.weights if weights.get(label, 0) > 0]
         shares = torch.tensor([weights[label] / sum(weights.values()) for label in labels])
-        prepared = self.prepare_photo(photo)
-        photo_seed = PCG(self.seed if seed is None else seed, zlib.crc32(photo.tobytes())).generate_uint64()
-        inks = plane.decode_bytes(torch.stack([self.draw_style(label, prepared, photo_seed) for label in labels]))
+        sketches = self.draw_styles(photo, self.seed if seed is None else seed)
+        inks = plane.decode_bytes(torch.stack([sketches[label] for label in labels]))
         if len(labels) == 1:
             ink = inks[0]
         elif len(photo) < MIN_TRANSPORT_SIZE:
-            ink = blend.match_features(inks, shares, plane.decode_bytes(prepared[0]))
+            ink = blend.match_features(inks, shares, plane.decode_bytes(self.prepare_photo(photo)[0]))
         else:
             ink = blend.transport_ink(inks, shares)
         return plane.encode_bytes(ink).numpy()
+
+    def draw_styles(self, photo: Images, seed: int) -> dict[str, Tensor]:
+        prepared, photo_seed = self.prepare_photo(photo), PCG(seed, zlib.crc32(photo.tobytes())).generate_uint64()
+        if photo.ndim == 2:
+            drawers = [partial(self.draw_style, label) for label in self.weights]
+            return dict(zip(self.weights, strokes.draw_aligned(drawers, prepared, photo_seed), strict=True))
+        if seed != 0:
+            prepared = strokes.displace_photo(prepared, photo_seed)
+        return {label: finder.erase_backdrop(self.draw_style(label, prepared, photo_seed), prepared) for label in self.weights}
 
     def prepare_photo(self, photo: Images) -> Tensor:
         values = plane.decode_bytes(torch.from_numpy(photo.copy()))
@@ -63,8 +72,7 @@ class Generator:
             ink = teacher.generate_ink(network.select_weights(weights, "teacher."), prepared, seed)
         else:
             ink = network.generate_ink(weights, prepared[None] / 128 - 1, PCG(seed, seed).generate_uint64())[0, 0]
-        sketch = plane.encode_bytes(ink)
-        return finder.erase_backdrop(sketch, prepared) if len(self.photo_shape) == 3 else sketch
+        return plane.encode_bytes(ink)
 
 
 def load_generator(path: str | Path) -> Generator:
