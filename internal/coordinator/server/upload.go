@@ -87,6 +87,7 @@ func (s *Server) runUpload(ctx context.Context, stream *uploadStream) error {
 // readMessages lets the handler wait for a message, a timer and a change of state at once. A message is valid until
 // the handler signals isHandled.
 func (u *largeUpload) readMessages(ctx context.Context) {
+	defer close(u.messages)
 	var err error
 	for err == nil {
 		err = u.stream.receiveMessage(func(message *apiv1.UploadDeltaRequest) error {
@@ -249,6 +250,9 @@ func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
 	if err == nil {
 		err = u.receiveChunks(ctx, body)
 	}
+	if err != nil && errors.Is(context.Cause(ctx), context.Canceled) {
+		u.drainChunks(body)
+	}
 	refusal := apiv1.FindRefusal(err)
 	isInterrupted := err != nil && !errors.Is(err, errDelivered) && (refusal == nil || refusal.GetRetryAfterMs() > 0)
 	if isInterrupted && u.canResume && len(body.payload) > 0 {
@@ -284,9 +288,7 @@ func (u *largeUpload) receiveChunks(ctx context.Context, body *bodyProgress) err
 					u.offer.GetSizeBytes(), time.Since(body.requestTime).Round(time.Millisecond), minBodyBytesPerSecond, u.server.bodyTimeout)
 			}
 		case <-ctx.Done():
-			if err = ctx.Err(); errors.Is(context.Cause(ctx), context.Canceled) {
-				u.drainChunks(body)
-			}
+			err = ctx.Err()
 		}
 		if err != nil {
 			return err
