@@ -2,6 +2,7 @@ package dataset
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -182,7 +183,24 @@ func DefineStyle(ctx context.Context, directory, name string, paths []string) er
 	if err := os.MkdirAll(filepath.Dir(definitionPath), 0o750); err != nil {
 		return err
 	}
-	return atomicfile.WriteFile(definitionPath, []byte(strings.Join(lines, "\n")+"\n"))
+	if err := writeDefinition(definitionPath, lines); err != nil {
+		return err
+	}
+	// After a crash at this point, the pairs are in two definitions and therefore in no style.
+	set := NewPathSet(lines)
+	for _, other := range listing.definitions {
+		remaining := slices.DeleteFunc(slices.Clone(other.prefixes), func(line string) bool {
+			return slices.ContainsFunc(listPathKeys(line), func(key string) bool { return len(set[key]) > 0 })
+		})
+		if otherPath := filepath.Join(directory, other.path); otherPath != definitionPath && len(remaining) < len(other.prefixes) {
+			err = errors.Join(err, writeDefinition(otherPath, remaining))
+		}
+	}
+	return err
+}
+
+func writeDefinition(path string, lines []string) error {
+	return atomicfile.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"))
 }
 
 // RemoveStyleDefinition reverts DefineStyle. The pairs return to the style in whose directories they are.

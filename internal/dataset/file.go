@@ -112,8 +112,7 @@ func (f imageFile) loadImage(ctx context.Context, directory string, side int, op
 	}
 	loaded := &loadedImage{}
 	err := f.readContent(directory, func(content *io.SectionReader) error {
-		const prefixBytes = 64
-		if target.isSketch && IsGeneratedSketch(readBytes(content, 0, prefixBytes)) {
+		if target.isSketch && hasGeneratedHeader(content) {
 			return errGeneratedSketch
 		}
 		reduced, err := decodeImage(ctx, content, target)

@@ -80,9 +80,9 @@ func (w *walker) scanStyle(ctx context.Context, name, root string, subdirectorie
 	}
 	if len(subdirectories) == sideCount {
 		removeSideSuffixes(&files)
-		style.pairs, style.problems = matchFiles(files)
+		style.pairs, style.problems = matchOriginalFiles(w.root, files)
 	} else if bySuffix := groupBySuffix(files[0]); 2*(len(bySuffix[0])+len(bySuffix[1])) > len(files[0]) {
-		style.pairs, style.problems = matchFiles(fileGroup(bySuffix[:sideCount]))
+		style.pairs, style.problems = matchOriginalFiles(w.root, fileGroup(bySuffix[:sideCount]))
 		for _, file := range bySuffix[sideCount] {
 			style.problems = append(style.problems, Problem{file.path, "unpaired: the name ends in neither _A nor _B"})
 		}

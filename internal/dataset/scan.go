@@ -27,6 +27,7 @@ type Listing struct {
 	// visited holds the resolved directories of all images.
 	visited           map[string]string
 	directoryStatuses directoryStatuses
+	definitions       []definition
 }
 
 // Style is the list of one style's pairs.
@@ -51,7 +52,7 @@ type styleRoot struct {
 	subdirectories []string
 }
 
-// Scan lists the image files of every style in directory without opening them.
+// Scan lists the image files of every style in directory without decoding them.
 func Scan(ctx context.Context, directory string) (*Listing, error) {
 	images := newWalker(directory)
 	listing := &Listing{directoryStatuses: images.directoryStatuses}
@@ -77,7 +78,7 @@ func Scan(ctx context.Context, directory string) (*Listing, error) {
 		}
 	}
 	listing.applyDefinitions(directory, definitions)
-	listing.visited = images.visited
+	listing.visited, listing.definitions = images.visited, definitions
 	slices.SortFunc(listing.Styles, func(left, right *Style) int { return strings.Compare(left.Name, right.Name) })
 	return listing, nil
 }

@@ -124,9 +124,8 @@ func TestImageSizeIsTheLargestThatTheFilesSuit(t *testing.T) {
 }
 
 func TestGeneratedSketchIsSkipped(t *testing.T) {
-	directory, valid := writeMarkedFiles(t, map[string]uint8{"photos/a.png": 1}), encodeMarkedImage(t, 1)
-	writeFile(t, directory, "sketches/a.png", slices.Concat(valid[:33],
-		[]byte("\x00\x00\x00\x12tEXtsketchmix_mix_id\x00a...."), valid[33:]))
+	directory := writeMarkedFiles(t, map[string]uint8{"photos/a.png": 1})
+	writeFile(t, directory, "sketches/a.png", encodeGeneratedSketch(t))
 	requireProblems(t, loadContents(t, directory, 4, "").Problems, map[string]string{"sketches/a.png": "drawn by sketchmix"})
 }
 
@@ -197,4 +196,25 @@ func TestDeletedPairLeavesTheCacheOfEverySize(t *testing.T) {
 		require.Equal(t, isExpected, bytes.Contains(stored, pairs.GetPhoto(index)))
 		require.Equal(t, isExpected, bytes.Contains(stored, pairs.GetSketch(index)))
 	}
+}
+
+func TestGeneratedSketchDisplacesNoPair(t *testing.T) {
+	for _, generatedPath := range []string{"sketches/a.png", "sketches/spring/a.png", "photos/spring/a.png"} {
+		directory := writeMarkedFiles(t, map[string]uint8{"photos/spring/a.jpg": 1, "sketches/a.tif": 1})
+		writeFile(t, directory, generatedPath, encodeGeneratedSketch(t))
+		requireStyles(t, directory, map[string][]uint8{DefaultStyle: {1}})
+		requireProblems(t, loadContents(t, directory, 4, "").Problems, map[string]string{generatedPath: "drawn by sketchmix"})
+	}
+}
+
+func TestNewDefinitionTakesItsLinesFromEarlierDefinitions(t *testing.T) {
+	directory := writeMarkedFiles(t, map[string]uint8{"photos/a.png": 1, "sketches/a.png": 1, "photos/b.png": 2, "sketches/b.png": 2})
+	require.NoError(t, DefineStyle(t.Context(), directory, "first", []string{"photos/a.png", "photos/b.png"}))
+	require.NoError(t, DefineStyle(t.Context(), directory, "second", []string{"B.png"}))
+	requireStyles(t, directory, map[string][]uint8{DefaultStyle: nil, "first": {1}, "second": {2}})
+}
+
+func encodeGeneratedSketch(t *testing.T) []byte {
+	valid := encodeMarkedImage(t, 2)
+	return slices.Concat(valid[:33], []byte("\x00\x00\x00\x12tEXtsketchmix_mix_id\x00a...."), valid[33:])
 }

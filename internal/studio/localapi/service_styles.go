@@ -187,9 +187,10 @@ func (s *agentService) SplitStyle(
 	if err == nil && (len(shown) != len(names) || len(shown) == 0) {
 		err = apiv1.NewInvalidRequest("the style has %d clearly different groups, and %d names were given", len(shown), len(names))
 	}
-	for _, name := range names {
+	usedNames := s.listStyleNames()
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if name != "" {
-			err = cmp.Or(err, checkNewStyleName(name, s.listStyleNames()))
+			err, usedNames = cmp.Or(err, checkNewStyleName(name, usedNames)), append(usedNames, name)
 		}
 	}
 	if err != nil {
