@@ -7,11 +7,11 @@ from torch.nn import functional
 from sketchmix.builtin import network
 from sketchmix.builtin.network import Weights, apply_activation, apply_layer
 
-WIDTH, CRITIC_WIDTH, EMBEDDING_SIZE, PLANE_SHAPE = 32, 16, 16, (3, 60, 60, 1)
+CHANNEL_COUNT, WIDTH, CRITIC_WIDTH, EMBEDDING_SIZE, PLANE_SHAPE = 4, 32, 16, 16, (3, 60, 60, 1)
 
 # Each layer's kernel size, input channels and output channels.
 BODY_LAYERS = {
-    "body.0_input": (4, 3, WIDTH),
+    "body.0_input": (4, CHANNEL_COUNT, WIDTH),
     "body.1_down": (3, WIDTH, WIDTH),
     "body.2_block": (3, WIDTH, WIDTH),
     "body.3_up": (1, WIDTH, WIDTH),
@@ -20,7 +20,7 @@ BODY_LAYERS = {
 }
 CRITIC_LAYERS = {
     "critic.sketch": (4, 1, CRITIC_WIDTH),
-    "critic.condition": (2, 3, CRITIC_WIDTH),
+    "critic.condition": (2, CHANNEL_COUNT, CRITIC_WIDTH),
     "critic.down": (3, CRITIC_WIDTH, CRITIC_WIDTH),
     "critic.logit": (3, CRITIC_WIDTH, 1),
 }
@@ -38,7 +38,7 @@ def create_layers(layers: dict[str, tuple[int, int, int]], deviation: float = 1)
 
 def create_generator() -> Weights:
     output = create_layers({"output": (1, WIDTH, 4 * (1 + PLANE_SHAPE[0]))}, 0.1)
-    output["output.bias"] += 1  # A noise plane with a gain of 0 gets no gradient.
+    output["output.bias"] += 2  # A noise plane with a gain of 0 gets no gradient.
     return create_layers(BODY_LAYERS) | output | {"planes": 0.3 * torch.randn(PLANE_SHAPE)}
 
 
@@ -48,9 +48,9 @@ def create_discriminator() -> Weights:
 
 
 def draw_ink(generator: Weights, photos: Tensor, seed: int | None = None) -> Tensor:
-    """Returns ink from 0 to 1. The clamp passes a part of the gradient, so that a blank generator can recover."""
+    """Returns ink from 0 to 1."""
     ink = network.generate_ink(generator, photos, int(torch.randint(2**62, ())) if seed is None else seed)
-    return ink.clamp(0, 1) + 0.1 * (ink - ink.detach())
+    return ink.clamp(0, 1)
 
 
 def embed_photos(discriminator: Weights, photos: Tensor) -> Tensor:
@@ -79,7 +79,10 @@ def compute_generator_loss(fakes: Tensor, targets: Tensor, discriminator: Weight
     """The distance positions the lines, and the critic keeps them from turning gray. The discriminator gets no gradient."""
     frozen = {name: weight.detach() for name, weight in discriminator.items()}
     adversarial_loss = functional.softplus(-compute_logits(frozen, fakes, photos)).mean()
-    return compute_distance(embed_sketches(fakes), targets) + 0.02 * adversarial_loss
+    embeddings = embed_sketches(fakes)
+    # Means over 2x2 positions let a stroke be a pixel off.
+    tolerant_distance = compute_distance(functional.avg_pool2d(embeddings, 2, 1), functional.avg_pool2d(targets, 2, 1))
+    return tolerant_distance + 0.4 * compute_distance(embeddings, targets) + 0.03 * adversarial_loss
 
 
 def compute_critic_loss(discriminator: Weights, reals: Tensor, fakes: Tensor, photos: Tensor) -> Tensor:

@@ -18,11 +18,13 @@ from torch import Tensor
 import networks
 import sketchmix
 from networks import compute_critic_loss, compute_distance, compute_generator_loss, draw_ink, embed_photos, embed_sketches
+from optimizer import minimize_loss
+from photos import prepare_photos
 from sketchmix.builtin.blend import transport_ink
 from sketchmix.builtin.network import Weights, select_weights
 from sketchmix.builtin.plane import encode_bytes
 
-MODEL_NAME, IMAGE_SIZE, CROP_SIZE, BATCH_SIZE, LEARNING_RATE = "style-gan-v2", 128, 48, 4, 0.05
+MODEL_NAME, IMAGE_SIZE, CROP_SIZE, BATCH_SIZE, MAX_PAIR_COUNT = "style-gan-v2", 128, 48, 4, 512
 
 # A style's relative error is 0 for a perfect match and 1 for blank paper.
 MAX_GOOD_ERROR = 0.6
@@ -52,24 +54,6 @@ def sample_crops(pairs: sketchmix.Pairs) -> tuple[Tensor, Tensor]:
     return convert_photos(pairs.photos[crops]), torch.tensor(pairs.sketches[crops])[:, None] / 255
 
 
-def minimize_loss(
-    weights: list[Tensor], compute_loss: Callable[[], Tensor], step_count: int, report_progress: Callable[[float], None]
-) -> float:
-    """Trains weights with a learning rate that falls to 0, and returns the mean loss."""
-    optimizer = torch.optim.Adam([weight.requires_grad_() for weight in weights], betas=(0.8, 0.99), fused=True)
-    loss_sum = 0.0
-    for step in range(step_count):
-        report_progress(step / step_count)
-        optimizer.param_groups[0]["lr"] = LEARNING_RATE * min(1, (step + 1) / 5, 2 - 2 * step / step_count)
-        optimizer.zero_grad()
-        (loss := compute_loss()).backward()
-        optimizer.step()
-        loss_sum += loss.item()
-    for weight in weights:
-        weight.requires_grad_(False)
-    return loss_sum / step_count
-
-
 def split_progress(task: sketchmix.TrainingTask, stage: int, stage_count: int) -> Callable[[float], None]:
     return lambda fraction: task.report_progress((stage + fraction) / stage_count)
 
@@ -80,27 +64,35 @@ class StyleTrainer:
     # A member takes round_step_count steps in all rounds together, and then those that it lacks of head_step_count.
     round_step_count: int = 800
     head_step_count: int = 1000
-    # The teacher of each style, with the version of the pairs that it learned. It must not outlive a deleted pair.
-    teachers: dict[str, tuple[str, Weights]] = field(default_factory=dict)
+    # Each style's prepared pairs and teacher. They are replaced when the pairs change, because some may have been deleted.
+    styles: dict[str, tuple[sketchmix.Pairs, Weights]] = field(default_factory=dict)
 
-    def get_teacher(self, task: sketchmix.TrainingTask, report_progress: Callable[[float], None]) -> Weights:
-        pairs = task.read_pairs()
-        if task.style not in self.teachers or self.teachers[task.style][0] != pairs.version:
+    def prepare_style(
+        self, task: sketchmix.TrainingTask, report_progress: Callable[[float], None]
+    ) -> tuple[sketchmix.Pairs, Weights]:
+        current = task.read_pairs()
+        if task.style not in self.styles or self.styles[task.style][0].version != current.version:
+            indexes = torch.randperm(len(current.photos))[:MAX_PAIR_COUNT].numpy()
+            pairs = sketchmix.Pairs(prepare_photos(current.photos[indexes]), current.sketches[indexes], current.version)
             teacher, critic = networks.create_generator(), networks.create_layers(networks.CRITIC_LAYERS)
 
             def compute_loss() -> Tensor:
                 photos, reals = sample_crops(pairs)
                 fakes = draw_ink(teacher, photos)
                 critic_loss = compute_critic_loss(critic, reals, fakes, photos)
-                return compute_generator_loss(fakes, embed_sketches(reals), critic, photos) + critic_loss
+                return (
+                    compute_generator_loss(fakes, embed_sketches(reals), critic, photos)
+                    + (fakes - reals).square().mean()
+                    + critic_loss
+                )
 
             minimize_loss([*teacher.values(), *critic.values()], compute_loss, self.generator_step_count, report_progress)
-            self.teachers[task.style] = pairs.version, teacher
-        return self.teachers[task.style][1]
+            self.styles[task.style] = pairs, teacher
+        return self.styles[task.style]
 
     def train_round(self, task: sketchmix.RoundTask) -> sketchmix.RoundResult:
         torch.manual_seed(task.seed)
-        pairs, teacher = task.read_pairs(), self.get_teacher(task, split_progress(task, 0, 2))
+        pairs, teacher = self.prepare_style(task, split_progress(task, 0, 2))
         trunk = import_weights(task.tensors, "trunk.")
         # The head stays in local_state until the per-member phase, and starts from this task's secret seed.
         head = import_weights(task.local_state, "head.") or {
@@ -147,8 +139,8 @@ class StyleTrainer:
 
     def train_generator(self, task: sketchmix.GeneratorTask) -> sketchmix.GeneratorResult:
         torch.manual_seed(task.seed)
-        pairs, member_count = task.read_pairs(), len(task.weights)
-        teacher = self.get_teacher(task, split_progress(task, 0, member_count))
+        member_count = len(task.weights)
+        pairs, teacher = self.prepare_style(task, split_progress(task, 0, member_count))
         tensors = export_weights(teacher, "0.{}".format)
         real_embeddings = embed_sketches(torch.tensor(pairs.sketches[:BATCH_SIZE, None]) / 255)
         errors = [measure_error(draw_ink(teacher, convert_photos(pairs.photos[:BATCH_SIZE])), real_embeddings)]
@@ -163,7 +155,7 @@ class StyleTrainer:
         return sketchmix.GeneratorResult(tensors, errors, is_converged=not any(problems), quality_problems=problems)
 
     def draw_sketches(self, task: sketchmix.DrawTask) -> sketchmix.Images:
-        photos, weights = convert_photos(task.photos), torch.tensor(list(task.weights.values()))
+        photos, weights = convert_photos(prepare_photos(task.photos)), torch.tensor(list(task.weights.values()))
         # A preview draws the styles that it lacks with the requester's.
         generators = [import_weights(task.tensors, f"{index}.") for index in weights.nonzero()[:, 0].tolist()]
         inks = [draw_ink(generator or import_weights(task.tensors, "0."), photos, task.seed) for generator in generators]

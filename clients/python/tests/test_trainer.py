@@ -110,7 +110,7 @@ def assert_generator_is_right(consortium: Consortium, model: str) -> None:
     consortium.run_command("a", "mix", "export", model, str(path))
     generator = safetensors.numpy.load_file(path)
     np.testing.assert_allclose(generator["trunk"], 2.5 * STEP, atol=0.0015)
-    np.testing.assert_allclose(generator["head"], [[1, 1], [1.5, 1.5]], rtol=0.02)
+    np.testing.assert_allclose(generator["head"], [[1.0, 1.0], [1.5, 1.5]], rtol=0.02)
     assert generator["weights"].tolist() == [0.75, 0.25]
     assert generator["is_requester"]
     assert generator["sketch_shape"].tolist() == [2000, IMAGE_SIZE, IMAGE_SIZE]
