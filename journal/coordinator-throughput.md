@@ -108,3 +108,24 @@ stands out. At 390 KB the three nodes write 1.6 GB/s to their one disk, which ta
   deterministic test would not cover.
 - A delta is still allocated 3 to 5 times on a node, once by the Raft library. Each is about 2% of the CPU at 16 KB.
 - A rate limit for snapshots, and catching up from several peers.
+
+## Feature level 2
+
+Three alternating pairs on 32 vCPUs, with 1,000 studios. etcd 3.7 and NATS JetStream with 8 streams ran after each run of the new build.
+The old `bench` has 12 rounds and the new one 17. All figures are per second.
+
+| Size | 1dd2685 | bada87b | etcd | NATS | Ratio to the best peer | Target |
+|---|---|---|---|---|---|---|
+| 1 KB | 39,418, 46,715, 44,663 | 40,540, 40,202, 38,009 | 20,361, 20,602, 20,347 | 37,411, 38,579, 38,542 | 0.99 to 1.08 | 3 |
+| 16 KB | 13,104, 16,323, 17,147 | 13,653, 13,499, 13,856 | 9,751, 9,132, 9,494 | 9,352, 8,482, 9,400 | 1.40 to 1.48 | 2.5 |
+| 390 KB | 763, 794, 841 | 591, 584, 620 | 544, 600, 644 | 634, 635, 630 | 0.92 to 0.96 | 2 |
+
+All three targets are missed, and the medians are 10%, 16% and 26% below those of 1dd2685. Error feedback is the main cause in the
+profiles: every node decodes, encodes and stores a residual that is larger than the update. At 390 KB the update takes 34% of a node's
+CPU, and writing Pebble's blob files 11%. In return an update has 40% fewer bytes on each member's downlink, which is the scarcer resource.
+
+The held window updates and the packed records were removed, at the costs measured above. Records are now encoded on all cores, which had
+been 6.5% of the CPU on the serial path, and a fold reads its versions by key. None of these was measured alone.
+
+Sharding was not tried. The nodes and the load generator already use most of this machine, so only less CPU per upload would help: for
+example one node that averages and replicates the update, with the others checking a sample.

@@ -122,3 +122,30 @@ A synthetic delta repeats 4 random blocks, so generating 390 KB takes 0.09 ms. T
 shrinks both: one mix of 12 rounds with 4 members, 23 MB of payloads, takes 0.53 MB of disk. The checker verifies it in 1.0
 to 1.3 s on one core. Storage benchmarks must keep compression off, or this repetition flatters them. The codec's own
 benchmarks use independent normal deltas.
+
+## Error feedback instead of the gain correction (feature level 2)
+
+Two equal deltas of ±0.01 committed with gain 1.95, and an update had 1.7 to 1.8 times the bytes of a delta.
+
+| Choice | Reason |
+|---|---|
+| Levels decode at their least-squares step | The result is a projection, so feedback converges. Equal magnitudes arrive within the 3% of a step code. |
+| The update is as coarse as a delta, with a residual at the coordinator | 1.06 times a delta over 12 rounds with 4 members. No member can hold this residual, because none knows the others' deltas. |
+| The residual is stored at 3 RMS / sqrt(rounds) | An exact one needs 8 to 12 bits per weight. This one adds, over a whole phase, about the error of one residual. |
+| Studios apply the momentum | The coordinator keeps no velocity, and the update stays the mean |
+| The clip limit is also at least twice the round's own median | The running median alone clips every honest member while learning rates warm up |
+| Heads have a float32 scale per tensor | They were clipped to `max_delta_norm`, and no later round corrects a head |
+
+The checker, which has its own arithmetic, found the first bug: the mean's dither ran across tensors instead of restarting. That changed
+a few values by one unit, and a level only in 3 of 120 versions. The synthetic model has one tensor, so no test had shown it.
+
+Time per update of 4 deltas on one core of a busy machine, in three alternating runs:
+
+| Version | 400 bytes | 16 KB | 390 KB |
+|---|---|---|---|
+| Level 1, for comparison (one run) | 11 µs | 0.21 ms | 5.5 ms |
+| Eleven passes over the vector | 20 to 23 µs | 0.34 to 0.42 ms | 10.9 to 15.7 ms |
+| The levels kept in a second vector, which saves two divisions | 19 to 21 µs | 0.33 to 0.36 ms | 8 to 21% slower in each pair |
+| Three passes, fused per block (chosen) | 18 to 19 µs | 0.32 to 0.38 ms | 21 to 29% faster in each pair |
+
+The profile blamed the division kernel, which was wrong: it was only the first to touch memory outside the cache.

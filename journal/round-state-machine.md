@@ -51,3 +51,21 @@ spend the uplink on one round. The claim is a log entry. It costs one more commi
   because the quorum needed it, so its due time had never restarted. It now restarts on return.
 - The property that the outcome is independent of batch boundaries and reloads held from the first run (3,000 cases). It
   matters because averaging is deferred to the end of a batch, where the mixes compute in parallel.
+
+## Bounded waits (feature level 2)
+
+Progress on any mix extended every deadline, so one member that uploaded every 25 s held up 20 mixes that had their quorum.
+
+| Choice | Rejected alternative |
+|---|---|
+| After the quorum, wait twice as long as the quorum took, for 2 to 10 s | A fixed short wait loses every delta of a slightly slower member on a large model |
+| A late member is optional for 2, 4, ... 32 rounds | Without it, 100 rounds pay 2 s each. Optional until it delivers would exclude it forever from a fast mix. |
+| Heads go to catch-up rounds, which have no short wait | A head round with a majority quorum can refuse an acknowledged head, and a short wait would close the round under a head in flight |
+| The agent reports the mixes that it cannot train | Progress per model cannot tell a missing trainer from a long queue of another model |
+| A queued mix overtakes waiting ones only if it would run | Not counting waiting mixes at all starts the whole queue during an outage |
+
+These were decided by reasoning and checked with scripts, not compared by measurement. The short wait has a cost: in `bench` at
+saturation, about 3% of the 16 KB uploads arrive after their round has closed.
+
+With 500 kbit/s downlinks and 386 KB deltas, 3 of the 12 mixes of `small.json` were `waiting` at some time (4 with 1dd2685), because a
+member that downloads for a whole round timeout counted as stalled. A download that a round waits for now counts as progress.

@@ -119,3 +119,15 @@ Each change below was seeded by itself.
 | The requester's rows are reused for the other members | `TestPromise5RowsReachOnlyTheirOwnerAndTheRequester` |
 | Unknown fields are kept | `TestPromise5UnknownFieldsNeverEnterTheLog` |
 | The node's own budget check is loosened | Not caught: the state machine refuses the same deltas, also before a body is read |
+
+## Bad links
+
+| Problem | Choice | Alternative |
+|---|---|---|
+| Versions arrived twice: an event's versions were dropped while a download filled an earlier gap | The client keeps them, and a download names its last version | |
+| An upload restarted from byte 0 | The node keeps the part in memory, and the client returns to that node if only the socket failed | Replicating parts would put every body in the log twice |
+| A download restarted from byte 0 | Chunks, but only after a failed attempt | Always chunking costs a write per 8 KiB |
+| A reconnection sent every spec and status in one message | The `Hello` carries a checksum of each held status: 5.1 KB up and 2.7 KB down for 301 mixes, with TLS. Messages start at 1 KiB. | A replicated change counter needs less uplink, but cannot tell which specs and versions the client holds |
+
+The first resumable upload sent up to 8 times the body in its test. The guess was that the client changed nodes. It did not: the node
+discarded the chunks in its receive buffer when the call was cancelled. The first fix missed a cancellation during a claim's renewal.
