@@ -1,0 +1,79 @@
+# The one-time stage for real photos
+
+## Problem
+
+The released models turned real photos into speckle. Freehand sketches lie about 4.5% of the image away from their photos, so
+a loss per pixel prefers blank paper. A PyTorch prototype registered the photos and trained a private teacher, but kept the folds
+of beds and floors, and lost hatches. Cells below are style distances (`sketchmix freehand score`) from one seed, so differences
+under 0.015 are noise. "Shoes" is QMUL Shoe-V2 with three synthetic pens. The tuning styles were those pens, fineliner, brush and
+hatch, and the aligned ruled and stipple. docs/real-photos.md has the final figures.
+
+## Finding the garment
+
+A finder trained on each studio's own hulls was the first plan. It was not built: its labels are only as good as the
+registration, which needs a mask to begin with, and 128 pairs show few backdrops. A public finder ships instead, and a studio
+adapts it only if its sketches disagree with the masks. No measured data set triggered that; a synthetic test does.
+
+The public finder's labels are model-labelled: a color threshold accepts 2,281 of 3,781 photos, the easy ones. Recoloring and
+compositing make them hard. By eye, about 78 of 84 held-out photos get a right mask, including photos that the threshold rejects.
+
+| Training | Overlap with the held-out labels | Seen |
+|---|---|---|
+| 30,000 steps | 0.967 | The white backdrop between a sandal's straps was taken for garment. The cause was probably the white panels in the composites. |
+| 40,000 steps, with garments cut into straps | 0.970 | That sandal is right. |
+
+The overlap cannot go much higher, because the finder is right where the labels cut a shadow out of a shirt.
+
+## The alignment test
+
+| Statistic at 16 and 32 pixels | Freehand | Aligned |
+|---|---|---|
+| Gain in the correlation of edges and ink by registration | 0.16 to 0.37 | Up to 1.00: a halo or a double line looks displaced |
+| Ink variance that the distance from the outline explains, before over after registration | 0.39 to 0.75 | 0.61 or more |
+
+The second is used. Its ranges still overlap at small sizes, where the threshold of 0.55 never registered an aligned style and
+misses most freehand ones at 16 pixels. At 128 pixels, with the finder's masks, freehand styles measured 0.22 to 0.48.
+
+## Registration
+
+Correlation of fine lines with the true aligned sketch, inside the garment, for brush and fineliner:
+
+| Variant | Correlation |
+|---|---|
+| Outline only | 0.13, 0.02 |
+| Refined against the photo's edges | 0.19, 0.11 |
+| Refined against an ideal sketch, 9×9 grid | 0.42, 0.23 |
+| The same, 17×17 grid (used, with the teacher's sketch) | 0.57, 0.31 |
+| Plus exhaustive block matching within 7 pixels | 0.58, 0.32 |
+
+I expected gradient ascent to stick to the wrong one of several parallel lines. Block matching shows that it rarely does, and
+was deleted. Two mistakes blurred the outline: matching the hull's edge, which is the outer side of the stroke, and matching
+all ink at 64 pixels, which drags dense interior lines onto the outline. The first pass now matches regions only.
+
+## The teacher
+
+Each row is one change, against the run before it.
+
+| Change | Effect |
+|---|---|
+| Warp the sketch for the tone loss alone, not the photo; the critic sees sketches as drawn | Fineliner 0.086 to 0.059. The generator now trains on the photos that it will draw. |
+| Reward ink on the photo's edges | Fineliner 0.111 to 0.086; collars and prints appear instead of invented texture |
+| Amplify the registered sketch's own lines instead | 0.111 to 0.105, with more gray. Dropped. |
+| Scale that reward by the style's interior ink | Hatch at 256 pixels 0.30 to 0.11, with a smaller blur and more steps. The full reward tore the hatch. |
+| Shift the critic's input at random, and double the learning rates | Fineliner 0.071 to 0.049, with fewer beaded lines. The rates alone gave 0.064 to 0.052. |
+| Add an unblurred error | Fineliner 0.049 to 0.035, shoes unchanged |
+| Noise and a learned tile | Stipple 0.31 to 0.19, fineliner unchanged |
+| Start the tile from the peaks of the sketches' spectrum | Nothing by itself: ruled 0.128 to 0.122 |
+| The freehand loss for aligned pairs too: more blur, more critic | Ruled 0.132 to 0.058 with straight lines, stipple 0.26 to 0.05. I had assumed that aligned pairs could afford a sharp loss, but a texture's phase is never aligned. |
+| A loss on the mean ink of 16×16 blocks | Brush 0.065 to 0.094, shoes 0.091 to 0.125. Dropped. |
+| At 256 pixels, twice the blur | Brush 0.169 to 0.090, with fewer steps |
+| There, 96-pixel crops and a deeper critic | No gain at 1.5 times the cost |
+| There, blocks of 4×4 pixels | Brush 0.160, shoes 0.137 against 0.104 |
+
+The quality verdict first compared the teacher with sketches as drawn, and flagged good thin-pen styles at 256 pixels (0.72 to
+0.74, limit 0.70). It now matches each sketch's position and proportions first.
+
+## The rounds at 256 pixels
+
+Batches of 2 crops of 64 pixels scored like batches of 3 or 4 (garments 0.11, shoes 0.10) at about half the cost. Crops of
+48 pixels were worse on garments (0.13).
