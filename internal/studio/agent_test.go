@@ -192,30 +192,22 @@ func TestPayloadIsReusedAfterRefusedRound(t *testing.T) {
 
 func TestOverloadedStudioSkipsRoundsAndStillContributesItsRow(t *testing.T) {
 	const mixCount = 20
-	definition, err := loadmodel.NewModel(2000)
-	require.NoError(t, err)
-	_, studios := enrollStudios(t, 3, definition)
-	for _, studio := range studios {
-		studio.useLoadModels()
-	}
+	_, studios := enrollStudios(t, 3)
 	requester, stalled := studios[0], studios[2]
 	// A skip is denied unless the others have shorter backlogs, which on a loaded host takes many slots.
 	requester.config.SlotCount, studios[1].config.SlotCount = 512, 512
 	startAgents(studios...)
 	stalled.agent.compute.SetSuspended(true)
 	for i := range mixCount {
-		request := newCreateRequest(fmt.Sprint("mix-", i), "b", "c")
-		request.Model = definition.GetManifest().GetName()
-		callAgent(requester, requester.api.CreateMix, request)
+		requester.createMix(fmt.Sprint("mix-", i), "b", "c")
 	}
 	coordinatortest.WaitUntil(t, "a skip is granted", func() bool { return stalled.getStatus().GetGrantedSkipCount() > 0 })
-	deltas, _ := stalled.readLedger()
-	require.Empty(t, deltas)
+	tasks, _ := stalled.trainer.getTasks()
+	require.Empty(t, tasks)
 	stalled.agent.compute.SetSuspended(false)
 	for i := range mixCount {
-		mix := requester.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
-		require.EqualValues(t, 1, mix.GetMix().GetStatus().GetMembers()[2].GetRowCount())
-		require.Len(t, mix.GetGenerator().GetStyles(), 3)
+		requester.requireFinalState(fmt.Sprint("mix-", i), stateComplete)
+		requester.requireGenerator(fmt.Sprint("mix-", i), "a", "b", "c")
 	}
 }
 

@@ -4,12 +4,14 @@ import (
 	"context"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 )
 
@@ -115,4 +117,45 @@ func TestUntrainedHeadIsReported(t *testing.T) {
 	mix := studios[0].requireFinalState("coats", stateComplete)
 	require.False(t, mix.GetGenerator().GetIsConverged())
 	require.Contains(t, mix.GetExplanation(), "for b, its trainer left its head untrained")
+}
+
+func TestLongMixHasAPreviewBeforeItsRoundsEnd(t *testing.T) {
+	// A blocked round raises the estimate of the remaining time until a preview is worth its cost.
+	const roundCount, blockedVersion = 8, 2
+	manifest := newTestModel(t, testModelName, time.Hour).GetManifest()
+	manifest.Phases[0].RoundCount = roundCount
+	definition, err := model.NewModel(manifest, make([]float32, 8), make([]float32, 8))
+	require.NoError(t, err)
+	_, studios := enrollStudios(t, 2, definition)
+	requester, member := studios[0], studios[1]
+	requester.config.SlotCount = 2
+	blocker := newBarrier()
+	requester.trainer.roundHook = func(ctx context.Context, task *apiv1.RoundTask, _ *apiv1.RoundResult) error {
+		switch version := task.GetVersion(); {
+		case version == blockedVersion:
+			return blocker.waitUntilOpen(ctx)
+		case version > blockedVersion:
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	blocker.waitUntilReached(t)
+	coordinatortest.WaitUntil(t, "the coordinator has accepted a preview head", func() bool {
+		member.agent.mixes.ReconcileMixes()
+		entries, _ := member.readLedger()
+		sentBytes, hasPreview := uint64(0), false
+		for _, entry := range entries {
+			sentBytes, hasPreview = sentBytes+entry.GetSizeBytes(), hasPreview || entry.GetRound() == 0
+		}
+		mix, err := member.agent.client.GetMix(member.ctx, 1)
+		return hasPreview && err == nil && mix.GetUsage().GetAcceptedBytes()[1] == sentBytes
+	})
+	close(blocker.opened)
+	mix := requester.waitForMix("coats", "has a preview", (*apiv1.LocalMix).GetHasPreview)
+	require.EqualValues(t, blockedVersion+1, mix.GetMix().GetStatus().GetVersion())
+	preview := &apiv1.GeneratorTask{}
+	require.NoError(t, proto.Unmarshal(requester.agent.mixes.GetProgress(1).Preview.GetGenerator(), preview))
+	require.InDelta(t, member.trainer.rowValue, preview.GetMembers()[1].GetRow()[0], 0.1)
 }
