@@ -120,7 +120,7 @@ func (c *cluster) restartNodes(binary string, nodes ...pki.Node) {
 
 func (c *cluster) enrollStudio(id string) *pki.Credentials {
 	ctx := coordinatortest.NewContext(c.t)
-	invitation, err := c.admin.Invite(ctx, id, time.Hour)
+	invitation, err := c.admin.InviteAgain(ctx, id, time.Hour)
 	require.NoError(c.t, err)
 	credentials, err := enrollment.Join(ctx, enrollment.JoinRequest{
 		Token: invitation.Token, Home: c.getPath(id), Sharing: &apiv1.Sharing{IsSharedWithAll: true}, Dial: c.dial,

@@ -27,7 +27,7 @@ func (c *cluster) startReleasedAgents(binary string) (runMix func()) {
 	require.NoError(c.t, c.admin.RegisterModel(coordinatortest.NewContext(c.t), definition))
 	for _, id := range []string{"old-1", "old-2"} {
 		c.enrollStudio(id)
-		c.restartProcess(id, binary, "studio", "run", "--synthetic", "--listen", "127.0.0.1:0")
+		c.restartProcess(id, binary, "studio", "run", "--synthetic", "--listen", "127.0.0.1:0", "--history", c.getPath(id+".jsonl"))
 	}
 	coordinatortest.WaitUntil(c.t, "the agents are online", func() bool {
 		overview, _ := c.admin.GetOverview(coordinatortest.NewContext(c.t))
@@ -45,7 +45,7 @@ func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
 	c := initCluster(t, released, 3)
 	c.restartNodes(released, c.nodes...)
 	runReleasedMix := c.startReleasedAgents(released)
-	studios, historyPaths := cohort{layout: c.registerModel()}, []string{}
+	studios, historyPaths := cohort{layout: c.registerModel()}, []string{c.getPath("old-1.jsonl"), c.getPath("old-2.jsonl")}
 	for _, id := range cohortIDs {
 		historyPaths = append(historyPaths, c.getPath(id+".jsonl"))
 		recorder, err := history.OpenRecorder(c.getPath(id+".jsonl"), id)
@@ -102,7 +102,9 @@ func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
 	result, err := checker.CheckFile(t.Context(), c.getPath("history.jsonl"))
 	require.NoError(t, err)
 	require.Empty(t, result.Violations)
-	require.EqualValues(t, completedCount.Load()*int64(studios.layout.GetRoundCount()), result.RecomputedVersionCount)
+	const releasedVersionCount = 4 * 12
+	expectedCount := completedCount.Load()*int64(studios.layout.GetRoundCount()) + releasedVersionCount
+	require.EqualValues(t, expectedCount, result.RecomputedVersionCount)
 	t.Logf("%d mixes, %d at level 2; %d versions recomputed",
 		completedCount.Load(), level2Count.Load(), result.RecomputedVersionCount)
 }

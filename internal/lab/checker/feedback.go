@@ -14,6 +14,8 @@ const (
 	recentNormCount        = 12
 	maxSquareSum           = 1 << 60
 	maxUpdateSquareSum     = 1 << 56
+	// unrecordedNormLimit is above every norm. The update is still recomputed with the expected limit.
+	unrecordedNormLimit = 1 << 63
 )
 
 // feedbackState is what the coordinator carries from one averaged round of a phase to the next, at feature level 2.
@@ -186,7 +188,7 @@ func (f *feedbackState) compareUpdate(
 		norms[i] = measureNorm(tensors, delta)
 	}
 	limit := f.advanceNorms(norms)
-	if receipt.GetNormLimit() != uint64(limit) {
+	if receipt.GetNormLimit() != uint64(limit) && receipt.GetNormLimit() != unrecordedNormLimit {
 		return fmt.Errorf("norm_limit is %d, expected %d for the norms %v", receipt.GetNormLimit(), limit, norms)
 	}
 	for i, tensor := range tensors {

@@ -32,13 +32,15 @@ type historyIndex struct {
 	sequences map[string]uint64
 	// openTimesNs holds the time at which each source began.
 	openTimesNs map[string]int64
+	// formatVersions is by source.
+	formatVersions map[string]int
 }
 
 func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 	index := &historyIndex{
 		file: file, payloads: history.NewPayloadStore(file.Name()),
 		linesByMix: map[uint64][]history.Location{}, models: map[string][]*event{}, sequences: map[string]uint64{},
-		openTimesNs: map[string]int64{},
+		openTimesNs: map[string]int64{}, formatVersions: map[string]int{},
 	}
 	var last history.Envelope
 	err := history.DecodeLines(ctx, file, func(envelope *history.Envelope, location history.Location) error {
@@ -75,7 +77,7 @@ func (x *historyIndex) addLine(envelope history.Envelope, location history.Locat
 	}
 	switch envelope.Kind {
 	case history.KindOpen:
-		x.openTimesNs[envelope.Source] = envelope.TimeNs
+		x.openTimesNs[envelope.Source], x.formatVersions[envelope.Source] = envelope.TimeNs, envelope.FormatVersion
 	case history.KindEnd:
 	case history.KindModel:
 		model, err := x.readEvent(location)

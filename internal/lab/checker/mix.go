@@ -31,7 +31,49 @@ type mixChecker struct {
 	firstDroppedVersions map[int]uint32
 }
 
+// checkMix accepts the arithmetic of either level for a whole mix if only agents that do not know levels recorded it.
 func (c Checker) checkMix(ctx context.Context, index *historyIndex, number uint64) (*Result, error) {
+	result, err := c.checkMixAtLevel(ctx, index, number, 0)
+	if err != nil || result.ViolationCount == 0 {
+		return result, err
+	}
+	if other, err := c.checkMixAtLevel(ctx, index, number, 2); err != nil || other.ViolationCount < result.ViolationCount {
+		return other, err
+	}
+	return result, nil
+}
+
+// completeOldRecords supplies what format version 1 omits: the feature level, which is assumedLevel unless a newer agent
+// has recorded it, and the norm limits that a newer agent has recorded.
+func (m *mixChecker) completeOldRecords(assumedLevel uint32) {
+	level, normLimits := assumedLevel, map[uint32]uint64{}
+	for _, current := range m.events {
+		switch {
+		case m.isOldRecord(current):
+		case current.Spec != nil:
+			level = current.Spec.GetFeatureLevel()
+		case current.Receipt != nil:
+			normLimits[current.Receipt.GetVersion()] = current.Receipt.GetNormLimit()
+		}
+	}
+	for _, current := range m.events {
+		switch limit, isRecorded := normLimits[current.Receipt.GetVersion()]; {
+		case !m.isOldRecord(current):
+		case current.Spec != nil:
+			current.Spec.FeatureLevel = level
+		case current.Receipt != nil && isRecorded:
+			current.Receipt.NormLimit = limit
+		case current.Receipt != nil:
+			current.Receipt.NormLimit = unrecordedNormLimit
+		}
+	}
+}
+
+func (m *mixChecker) isOldRecord(current *event) bool {
+	return m.index.formatVersions[current.Source] == 1
+}
+
+func (c Checker) checkMixAtLevel(ctx context.Context, index *historyIndex, number uint64, assumedLevel uint32) (*Result, error) {
 	mix := &mixChecker{
 		index: index, toleranceNs: c.ClockTolerance.Nanoseconds(), number: number,
 		result:       Result{AcceptedBytesByStudio: map[string]int64{}},
@@ -40,6 +82,7 @@ func (c Checker) checkMix(ctx context.Context, index *historyIndex, number uint6
 	if err := mix.loadEvents(ctx); err != nil {
 		return nil, err
 	}
+	mix.completeOldRecords(assumedLevel)
 	if mix.checkSpec() {
 		mix.findDrops()
 		mix.checkStatuses()
