@@ -71,10 +71,14 @@ func TransportInk(layers []Layer, strokeScale int) plane.Plane {
 // and pencil lines. The cross-fade is right for those.
 func findMovablePixels(layers []Layer, mean plane.Plane) (pixels []movablePixel) {
 	const minSpread, fullSpread = 0.65, 0.85
-	low, high := layers[0].Ink, layers[0].Ink
-	for _, layer := range layers[1:] {
-		low = low.CombineValues(layer.Ink, func(first, second float32) float32 { return min(first, second) })
-		high = high.CombineValues(layer.Ink, func(first, second float32) float32 { return max(first, second) })
+	// A layer with less than fullWeight has less reach. Otherwise 1% of a black brush turns the gray lines beneath it black.
+	const fullWeight = 0.2
+	low, high := mean, mean
+	for _, layer := range layers {
+		reach := min(1, layer.Weight/fullWeight)
+		limit := mean.CombineValues(layer.Ink, func(blended, ink float32) float32 { return blended + reach*(ink-blended) })
+		low = low.CombineValues(limit, func(first, second float32) float32 { return min(first, second) })
+		high = high.CombineValues(limit, func(first, second float32) float32 { return max(first, second) })
 	}
 	// A stroke of the blend is as dark as the layers' strokes are on average, so a pencil and a pen give a dark gray line.
 	var darkness float32

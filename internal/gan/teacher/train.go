@@ -44,7 +44,7 @@ var (
 	firstPlan = plan{stepCount: 9000, maxPairCount: 768, refinementCount: 2}
 	// updatePlan and childPlan start from Options.Previous and Options.Parent. 14 children cost less than 2 first runs.
 	updatePlan = plan{stepCount: 1000, maxPairCount: 384, refinementCount: 1}
-	childPlan  = plan{stepCount: 700, maxPairCount: 160, refinementCount: 1}
+	childPlan  = plan{stepCount: 620, maxPairCount: 128, refinementCount: 1}
 )
 
 // refinementDivisor is the number of steps of a run per step between two refinements.

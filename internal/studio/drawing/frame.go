@@ -81,7 +81,11 @@ func measureNeighborhood(ink []uint8, size, x, y int) inkSample {
 			minimum, maximum = min(minimum, value), max(maximum, value)
 		}
 	}
-	return inkSample{float32(ink[y*size+x]), float32(minimum), float32(maximum)}
+	// A model pixel is a mean over its area, and interpolating such means fades thin lines. This restores their contrast.
+	const sharpening = 0.1
+	neighborSum := float32(ink[y*size+max(x-1, 0)]) + float32(ink[y*size+min(x+1, size-1)]) +
+		float32(ink[max(y-1, 0)*size+x]) + float32(ink[min(y+1, size-1)*size+x])
+	return inkSample{(1+4*sharpening)*float32(ink[y*size+x]) - sharpening*neighborSum, float32(minimum), float32(maximum)}
 }
 
 // enlargeInk returns the frame's part of the model's ink. Interpolation alone would blur each stroke, so each edge is made

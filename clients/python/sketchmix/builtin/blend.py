@@ -35,8 +35,10 @@ def match_features(inks: Tensor, weights: Tensor, guide: Tensor) -> Tensor:
 
 def transport_ink(inks: Tensor, weights: Tensor) -> Tensor:
     """Moves the cross-fade's ink toward darker neighbors, so that a thin and a thick line become one medium line."""
-    stroke_scale, mean, low = max(1, inks.shape[-1] // 64), compute_weighted_mean(inks, weights), inks.amin(0)
-    spreads = (inks.amax(0).minimum(weights @ inks.amax((1, 2))) - low).relu()
+    stroke_scale, mean = max(1, inks.shape[-1] // 64), compute_weighted_mean(inks, weights)
+    limits = mean + (weights / 0.2).clamp(max=1)[:, None, None] * (inks - mean)
+    low = limits.amin(0)
+    spreads = (limits.amax(0).minimum(weights @ inks.amax((1, 2))) - low).relu()
     capacities = spreads * ((functional.max_pool2d(spreads[None], 3, 1, 1)[0] - 0.65) / 0.2).clamp(0, 1)
     coverages = (mean - low) / (spreads + 1e-4)
 
