@@ -129,3 +129,21 @@ The first figures multiplied a task's bytes and CPU time over all rounds of all 
 The derivation was 2 and 3.3 times too high, because it allowed no skip. The host was overloaded during both runs, but that laptop's sleeps alone are 95% and 92% of them.
 An earlier run of the example was stopped after 6 minutes, because all the simulation's processes together were getting half a core.
 The replayed sizes and CPU times are those of the first result's runs, and the pix2pix replay used that encoder. Its real deltas are now 8% smaller.
+
+## The built-in method as the example
+
+The first example and its experiments matched feature statistics at 16 pixels. Commit `1dd2685` holds them. The new example was
+judged by eye and by its own relative error (1 is blank paper), on two aligned styles of real photos, in one process, one run each.
+
+| Version | Teacher | Partner's generator | Sketches | CPU time |
+|---|---|---|---|---|
+| RGB input, Adam, a clamp that passes some gradient | 1.0 | 0.35 | Checkerboards, and ink on the backdrop | 133 s |
+| The public garment finder, Muon, a hard clamp, a distance over 2x2 positions, a pixel loss for the teacher | 0.30 | 0.15 | Both styles are recognizable, and the blend is one medium line | 181 s |
+
+The five changes were not measured separately. The port of the built-in generators differs from Go in at most 0.04% of the pixels, by
+at most 2 levels, on three photos per model.
+
+## Heartbeats
+
+A trainer that holds the GIL cannot send heartbeats. A helper process would have fixed only new clients. Instead, silence costs a
+lease only while another trainer is idle, because losing it gains nothing otherwise.

@@ -35,3 +35,26 @@ cancelled; a first import that is killed starts again.
 ## Fuzzing
 
 562,000 inputs to the decoders, 383,000 to the orientation parser and 400,000 to the name matcher found no fault.
+
+## Thin lines and scanner lids
+
+An area average turns a 0.34 mm pen on A4 into 15% ink at 128 pixels and 2% at 16. Two simple remedies were rejected without being
+built: the darkest pixel of a cell makes every hatch solid, and one gain per file saturates tones. The import instead derives the
+stroke width from each cell's mean and darkest pixel, and amplifies only ink that has bare paper beside it. The sheet is the
+rectangle of the dominant tone, if that has no outline. Both are measured on a grid of at least 128 cells.
+
+## Cache, second version
+
+Records are written as each image is decoded, so a kill loses almost nothing, and deleted pairs are overwritten at every size. A
+pair's identity is a hash of its files, because with timestamps a `chmod` would count as a deletion and repeat the one-time training.
+
+## HEIC, AVIF, fax and BMP
+
+| Finding | Result |
+|---|---|
+| `gen2brain/heic` and `avif` prefer a system library, through a loader that links the C library | `go.mod` replaces the loader with a stub, so decoding always runs in WebAssembly: 1.6 s and 3.5 s for 12 megapixels. System converters were the alternative, but they may be absent. |
+| The first pixels of a HEIC image were garbage: the module returns freed memory | They are copied from the second row, for AVIF too. |
+| The modules ignore HEIC's limited range and transparency, and AVIF's rotation. An AVIF truncated by one byte decoded to a blank image. | The container's properties and length are read separately. |
+| Wrong guess: 10-bit AVIF has swapped bytes | Swapping them broke it. |
+| The fax decoder needs exactly one end-of-line code between rows | Each row is decoded as its own image. |
+| `sergeymakinen/go-bmp` refused both run-length files that ImageMagick wrote | 150 lines of our own for the variants that `x/image/bmp` lacks |

@@ -104,3 +104,36 @@ suffers both, and it allows the three most expensive mixes to starve.
   of uploads. With no training at all, p99 was 2.92 s against a critical path of 2.65 s, so all of this costs about 10%. Nothing was changed.
 - **`dataset check` collects garbage too often.** With `GOGC=400` it took 1.8 to 3.5 s instead of 1.3 to 1.8 s on 20,000 pairs, because page faults cost more than the collections.
 - **An idle host is the faster one.** Zen 3 needs 2.1 to 2.5 times the CPU time of Zen 5 for the same run, so the figures name the processor.
+
+## Fair shares
+
+Deadline order let one requester's backlog delay every later mix of a partner. Strict fair queuing would fix that, but it slows the
+busiest requester's mixes, which set p99. So deadlines decide until one requester has used a resource more than a waiting one by a
+tolerance. Usage decays with a half-life of 10 s. Imports, one-time training and recovery are accounts too, so they neither starve
+nor block the mixes.
+
+Mean p99 in seconds on the model, with sealed heads, 4 seeds, and assumed costs like those of the three GAN sizes:
+
+| Policy | 16 | 32 | 128 |
+|---|---|---|---|
+| Deadlines only | 5.08 | 33.8 | 374 |
+| Tolerance 0, half-life 20 s | 6.14 | 35.3 | 379 |
+| Tolerance 1 s | 5.44 | 35.2 | 379 |
+| Tolerance 2 s | 5.27 | 34.8 | 374 |
+| The same, never skipping a round | 8.61 | 37.8 | 382 |
+| Tolerance 2 s, half-life 10 s, and the window below (kept) | 5.27 | 34.5 | 373 |
+
+The kept policy is at 2.0, 1.41 and 1.07 times the bound. No other constant helped: 0 to 2 s per remaining round, an allowance in
+proportion to a round's cost, generator delays of 0 to 12 and skip thresholds of 0.08 to 1 s gained at most 1% and lost up to 6%.
+
+On real processes, with one run each on a heavily loaded host, and a partner that has one slot and 1 Mbit/s:
+
+| Short mix | Idle | Behind the backlog | The backlog ends after |
+|---|---|---|---|
+| 80 KB deltas behind 12 such mixes, on 1dd2685 | 11.9 s | 99, 65 s | 99 s |
+| The same with fair shares, interleaved uploads and fair downloads | 11.3 s | 22, 19 s | 113 s |
+| 16-pixel GAN behind 300 mixes, fair order alone | 0.8 s | 5.5, 5.5, 5.6 s | 44 s |
+| The same with a window per requester | 0.9 s | 1.3, 2.4, 2.8 s | 51 s |
+
+The wrong guess was that order suffices. Each round of the short mix still waited behind 64 KB of the backlog's small uploads. Now a
+requester that exceeds its share keeps only one round trip of bytes in flight while another requester's mix is running.

@@ -231,8 +231,6 @@ type RoundTask struct {
 	Row []float32 `protobuf:"fixed32,8,rep,packed,name=row,proto3" json:"row,omitempty"`
 	// local_state of this mix's previous result. It survives a restart, and is empty in the studio's first round.
 	LocalState []byte `protobuf:"bytes,9,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
-	// Only for the retired models: the result of pretraining.
-	Base []byte `protobuf:"bytes,10,opt,name=base,proto3" json:"base,omitempty"`
 	// The secret seed of the studio's head. It is equal in all tasks of one mix.
 	HeadSeed uint64 `protobuf:"varint,11,opt,name=head_seed,json=headSeed,proto3" json:"head_seed,omitempty"`
 	// The number of averaged rounds of the mix.
@@ -333,13 +331,6 @@ func (x *RoundTask) GetRow() []float32 {
 func (x *RoundTask) GetLocalState() []byte {
 	if x != nil {
 		return x.LocalState
-	}
-	return nil
-}
-
-func (x *RoundTask) GetBase() []byte {
-	if x != nil {
-		return x.Base
 	}
 	return nil
 }
@@ -638,8 +629,6 @@ type GeneratorTask struct {
 	Shared []float32 `protobuf:"fixed32,4,rep,packed,name=shared,proto3" json:"shared,omitempty"`
 	// The active members. The first is the requester, in the style of the trainer that runs the task.
 	Members []*MemberStyle `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
-	// Only for the retired models: the result of pretraining.
-	Base []byte `protobuf:"bytes,6,opt,name=base,proto3" json:"base,omitempty"`
 	// local_state of the requester's last result in this mix; may be empty.
 	LocalState []byte `protobuf:"bytes,7,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
 	// The trunk and the heads are intermediate ones, and a short training suffices.
@@ -709,13 +698,6 @@ func (x *GeneratorTask) GetShared() []float32 {
 func (x *GeneratorTask) GetMembers() []*MemberStyle {
 	if x != nil {
 		return x.Members
-	}
-	return nil
-}
-
-func (x *GeneratorTask) GetBase() []byte {
-	if x != nil {
-		return x.Base
 	}
 	return nil
 }
@@ -1295,7 +1277,7 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"checkpoint\"@\n" +
 	"\x0ePretrainResult\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\fR\x04base\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x90\x03\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"\x82\x03\n" +
 	"\tRoundTask\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x19\n" +
 	"\bmix_seed\x18\x02 \x01(\x04R\amixSeed\x12\x12\n" +
@@ -1306,14 +1288,13 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\x06shared\x18\a \x03(\x02R\x06shared\x12\x10\n" +
 	"\x03row\x18\b \x03(\x02R\x03row\x12\x1f\n" +
 	"\vlocal_state\x18\t \x01(\fR\n" +
-	"localState\x12\x12\n" +
-	"\x04base\x18\n" +
-	" \x01(\fR\x04base\x12\x1b\n" +
+	"localState\x12\x1b\n" +
 	"\thead_seed\x18\v \x01(\x04R\bheadSeed\x12\x1f\n" +
 	"\vround_count\x18\f \x01(\rR\n" +
 	"roundCount\x121\n" +
 	"\x06cohort\x18\r \x03(\v2\x19.sketchmix.v1.MemberStyleR\x06cohort\x12!\n" +
-	"\fis_requester\x18\x0e \x01(\bR\visRequester\"\xc2\x01\n" +
+	"\fis_requester\x18\x0e \x01(\bR\visRequesterJ\x04\b\n" +
+	"\x10\v\"\xc2\x01\n" +
 	"\vRoundResult\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x02R\aweights\x12\x1f\n" +
 	"\vlocal_state\x18\x02 \x01(\fR\n" +
@@ -1346,18 +1327,17 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"\x06losses\x18\x03 \x03(\v2$.sketchmix.v1.HeadResult.LossesEntryR\x06losses\x1a9\n" +
 	"\vLossesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf5\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x01\n" +
 	"\rGeneratorTask\x12\x14\n" +
 	"\x05model\x18\x01 \x01(\tR\x05model\x12\x19\n" +
 	"\bmix_seed\x18\x02 \x01(\x04R\amixSeed\x12\x12\n" +
 	"\x04seed\x18\x03 \x01(\x04R\x04seed\x12\x16\n" +
 	"\x06shared\x18\x04 \x03(\x02R\x06shared\x123\n" +
-	"\amembers\x18\x05 \x03(\v2\x19.sketchmix.v1.MemberStyleR\amembers\x12\x12\n" +
-	"\x04base\x18\x06 \x01(\fR\x04base\x12\x1f\n" +
+	"\amembers\x18\x05 \x03(\v2\x19.sketchmix.v1.MemberStyleR\amembers\x12\x1f\n" +
 	"\vlocal_state\x18\a \x01(\fR\n" +
 	"localState\x12\x1d\n" +
 	"\n" +
-	"is_preview\x18\b \x01(\bR\tisPreview\"\x98\x01\n" +
+	"is_preview\x18\b \x01(\bR\tisPreviewJ\x04\b\x06\x10\a\"\x98\x01\n" +
 	"\vMemberStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x10\n" +

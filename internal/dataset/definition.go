@@ -52,6 +52,9 @@ func readDefinition(path string) (prefixes []string, err error) {
 			prefixes = append(prefixes, line)
 		}
 	}
+	if err == nil && len(prefixes) == 0 {
+		err = errors.New("it lists no path; complete or remove it") // An editor truncates a file before it writes it.
+	}
 	return prefixes, err
 }
 

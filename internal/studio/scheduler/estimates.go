@@ -23,6 +23,9 @@ type estimates struct {
 	// computeDurations is per unit of a job.
 	computeDurations map[costClass]time.Duration
 	secondsPerByte   float64
+	// roundTrip follows the minimum duration of the small uploads.
+	roundTrip    time.Duration
+	hasRoundTrip bool
 }
 
 func newEstimates() estimates {
@@ -55,6 +58,19 @@ func (e *estimates) estimateUnit(class costClass) time.Duration {
 
 func (e *estimates) recordUpload(sizeBytes int, duration time.Duration) {
 	e.secondsPerByte += (duration.Seconds()/float64(sizeBytes) - e.secondsPerByte) / smoothingDivisor
+}
+
+func (e *estimates) recordAcknowledgement(duration time.Duration) {
+	// The minimum rises this slowly, so that it follows a longer route but hardly the queue on the link.
+	const riseDivisor = 4096
+	if e.roundTrip += (duration - e.roundTrip) / riseDivisor; !e.hasRoundTrip || duration < e.roundTrip {
+		e.roundTrip, e.hasRoundTrip = duration, true
+	}
+}
+
+// estimateRoundTripBytes returns the bytes in flight that keep the uplink busy.
+func (e *estimates) estimateRoundTripBytes() int {
+	return int(min(e.roundTrip.Seconds()/e.secondsPerByte, smallUploadWindowBytes))
 }
 
 func (e *estimates) estimateUpload(sizeBytes int) time.Duration {

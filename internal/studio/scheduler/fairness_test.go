@@ -59,6 +59,22 @@ func TestLargeDeltaOfAnotherRequesterSharesAnUplinkThatABacklogFills(t *testing.
 	}
 }
 
+func TestBacklogOfSmallUploadsLeavesTheLinkShortWhileAnotherRequesterHasARunningMix(t *testing.T) {
+	const sizeBytes = minAccountWindowBytes / 4
+	scheduler := New(1)
+	scheduler.usage.addUsage(uplinkResource, &Job{Kind: KindRound, Requester: "busy"}, 2*usageTolerance)
+	scheduler.usage.decayTime = startTime
+	scheduler.SetForecast(1, Forecast{{&Job{Kind: KindRound, Requester: "other"}, 1}})
+	for range 100 {
+		scheduler.QueueUpload(&Job{Kind: KindRound, Requester: "busy"}, sizeBytes, startTime)
+	}
+	_, throttled := scheduler.Dispatch(startTime)
+	require.Len(t, throttled, 4)
+	scheduler.SetForecast(1, nil)
+	_, remaining := scheduler.Dispatch(startTime)
+	require.Len(t, remaining, smallUploadWindowBytes/sizeBytes-4)
+}
+
 func TestOnlyIdleSlotsAreBorrowed(t *testing.T) {
 	scheduler, generator := New(2), &Job{Kind: KindGenerator}
 	queueJobs(scheduler, generator)

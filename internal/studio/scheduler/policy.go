@@ -15,6 +15,8 @@ const (
 	// smallUploadWindowBytes bounds the small uploads, which a skip request would otherwise queue behind. It is
 	// half a second at 1 Mbit/s.
 	smallUploadWindowBytes = 64 << 10
+	// minAccountWindowBytes is the smallest window of a requester that exceeds its share: 65 ms at 1 Mbit/s.
+	minAccountWindowBytes = 8 << 10
 	// speculativeWindowBytes admits a delta that may be unnecessary only to a nearly idle uplink.
 	speculativeWindowBytes = 8 << 10
 	// maxPreemptedCount bounds the memory of tasks that have started and hold no slot.

@@ -18,6 +18,8 @@ func (s *Scheduler) FinishUpload(job *Job, isAcknowledged bool, now time.Time) {
 			s.estimates.recordUpload(job.uploadBytes, now.Sub(findLater(job.stageStart, s.lastUploadEnd)))
 		}
 		s.lastUploadEnd = now
+	} else if !job.isLarge() && isAcknowledged {
+		s.estimates.recordAcknowledgement(now.Sub(job.stageStart))
 	}
 	s.Remove(job)
 }
@@ -41,6 +43,7 @@ func (s *Scheduler) startNextUpload(now time.Time) *Job {
 		isWithinShare := func(other *Job) bool { return !s.usage.exceedsShare(uplinkResource, other, job) }
 		return job.isLarge() && len(largeUploads) > 0 && !slices.ContainsFunc(largeUploads, isWithinShare)
 	}
+	isThrottled := s.buildThrottlePredicate(smallBytes)
 	next := s.selectFirst(func(job *Job) bool {
 		switch {
 		case job.stage != stageUploadQueued:
@@ -50,7 +53,7 @@ func (s *Scheduler) startNextUpload(now time.Time) *Job {
 		case job.isLarge():
 			return len(largeUploads) < getLargeUploadLimit(job) || canInterleave(job)
 		default:
-			return smallBytes < smallUploadWindowBytes
+			return smallBytes < smallUploadWindowBytes && !isThrottled(job)
 		}
 	})
 	if next != nil {
@@ -59,6 +62,32 @@ func (s *Scheduler) startNextUpload(now time.Time) *Job {
 		s.setStage(next, stageUploading, now)
 	}
 	return next
+}
+
+// buildThrottlePredicate returns whether a small upload must wait because its requester exceeds its share and already fills one
+// round trip. More of its bytes on the link would only delay each round of another requester's running mix.
+func (s *Scheduler) buildThrottlePredicate(smallBytes int) func(*Job) bool {
+	windowBytes := max(minAccountWindowBytes, s.estimates.estimateRoundTripBytes())
+	if smallBytes < windowBytes {
+		return func(*Job) bool { return false }
+	}
+	bytesByRequester := map[string]int{}
+	for _, job := range s.jobs {
+		if job.stage == stageUploading && !job.isLarge() {
+			bytesByRequester[job.Requester] += job.uploadBytes
+		}
+	}
+	var leastServed *Job
+	for _, forecast := range s.forecasts {
+		job := forecast[0].job
+		if leastServed == nil || s.usage.getUsage(uplinkResource, job) < s.usage.getUsage(uplinkResource, leastServed) {
+			leastServed = job
+		}
+	}
+	return func(job *Job) bool {
+		return bytesByRequester[job.Requester] >= windowBytes && leastServed != nil &&
+			s.usage.exceedsShare(uplinkResource, job, leastServed)
+	}
 }
 
 // admitsLargeDelta reports whether the uplink will soon be able to take the delta of a queued job.
