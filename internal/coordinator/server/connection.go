@@ -25,8 +25,8 @@ const handshakeTimeout = 10 * time.Second
 // connection is one client's TCP connection, below TLS.
 type connection struct {
 	// callCount includes the session.
-	callCount atomic.Int32
-	hasInput  atomic.Bool
+	callCount     atomic.Int32
+	receivedBytes atomic.Int64
 	net.Conn
 	// ctx ends when the socket is closed.
 	ctx    context.Context
@@ -43,9 +43,7 @@ type connectionKey struct{}
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if count > 0 {
-		c.hasInput.Store(true)
-	}
+	c.receivedBytes.Add(int64(count))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, timer := range c.echoTimers {
@@ -107,7 +105,7 @@ func (l securedListener) Accept() (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 		defer cancel()
 		if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
-			if accepted.hasInput.Load() { // A TCP health check sends nothing.
+			if accepted.receivedBytes.Load() > 0 { // A TCP health check sends nothing.
 				l.errorLog.Printf("the TLS handshake with %s has failed: %v", socket.RemoteAddr(), err)
 			}
 			if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {

@@ -65,6 +65,7 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
 	var sentAddresses *[]string
+	var lastReceivedBytes int64
 	for !current.isHalfClosed.Load() || !current.outbox.isDrained() {
 		isDue := false
 		select {
@@ -79,6 +80,12 @@ func (s *Server) runSession(ctx context.Context, stream *sessionStream) error {
 			return nil
 		} else if cause != nil {
 			return cause
+		}
+		// On a slow downlink, the client's heartbeats can wait for window updates that queue behind its downloads. Its own
+		// window updates still arrive.
+		if received := current.connection.receivedBytes.Load(); received != lastReceivedBytes && !current.isUnsubscribed.Load() {
+			lastReceivedBytes = received
+			current.studio.wasHeard.Store(true)
 		}
 		if !hasContent && !isDue {
 			continue

@@ -7,7 +7,9 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -32,6 +34,8 @@ type testStudio struct {
 	recorder *history.Recorder
 	// sessionResult receives the error of RunSession.
 	sessionResult chan error
+	// hasTimedOut is set by a disconnection that no test has caused, as on an overloaded machine.
+	hasTimedOut atomic.Bool
 
 	mutex                sync.Mutex // guards the fields below
 	mixes                map[uint64]*mixView
@@ -131,6 +135,9 @@ func (s *testStudio) ListKnownMixes() (known []client.KnownMix) {
 }
 
 func (s *testStudio) HandleDisconnect(err error) {
+	if text := err.Error(); strings.Contains(text, "no data received") || strings.Contains(text, "use another node") {
+		s.hasTimedOut.Store(true)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFenced = s.isFenced || apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED

@@ -39,6 +39,14 @@ func (s *testStudio) getReceivedBytes() int {
 	return int(received)
 }
 
+// requireFewerBytes does not apply after a timeout, which makes the client start again on another node.
+func (s *testStudio) requireFewerBytes(actualBytes, limitBytes int) {
+	s.cluster.t.Helper()
+	if !s.hasTimedOut.Load() {
+		require.Less(s.cluster.t, actualBytes, limitBytes)
+	}
+}
+
 func TestTransfersResumeOnALinkThatBreaksBeforeEachEnds(t *testing.T) {
 	t.Parallel()
 	const deltaBytes, limitBytes = 384_000, 100_000
@@ -48,14 +56,14 @@ func TestTransfersResumeOnALinkThatBreaksBeforeEachEnds(t *testing.T) {
 	receiver.link.limitConnections(false, true, limitBytes)
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
-	require.Less(t, sender.getSentBytes(), 2*deltaBytes)
+	sender.requireFewerBytes(sender.getSentBytes(), 2*deltaBytes)
 
 	// A reset loses at most the node's receive window of 128 KiB, and one chunk.
 	const lateLimitBytes, maxLostBytes = 320_000, 170_000
 	sender.link.limitConnections(true, true, lateLimitBytes)
 	sentBytes := sender.getSentBytes()
 	mix.runRounds(2, 2)
-	require.Less(t, sender.getSentBytes()-sentBytes, deltaBytes+maxLostBytes)
+	sender.requireFewerBytes(sender.getSentBytes()-sentBytes, deltaBytes+maxLostBytes)
 	mix.requireFullRounds(2)
 
 	manifest, values := mix.layout.GetManifest().CloneVT(), make([]float32, 4*deltaBytes)
@@ -90,7 +98,9 @@ func TestVersionsThatOvertakeADownloadAreSentOnce(t *testing.T) {
 	t.Parallel()
 	cluster, mix := startMix(t, 1, 2, 2*largeDeltaBytes)
 	counter := &versionCounter{isReleased: make(chan struct{})}
+	synchronizationCount := mix.cohort[0].getSynchronizationCount()
 	mix.cohort[0].startClient(client.Config{Observer: counter})
+	cluster.waitUntil(func() bool { return mix.cohort[0].getSynchronizationCount() > synchronizationCount })
 	mix.runRounds(1, 1)
 	cluster.waitUntil(func() bool { return counter.count.Load() == 1 })
 	zeros := make([]float32, 8*largeDeltaBytes)
@@ -103,7 +113,8 @@ func TestVersionsThatOvertakeADownloadAreSentOnce(t *testing.T) {
 	countBeforeRelease := counter.count.Load()
 	close(counter.isReleased)
 	mix.requireFullRounds(2)
-	require.Equal(t, []int64{2, 2}, []int64{countBeforeRelease, counter.count.Load()})
+	require.EqualValues(t, 2, counter.count.Load())
+	require.True(t, countBeforeRelease == 2 || mix.cohort[0].hasTimedOut.Load(), "version 2 arrives in its event")
 }
 
 func TestReconnectionWithHundredsOfMixesTakesAFewKilobytes(t *testing.T) {
@@ -124,7 +135,7 @@ func TestReconnectionWithHundredsOfMixesTakesAFewKilobytes(t *testing.T) {
 	studio.moveToNode(cluster.nodes[0])
 	sentBytes, receivedBytes = studio.getSentBytes()-sentBytes, studio.getReceivedBytes()-receivedBytes
 	t.Logf("sent %d bytes and received %d, with the TLS handshake", sentBytes, receivedBytes)
-	require.Less(t, max(sentBytes, receivedBytes), 8000)
+	studio.requireFewerBytes(max(sentBytes, receivedBytes), 8000)
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
 }

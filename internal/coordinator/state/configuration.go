@@ -42,7 +42,7 @@ func (t *transaction) updateSettings(update *apiv1.Settings) error {
 		}
 	}
 	if settings.OfflineTimeoutMs < minOfflineTimeoutMs {
-		return newInvalidRequest("offline_timeout_ms is %d and must be at least %d, or the loss of a node would "+
+		return apiv1.NewInvalidRequest("offline_timeout_ms is %d and must be at least %d, or the loss of a node would "+
 			"take its studios offline",
 			settings.OfflineTimeoutMs, minOfflineTimeoutMs)
 	}
@@ -68,7 +68,7 @@ func findChangedSettings(previous, next *apiv1.Settings) *apiv1.Settings {
 
 func checkSetting(settings protoreflect.Message, field protoreflect.FieldDescriptor) error {
 	if value := settings.Get(field).Uint(); value > maxSettingValue {
-		return newInvalidRequest("%s is %d and must be at most %d", field.Name(), value, maxSettingValue)
+		return apiv1.NewInvalidRequest("%s is %d and must be at most %d", field.Name(), value, maxSettingValue)
 	}
 	return nil
 }
@@ -83,7 +83,7 @@ func (t *transaction) registerModel(registered *apiv1.Model) error {
 		err = model.CheckTensorNames(registered.Manifest)
 	}
 	if err != nil {
-		return newInvalidRequest("%v", err)
+		return apiv1.NewInvalidRequest("%v", err)
 	}
 	name := registered.Manifest.Name
 	if existing := t.layouts[name]; existing == nil {

@@ -20,10 +20,6 @@ const (
 	queueRetryMs = 60_000
 )
 
-func newInvalidRequest(format string, arguments ...any) error {
-	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST, format, arguments...)
-}
-
 func (t *transaction) createMix(caller *studio, received *apiv1.MixRequest, result *Result) error {
 	request, err := t.normalizeRequest(caller.Studio.Id, received)
 	if err != nil {
@@ -65,14 +61,15 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 	}
 	switch cohortSize := len(received.Cohort); {
 	case cohortSize < apiv1.MinCohortSize || cohortSize > apiv1.MaxCohortSize:
-		return nil, newInvalidRequest("the cohort has %d studios and must have %d to %d, the requester included",
+		return nil, apiv1.NewInvalidRequest("the cohort has %d studios and must have %d to %d, the requester included",
 			cohortSize, apiv1.MinCohortSize, apiv1.MaxCohortSize)
 	case received.Cohort[0].Studio != callerID:
-		return nil, newInvalidRequest("the cohort must begin with the requester %q, not %.80q", callerID, received.Cohort[0].Studio)
+		return nil, apiv1.NewInvalidRequest("the cohort must begin with the requester %q, not %.80q",
+			callerID, received.Cohort[0].Studio)
 	case received.BudgetBytes > apiv1.MaxBudgetBytes:
-		return nil, newInvalidRequest("budget_bytes is %d and must be at most %d", received.BudgetBytes, apiv1.MaxBudgetBytes)
+		return nil, apiv1.NewInvalidRequest("budget_bytes is %d and must be at most %d", received.BudgetBytes, apiv1.MaxBudgetBytes)
 	case len(received.Designer) > maxDesignerBytes:
-		return nil, newInvalidRequest("designer has %d bytes and must have at most %d", len(received.Designer), maxDesignerBytes)
+		return nil, apiv1.NewInvalidRequest("designer has %d bytes and must have at most %d", len(received.Designer), maxDesignerBytes)
 	}
 	request := &apiv1.MixRequest{
 		Id: received.Id, Model: received.Model, Designer: received.Designer,
@@ -81,10 +78,10 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 	isListed := map[string]bool{}
 	for _, share := range received.Cohort {
 		if isListed[share.Studio] {
-			return nil, newInvalidRequest("studio %.80q is in the cohort twice", share.Studio)
+			return nil, apiv1.NewInvalidRequest("studio %.80q is in the cohort twice", share.Studio)
 		}
 		if share.WeightPpm == 0 || share.WeightPpm > maxWeightPpm {
-			return nil, newInvalidRequest("weight_ppm of studio %.80q is %d and must be from 1 to %d",
+			return nil, apiv1.NewInvalidRequest("weight_ppm of studio %.80q is %d and must be from 1 to %d",
 				share.Studio, share.WeightPpm, maxWeightPpm)
 		}
 		isListed[share.Studio] = true
@@ -108,7 +105,7 @@ func copyLevel2Fields(request, received *apiv1.MixRequest) error {
 		}
 	}
 	if needsHeadKey && len(request.HeadKey) == 0 {
-		return newInvalidRequest("a request with a named style or a round_count needs a head_key")
+		return apiv1.NewInvalidRequest("a request with a named style or a round_count needs a head_key")
 	}
 	return checkLength("head_key", len(request.HeadKey), maxHeadKeyBytes)
 }
@@ -127,7 +124,7 @@ func (t *transaction) findRepeatedMix(request *apiv1.MixRequest, number uint64) 
 
 func (t *transaction) checkAdmission(caller *studio, request *apiv1.MixRequest, layout *model.Layout) error {
 	if err := layout.CheckBudget(int(request.BudgetBytes)); err != nil {
-		return newInvalidRequest("%v", err)
+		return apiv1.NewInvalidRequest("%v", err)
 	}
 	excessCount := uint64(0)
 	if t.hasLevel2() {
@@ -158,7 +155,7 @@ func (m *Machine) checkPlan(request *apiv1.MixRequest, layout *model.Layout) err
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED,
 			"model %q has momentum, so a request needs a head_key; upgrade this studio's agent", request.Model)
 	case request.RoundCount > roundCount || request.RoundCount > 0 && request.RoundCount < phaseCount:
-		return newInvalidRequest("round_count is %d, and model %q allows %d to %d",
+		return apiv1.NewInvalidRequest("round_count is %d, and model %q allows %d to %d",
 			request.RoundCount, request.Model, phaseCount, roundCount)
 	}
 	return nil

@@ -82,7 +82,7 @@ func (t *transaction) dropNamedMembers(mix *mixEntry, callerIndex int, request *
 	for _, studioID := range request.Studios {
 		index := mix.Spec.FindMember(studioID)
 		if index < 0 {
-			return newInvalidRequest("studio %.80q is not in the cohort of mix %d", studioID, mix.Spec.Number)
+			return apiv1.NewInvalidRequest("studio %.80q is not in the cohort of mix %d", studioID, mix.Spec.Number)
 		}
 		if err := mix.checkRequester(callerIndex, "drop another member from"); err != nil && index != callerIndex {
 			return err
@@ -95,7 +95,7 @@ func (t *transaction) dropNamedMembers(mix *mixEntry, callerIndex int, request *
 		return mix.newEndedRefusal()
 	}
 	if !indices[callerIndex] && mix.countActiveMembers()-uint32(len(indices)) < apiv1.MinCohortSize && len(indices) > 0 {
-		return newInvalidRequest("mix %d would have no partner left; cancel it instead", mix.Spec.Number)
+		return apiv1.NewInvalidRequest("mix %d would have no partner left; cancel it instead", mix.Spec.Number)
 	}
 	for index := range mix.studios {
 		if indices[index] {

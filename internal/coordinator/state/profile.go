@@ -18,7 +18,7 @@ const (
 
 func checkLength(name string, lengthBytes, maxBytes int) error {
 	if lengthBytes > maxBytes {
-		return newInvalidRequest("%s has %d bytes and must have at most %d", name, lengthBytes, maxBytes)
+		return apiv1.NewInvalidRequest("%s has %d bytes and must have at most %d", name, lengthBytes, maxBytes)
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ func (t *transaction) setSharing(owner *studio, received *apiv1.Sharing) error {
 // copyStyleSharing validates the consent for one style, and returns it without any other field.
 func copyStyleSharing(received *apiv1.Sharing) (*apiv1.Sharing, error) {
 	if length := len(received.GetStudios()); length > maxSharingLength {
-		return nil, newInvalidRequest("the sharing list has %d studios and must have at most %d", length, maxSharingLength)
+		return nil, apiv1.NewInvalidRequest("the sharing list has %d studios and must have at most %d", length, maxSharingLength)
 	}
 	for _, studioID := range received.GetStudios() {
 		if err := apiv1.CheckStudioID(studioID); err != nil {
@@ -79,7 +79,7 @@ func copyNamedStyles(sharing, received *apiv1.Sharing) error {
 			return err
 		}
 		if isListed[named.Style] {
-			return newInvalidRequest("style %q is listed twice", named.Style)
+			return apiv1.NewInvalidRequest("style %q is listed twice", named.Style)
 		}
 		isListed[named.Style] = true
 		sharing.Styles = append(sharing.Styles, &apiv1.StyleSharing{Style: named.Style, Sharing: copied})

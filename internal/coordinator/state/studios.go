@@ -27,7 +27,7 @@ func (t *transaction) inviteStudio(studioID string, invitation *statepb.Invite) 
 		return err
 	}
 	if len(invitation.InvitationFingerprint) == 0 {
-		return newInvalidRequest("invitation_fingerprint is empty")
+		return apiv1.NewInvalidRequest("invitation_fingerprint is empty")
 	}
 	invited := t.studios[studioID]
 	if invited == nil {
@@ -78,7 +78,7 @@ func (t *transaction) enrollStudio(studioID string, enrollment *statepb.Enroll) 
 		return err
 	}
 	if len(enrollment.KeyFingerprint) == 0 {
-		return newInvalidRequest("key_fingerprint is empty")
+		return apiv1.NewInvalidRequest("key_fingerprint is empty")
 	}
 	if err := t.setSharing(invited, t.mergeEnrolledSharing(invited, enrollment.Sharing)); err != nil {
 		return err
