@@ -67,5 +67,7 @@ Progress on any mix extended every deadline, so one member that uploaded every 2
 These were decided by reasoning and checked with scripts, not compared by measurement. The short wait has a cost: in `bench` at
 saturation, about 3% of the 16 KB uploads arrive after their round has closed.
 
-With 500 kbit/s downlinks and 386 KB deltas, 3 of the 12 mixes of `small.json` were `waiting` at some time (4 with 1dd2685), because a
-member that downloads for a whole round timeout counted as stalled. A download that a round waits for now counts as progress.
+With 500 kbit/s downlinks and 386 KB deltas, 3 of the 12 mixes of `small.json` were `waiting` at some time (4 with 1dd2685). The guess
+was that a member that downloads for a whole round timeout counts as stalled, so a needed download became progress. Mixes still waited:
+their members were *offline*, apparently because heartbeats needed window updates that queued behind downloads. That run had a p99 of
+694 s against a bound of 641 s. Now any bytes on a subscribed connection count as a heartbeat, and no mix waited in a run of 3 minutes.
