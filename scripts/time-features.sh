@@ -1,16 +1,22 @@
 #!/usr/bin/env bash
 # Times each feature through the command line, at the sizes in docs/performance.md. It needs bash 5 and 3 GB of disk.
-# Usage: scripts/time-features.sh SKETCHMIX_BINARY
+# Usage: scripts/time-features.sh SKETCHMIX_BINARY [PHOTO_DIRECTORY]
+# The largest model draws the photos of PHOTO_DIRECTORY, or else 200 generated ones.
 set -euo pipefail
 sketchmix=$(realpath "$1")
+photo_directory=${2:+$(realpath "$2")}
 directory=$(mktemp -d)
-trap 'stop_processes; rm -rf "$directory"' EXIT
+process_ids=()
+trap 'stop_processes; jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 cd "$directory"
 export TMPDIR=$directory
 
+# stop_processes stops the processes that start_process has started.
 stop_processes() {
-  jobs -p | xargs -r kill 2>/dev/null || true
-  wait
+  for pid in "${process_ids[@]}"; do
+    kill "$pid" 2>/dev/null && wait "$pid" || true
+  done
+  process_ids=()
 }
 
 # time_command LABEL COMMAND... prints the wall time, or the command's output if it fails.
@@ -27,27 +33,37 @@ start_process() {
   log=$(mktemp -p .)
   shift
   "$sketchmix" "$@" >"$log" 2>&1 &
+  process_ids=($! "${process_ids[@]}")
   until grep -q "$pattern" "$log"; do
     kill -0 $! || { cat "$log"; return 1; }
     sleep 0.01
   done
 }
 
-# simulate_scenario NAME MIX_COUNT WINDOW_SECONDS FLAG... leaves the homes of one node and two studios in NAME/state-*.
-# The links are unlimited, and studio-01 requests every mix.
-simulate_scenario() {
+# write_scenario NAME MIX_COUNT WINDOW_SECONDS writes NAME.json, with one node and two studios.
+# The links are unlimited, each studio has 256 pairs, and studio-01 requests every mix.
+write_scenario() {
   "$sketchmix" scenario generate --seed 3 --nodes 1 --studios 2 --mixes "$2" --window-seconds "$3" |
-    sed -E 's/("(uplink_kbps|downlink_kbps|rtt_ms)": ?)[0-9]+/\10/g; s/("requester": ?)"studio-02"/\1"studio-01"/' >"$1.json"
-  "$sketchmix" simulate "$1.json" --output "$1" --keep-state "${@:4}"
+    sed -E 's/("(uplink_kbps|downlink_kbps|rtt_ms)": ?)[0-9]+/\10/g; s/("pairs": ?)[0-9]+/\1256/' |
+    sed -E 's/("requester": ?)"studio-02"/\1"studio-01"/' >"$1.json"
 }
 
-# start_agent SCENARIO_NAME FLAG... starts that simulation's node again, and then its first studio.
+# start_agent SCENARIO_NAME READY_PATTERN FLAG... starts that simulation's node again, and then its first studio.
 start_agent() {
   start_process . coordinator run --home "$1"/state-*/cluster/node-*/ || return
   export SKETCHMIX_HOME
   SKETCHMIX_HOME=$(echo "$1"/state-*/studios/studio-01)
-  start_process 'data set loaded\|session synchronized' studio run --listen 127.0.0.1:0 "${@:2}"
+  start_process "$2" studio run --listen 127.0.0.1:0 "${@:3}"
 }
+
+get_first_mix_id() {
+  "$sketchmix" mix list | awk 'NR == 2 { print $1 }'
+}
+
+# The largest model's one-time training takes minutes on two cores, so it runs during the other measurements.
+write_scenario largest 1 0
+"$sketchmix" simulate largest.json --output largest --keep-state --model sketch256-v2 >largest.log 2>&1 &
+training_pid=$!
 
 for style in {0..9}; do
   "$sketchmix" dataset generate "style-$style" --style "$style" >/dev/null
@@ -58,30 +74,47 @@ for style in {0..9}; do
 done
 for kind in photos sketches; do
   mkdir -p "pairs-200000/$kind"
-  for copy in {0..9}; do cp -r "pairs-20000/$kind" "pairs-200000/$kind/$copy" & done
+  seq 0 9 | xargs -P 10 -I INDEX cp -r "pairs-20000/$kind" "pairs-200000/$kind/INDEX"
 done
-wait
 
-simulate_scenario trained 4 0 >/dev/null 2>&1
+write_scenario trained 4 0
+time_command "simulate, one-time training and 4 mixes" "$sketchmix" simulate trained.json --output trained --keep-state
 for count in 20000 200000; do
   time_command "dataset check, $count pairs" "$sketchmix" dataset check "pairs-$count"
   for start in first second; do
-    time_command "studio run, $count pairs, $start start" start_agent trained --data "pairs-$count"
+    time_command "studio run, $count pairs, $start start" start_agent trained 'data set loaded' --data "pairs-$count"
     stop_processes
   done
 done
-start_agent trained --data pairs-20000
-mix=$("$sketchmix" mix list | awk 'NR == 2 { print $1 }')
+start_agent trained 'data set loaded' --data pairs-20000
+mix=$(get_first_mix_id)
 time_command "draw, 1 photo" "$sketchmix" draw "$mix" pairs-20000/photos/0/000001.png --output one
 mkdir photos && cp -r pairs-20000/photos/[0-4] photos
 time_command "draw, 10000 photos" "$sketchmix" draw "$mix" photos --output many
 stop_processes
 
 unset SKETCHMIX_HOME
-time_command "simulate, 10000 mixes of 2 studios in 30 s" simulate_scenario many-mixes 10000 30 --synthetic-delta-bytes 100
+write_scenario many-mixes 10000 30
+time_command "simulate, 10000 mixes of 2 studios in 30 s" \
+  "$sketchmix" simulate many-mixes.json --output many-mixes --keep-state --synthetic-delta-bytes 100
 time_command "verify, their history" "$sketchmix" verify many-mixes/history.jsonl
-time_command "studio run, with those mixes" start_agent many-mixes --synthetic
+time_command "studio run, with those mixes" start_agent many-mixes 'session synchronized' --synthetic
 time_command "mix list, 10000 mixes" "$sketchmix" mix list
 time_command "mix list --json" "$sketchmix" mix list --json
 time_command "mix list --limit 20" "$sketchmix" mix list --limit 20
 time_command "studio status" "$sketchmix" studio status
+stop_processes
+
+wait "$training_pid" || { cat largest.log; exit 1; }
+if [[ -z $photo_directory ]]; then
+  photo_directory=generated-photos
+  mkdir "$photo_directory" && cp pairs-20000/photos/0/000[01]*.png "$photo_directory"
+fi
+photos=("$photo_directory"/*)
+start_agent largest 'data set loaded' --data pairs-20000
+mix=$(get_first_mix_id)
+time_command "draw at 256 pixels, 1 photo" "$sketchmix" draw "$mix" "${photos[0]}" --output largest-one
+time_command "draw at 256 pixels, 1 photo as SVG" "$sketchmix" draw "$mix" "${photos[1]}" --output largest-svg --format svg
+time_command "draw at 256 pixels, ${#photos[@]} photos" "$sketchmix" draw "$mix" "$photo_directory" --output largest-many
+time_command "mix export at 256 pixels" "$sketchmix" mix export "$mix" largest.safetensors
+time_command "draw from that file, 1 photo" "$sketchmix" draw largest.safetensors "${photos[0]}" --output largest-exported

@@ -8,10 +8,10 @@ from torch import Tensor
 KERNEL_RATE, OTHER_RATE, MOMENTUM = 0.03, 0.04, 0.85
 
 
-def orthogonalize_update(update: Tensor) -> Tensor:
+def orthogonalize_update(update: Tensor, iteration_count: int = 4) -> Tensor:
     """Returns a kernel's update with nearly equal singular values and an RMS of 1, by Newton-Schulz iteration."""
     matrix = update.flatten(0, 2) / (update.norm() + 1e-12)
-    for _ in range(4):
+    for _ in range(iteration_count):
         gram = matrix.T @ matrix
         matrix = 3.4445 * matrix + matrix @ (2.0315 * gram @ gram - 4.775 * gram)
     return torch.reshape(matrix / (matrix.square().mean().sqrt() + 1e-12), update.shape)
