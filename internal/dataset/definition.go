@@ -82,6 +82,11 @@ func NewPathSet(paths []string) PathSet {
 	return set
 }
 
+// hasPath reports whether name is itself one of the paths.
+func (s PathSet) hasPath(name string) bool {
+	return slices.ContainsFunc(listPathKeys(name), func(key string) bool { return len(s[key]) > 0 })
+}
+
 // FindContaining returns the indexes of the paths that contain the file, grouped by path, the longest first.
 func (s PathSet) FindContaining(filePath string) (groups [][]int) {
 	for key := normalizePath(filePath); key != "."; key = path.Dir(key) {
@@ -192,9 +197,7 @@ func DefineStyle(ctx context.Context, directory, name string, paths []string) er
 	// After a crash at this point, the pairs are in two definitions and therefore in no style.
 	set := NewPathSet(lines)
 	for _, other := range listing.definitions {
-		remaining := slices.DeleteFunc(slices.Clone(other.prefixes), func(line string) bool {
-			return slices.ContainsFunc(listPathKeys(line), func(key string) bool { return len(set[key]) > 0 })
-		})
+		remaining := slices.DeleteFunc(slices.Clone(other.prefixes), set.hasPath)
 		if otherPath := filepath.Join(directory, other.path); otherPath != definitionPath && len(remaining) < len(other.prefixes) {
 			err = errors.Join(err, writeDefinition(otherPath, remaining))
 		}
@@ -203,6 +206,9 @@ func DefineStyle(ctx context.Context, directory, name string, paths []string) er
 }
 
 func writeDefinition(path string, lines []string) error {
+	if len(lines) == 0 {
+		return os.Remove(path) // An empty definition would fail every scan.
+	}
 	return atomicfile.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"))
 }
 

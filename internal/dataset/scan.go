@@ -54,12 +54,18 @@ type styleRoot struct {
 
 // Scan lists the image files of every style in directory without decoding them.
 func Scan(ctx context.Context, directory string) (*Listing, error) {
+	return ScanWithDefinitions(ctx, directory, nil)
+}
+
+// ScanWithDefinitions is Scan, except that each of previous stays in force if its file is missing.
+func ScanWithDefinitions(ctx context.Context, directory string, previous Definitions) (*Listing, error) {
 	images := newWalker(directory)
 	listing := &Listing{directoryStatuses: images.directoryStatuses}
 	roots, definitions, err := listing.findStyles(directory)
 	if err != nil {
 		return nil, err
 	}
+	definitions = listing.addMissingDefinitions(definitions, roots, previous)
 	for _, root := range roots {
 		for _, subdirectory := range root.subdirectories {
 			images.reserveTree(path.Join(root.path, subdirectory))
@@ -110,6 +116,7 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 			err = fmt.Errorf("%q has the same style name; rename one of them", pathsByName[foldName(name)])
 		}
 		pathsByName[foldName(name)] = entryPath
+		l.directoryStatuses.recordStatus(filepath.Join(directory, entryPath))
 		if isDefinition {
 			// Without the definition, a private style's pairs would be part of the style that they were taken from. So an
 			// unreadable one fails the scan, and one with an invalid name still removes its pairs.
@@ -119,7 +126,6 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 			}
 			definitions = append(definitions, definition{name: name, path: entryPath, prefixes: prefixes, isValid: err == nil})
 		} else if err == nil {
-			l.directoryStatuses.recordStatus(filepath.Join(directory, entryPath))
 			if subdirectories, err = findLayout(filepath.Join(directory, entryPath)); err == nil {
 				roots = append(roots, styleRoot{name, entryPath, subdirectories})
 			}
@@ -170,11 +176,25 @@ func (l *Listing) ContainsPath(path string) bool {
 }
 
 // HasChangedDirectory reports whether a file has been added, removed or renamed since the scan. It reads only the status of
-// each directory, so it misses a file that was overwritten in place.
+// each directory and definition, so it misses an image that was overwritten in place.
 func (l *Listing) HasChangedDirectory() bool {
 	for path, scanned := range l.directoryStatuses {
 		if current, _ := readFileStatus(path); current != scanned {
 			return true
+		}
+	}
+	return false
+}
+
+// HasChangedFile reports whether a pair's file has changed since the scan. It returns false once ctx has ended.
+func (l *Listing) HasChangedFile(ctx context.Context) bool {
+	for _, style := range l.Styles {
+		for index := 0; index < len(style.pairs) && ctx.Err() == nil; index++ {
+			for _, file := range style.pairs[index] {
+				if current, _ := readFileStatus(filepath.Join(style.directory, file.path)); current != file.status {
+					return true
+				}
+			}
 		}
 	}
 	return false

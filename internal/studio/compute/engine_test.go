@@ -146,7 +146,7 @@ func TestRunningWorkObeysTheLimitsWhichSurviveARestart(t *testing.T) {
 			f := startEngine(t, home, &apiv1.ComputeLimits{SlotCount: new(uint32(3))}, runSteps)
 			go func() {
 				if isImport {
-					_ = f.runBackgroundWork(t.Context(), apiv1.TaskImport, runSteps)
+					_ = f.runBackgroundWork(t.Context(), apiv1.TaskImport, nil, runSteps)
 				} else {
 					_, _ = f.trainMix(t, 1, nil)
 				}
@@ -171,4 +171,28 @@ func TestRunningWorkObeysTheLimitsWhichSurviveARestart(t *testing.T) {
 			require.EqualValues(t, 100_000, restarted.uplinkLimit.Load())
 		})
 	}
+}
+
+func TestAwaitedOneTimeTrainingPreemptsAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startEngine(t, t.TempDir(), &apiv1.ComputeLimits{SlotCount: new(uint32(1))}, nil)
+		var isAwaited [2]atomic.Bool
+		var stepCounts [2]atomic.Int32
+		for index := range stepCounts {
+			go func() {
+				_ = f.runBackgroundWork(t.Context(), apiv1.TaskPretrain, isAwaited[index].Load, func(ctx context.Context) error {
+					for clock.Sleep(ctx, time.Second) == nil && training.Yield(ctx) == nil {
+						stepCounts[index].Add(1)
+					}
+					return nil
+				})
+			}()
+			time.Sleep(10 * time.Second)
+		}
+		require.Zero(t, stepCounts[1].Load())
+		isAwaited[1].Store(true)
+		time.Sleep(time.Minute)
+		require.InDelta(t, 20, stepCounts[0].Load(), 2)
+		require.InDelta(t, 60, stepCounts[1].Load(), 2)
+	})
 }

@@ -19,8 +19,10 @@ import (
 const preemptionInterval = 50 * time.Millisecond
 
 // runBackgroundWork implements styles.Config.RunInSlot.
-func (e *Engine) runBackgroundWork(ctx context.Context, kind string, work func(context.Context) error) error {
-	job := &scheduler.Job{Kind: scheduler.KindPretrain, RequestTime: time.Now()}
+func (e *Engine) runBackgroundWork(
+	ctx context.Context, kind string, isAwaited func() bool, work func(context.Context) error,
+) error {
+	job := &scheduler.Job{Kind: scheduler.KindPretrain, RequestTime: time.Now(), IsAwaited: isAwaited}
 	if kind != apiv1.TaskPretrain {
 		job.Kind = scheduler.KindImport
 	}

@@ -111,7 +111,6 @@ func (r *Runner) ReconcileMixes() {
 			}
 		}
 		mix.reconcileWork()
-		mix.recheckUploads()
 	}
 }
 

@@ -24,7 +24,6 @@ type openUpload struct {
 	round uint32
 	// contributionCount is the member's count when the upload began.
 	contributionCount uint32
-	sources           []*apiv1.PairSource
 	ctx               context.Context
 	cancel            context.CancelFunc
 }
@@ -47,17 +46,6 @@ func (m *liveMix) reconcileUploads(previous decision) {
 			upload.cancel()
 		}
 		delete(m.uploads, upload)
-	}
-}
-
-// recheckUploads aborts the uploads whose pairs have been deleted. The client repeats an upload throughout an outage.
-func (m *liveMix) recheckUploads() {
-	for upload := range m.uploads {
-		m.runner.group.StartGoroutine(func() {
-			if m.runner.compute.Styles.CheckSources(upload.ctx, m.getStyle(), upload.sources) != nil {
-				upload.cancel()
-			}
-		})
 	}
 }
 
@@ -96,7 +84,7 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 	if err := m.runner.compute.Styles.CheckSourcesOnDisk(ctx, m.getStyle(), delta.GetSources()); err != nil {
 		return 0, err
 	}
-	upload := &openUpload{sources: delta.GetSources()}
+	upload := &openUpload{}
 	upload.ctx, upload.cancel = context.WithCancel(m.ctx)
 	defer func() {
 		upload.cancel()
@@ -120,7 +108,10 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 		if err != nil {
 			return err
 		}
-		return m.sendPayload(upload, job, header, delta.GetPayload())
+		// Pairs may be deleted during the wait for the uplink, and during an outage.
+		return m.runner.compute.Styles.RunWhileValid(upload.ctx, m.getStyle(), delta.GetSources(), func(ctx context.Context) error {
+			return m.sendPayload(ctx, job, header, delta.GetPayload())
+		})
 	})
 	return header.GetRound(), err
 }
@@ -142,13 +133,7 @@ func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
 
 // sendPayload uploads payload. One fsync, shared with other mixes, first makes the delta, the mix's record and the ledger
 // entry durable.
-func (m *liveMix) sendPayload(upload *openUpload, job *scheduler.Job, header *apiv1.DeltaHeader, payload []byte) error {
-	// Pairs may have been deleted during the wait for the uplink.
-	checkCtx, cancel := context.WithTimeout(upload.ctx, lifecycle.RetryInterval)
-	defer cancel()
-	if err := m.runner.compute.Styles.CheckSources(checkCtx, m.getStyle(), upload.sources); err != nil {
-		return err
-	}
+func (m *liveMix) sendPayload(ctx context.Context, job *scheduler.Job, header *apiv1.DeltaHeader, payload []byte) error {
 	tensors := m.plan.GetManifest().GetPhases()[header.GetPhase()].GetTensors()
 	entry, err := m.runner.ledger.BeginUpload(header, tensors, payload, time.Now())
 	if err == nil {
@@ -161,8 +146,8 @@ func (m *liveMix) sendPayload(upload *openUpload, job *scheduler.Job, header *ap
 	if job.IsInterleaved() {
 		uploadDelta = m.runner.client.UploadDeltaInterleaved
 	}
-	if err = upload.ctx.Err(); err == nil {
-		err = uploadDelta(upload.ctx, header, payload)
+	if err = ctx.Err(); err == nil {
+		err = uploadDelta(ctx, header, payload)
 	}
 	_ = m.runner.group.CheckStoreError(m.runner.ledger.EndUpload(entry))
 	return err

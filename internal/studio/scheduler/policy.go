@@ -47,18 +47,20 @@ func (s *Scheduler) compareJobs(first, second *Job) int {
 	)
 }
 
-// getRank puts an import first, because the mixes of a style with changed files wait for it. No rank can starve another,
-// except that of speculative jobs: fair shares take precedence.
+// getRank puts an import first, because the mixes of a style with changed files wait for it. Fair shares take precedence over
+// ranks, so only a speculative job and a one-time training that no mix waits for can be postponed without a bound.
 func getRank(job *Job) int {
 	switch {
 	case job.Kind == KindImport:
 		return 0
-	case job.Kind == KindPretrain:
+	case job.Kind == KindPretrain && job.IsAwaited != nil && job.IsAwaited():
 		return 2
-	case job.Kind == KindRecovery:
+	case job.Kind == KindPretrain:
 		return 3
-	case job.isSpeculative:
+	case job.Kind == KindRecovery:
 		return 4
+	case job.isSpeculative:
+		return 5
 	default:
 		return 1
 	}

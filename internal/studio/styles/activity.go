@@ -48,6 +48,8 @@ type activity struct {
 	// problem is the error of the latest run, which is not repeated before retryTime.
 	problem   string
 	retryTime time.Time
+	// isAwaited is set while a mix waits for the work. The scheduler reads it without the library's mutex.
+	isAwaited atomic.Bool
 }
 
 func (a *activity) canStart() bool { return a.cancel == nil && !time.Now().Before(a.retryTime) }
@@ -62,7 +64,7 @@ func (l *Library) startActivity(target *activity, stage Stage, kind string, work
 	l.config.Group.StartGoroutine(func() {
 		defer cancel()
 		start := time.Now()
-		err := l.config.RunInSlot(ctx, kind, func(ctx context.Context) error {
+		err := l.config.RunInSlot(ctx, kind, target.isAwaited.Load, func(ctx context.Context) error {
 			start = time.Now()
 			return work(ctx)
 		})

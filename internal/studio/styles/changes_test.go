@@ -1,9 +1,12 @@
 package styles
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +60,97 @@ func TestUploadCheckSeesADeletionBeforeThePeriodicScan(t *testing.T) {
 			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources), ErrInvalidSources, deletedPath)
 		})
 	}
+}
+
+func (f *fixture) countPairs(styleName string) int {
+	page, err := f.ReadPage(f.t.Context(), styleName, 16, 1, 0, 1)
+	require.NoError(f.t, err)
+	return page.TotalCount
+}
+
+// defineClientStyle starts the library with the private style "client", which is a subdirectory of the default style.
+func (f *fixture) defineClientStyle() {
+	f.writePairs("incoming", pairCount+1)
+	for _, side := range []string{"photos", "sketches"} {
+		f.renameFile("incoming/"+side, side+"/client")
+	}
+	require.NoError(f.t, dataset.DefineStyle(f.t.Context(), f.directory, "client", []string{"client"}))
+	f.restartLibrary()
+}
+
+func TestDeletedDefinitionStaysInForceUntilTheStyleIsRemoved(t *testing.T) {
+	for _, deletedPath := range []string{"styles/client.txt", "styles"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.defineClientStyle()
+			require.NoError(t, os.RemoveAll(filepath.Join(f.directory, deletedPath)))
+			for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+				observeChange()
+				require.Equal(t, pairCount, f.countPairs(dataset.DefaultStyle))
+				require.Equal(t, pairCount+1, f.countPairs("client"))
+				require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, "studio style remove client")
+			}
+			require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+			f.restartLibrary()
+			require.Equal(t, 2*pairCount+1, f.countPairs(dataset.DefaultStyle))
+		})
+	}
+}
+
+func TestDefinitionEndsWhenAnotherHasAllItsLines(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.defineClientStyle()
+		f.renameFile("styles/client.txt", "styles/renamed.txt")
+		f.advanceToNextScan()
+		require.Len(t, f.ListStyles(), 2)
+		require.Equal(t, pairCount+1, f.countPairs("renamed"))
+
+		require.NoError(t, f.DefineStyle(t.Context(), "split", []string{"client"}))
+		require.Len(t, f.ListStyles(), 2)
+		require.Equal(t, pairCount+1, f.countPairs("split"))
+	})
+}
+
+func TestUploadIsAbortedWhenItsPairsChange(t *testing.T) {
+	for name, changeFile := range map[string]func(path string) error{
+		"deleted":     os.Remove,
+		"overwritten": func(path string) error { return os.WriteFile(path, []byte("other content"), 0o600) },
+	} {
+		for _, isQueued := range []bool{true, false} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.restartLibrary()
+				sources, path := f.FindBase(smallModel, "").Sources, filepath.Join(f.directory, "sketches/000003.png")
+				require.NoError(t, f.RunWhileValid(t.Context(), "", sources, context.Context.Err))
+				if isQueued {
+					require.NoError(t, changeFile(path))
+				}
+				start := time.Now()
+				err := f.RunWhileValid(t.Context(), "", sources, func(ctx context.Context) error {
+					require.False(t, isQueued, "the upload started after a file was %s", name)
+					require.NoError(t, changeFile(path))
+					<-ctx.Done()
+					return ctx.Err()
+				})
+				require.ErrorIs(t, err, context.Canceled)
+				require.LessOrEqual(t, time.Since(start), uploadCheckInterval, name)
+				require.ErrorIs(t, f.CheckSources(t.Context(), "", sources), ErrInvalidSources, name)
+			})
+		}
+	}
+}
+
+func TestOneTimeTrainingIsAwaitedWhileAMixNeedsItAsAParent(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writePairs("styles/anna", pairCount)
+		defer f.blockPretraining()()
+		f.restartLibrary()
+		isAwaited := f.styles[""].preparations[f.ListStyles()[0].DefaultModel].isAwaited.Load
+		require.False(t, isAwaited())
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _, _ = f.WaitForBase(ctx, f.ListStyles()[0].DefaultModel, "anna") }()
+		synctest.Wait()
+		require.True(t, isAwaited())
+		cancel()
+		synctest.Wait()
+		require.False(t, isAwaited())
+	})
 }

@@ -132,8 +132,10 @@ func (f *fixture) restartLibrary() {
 	f.group = lifecycle.NewGroup()
 	config := Config{
 		Home: f.home, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, GetSharing: f.getSharing,
-		RunInSlot: func(ctx context.Context, _ string, work func(context.Context) error) error { return work(ctx) },
-		OnChange:  func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		RunInSlot: func(ctx context.Context, _ string, _ func() bool, work func(context.Context) error) error {
+			return work(ctx)
+		},
+		OnChange: func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	}
 	for index, name := range []string{smallModel, largeModel} {
 		config.Models = append(config.Models, training.Model{

@@ -36,8 +36,9 @@ type Config struct {
 	PreparedModels []string
 	// GetSharing returns the owner's current consent. It must not call the library.
 	GetSharing func() *apiv1.Sharing
-	// RunInSlot runs an import or a one-time training within the studio's compute limits.
-	RunInSlot func(ctx context.Context, kind string, work func(context.Context) error) error
+	// RunInSlot runs an import or a one-time training within the studio's compute limits. isAwaited, if not nil, reports
+	// without blocking whether a mix waits for the work.
+	RunInSlot func(ctx context.Context, kind string, isAwaited func() bool, work func(context.Context) error) error
 	// OnChange is called without a lock after any change of state other than progress.
 	OnChange func()
 	Group    *lifecycle.Group
@@ -51,6 +52,12 @@ type Library struct {
 	scanTrigger, changeTrigger chan struct{}
 	startedScanCount           atomic.Uint64
 
+	// definitionMutex orders the scans and the changes of definitions.
+	definitionMutex sync.Mutex
+	// changeCheckMutex makes concurrent uploads share one check for changes, and guards the two times.
+	changeCheckMutex                          sync.Mutex
+	nextDirectoryCheckTime, nextFileCheckTime time.Time
+
 	mutex sync.Mutex // guards the fields below, and those of every style and preparation
 	// changed is closed and replaced by every update.
 	changed chan struct{}
@@ -60,7 +67,8 @@ type Library struct {
 	scanProblem string
 	// Uploads wait while finishedScanCount is below requiredScanCount.
 	finishedScanCount, requiredScanCount uint64
-	nextDirectoryCheckTime               time.Time
+	// waiterCounts holds the number of calls of WaitForBase that have found no base.
+	waiterCounts map[baseKey]int
 }
 
 // style is the state of one style. It stays in the library when its files are gone, because its history does.
@@ -84,7 +92,7 @@ func Open(config Config) (*Library, error) {
 	library := &Library{
 		config: config, cache: dataset.NewCache(filepath.Join(pki.GetStateDirectory(config.Home), "images")),
 		scanTrigger: make(chan struct{}, 1), changeTrigger: make(chan struct{}, 1),
-		changed: make(chan struct{}), styles: map[string]*style{},
+		changed: make(chan struct{}), styles: map[string]*style{}, waiterCounts: map[baseKey]int{},
 	}
 	histories, err := readHistories(config.Home, config.Logger)
 	for name, stored := range histories {
@@ -148,6 +156,7 @@ func (l *Library) reconcileWork() {
 			l.reconcilePreparation(prepared)
 		}
 	}
+	l.markAwaitedPreparations()
 	close(l.changed)
 	l.changed = make(chan struct{})
 	lifecycle.SendTrigger(l.changeTrigger)

@@ -59,7 +59,7 @@ func (l *Library) ReadPage(ctx context.Context, styleName string, size, channelC
 	index := current.indexesBySize[size]
 	l.mutex.Unlock()
 	page, options := &Page{Revision: current.number}, l.buildLoadOptions(size, channelCount, nil, "")
-	err = l.config.RunInSlot(ctx, apiv1.TaskReadPairs, func(ctx context.Context) (err error) {
+	err = l.config.RunInSlot(ctx, apiv1.TaskReadPairs, nil, func(ctx context.Context) (err error) {
 		if index == nil {
 			isKnown := map[uint64]bool{}
 			for _, entry := range current.index.Entries {
@@ -104,32 +104,4 @@ func (l *Library) ReadSample(ctx context.Context, styleName string, size, count 
 	}
 	options := l.buildLoadOptions(size, dataset.GetModelChannelCount(size), nil, "")
 	return current.snapshot.ReadPairs(ctx, current.index.SelectEntries(count), options)
-}
-
-// DefineStyle is dataset.DefineStyle for the studio's data directory. It returns once the library has the style.
-func (l *Library) DefineStyle(ctx context.Context, name string, paths []string) error {
-	return l.changeDefinition(ctx, name, true, func(directory string) error {
-		return dataset.DefineStyle(ctx, directory, name, paths)
-	})
-}
-
-// RemoveStyle reverts DefineStyle. The pairs return to the style in whose directories they are, and take its sharing.
-func (l *Library) RemoveStyle(ctx context.Context, name string) error {
-	return l.changeDefinition(ctx, name, false, func(directory string) error {
-		return dataset.RemoveStyleDefinition(directory, name)
-	})
-}
-
-func (l *Library) changeDefinition(ctx context.Context, name string, isDefined bool, change func(directory string) error) error {
-	directory, isDirectory := l.config.Data.(DirectorySource)
-	if !isDirectory {
-		return apiv1.NewInvalidRequest("the studio's pairs are not in a directory")
-	}
-	if err := change(string(directory)); err != nil {
-		return apiv1.NewInvalidRequest("%v", err)
-	}
-	l.RequestScan()
-	return l.waitUntil(ctx, func() bool {
-		return l.scanProblem != "" || (l.snapshot != nil && (l.snapshot.Styles[name] != nil) == isDefined)
-	})
 }

@@ -38,8 +38,15 @@ type preparation struct {
 	hasReadStore  bool
 }
 
+type baseKey struct{ modelName, styleName string }
+
 // WaitForBase returns the newest valid base of a built-in model, and starts its one-time training if there is none.
 func (l *Library) WaitForBase(ctx context.Context, modelName, styleName string) (base *Base, err error) {
+	if base = l.FindBase(modelName, styleName); base != nil {
+		return base, nil
+	}
+	l.addWaiters(baseKey{modelName, styleName}, 1)
+	defer l.addWaiters(baseKey{modelName, styleName}, -1)
 	err = l.waitUntil(ctx, func() bool {
 		if target := l.styles[styleName]; target != nil && target.preparations[modelName] == nil {
 			l.getPreparation(target, modelName)
@@ -49,6 +56,15 @@ func (l *Library) WaitForBase(ctx context.Context, modelName, styleName string) 
 		return base != nil
 	})
 	return base, err
+}
+
+func (l *Library) addWaiters(key baseKey, count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.waiterCounts[key] += count; l.waiterCounts[key] == 0 {
+		delete(l.waiterCounts, key)
+	}
+	l.markAwaitedPreparations()
 }
 
 // FindBase is WaitForBase without the wait. It returns nil if no base is valid now.
@@ -89,6 +105,23 @@ func (l *Library) getPreparation(target *style, modelName string) *preparation {
 		target.preparations[modelName] = &preparation{style: target, model: l.findModel(modelName)}
 	}
 	return target.preparations[modelName]
+}
+
+// markAwaitedPreparations marks those for which WaitForBase waits, and the possible parents of those that have not started.
+func (l *Library) markAwaitedPreparations() {
+	for _, target := range l.styles {
+		for modelName, prepared := range target.preparations {
+			isAwaited := l.waiterCounts[baseKey{modelName, target.name}] > 0
+			for key := range l.waiterCounts {
+				if child := l.styles[key.styleName]; child != nil && key.modelName == modelName && prepared.base == nil {
+					pending := child.preparations[modelName]
+					isAwaited = isAwaited ||
+						(pending != nil && pending.cancel == nil && canInherit(l.config.GetSharing(), target.name, child.name))
+				}
+			}
+			prepared.isAwaited.Store(isAwaited)
+		}
+	}
 }
 
 func (l *Library) listPreparedModels(target *style) []string {

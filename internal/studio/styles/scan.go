@@ -18,8 +18,6 @@ const (
 	minScanInterval = time.Second
 	// scanIntervalFactor keeps the scans of a large data set below 0.5% of the time.
 	scanIntervalFactor = 200
-	// directoryCheckIntervalFactor keeps the checks before uploads below 5% of the time on a slow file system.
-	directoryCheckIntervalFactor = 20
 	// emptyDataRetention is how long images and bases outlive a data set with no pairs at all, which is usually an unmounted
 	// share. Nothing is trained from them in that time.
 	emptyDataRetention = time.Hour
@@ -43,27 +41,6 @@ type revision struct {
 // RequestScan makes the library scan the data set soon.
 func (l *Library) RequestScan() { lifecycle.SendTrigger(l.scanTrigger) }
 
-// waitForCurrentScan returns after a new scan if a directory has changed since the latest one, and otherwise at once.
-func (l *Library) waitForCurrentScan(ctx context.Context) error {
-	start := time.Now()
-	l.mutex.Lock()
-	snapshot, isDue := l.snapshot, !start.Before(l.nextDirectoryCheckTime)
-	l.mutex.Unlock()
-	hasChanged := isDue && snapshot != nil && snapshot.HasChangedDirectory != nil && snapshot.HasChangedDirectory()
-	checkDuration := time.Since(start)
-	l.mutex.Lock()
-	if isDue {
-		l.nextDirectoryCheckTime = start.Add(directoryCheckIntervalFactor * checkDuration)
-	}
-	if hasChanged {
-		l.requiredScanCount = l.startedScanCount.Load() + 1
-		l.RequestScan()
-	}
-	requiredScanCount := l.requiredScanCount
-	l.mutex.Unlock()
-	return l.waitUntil(ctx, func() bool { return l.finishedScanCount >= requiredScanCount })
-}
-
 func (l *Library) getMinScanInterval() time.Duration {
 	return min(minScanInterval, l.config.MaxScanInterval)
 }
@@ -73,7 +50,7 @@ func (l *Library) runScanLoop(ctx context.Context) {
 	lastNonEmptyTime := time.Now()
 	for {
 		start, scanNumber := time.Now(), l.startedScanCount.Add(1)
-		snapshot, err := l.config.Data.ScanStyles(ctx)
+		snapshot, err := l.scanStyles(ctx)
 		if ctx.Err() != nil {
 			return
 		}

@@ -22,8 +22,8 @@ type Snapshot struct {
 	Problems []dataset.Problem
 	// RemoveDeletedImages, if set, removes from cache every image that is not in this snapshot.
 	RemoveDeletedImages func(cache *dataset.Cache) error
-	// HasChangedDirectory, if set, is the method of dataset.Listing.
-	HasChangedDirectory func() bool
+	// listing is nil unless the pairs are in a directory.
+	listing *dataset.Listing
 }
 
 // StyleSnapshot is one style of a Snapshot. Its methods are those of dataset.Style.
@@ -41,12 +41,16 @@ type DirectorySource string
 
 // ScanStyles implements DataSource.
 func (d DirectorySource) ScanStyles(ctx context.Context) (*Snapshot, error) {
-	listing, err := dataset.Scan(ctx, string(d))
+	return d.scanWithDefinitions(ctx, nil)
+}
+
+func (d DirectorySource) scanWithDefinitions(ctx context.Context, previous dataset.Definitions) (*Snapshot, error) {
+	listing, err := dataset.ScanWithDefinitions(ctx, string(d), previous)
 	if err != nil {
 		return nil, err
 	}
 	snapshot := &Snapshot{
-		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, HasChangedDirectory: listing.HasChangedDirectory,
+		Styles: map[string]StyleSnapshot{}, Problems: listing.Problems, listing: listing,
 		RemoveDeletedImages: func(cache *dataset.Cache) error { return cache.RemoveDeletedImages(listing) },
 	}
 	for _, style := range listing.Styles {

@@ -35,14 +35,6 @@ func (l *Library) CheckSources(ctx context.Context, styleName string, sources []
 	return err
 }
 
-// CheckSourcesOnDisk is CheckSources, but it also sees the deletions since the latest periodic scan.
-func (l *Library) CheckSourcesOnDisk(ctx context.Context, styleName string, sources []*apiv1.PairSource) error {
-	if err := l.waitForCurrentScan(ctx); err != nil {
-		return err
-	}
-	return l.CheckSources(ctx, styleName, sources)
-}
-
 // validateSources requires the mutex.
 func (l *Library) validateSources(styleName string, sources []*apiv1.PairSource) (result validity) {
 	for _, source := range sources {
