@@ -24,8 +24,9 @@ var scryptWorkFactor = 18
 func newStudioBackupCommand() *cobra.Command {
 	command := attachAgentCall(&cobra.Command{
 		Use:   "backup FILE",
-		Short: "Write the studio's key, accounts, mixes, generators and ledger to a new encrypted file",
-		Long:  "Write an age-encrypted backup while the agent runs. It holds no photos or sketches: back those up separately.",
+		Short: "Write the studio's key, accounts, mixes, generators, ledger and workspaces to a new encrypted file",
+		Long: "Write an age-encrypted backup while the agent runs. It holds the photos, sketches and blends that designers keep,\n" +
+			"but not the data directory: back that up separately.",
 		Example: "  sketchmix studio backup /media/usb/studio-07.age\n" +
 			"  sketchmix studio backup studio-07.age --passphrase-file passphrase.txt",
 		Args: cobra.ExactArgs(1),

@@ -57,9 +57,9 @@ func restoreStudio(command *cobra.Command, path string) error {
 			map[string]any{"home": getHome(command), "is_identity_restored": isIdentityRestored},
 		)
 	}
-	restored := "the mixes, generators and ledger, and kept this home's key and accounts"
+	restored := "the mixes, generators, ledger and workspaces, and kept this home's key and accounts"
 	if isIdentityRestored {
-		restored = "the key, accounts, mixes, generators and ledger"
+		restored = "the key, accounts, mixes, generators, ledger and workspaces"
 	}
 	_, err = fmt.Fprintf(
 		command.OutOrStdout(),

@@ -1,4 +1,4 @@
-// Package backup writes and restores the archive of a studio: its identity and its store, and none of its images.
+// Package backup writes and restores the archive of a studio: its identity, its store and its workspaces, but not its pairs.
 //
 // An archive is a sequence of size-delimited storepb.BackupRecord messages. The commands encrypt it with age, which also
 // detects a truncated or altered file.
@@ -21,14 +21,16 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
 const maxRecordBytes = 1 << 30
 
-// WriteArchive writes the identity in home, without excludedFiles, and the contents of records.
+// WriteArchive writes the identity in home, without excludedFiles, its workspaces, and the contents of records.
 func WriteArchive(output io.Writer, home string, records *store.Store, excludedFiles ...string) error {
 	writeRecord := func(record *storepb.BackupRecord) error {
 		_, err := protodelim.MarshalTo(output, record)
@@ -52,6 +54,12 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 		if err := writeRecord(&storepb.BackupRecord{FileName: entry.Name(), Value: contents}); err != nil {
 			return err
 		}
+	}
+	err = workspace.VisitStoredFiles(home, func(name string, content []byte) error {
+		return writeRecord(&storepb.BackupRecord{FileName: name, Value: content})
+	})
+	if err != nil {
+		return err
 	}
 	// A generator is stored before its record shows it, so the archive has the generator of each of its records.
 	err = records.ExportRecords(
@@ -84,6 +92,9 @@ func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err 
 		return false, fmt.Errorf("read the backup: %w", err)
 	}
 	if isIdentityRestored, err = installIdentity(staging, home); err != nil {
+		return false, err
+	}
+	if err := workspace.MergeWorkspaces(staging, home); err != nil {
 		return false, err
 	}
 	generatorDirectory := store.GetGeneratorDirectory(store.GetDirectory(home))
@@ -129,11 +140,12 @@ func installIdentity(staging, home string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	// These files describe the restored mixes. The accounts and workers of a lost machine must not come back.
-	for _, pattern := range []string{"deleted-mixes.json", "own-styles.json", "revisions-*.json"} {
+	// These files describe the restored mixes. The tokens and workers of a lost machine must not come back.
+	for _, pattern := range []string{"deleted-mixes.json", "own-styles.json", "revisions-*.json", "style-definitions.json"} {
 		err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
 	}
-	return false, errors.Join(err, sealing.MergeKeyrings(staging, home))
+	accountIDs, listErr := workspace.ListAccountIDs(staging)
+	return false, errors.Join(err, listErr, account.RestoreWithoutTokens(staging, home, accountIDs), sealing.MergeKeyrings(staging, home))
 }
 
 func extractArchive(input *bufio.Reader, home string) (err error) {
@@ -178,6 +190,11 @@ func extractRecord(record *storepb.BackupRecord, home string, records *store.Sto
 	case record.GetGeneratorRecord() != nil:
 		mix := record.GetGeneratorRecord()
 		return records.PutGenerator(mix, &storepb.Generator{Info: mix.GetGenerator(), Generator: record.GetValue()})
+	case workspace.IsStoredName(name) && filepath.IsLocal(name):
+		if err := os.MkdirAll(filepath.Dir(filepath.Join(home, name)), 0o700); err != nil {
+			return err
+		}
+		return atomicfile.WriteFile(filepath.Join(home, name), record.GetValue())
 	case !filepath.IsLocal(name) || name != filepath.Base(name):
 		return fmt.Errorf("file name %q is not allowed", name)
 	default:

@@ -79,7 +79,7 @@ func (s *Store) commitFile(accountID string, file *apiv1.WorkspaceFile, uploadPa
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, err := s.updateIndex(accountID, func(index *apiv1.Workspace) error {
-		if !slices.ContainsFunc(index.GetFiles(), func(other *apiv1.WorkspaceFile) bool { return other.GetId() == file.GetId() }) {
+		if !hasFile(index, file.GetId()) {
 			if err := checkQuota(index, file.GetSizeBytes()); err != nil {
 				return err
 			}

@@ -28,8 +28,10 @@ const (
 	// DefaultQuotaBytes holds 200 photos from a camera. Fifteen designers can fill 30 GiB.
 	DefaultQuotaBytes = 2 << 30
 	// maxItemCount bounds the files, and the blends, of an index that each change rewrites.
-	maxItemCount = 1000
-	indexFile    = "index-1"
+	maxItemCount        = 1000
+	indexFile           = "index-1"
+	directoryName       = "workspaces"
+	uploadDirectoryName = "uploads"
 )
 
 // Store holds the workspaces of all accounts. It is safe for concurrent use.
@@ -46,13 +48,13 @@ type Store struct {
 // Open returns the store in home, and deletes the uploads that a crash interrupted.
 func Open(home string, quotaBytes uint64, logger *slog.Logger) (*Store, error) {
 	store := &Store{
-		directory: filepath.Join(home, "workspaces"), quotaBytes: quotaBytes, logger: logger,
+		directory: filepath.Join(home, directoryName), quotaBytes: quotaBytes, logger: logger,
 		readBudget: semaphore.NewWeighted(2 * MaxFileBytes),
 	}
 	return store, errors.Join(os.RemoveAll(store.getUploadDirectory()), os.MkdirAll(store.getUploadDirectory(), 0o700))
 }
 
-func (s *Store) getUploadDirectory() string { return filepath.Join(s.directory, "uploads") }
+func (s *Store) getUploadDirectory() string { return filepath.Join(s.directory, uploadDirectoryName) }
 
 func (s *Store) getPath(accountID, name string) string {
 	return filepath.Join(s.directory, accountID, name)
@@ -122,9 +124,7 @@ func (s *Store) SaveBlend(accountID string, blend *apiv1.SavedBlend) (*apiv1.Wor
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.updateIndex(accountID, func(index *apiv1.Workspace) error {
-		index.Blends = slices.DeleteFunc(index.Blends, func(other *apiv1.SavedBlend) bool {
-			return other.GetMix() == blend.GetMix() && other.GetName() == blend.GetName()
-		})
+		index.Blends = slices.DeleteFunc(index.Blends, func(other *apiv1.SavedBlend) bool { return isSameBlend(other, blend) })
 		if len(blend.GetWeights()) == 0 {
 			return nil
 		}
@@ -138,6 +138,14 @@ func (s *Store) SaveBlend(accountID string, blend *apiv1.SavedBlend) (*apiv1.Wor
 		index.Blends = append(index.Blends, blend)
 		return nil
 	})
+}
+
+func isSameBlend(first, second *apiv1.SavedBlend) bool {
+	return first.GetMix() == second.GetMix() && first.GetName() == second.GetName()
+}
+
+func hasFile(index *apiv1.Workspace, id string) bool {
+	return slices.ContainsFunc(index.GetFiles(), func(file *apiv1.WorkspaceFile) bool { return file.GetId() == id })
 }
 
 func newQuotaError(format string, arguments ...any) error {
