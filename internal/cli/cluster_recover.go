@@ -27,12 +27,12 @@ It shows what each survivor holds and what you assert, and asks before it change
 		Args:    cobra.NoArgs,
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "make the assertion without being asked")
-	return runWithAdminClient(command, 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
-		output := command.OutOrStdout()
+	return runWithAdminClient(addOutcomeFlag(command), 0, func(ctx context.Context, adminClient *admin.Client, _ []string) error {
+		output := getProgressOutput(command)
 		plan, err := adminClient.PlanRecovery(ctx)
 		if errors.Is(err, admin.ErrRecoveryNotNeeded) {
-			fmt.Fprintln(output, "The cluster has a leader and needs no recovery. Nothing was changed.")
-			return nil
+			return printOutcome(command, describeRecovery(&admin.RecoveryPlan{}, false),
+				"The cluster has a leader and needs no recovery. Nothing was changed.")
 		} else if err != nil {
 			return err
 		}
@@ -47,13 +47,20 @@ It shows what each survivor holds and what you assert, and asks before it change
 		if err := adminClient.RecoverCluster(ctx, plan); err != nil {
 			return err
 		}
-		fmt.Fprintln(output, "\nThe cluster serves. Repair each missing node, or run `sketchmix cluster replace` for it.")
-		return nil
+		return printOutcome(command, describeRecovery(plan, true),
+			"\nThe cluster serves. Repair each missing node, or run `sketchmix cluster replace` for it.")
 	})
 }
 
+func describeRecovery(plan *admin.RecoveryPlan, isChanged bool) outcome {
+	return outcome{
+		"is_changed": isChanged, "may_have_lost_writes": plan.MayLoseWrites,
+		"missing_nodes": append([]string{}, plan.MissingNames...), "retired_nodes": append([]string{}, plan.RetiredNames...),
+	}
+}
+
 func confirmRecovery(ctx context.Context, command *cobra.Command) bool {
-	fmt.Fprint(command.OutOrStdout(), "\nType yes to recover: ")
+	fmt.Fprint(getProgressOutput(command), "\nType yes to recover: ")
 	answers := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n')

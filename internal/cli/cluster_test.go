@@ -62,3 +62,10 @@ func TestDateRangeIncludesItsLastDay(t *testing.T) {
 	_, _, err = parseDateRange("", "31.1.2027")
 	require.ErrorContains(t, err, `--to is "31.1.2027"`)
 }
+
+func TestRecoveryOfAHealthyClusterPrintsOnlyJSON(t *testing.T) {
+	administrator := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}
+	administrator.requireSuccess("cluster", "status", "--wait", "1m")
+	require.JSONEq(t, `{"is_changed": false, "may_have_lost_writes": false, "missing_nodes": [], "retired_nodes": []}`,
+		administrator.requireSuccess("cluster", "recover", "--json"))
+}

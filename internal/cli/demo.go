@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -18,15 +19,20 @@ func newDemoCommand() *cobra.Command {
 		Example: "  sketchmix demo --output demo-output\n  sketchmix demo --serve",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			config.Output = command.OutOrStdout()
+			config.Output = getProgressOutput(command)
 			if config.Executable, err = os.Executable(); err != nil {
 				return err
 			}
-			return demo.Run(command.Context(), config)
+			if err := demo.Run(command.Context(), config); err != nil || !isJSONRequested(command) {
+				return err
+			}
+			return writeJSON(command.OutOrStdout(), outcome{
+				"output_directory": config.OutputDirectory, "sheet": filepath.Join(config.OutputDirectory, demo.SheetName),
+			})
 		},
 	}
 	command.Flags().StringVar(&config.OutputDirectory, "output", "demo-output", "`directory` for the sheet, the report, the history and the logs")
 	command.Flags().BoolVar(&config.ServesPages, "serve", false,
 		"instead of verifying the history, keep running and print the links of the designer's page and the dashboard")
-	return command
+	return addOutcomeFlag(command)
 }

@@ -35,21 +35,21 @@ func newFreehandPairsCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			photoCount, err := freehand.WritePairs(createParallelContext(command), arguments[0], arguments[1], options)
-			if err == nil {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "Sketched %d photos.\n", photoCount)
+			if err != nil {
+				return err
 			}
-			return err
+			return printOutcome(command, outcome{"photo_count": photoCount}, fmt.Sprintf("Sketched %d photos.", photoCount))
 		},
 	}
 	command.Flags().StringSliceVar(&options.Styles, "styles", []string{"fineliner", "brush", "hatch"},
 		"`names` of the styles: "+strings.Join(freehand.ListStyles(), ", "))
 	command.Flags().Float64Var(&options.Strength, "strength", 1, "`factor` of the displacement: 0 is aligned and 1 is a person's")
 	command.Flags().Uint64Var(&options.Seed, "seed", 0, "`seed` of the displacements and textures")
-	return command
+	return addOutcomeFlag(command)
 }
 
 func newFreehandScoreCommand() *cobra.Command {
-	return &cobra.Command{
+	return addOutcomeFlag(&cobra.Command{
 		Use:   "score SKETCH_DIR REFERENCE_DIR",
 		Short: "Compare sketches with references, and print the scores as JSON",
 		Long: "margin is 0 for sketches that ignore their photos. style_distance and pixel_error are 0 for the references and\n" +
@@ -69,7 +69,7 @@ func newFreehandScoreCommand() *cobra.Command {
 			}
 			return writeJSON(command.OutOrStdout(), scores)
 		},
-	}
+	})
 }
 
 func newTrainFinderCommand() *cobra.Command {
@@ -84,10 +84,13 @@ func newTrainFinderCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Intersection over union on the held-out photos: %.3f\n", overlap)
-			return os.WriteFile(arguments[1], trained.Encode(), 0o644)
+			if err := os.WriteFile(arguments[1], trained.Encode(), 0o644); err != nil {
+				return err
+			}
+			return printOutcome(command, outcome{"intersection_over_union": overlap},
+				fmt.Sprintf("Intersection over union on the held-out photos: %.3f", overlap))
 		},
 	}
 	command.Flags().Uint32Var(&stepCount, "steps", 40000, "`number` of training steps")
-	return command
+	return addOutcomeFlag(command)
 }

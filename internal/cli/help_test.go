@@ -50,19 +50,15 @@ func TestEveryCommandHasHelpWithAValidExample(t *testing.T) {
 	}
 }
 
-// commandsWithoutData run a service, write files, or print only a confirmation. Some print nothing but JSON.
-var commandsWithoutData = []string{
-	"cluster dashboard", "cluster recover", "coordinator run",
-	"demo", "freehand pairs", "freehand score", "freehand train-finder", "leakage", "scenario generate",
-	"studio run",
-}
+// serviceCommands run until they are stopped.
+var serviceCommands = []string{"cluster dashboard", "coordinator run", "studio run"}
 
-func TestEveryCommandThatPrintsDataHasJSON(t *testing.T) {
+func TestEveryOneShotCommandHasJSON(t *testing.T) {
 	for _, command := range listCommands() {
 		name := strings.TrimPrefix(command.CommandPath(), "sketchmix ")
 		if !command.HasSubCommands() {
-			require.Equal(t, !slices.Contains(commandsWithoutData, name), command.Flag("json") != nil,
-				"command %q must either have --json or be in commandsWithoutData", name)
+			require.Equal(t, !slices.Contains(serviceCommands, name), command.Flag("json") != nil,
+				"command %q must either have --json or be in serviceCommands", name)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -55,22 +54,28 @@ func newLeakageCommand() *cobra.Command {
 			}
 			newLogger(command).Info("measured data sets", "finished", options.Seed+1, "total", *trialCount)
 		}
-		return printLeakage(command.OutOrStdout(), results)
+		return printLeakage(command, results)
 	}
-	return command
+	return addOutcomeFlag(command)
 }
 
-func printLeakage(output io.Writer, results leakage.Results) error {
+func printLeakage(command *cobra.Command, results leakage.Results) error {
 	var rows [][]any
+	var records []map[string]any
 	for _, medium := range []leakage.Medium{leakage.Sketch, leakage.Photo} {
 		for _, source := range leakage.ListSources() {
 			outcome, isMeasured := results[leakage.Case{Medium: medium, Source: source}]
 			if !isMeasured {
 				continue
 			}
-			auc := fmt.Sprintf("%.2f", outcome.RankSum/float64(outcome.TrialCount))
+			record := map[string]any{
+				"logo_in": medium, "observed": source, "recovered_count": outcome.RecoveredCount, "trial_count": outcome.TrialCount,
+				"right_cell_share": outcome.ComputeRightShare(), "auc": outcome.RankSum / float64(outcome.TrialCount),
+			}
+			records = append(records, record)
+			auc := fmt.Sprintf("%.2f", record["auc"])
 			if source == leakage.RequesterGenerator || source == leakage.PrivateTeacher {
-				auc = "-"
+				auc, record["auc"] = "-", nil
 			}
 			rows = append(rows, []any{
 				medium, source, fmt.Sprintf("%d of %d", outcome.RecoveredCount, outcome.TrialCount),
@@ -78,5 +83,8 @@ func printLeakage(output io.Writer, results leakage.Results) error {
 			})
 		}
 	}
-	return writeTable(output, "LOGO IN\tOBSERVED\tRECOVERED\tCELLS\tAUC", rows)
+	if isJSONRequested(command) {
+		return writeJSON(command.OutOrStdout(), records)
+	}
+	return writeTable(command.OutOrStdout(), "LOGO IN\tOBSERVED\tRECOVERED\tCELLS\tAUC", rows)
 }

@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"unicode"
 
+	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
@@ -24,6 +25,14 @@ func writeJSON(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
+}
+
+// getProgressOutput returns the standard output, or the standard error if --json reserves that.
+func getProgressOutput(command *cobra.Command) io.Writer {
+	if isJSONRequested(command) {
+		return command.ErrOrStderr()
+	}
+	return command.OutOrStdout()
 }
 
 // writeTable writes aligned columns. header is the column names, separated by tabs.

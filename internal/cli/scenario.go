@@ -29,5 +29,6 @@ func newScenarioCommand() *cobra.Command {
 	flags.IntVar(&config.StudioCount, "studios", 40, "number of studios")
 	flags.IntVar(&config.MixCount, "mixes", 300, "number of mixes")
 	flags.Float64Var(&config.WindowSeconds, "window-seconds", 10, "interval over which the requests arrive")
+	flags.Bool("json", false, "has no effect: the output is always JSON")
 	return newGroupCommand("scenario", "Create input files for simulate", example, generate)
 }

@@ -109,3 +109,24 @@ func TestOwnerSplitsAStyleAndSharesOnlyOnePart(t *testing.T) {
 	require.NotContains(t, owner.requireSuccess("studio", "style", "remove", "filled", "--allow-wider-sharing"), "\nfilled")
 	owner.requireFailure(`style "archive" exists`, "studio", "style", "add", "Archive", "styles/archive/photos")
 }
+
+func TestStyleThatWasNotLearnedIsReportedAsPoor(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...)
+	designer, data := startStyledStudio(t, cluster, "a")
+	// Each sketch is a single dot at a position that does not depend on its photo.
+	pairs := synthetic.NewStudio(1, 0).RenderPairs(2*dataset.MinPairCount, 16)
+	clear(pairs.Sketches)
+	for index := range pairs.GetCount() {
+		pairs.GetSketch(index)[(2+index/12)*pairs.Size+2+index%12] = 255
+	}
+	require.NoError(t, dataset.WritePairs(filepath.Join(data, "incoming", "dots"), pairs))
+	require.NoError(t, os.Rename(filepath.Join(data, "incoming"), filepath.Join(data, dataset.StylesDirectory)))
+
+	designer.requireSuccess("mix", "create", "--with", "a/dots", "--id", "dots", "--wait")
+	require.Regexp(t, `(?s)The result is poor: .*for a/dots, .*Generator +stored .*, poor\n`,
+		designer.requireSuccess("mix", "status", "dots"))
+	require.Regexp(t, `"quality_problem": "[^"]*for a/dots, `, designer.requireSuccess("mix", "status", "dots", "--json"))
+	require.Contains(t, designer.requireSuccess("mix", "list"), "poor")
+	photo := filepath.Join(data, dataset.PhotosDirectory, "000001.png")
+	require.Contains(t, designer.requireWarnings("draw", "dots", photo, "--output", t.TempDir()), "for a/dots, ")
+}
