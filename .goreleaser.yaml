@@ -2,6 +2,9 @@
 version: 2
 project_name: sketchmix
 
+before:
+  hooks: [scripts/collect-licenses.sh bin/THIRD-PARTY-LICENSES]
+
 builds:
   - main: ./cmd/sketchmix
     env: [CGO_ENABLED=0]
@@ -16,7 +19,7 @@ archives:
     format_overrides:
       - goos: windows
         formats: [zip]
-    files: [LICENSE, README.md, CHANGELOG.md, docs/*, deploy/*]
+    files: [LICENSE, NOTICE, {src: bin/THIRD-PARTY-LICENSES, strip_parent: true}, README.md, CHANGELOG.md, docs/*, deploy/*]
 
 nfpms:
   - formats: [deb, rpm]
@@ -28,6 +31,8 @@ nfpms:
       - {src: deploy/sysusers.conf, dst: /usr/lib/sysusers.d/sketchmix.conf}
       - {src: docs/*, dst: /usr/share/doc/sketchmix/}
       - {src: LICENSE, dst: /usr/share/doc/sketchmix/copyright}
+      - {src: NOTICE, dst: /usr/share/doc/sketchmix/NOTICE}
+      - {src: bin/THIRD-PARTY-LICENSES, dst: /usr/share/doc/sketchmix/THIRD-PARTY-LICENSES}
     scripts:
       postinstall: deploy/postinstall.sh
 

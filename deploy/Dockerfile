@@ -8,6 +8,8 @@ RUN go mod download
 COPY . .
 RUN mkdir -p /image/var/lib/sketchmix /image/tmp && chown 65532:65532 /image/var/lib/sketchmix && chmod 1777 /image/tmp && \
     install -D -m 644 /etc/ssl/certs/ca-certificates.crt /image/etc/ssl/certs/ca-certificates.crt && \
+    scripts/collect-licenses.sh /image/usr/share/doc/sketchmix/THIRD-PARTY-LICENSES && \
+    cp LICENSE NOTICE /image/usr/share/doc/sketchmix/ && \
     CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -o /image/usr/bin/sketchmix ./cmd/sketchmix
 
 FROM scratch
