@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `df9d4456a9f1d9420db7d837d678f642ff5c98b8`: the first at which the main job ran end to end
+The baseline is commit `df9d4456a9f1d9420db7d837d678f642ff5c98b8`: the first at which the main job ran end to end
 within its limits. Later versions are timed against it, alternately and on the same host.
 
 ```sh
@@ -8,7 +8,7 @@ go build -o sketchmix ./cmd/sketchmix
 ./sketchmix simulate peak.json --output results
 ```
 
-`peak.json` and `small.json` in this entry are the specification's scenarios, with seed 7. Those in `scenarios/` have the
+`peak.json` and `small.json` in this entry are earlier scenarios, with seed 7. Those in `scenarios/` have the
 same distribution and seed 21, so their times differ.
 
 ## Figures

@@ -35,7 +35,7 @@ used Raft ID, which is the case that can lose a committed entry.
 ## The recovery override
 
 `coordinator run --skip-recovery-quorum` is off by default. It gains availability in one case: a node of three restarts
-while another is lost for good. It costs promise 1 if the restarted node's disk is an older copy, which only the operator can
+while another is lost permanently. It costs promise 1 if the restarted node's disk is an older copy, which only the operator can
 know. With real processes, after SIGKILL of two nodes and a restart of one, the status named the awaited peer; with the
 override the cluster served again within the 6 s that the script waited, and `cluster replace` restored three voters. `cluster recover` has since replaced the flag.
 

@@ -58,7 +58,7 @@ A second review read these changes against the sources of Pebble's `vfs`, vtprot
 | Fault | Evidence | Fix |
 |---|---|---|
 | A snapshot's store became the current one before it had its log. A concurrent flush, snapshot or backup ended the process. | A test that flushes during 20 installations ended with a nil dereference. | The store is loaded first. |
-| A reused segment kept its old contents beyond its last record. If no later segment was as long, a removed studio's rows stayed for good. | A test searches the files for a deleted value. | A finished segment is truncated. The cost was not measured: only a write beyond the previous length allocates blocks. |
+| A reused segment kept its old contents beyond its last record. If no later segment was as long, a removed studio's rows stayed permanently. | A test searches the files for a deleted value. | A finished segment is truncated. The cost was not measured: only a write beyond the previous length allocates blocks. |
 | Pebble creates a manifest's marker before it syncs the manifest's name. A power loss could keep the marker alone, and the store would not open. | The new test that crashes before every call (`storage/crash_test.go`), on a file system that keeps any subset of the unsynced names. We have not seen it on a real one. | The directory is synced when a manifest is created. The first fix opened the directory each time, and an existing test showed that a failed open then ends the process. |
 | The cluster test took a file's size for the end of the log. | In 400 seeds, 4 of 35 possible tears were skipped, and 9% of the corruptions hit bytes that nothing reads. | It follows the segment's own records. |
 | `MarshalVT` does not validate UTF-8, and a command that fails to decode stops every node at every replay. | By reading. We found no path from a client. | Only uploads, whose one string is the studio's ID, use it. |

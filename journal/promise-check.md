@@ -35,7 +35,7 @@ a disk limited to 10 operations per second for 20 s; clocks 3 hours ahead and be
 
 | Run | Outcome |
 |---|---|
-| 1 | `verify` passed for all six. The large 3-node cluster stopped for good (finding 1). Busy studios took 19 s to reconnect (2). Three audit exports timed out (3). |
+| 1 | `verify` passed for all six. The large 3-node cluster stopped permanently (finding 1). Busy studios took 19 s to reconnect (2). Three audit exports timed out (3). |
 | 2, after fixes 1 to 3 | Five passed both checks. The large 3-node cluster lost its data, because the schedule was wrong (below). |
 | 3, corrected schedule | All six passed both checks, and every node served at the end. The large 3-node cluster refused 12 rounds (finding 4). |
 

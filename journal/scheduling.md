@@ -7,7 +7,7 @@ first, skips by queued work) had never been compared with another. A run with 39
 compared on `internal/sim/policymodel`: the real state machine and the real scheduler, with modelled links and tasks, about a second per run.
 Commit `9e05641` holds every variant.
 
-`peak.json` and the seeds below are those of the specification's generator. Seeds 101 to 108 were used for tuning, and 201 to 204 for reporting.
+`peak.json` and the seeds below are those of an earlier scenario generator. Seeds 101 to 108 were used for tuning, and 201 to 204 for reporting.
 "Zen 5" is a host with AVX-512 that ran other jobs, and "Zen 3" an otherwise idle one with AVX2. Each has 32 vCPUs.
 
 ## Policies on the model

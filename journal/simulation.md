@@ -36,9 +36,9 @@ Fault runs, each with every mix complete, no violation and no refused round:
 | `node-faults.json`, synthetic deltas of 500 bytes | Uploads in flight were acknowledged within 0.24 to 0.26 s after a kill, wipe or rollback; 1.3 to 1.9 s after a pause; 1.7 to 3.0 s after a partition; and 3.2 s after all nodes were killed for 2 s. |
 | `peak-faults.json` | 0.94 s after the leader was killed with 231 rounds open, and 0.29 s after a follower was wiped. One election. |
 | `studio-faults.json` | No election. |
-| The specification's `small.json`, synthetic deltas of 390,000 bytes | p99 230 s against a bound of 203 s. Accepted deltas were 98.5 to 99.0% of each uplink's bytes. |
+| The earlier `small.json`, synthetic deltas of 390,000 bytes | p99 230 s against a bound of 203 s. Accepted deltas were 98.5 to 99.0% of each uplink's bytes. |
 
-With one studio killed for good, its 8 unfinished mixes ended `partial` (6) or `failed` (2, which it had requested) and
+With one studio killed permanently, its 8 unfinished mixes ended `partial` (6) or `failed` (2, which it had requested) and
 named it, 5 minutes later.
 
 ## What failed

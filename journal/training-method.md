@@ -4,7 +4,7 @@
 
 Averaging discriminators does not blend styles: in the PyTorch study its blend error was 0.96 to 0.99, where 1 is the
 requester's own style. That study's replacement is a shared trunk with one style head per studio. This entry covers
-its port to Go, which the tag `baseline` holds. generator-design.md, trunk-design.md and outline-detector.md describe
+its port to Go, which commit df9d445 holds. generator-design.md, trunk-design.md and outline-detector.md describe
 what replaced it.
 
 ## What was built

@@ -44,7 +44,8 @@ type tunnelProxy struct {
 func startProxy(t *testing.T, target net.Addr) *tunnelProxy {
 	proxy := &tunnelProxy{}
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodConnect || request.Host != nodeAddress || request.Header.Get("Proxy-Authorization") != "Basic b3duZXI6c2VjcmV0" {
+		if request.Method != http.MethodConnect || request.Host != nodeAddress ||
+			request.Header.Get("Proxy-Authorization") != "Basic b3duZXI6c2VjcmV0" {
 			writer.WriteHeader(http.StatusForbidden)
 			return
 		}
@@ -99,7 +100,10 @@ func startNodeBehindProxy(t *testing.T, definition *apiv1.Model) (string, *tunne
 	var node sync.WaitGroup
 	t.Cleanup(node.Wait)
 	node.Go(func() {
-		config := coordinator.Config{Home: filepath.Join(directory, "node-1"), Models: []*apiv1.Model{definition}, Listen: listen, Logger: slog.New(slog.DiscardHandler)}
+		config := coordinator.Config{
+			Home: filepath.Join(directory, "node-1"), Models: []*apiv1.Model{definition}, Listen: listen,
+			Logger: slog.New(slog.DiscardHandler),
+		}
 		if err := coordinator.Run(t.Context(), config); err != nil {
 			t.Error(err)
 		}
@@ -108,7 +112,8 @@ func startNodeBehindProxy(t *testing.T, definition *apiv1.Model) (string, *tunne
 }
 
 // startStudioBehindProxy invites, joins and runs a synthetic studio. Only HTTPS_PROXY tells the commands about the proxy.
-func startStudioBehindProxy(t *testing.T, directory, name string, proxy *tunnelProxy) (process *exec.Cmd, agent apiv1connect.AgentServiceClient) {
+func startStudioBehindProxy(t *testing.T, directory, name string, proxy *tunnelProxy,
+) (process *exec.Cmd, agent apiv1connect.AgentServiceClient) {
 	newProxiedProcess := func(homeName string, arguments ...string) *exec.Cmd {
 		process := newProcess(t, append(arguments, "--home", filepath.Join(directory, homeName))...)
 		process.Env, process.Stderr = append(process.Env, "HTTPS_PROXY="+proxy.url, "NO_PROXY=other.invalid"), t.Output()

@@ -40,7 +40,8 @@ func newAblateCommand() *cobra.Command {
 	flags.StringSliceVar(&options.VariantNames, "variants", nil,
 		"`names` of the variants to compare with the default one (default: all): "+strings.Join(ablation.ListVariantNames()[1:], ", "))
 	cameras := flags.String("cameras", "varied", "`kind` of photos: plain, varied or cluttered")
-	fashionDirectory := flags.String("fashion-mnist", "", "`directory` of Fashion-MNIST's *-ubyte.gz files, to use its photos and photo filters as styles")
+	fashionDirectory := flags.String("fashion-mnist", "",
+		"`directory` of Fashion-MNIST's *-ubyte.gz files, to use its photos and photo filters as styles")
 	sheetPath := flags.String("sheet", "", "PNG `file` for the sketches of the first mixes")
 	printsJSON := flags.Bool("json", false, "print the rows as JSON")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {

@@ -1,4 +1,4 @@
-// Package cli defines the sketchmix commands, one per file.
+// Package cli defines the sketchmix commands. Each file holds one command or one group of related commands.
 package cli
 
 import (

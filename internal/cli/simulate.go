@@ -29,7 +29,8 @@ func newSimulateCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if config.Timeout <= 0 || config.SyntheticDeltaBytes < 0 {
-				return fmt.Errorf("--timeout is %s and --synthetic-delta-bytes is %d; expected positive values", config.Timeout, config.SyntheticDeltaBytes)
+				return fmt.Errorf("--timeout is %s and --synthetic-delta-bytes is %d; expected positive values", config.Timeout,
+					config.SyntheticDeltaBytes)
 			}
 			if config.Scenario, err = scenario.ReadFile(arguments[0]); err != nil {
 				return err
@@ -56,11 +57,13 @@ func newSimulateCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.OutputDirectory, "output", "", "`directory` for the report, the history, the logs and the sketches (required)")
-	flags.StringVar(&config.DataDirectory, "data", "", "`directory` with STUDIO/photos and STUDIO/sketches (default: data drawn from the scenario's seed)")
+	flags.StringVar(&config.DataDirectory, "data", "",
+		"`directory` with STUDIO/photos and STUDIO/sketches (default: data drawn from the scenario's seed)")
 	flags.StringVar(&config.Model, "model", "", "built-in `model` of all mixes, such as sketch32-v2 (default: the one that suits the data)")
 	flags.StringVar(&config.PhotosDirectory, "photos", "", "`directory` of photos that each finished generator draws to OUTPUT/mixes/INDEX")
 	flags.IntVar(&config.SyntheticDeltaBytes, "synthetic-delta-bytes", 0, "replace training with valid deltas of about this many `bytes`")
-	flags.BoolVar(&config.Executors.HasWorkers, "workstation-processes", false, "start one worker process per workstation; they share their studio's slots and slowdown")
+	flags.BoolVar(&config.Executors.HasWorkers, "workstation-processes", false,
+		"start one worker process per workstation; they share their studio's slots and slowdown")
 	flags.Float64Var(&config.KilledWorkerFraction, "kill-workers", 0, "`fraction` of the worker processes to kill while the mixes run")
 	flags.StringVar(&manifestPath, "manifest", "", "manifest `file` of an external model for all mixes; TRAINER_COMMAND runs once per slot")
 	flags.StringVar(&weightsPath, "weights", "", "safetensors `file` with that model's initial weights")

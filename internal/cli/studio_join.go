@@ -49,7 +49,7 @@ func newStudioJoinCommand() *cobra.Command {
 	return command
 }
 
-// checkJoinRequest finds the mistakes that would otherwise use up the invitation.
+// checkJoinRequest finds the invalid arguments that would otherwise consume the invitation.
 func checkJoinRequest(ctx context.Context, request enrollment.JoinRequest, argumentCount int) error {
 	if _, err := pki.ParseToken(request.Token); err != nil && argumentCount > 1 {
 		return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes",

@@ -56,8 +56,10 @@ history is empty, truncated or unparsable.`,
 			return err
 		},
 	}
-	command.Flags().DurationVar(&options.ClockTolerance, "clock-tolerance", 0, "largest difference between the clocks of the recording machines")
-	command.Flags().StringArrayVar(&inputPaths, "merge", nil, "first create HISTORY from this studio's history `file`; repeat for each studio")
+	command.Flags().DurationVar(&options.ClockTolerance, "clock-tolerance", 0,
+		"largest difference between the clocks of the recording machines")
+	command.Flags().StringArrayVar(&inputPaths, "merge", nil,
+		"first create HISTORY from this studio's history `file`; repeat for each studio")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
 	return command
 }
@@ -66,6 +68,8 @@ func writeVerdict(output io.Writer, result *checker.Result) {
 	for _, violation := range result.Violations {
 		fmt.Fprintln(output, violation)
 	}
-	fmt.Fprintf(output, "%d violations in %d records: %d mixes, %d accepted uploads, %d versions recomputed, %d versions that no studio downloaded\n",
-		result.ViolationCount, result.RecordCount, result.MixCount, result.AcceptedUploadCount, result.RecomputedVersionCount, result.UnobservedVersionCount)
+	fmt.Fprintf(output,
+		"%d violations in %d records: %d mixes, %d accepted uploads, %d versions recomputed, %d versions that no studio downloaded\n",
+		result.ViolationCount, result.RecordCount, result.MixCount, result.AcceptedUploadCount, result.RecomputedVersionCount,
+		result.UnobservedVersionCount)
 }

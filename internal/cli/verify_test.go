@@ -42,7 +42,10 @@ func TestVerifyPrintsTheOffendingEvents(t *testing.T) {
 }
 
 func TestVerifyMergesIntoANewFileOnly(t *testing.T) {
-	arguments := []string{filepath.Join(t.TempDir(), "history.jsonl"), "--json", "--merge", recordSessionVersions(t, 1, 2), "--merge", recordSessionVersions(t, 2)}
+	arguments := []string{
+		filepath.Join(t.TempDir(), "history.jsonl"), "--json", "--merge", recordSessionVersions(t, 1, 2), "--merge",
+		recordSessionVersions(t, 2),
+	}
 	output, err := runVerifyCommand(t, arguments...)
 	require.NoError(t, err)
 	var result checker.Result

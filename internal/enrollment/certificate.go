@@ -16,7 +16,7 @@ import (
 )
 
 // requestCertificate asks one node after another until it has a certificate that is valid now, so that one node's wrong
-// clock locks nobody out. If all certificates have expired, this machine's clock is ahead, and it returns the last one.
+// clock rejects no studio. If all certificates have expired, this machine's clock is ahead, and it returns the last one.
 func requestCertificate[Request any](
 	ctx context.Context, pool *nodepool.Pool,
 	method nodepool.UnaryMethod[apiv1connect.IdentityServiceClient, Request, apiv1.CertificateResponse], request *Request,

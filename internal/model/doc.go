@@ -25,7 +25,7 @@
 //	                                          | if r = 0: n raw bits
 //	                                          | else: the r low bits of each of the m gaps | each gap >> r in unary
 //
-// The counts take the place of a frequency table, so the header of a small tensor is a few bytes. The gap code has no
+// The counts replace a frequency table, so the header of a small tensor is a few bytes. The gap code has no
 // minimum cost per level, so sparse tensors take far less than 1 bit per weight. Every other step is an operation on
 // whole bitmaps, which vectorizes. docs/formats.md is the full specification.
 package model

@@ -21,7 +21,7 @@ func (t *Tape) Convolve(x, weights, biases *Tensor, stride int) *Tensor {
 	t.computeOutputs(plan, output.Values, x.Values, weights.Values, biases.Values)
 	flopCount := 2 * output.CountPixels() * plan.getFanIn() * outputCount
 	t.FLOPCount += int64(flopCount)
-	t.record(operation{
+	t.recordOperation(operation{
 		output: output, inputs: [3]*Tensor{x, weights, biases}, convolution: plan, integers: [3]int{flopCount},
 		backpropagate: backpropagateConvolution,
 	})
@@ -32,7 +32,7 @@ func (t *Tape) Convolve(x, weights, biases *Tensor, stride int) *Tensor {
 }
 
 func (t *Tape) computeOutputs(plan *convolutionPlan, outputs, inputs, weights, biases []float32) {
-	defer t.rewind(t.arenaPosition)
+	defer t.restorePosition(t.arenaPosition)
 	isPacked := plan.packsInputChannels()
 	padded := t.padImages(inputs, plan.input, plan.getMargin(), isPacked)
 	if !plan.packsKernelRows() {
@@ -69,7 +69,7 @@ func (t *Tape) padImages(values []float32, shape Shape, margin int, isPacked boo
 		function = kernel.PackAdjacent
 	}
 	outer := inner.addMargin(margin)
-	padded := t.allocate(outer.CountValues())
+	padded := t.allocateValues(outer.CountValues())
 	if margin > 0 {
 		clearMargins(padded, inner, margin)
 	}
@@ -97,7 +97,7 @@ func (t *Tape) packRows(matrix []float32, columnCount int, isPacked bool) []floa
 	if !isPacked {
 		return matrix
 	}
-	packed := t.allocate(len(matrix) / 2)
+	packed := t.allocateValues(len(matrix) / 2)
 	extent := kernel.Extent{BlockCount: 1, RowCount: len(packed) / columnCount, ColumnCount: columnCount}
 	kernel.Apply(kernel.PackOperands, extent, kernel.PackConstants,
 		viewRows(packed, columnCount), viewRows(matrix, 2*columnCount), viewRows(matrix[columnCount:], 2*columnCount))
@@ -106,7 +106,7 @@ func (t *Tape) packRows(matrix []float32, columnCount int, isPacked bool) []floa
 
 // packShifted returns the pairs of values[i] and values[i+offset].
 func (t *Tape) packShifted(values []float32, offset int) []float32 {
-	packed := t.allocate(len(values) - offset)
+	packed := t.allocateValues(len(values) - offset)
 	// The last vector overlaps the one before it, which is faster than a scalar remainder.
 	end, last := len(packed)/kernel.LaneCount*kernel.LaneCount, max(0, len(packed)-kernel.LaneCount)
 	kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, packed[:end], values, values[offset:])
@@ -130,7 +130,7 @@ func backpropagateConvolution(t *Tape, call *operation) {
 }
 
 func (t *Tape) addWeightGradients(plan *convolutionPlan, gradients, inputs, outputGradients []float32) {
-	defer t.rewind(t.arenaPosition)
+	defer t.restorePosition(t.arenaPosition)
 	product, padded := plan.getWeightGradient(), t.padImages(inputs, plan.input, plan.getMargin(), false)
 	if plan.packsPixels() {
 		padded, outputGradients = t.packShifted(padded, plan.secondHalfOffset), t.packShifted(outputGradients, len(outputGradients)/2)
@@ -142,9 +142,9 @@ func (t *Tape) addInputGradients(plan *convolutionPlan, x *Tensor, weights, outp
 	fillsVectors := plan.input.ChannelCount%kernel.LaneCount == 0
 	isUnset := fillsVectors && plan.size >= plan.stride && t.prepareGradients(x)
 	gradients := t.GetGradients(x)
-	defer t.rewind(t.arenaPosition)
+	defer t.restorePosition(t.arenaPosition)
 	rowLength, isPacked := roundUpToLanes(plan.getFanIn()), plan.packsOutputChannels()
-	transposed := t.allocate(plan.outputCount * rowLength)
+	transposed := t.allocateValues(plan.outputCount * rowLength)
 	if rowLength > plan.getFanIn() {
 		clear(transposed)
 	}
@@ -169,7 +169,7 @@ func (t *Tape) addInputGradients(plan *convolutionPlan, x *Tensor, weights, outp
 func (t *Tape) addPatchGradients(plan *convolutionPlan, gradients, outputGradients, transposed []float32) {
 	output, rowLength, paddedShape := plan.getOutputShape(), roundUpToLanes(plan.getFanIn()), plan.input.addMargin(plan.getMargin())
 	pixelCount, channelCount := output.CountPixels(), plan.input.ChannelCount
-	patches, planes := t.allocate(pixelCount*rowLength), t.allocate((pixelCount+kernel.LaneCount)*rowLength)
+	patches, planes := t.allocateValues(pixelCount*rowLength), t.allocateValues((pixelCount+kernel.LaneCount)*rowLength)
 	plan.getPatchGradient().Compute(patches, t.allocateZeros(rowLength), outputGradients, transposed)
 	planeStride := pixelCount + kernel.LaneCount // Not a power of two, which would map all planes to one cache set.
 	kernel.Transpose(planes, patches, pixelCount, rowLength, planeStride)

@@ -45,7 +45,7 @@ func checkGradients(t *testing.T, random *rand.Rand, network func(*Tape) *Tensor
 	}
 }
 
-func convolvePlainly(x, weights, biases *Tensor, stride int) (values []float32) {
+func computeReferenceConvolution(x, weights, biases *Tensor, stride int) (values []float32) {
 	center := (weights.Height - 1) / 2
 	x.visitPixels(0, 0, stride, func(imageIndex, top, left int) {
 		for output, sum := range biases.Values {
@@ -75,7 +75,7 @@ func TestConvolutionMatchesDefinitionOnRandomShapes(t *testing.T) {
 		x, weights, biases, stride := newRandomConvolution(random)
 		t.Run(fmt.Sprint(x.Shape, weights.Shape, stride), func(t *testing.T) {
 			network := func(tape *Tape) *Tensor { return tape.Convolve(x, weights, biases, stride) }
-			require.InDeltaSlice(t, convolvePlainly(x, weights, biases, stride), network(new(Tape)).Values, 1e-3)
+			require.InDeltaSlice(t, computeReferenceConvolution(x, weights, biases, stride), network(new(Tape)).Values, 1e-3)
 			checkGradients(t, random, network, x, weights, biases)
 		})
 	}

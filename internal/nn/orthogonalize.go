@@ -41,7 +41,7 @@ func getOrthogonalizer(rowCount, columnCount int) *orthogonalizer {
 func (o *orthogonalizer) addOrthogonalized(result, matrix []float32, scale float32) {
 	scratch := scratchArenas.Get().(*arena)
 	defer scratchArenas.Put(scratch)
-	scratch.rewind(arenaPosition{})
+	scratch.restorePosition(arenaPosition{})
 	size := roundUpToLanes(o.columnCount)
 	if size == o.columnCount {
 		o.transform.Accumulate(result, matrix, o.computeTransform(scratch, matrix, scale))
@@ -58,9 +58,9 @@ func (o *orthogonalizer) addOrthogonalized(result, matrix []float32, scale float
 // smaller than a 3×3 kernel's X: with Q = a + b·G + c·G², the next G is Q·G·Q, and the transform is the product of all Q.
 func (o *orthogonalizer) computeTransform(scratch *arena, matrix []float32, scale float32) []float32 {
 	size := roundUpToLanes(o.columnCount)
-	zeros, gram := scratch.allocateZeros(size), scratch.allocate(size*size)
-	multiply := func(left, right []float32) []float32 {
-		result := scratch.allocate(size * size)
+	zeros, gram := scratch.allocateZeros(size), scratch.allocateValues(size*size)
+	multiplyMatrices := func(left, right []float32) []float32 {
+		result := scratch.allocateValues(size * size)
 		o.square.Compute(result, zeros, left, right)
 		return result
 	}
@@ -73,16 +73,16 @@ func (o *orthogonalizer) computeTransform(scratch *arena, matrix []float32, scal
 
 	var transform []float32
 	for iteration := range newtonSchulzIterationCount {
-		factor := multiply(gram, gram)
+		factor := multiplyMatrices(gram, gram)
 		CombineValues(factor, factor, newtonSchulzC, gram, newtonSchulzB)
 		for i := range size {
 			factor[i*size+i] += newtonSchulzA
 		}
 		if iteration < newtonSchulzIterationCount-1 {
-			gram = multiply(multiply(factor, gram), factor)
+			gram = multiplyMatrices(multiplyMatrices(factor, gram), factor)
 		}
 		if iteration > 0 {
-			factor = multiply(transform, factor)
+			factor = multiplyMatrices(transform, factor)
 		}
 		transform = factor
 	}

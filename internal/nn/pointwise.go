@@ -7,7 +7,7 @@ func (t *Tape) Combine(left *Tensor, leftScale float32, right *Tensor, rightScal
 	checkShape("right", right.Shape, left.Shape)
 	output := t.NewInput(left.Shape)
 	CombineValues(output.Values, left.Values, leftScale, right.Values, rightScale)
-	return t.record(operation{
+	return t.recordOperation(operation{
 		output: output, inputs: [3]*Tensor{left, right}, scalars: [2]float32{leftScale, rightScale}, backpropagate: backpropagateSum,
 	})
 }
@@ -16,7 +16,7 @@ func (t *Tape) Combine(left *Tensor, leftScale float32, right *Tensor, rightScal
 func (t *Tape) ApplyAffine(x *Tensor, scale, shift float32) *Tensor {
 	output := t.NewInput(x.Shape)
 	kernel.ApplyFlat(kernel.Combine, kernel.Constants{scale, 0, shift}, output.Values, x.Values, x.Values)
-	return t.record(operation{output: output, inputs: [3]*Tensor{x}, scalars: [2]float32{scale}, backpropagate: backpropagateSum})
+	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, scalars: [2]float32{scale}, backpropagate: backpropagateSum})
 }
 
 func backpropagateSum(t *Tape, call *operation) {
@@ -29,7 +29,7 @@ func (t *Tape) Multiply(left, right *Tensor) *Tensor {
 	checkShape("right", right.Shape, left.Shape)
 	output := t.NewInput(left.Shape)
 	kernel.ApplyFlat(kernel.Multiply, kernel.Constants{}, output.Values, left.Values, right.Values)
-	return t.record(operation{output: output, inputs: [3]*Tensor{left, right}, backpropagate: func(t *Tape, call *operation) {
+	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{left, right}, backpropagate: func(t *Tape, call *operation) {
 		for i, input := range call.inputs[:2] {
 			kernel.ApplyFlat(kernel.AddProduct, kernel.Constants{}, t.GetGradients(input), call.output.gradients, call.inputs[1-i].Values)
 		}
@@ -41,7 +41,7 @@ func (t *Tape) ScaleChannels(x, gains *Tensor) *Tensor {
 	checkShape("gains", gains.Shape, Shape{1, 1, 1, x.ChannelCount})
 	output := t.NewInput(x.Shape)
 	applyPerChannel(kernel.Multiply, x.Shape, output.Values, x.Values, gains.Values)
-	return t.record(operation{output: output, inputs: [3]*Tensor{x, gains}, backpropagate: func(t *Tape, call *operation) {
+	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x, gains}, backpropagate: func(t *Tape, call *operation) {
 		x, gains := call.inputs[0], call.inputs[1]
 		if x.needsGradients {
 			function := kernel.AddProduct
@@ -78,7 +78,7 @@ func (t *Tape) recordLeakyReLU(output, x *Tensor, slope float32) *Tensor {
 			call.output.gradients, call.output.gradients, call.inputs[0].Values)
 		t.moveGradients(call.inputs[0], call.output, 1)
 	}
-	return t.record(call)
+	return t.recordOperation(call)
 }
 
 // ApplyGate returns the first half of the channels times a sigmoid of the second half g. The sigmoid is
@@ -89,7 +89,7 @@ func (t *Tape) ApplyGate(x *Tensor) *Tensor {
 	output := t.NewInput(x.WithChannels(half))
 	kernel.Apply(kernel.Gate, getPixelExtent(output.Shape), kernel.GateConstants,
 		viewRows(output.Values, half), viewRows(x.Values, 2*half), viewRows(x.Values[half:], 2*half))
-	return t.record(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
+	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
 		term := Tensor{Values: call.inputs[0].Values}
 		t.prepareGradients(&term)
 		values, gradients, half := term.Values, term.gradients, call.output.ChannelCount
@@ -105,7 +105,7 @@ func (t *Tape) ApplyGate(x *Tensor) *Tensor {
 func (t *Tape) Clamp(x *Tensor, low, high float32) *Tensor {
 	output := t.NewInput(x.Shape)
 	kernel.ApplyFlat(kernel.Clamp, kernel.Constants{low, high}, output.Values, x.Values)
-	return t.record(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
+	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
 		x, output := call.inputs[0], call.output
 		kernel.ApplyFlat(kernel.ClampBackward, kernel.Constants{}, t.GetGradients(x), output.gradients, x.Values, output.Values)
 	}})

@@ -19,13 +19,13 @@ func getPhaseExtent(coarse Shape) kernel.Extent {
 	return kernel.Extent{BlockCount: coarse.BatchSize * coarse.Height, RowCount: coarse.Width, ColumnCount: coarse.ChannelCount}
 }
 
-func (s Shape) enlarge(factor int) Shape {
+func (s Shape) multiplySize(factor int) Shape {
 	return Shape{s.BatchSize, s.Height * factor, s.Width * factor, s.ChannelCount}
 }
 
-func (s Shape) reduce(factor int) Shape {
+func (s Shape) divideSize(factor int) Shape {
 	coarse := Shape{s.BatchSize, s.Height / factor, s.Width / factor, s.ChannelCount}
-	checkShape("a tensor that is downsampled", s, coarse.enlarge(factor))
+	checkShape("a tensor that is downsampled", s, coarse.multiplySize(factor))
 	return coarse
 }
 
@@ -33,14 +33,14 @@ func (s Shape) reduce(factor int) Shape {
 func sumBlocks(coarse []float32, isUnset bool, fine []float32, coarseShape Shape, factor int, scale float32) {
 	sum := weightedSum{extent: getPhaseExtent(coarseShape), result: viewPhase(coarse, coarseShape, 1, 0), isUnset: isUnset}
 	for phase := range factor * factor {
-		sum.addTerm(viewPhase(fine, coarseShape.enlarge(factor), factor, phase), scale)
+		sum.addTerm(viewPhase(fine, coarseShape.multiplySize(factor), factor, phase), scale)
 	}
 	sum.flushTerms()
 }
 
 // AveragePool returns the mean of each block of factor×factor pixels.
 func (t *Tape) AveragePool(x *Tensor, factor int) *Tensor {
-	call := operation{output: t.NewInput(x.reduce(factor)), inputs: [3]*Tensor{x}, integers: [3]int{factor}}
+	call := operation{output: t.NewInput(x.divideSize(factor)), inputs: [3]*Tensor{x}, integers: [3]int{factor}}
 	sumBlocks(call.output.Values, true, x.Values, call.output.Shape, factor, 1/float32(factor*factor))
 	call.backpropagate = func(t *Tape, call *operation) {
 		x, output, factor := call.inputs[0], call.output, call.integers[0]
@@ -52,12 +52,12 @@ func (t *Tape) AveragePool(x *Tensor, factor int) *Tensor {
 			sum.flushTerms()
 		}
 	}
-	return t.record(call)
+	return t.recordOperation(call)
 }
 
 // Upsample repeats each pixel factor×factor times.
 func (t *Tape) Upsample(x *Tensor, factor int) *Tensor {
-	zeros := t.NewInput(x.enlarge(factor))
+	zeros := t.NewInput(x.multiplySize(factor))
 	clear(zeros.Values)
 	return t.AddUpsampled(zeros, x, 1)
 }
@@ -65,7 +65,7 @@ func (t *Tape) Upsample(x *Tensor, factor int) *Tensor {
 // AddUpsampled returns fine plus scale times coarse, whose pixels are repeated to the size of fine.
 func (t *Tape) AddUpsampled(fine, coarse *Tensor, scale float32) *Tensor {
 	factor := fine.Width / coarse.Width
-	checkShape("fine", fine.Shape, coarse.enlarge(factor))
+	checkShape("fine", fine.Shape, coarse.multiplySize(factor))
 	call := operation{output: t.NewInput(fine.Shape), inputs: [3]*Tensor{fine, coarse}, scalars: [2]float32{scale}}
 	for phase := range factor * factor {
 		kernel.Apply(kernel.Combine, getPhaseExtent(coarse.Shape), kernel.Constants{1, scale},
@@ -80,13 +80,13 @@ func (t *Tape) AddUpsampled(fine, coarse *Tensor, scale float32) *Tensor {
 		}
 		t.moveGradients(fine, call.output, 1)
 	}
-	return t.record(call)
+	return t.recordOperation(call)
 }
 
 // viewBlockRow returns the values of one row of every factor×factor block: in an image of fineShape, and in the channels of
 // its coarse form.
 func viewBlockRow(fine, coarse []float32, fineShape Shape, factor, row int) (kernel.Extent, kernel.Operand, kernel.Operand) {
-	rowShape := fineShape.reduce(factor).WithChannels(factor * fineShape.ChannelCount)
+	rowShape := fineShape.divideSize(factor).WithChannels(factor * fineShape.ChannelCount)
 	coarseView := viewPhase(coarse[row*rowShape.ChannelCount:], rowShape.WithChannels(factor*rowShape.ChannelCount), 1, 0)
 	return getPhaseExtent(rowShape), viewPhase(fine, fineShape, factor, row*factor), coarseView
 }
@@ -94,12 +94,12 @@ func viewBlockRow(fine, coarse []float32, fineShape Shape, factor, row int) (ker
 // MoveSpaceToDepth turns each block of factor×factor pixels into one pixel. Its channels are ordered by row, column and
 // original channel.
 func (t *Tape) MoveSpaceToDepth(x *Tensor, factor int) *Tensor {
-	output := t.NewInput(x.reduce(factor).WithChannels(factor * factor * x.ChannelCount))
+	output := t.NewInput(x.divideSize(factor).WithChannels(factor * factor * x.ChannelCount))
 	for row := range factor {
 		extent, fine, coarse := viewBlockRow(x.Values, output.Values, x.Shape, factor, row)
 		copyOperand(extent, coarse, fine)
 	}
-	return t.record(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
+	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
 		x, factor := call.inputs[0], call.inputs[0].Width/call.output.Width
 		for row := range factor {
 			extent, fine, coarse := viewBlockRow(t.GetGradients(x), call.output.gradients, x.Shape, factor, row)
@@ -110,13 +110,13 @@ func (t *Tape) MoveSpaceToDepth(x *Tensor, factor int) *Tensor {
 
 // MoveDepthToSpace is the inverse of MoveSpaceToDepth.
 func (t *Tape) MoveDepthToSpace(x *Tensor, factor int) *Tensor {
-	output := t.NewInput(x.enlarge(factor).WithChannels(x.ChannelCount / (factor * factor)))
+	output := t.NewInput(x.multiplySize(factor).WithChannels(x.ChannelCount / (factor * factor)))
 	checkShape("x", x.Shape, x.WithChannels(factor*factor*output.ChannelCount))
 	for row := range factor {
 		extent, fine, coarse := viewBlockRow(output.Values, x.Values, output.Shape, factor, row)
 		copyOperand(extent, fine, coarse)
 	}
-	return t.record(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
+	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
 		x, factor := call.inputs[0], call.output.Width/call.inputs[0].Width
 		for row := range factor {
 			extent, fine, coarse := viewBlockRow(call.output.gradients, t.GetGradients(x), call.output.Shape, factor, row)
@@ -142,7 +142,7 @@ func NewGaussianTaps(sigma float64) []float32 {
 func (t *Tape) Blur(x *Tensor, taps []float32) *Tensor {
 	output := t.NewInput(x.Shape)
 	t.sumTaps(output.Values, true, x.Values, x.Shape, taps, 1)
-	return t.record(operation{output: output, inputs: [3]*Tensor{x}, saved: taps, backpropagate: func(t *Tape, call *operation) {
+	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, saved: taps, backpropagate: func(t *Tape, call *operation) {
 		isUnset := t.prepareGradients(call.inputs[0])
 		t.sumTaps(call.inputs[0].gradients, isUnset, call.output.gradients, call.output.Shape, call.saved, -1)
 	}})
@@ -150,11 +150,11 @@ func (t *Tape) Blur(x *Tensor, taps []float32) *Tensor {
 
 // sumTaps adds the filtered source to result, or overwrites it if isUnset. A direction of -1 mirrors the taps.
 func (t *Tape) sumTaps(result []float32, isUnset bool, source []float32, shape Shape, taps []float32, direction int) {
-	defer t.rewind(t.arenaPosition)
+	defer t.restorePosition(t.arenaPosition)
 	margin := len(taps) / 2
 	padded, paddedShape := t.padImages(source, shape, margin, false), shape.addMargin(margin)
 	rowsShape := Shape{shape.BatchSize, shape.Height, paddedShape.Width, shape.ChannelCount}
-	rows := t.allocate(rowsShape.CountValues())
+	rows := t.allocateValues(rowsShape.CountValues())
 	vertical := weightedSum{extent: getImageExtent(rowsShape), result: viewImages(rows, rowsShape, 0, 0), isUnset: true}
 	for i, tap := range taps {
 		vertical.addTerm(viewImages(padded, paddedShape, margin+direction*(i-(len(taps)-1)/2), 0), tap)

@@ -31,7 +31,7 @@ func (t *Tape) Crop(x *Tensor, top, left, height, width int) *Tensor {
 		x, output := call.inputs[0], call.output
 		addShifted(t.GetGradients(x), x.Shape, output.gradients, output.Shape, -call.integers[0], -call.integers[1], 1)
 	}
-	return t.record(call)
+	return t.recordOperation(call)
 }
 
 // sliceRows treats x and the output as rowCount rows each, and copies the columns from firstColumn on.
@@ -42,7 +42,7 @@ func (t *Tape) sliceRows(x *Tensor, shape Shape, rowCount, firstColumn int) *Ten
 		extent, part, whole := viewColumns(call.output.gradients, t.GetGradients(call.inputs[0]), call.integers[0], call.integers[1])
 		addOperand(extent, whole, part, 1)
 	}
-	return t.record(call)
+	return t.recordOperation(call)
 }
 
 // concatenateRows treats its inputs as rowCount rows each, and appends each row of second to that of first.
@@ -61,7 +61,7 @@ func (t *Tape) concatenateRows(first, second *Tensor, shape Shape, rowCount int)
 			}
 		}
 	}
-	return t.record(call)
+	return t.recordOperation(call)
 }
 
 // viewColumns returns the matrix part, and as many columns of the matrix whole from firstColumn on.

@@ -17,7 +17,7 @@ type arena struct {
 
 type arenaPosition struct{ chunkIndex, offset int }
 
-func (a *arena) allocate(count int) []float32 {
+func (a *arena) allocateValues(count int) []float32 {
 	for ; ; a.chunkIndex, a.offset = a.chunkIndex+1, 0 {
 		if a.chunkIndex == len(a.chunks) {
 			a.chunks = append(a.chunks, nil)
@@ -33,13 +33,13 @@ func (a *arena) allocate(count int) []float32 {
 }
 
 func (a *arena) allocateZeros(count int) []float32 {
-	values := a.allocate(count)
+	values := a.allocateValues(count)
 	clear(values)
 	return values
 }
 
-// rewind frees everything that was allocated after position.
-func (a *arena) rewind(position arenaPosition) { a.arenaPosition = position }
+// restorePosition frees everything that was allocated after position.
+func (a *arena) restorePosition(position arenaPosition) { a.arenaPosition = position }
 
 // operation is one recorded call. It is a struct instead of a closure so that recording allocates nothing.
 type operation struct {
@@ -73,7 +73,7 @@ type Tape struct {
 
 // Reset starts a training step. It invalidates every tensor of the tape.
 func (t *Tape) Reset() {
-	t.rewind(arenaPosition{})
+	t.restorePosition(arenaPosition{})
 	t.freeGradients = t.freeGradients[:0]
 	t.tensorCount, t.operations, t.isInference = 0, t.operations[:0], false
 }
@@ -97,7 +97,7 @@ func (t *Tape) WrapValues(shape Shape, values []float32) *Tensor {
 
 // NewInput returns a constant whose values are undefined until the caller sets all of them.
 func (t *Tape) NewInput(shape Shape) *Tensor {
-	return t.WrapValues(shape, t.allocate(shape.CountValues()))
+	return t.WrapValues(shape, t.allocateValues(shape.CountValues()))
 }
 
 // NewVariable is NewInput for a tensor that receives gradients.
@@ -131,7 +131,7 @@ func (t *Tape) prepareGradients(x *Tensor) bool {
 			return true
 		}
 	}
-	x.gradients = t.allocate(len(x.Values))
+	x.gradients = t.allocateValues(len(x.Values))
 	return true
 }
 
@@ -157,8 +157,8 @@ func (t *Tape) moveGradients(x, source *Tensor, scale float32) {
 	}
 }
 
-// record stores call if one of its inputs needs gradients, and returns its output.
-func (t *Tape) record(call operation) *Tensor {
+// recordOperation stores call if one of its inputs needs gradients, and returns its output.
+func (t *Tape) recordOperation(call operation) *Tensor {
 	for _, input := range call.inputs {
 		if input != nil && input.needsGradients && !t.isInference {
 			call.output.needsGradients = true
@@ -174,7 +174,7 @@ func (t *Tape) record(call operation) *Tensor {
 func (t *Tape) RecordCustom(output *Tensor, backpropagate func(), inputs ...*Tensor) *Tensor {
 	call := operation{output: output, custom: backpropagate, backpropagate: func(_ *Tape, call *operation) { call.custom() }}
 	copy(call.inputs[:len(inputs)], inputs)
-	return t.record(call)
+	return t.recordOperation(call)
 }
 
 // Backpropagate adds the gradients of all losses since Reset to the parameters and variables, and forgets the recorded

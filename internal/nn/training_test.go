@@ -107,8 +107,8 @@ func TestBlurAndPoolEqualTheirConvolutions(t *testing.T) {
 			weights.Values[i] = taps[i/size] * taps[i%size]
 		}
 		tape.Reset()
-		require.InDeltaSlice(t, convolvePlainly(x, weights, zero, 1), tape.Blur(x, taps).Values, 1e-4)
+		require.InDeltaSlice(t, computeReferenceConvolution(x, weights, zero, 1), tape.Blur(x, taps).Values, 1e-4)
 	}
 	quarters := NewConstant(Shape{2, 2, 1, 1}, []float32{0.25, 0.25, 0.25, 0.25})
-	require.InDeltaSlice(t, convolvePlainly(x, quarters, zero, 2), tape.AveragePool(x, 2).Values, 1e-5)
+	require.InDeltaSlice(t, computeReferenceConvolution(x, quarters, zero, 2), tape.AveragePool(x, 2).Values, 1e-5)
 }

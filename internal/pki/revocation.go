@@ -94,7 +94,7 @@ func (a *Authority) signList(list RevocationList) (RevocationList, error) {
 	}
 	template := newTemplate(roleRevocationList, "sketchmix", time.Until(a.root.Leaf.NotAfter))
 	template.URIs = []*url.URL{{Scheme: revocationScheme, Opaque: base64.RawURLEncoding.EncodeToString(encoded)}}
-	keyPair, err := generateCertificate(template, a.root) // The key is discarded, so the certificate authenticates nobody.
+	keyPair, err := generateCertificate(template, a.root) // The key is discarded, so the certificate cannot authenticate.
 	if err == nil {
 		list.Signed = keyPair.Leaf.Raw
 	}

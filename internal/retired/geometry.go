@@ -91,7 +91,7 @@ func (d detector) estimateDistances(photo []uint8) plane.Plane {
 	contrast, _ := measureContrast(photo, outline.Size)
 	state := mixPlanes(listTaps(1, contrast, applyLeakyReLU(contrast, -1)), d.input, d.input[len(d.input)-outline.Width:])
 	for _, block := range d.blocks {
-		for channel, residual := range block.convolve(plane.MapChannels(state, applyActivation)) {
+		for channel, residual := range block.convolvePlanes(plane.MapChannels(state, applyActivation)) {
 			state[channel] = addScaled(residual, state[channel], 1)
 		}
 	}
@@ -118,15 +118,15 @@ func enlargePlane(source plane.Plane, size int) plane.Plane {
 	if size == source.Width {
 		return source
 	}
-	interpolate := func(index int, getValue func(int) float32) float32 {
+	interpolateValue := func(index int, getValue func(int) float32) float32 {
 		position := (float32(index)+0.5)*float32(source.Width)/float32(size) - 0.5
 		first := min(max(int(position), 0), source.Width-2)
 		value := getValue(first)
 		return value + float32((position-float32(first))*(getValue(first+1)-value))
 	}
 	return plane.Generate(size, size, func(x, y int) float32 {
-		return interpolate(y, func(row int) float32 {
-			return interpolate(x, func(column int) float32 { return source.GetRow(row)[column] })
+		return interpolateValue(y, func(row int) float32 {
+			return interpolateValue(x, func(column int) float32 { return source.GetRow(row)[column] })
 		})
 	})
 }

@@ -54,7 +54,7 @@ func (t *pointTile) transformColumns(transform func(pointRow) pointRow) {
 	}
 }
 
-func (c winogradConvolution) convolve(inputs []plane.Plane) []plane.Plane {
+func (c winogradConvolution) convolvePlanes(inputs []plane.Plane) []plane.Plane {
 	size := inputs[0].Width
 	outputs := plane.MapChannels(inputs, func(plane.Plane) plane.Plane { return plane.New(size, size) })
 	for tile := range size * size / (tileSize * tileSize) {

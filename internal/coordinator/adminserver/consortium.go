@@ -123,7 +123,7 @@ func (s *Server) GetOverview(
 		return nil
 	})
 	if err == nil {
-		err = s.tally.addEndedMixes(overview, s.config.StateMachine)
+		err = s.endedMixes.addEndedMixes(overview, s.config.StateMachine)
 	}
 	overview.Members = s.listMembers()
 	return buildResponse(overview, err)

@@ -55,8 +55,8 @@ type Config struct {
 
 // Server implements AdminService and IdentityService.
 type Server struct {
-	config Config
-	tally  mixTally
+	config     Config
+	endedMixes endedMixCounter
 }
 
 // New returns a server and registers its metrics.

@@ -12,9 +12,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 )
 
-// mixTally counts ended mixes by state. It reads each ended mix once, so that a dashboard does not scan the history
+// endedMixCounter counts ended mixes by state. It reads each ended mix once, so that a dashboard does not scan the history
 // on every refresh.
-type mixTally struct {
+type endedMixCounter struct {
 	mutex       sync.Mutex // guards the fields below
 	counts      map[string]uint32
 	lastNumber  uint64          // every mix up to this number is in counts or in liveNumbers
@@ -26,7 +26,7 @@ type mixTally struct {
 // maxRecentMixCount fills one screen of the dashboard.
 const maxRecentMixCount = 20
 
-func (t *mixTally) addEndedMixes(overview *apiv1.Overview, stateMachine *server.StateMachine) error {
+func (t *endedMixCounter) addEndedMixes(overview *apiv1.Overview, stateMachine *server.StateMachine) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.counts == nil {
@@ -49,7 +49,7 @@ func (t *mixTally) addEndedMixes(overview *apiv1.Overview, stateMachine *server.
 	return err
 }
 
-func (t *mixTally) rereadLiveMixes(machine *state.Machine, store kv.Reader) error {
+func (t *endedMixCounter) rereadLiveMixes(machine *state.Machine, store kv.Reader) error {
 	for number := range t.liveNumbers {
 		switch mix, err := machine.GetMix(store, "", number); {
 		case err == nil:
@@ -63,7 +63,7 @@ func (t *mixTally) rereadLiveMixes(machine *state.Machine, store kv.Reader) erro
 	return nil
 }
 
-func (t *mixTally) recordMix(mix *apiv1.Mix) {
+func (t *endedMixCounter) recordMix(mix *apiv1.Mix) {
 	if mixState := mix.GetStatus().GetState(); mixState.IsFinal() {
 		t.counts[mixState.GetName()]++
 		endMs := mix.GetStatus().GetEndedUnixMs()

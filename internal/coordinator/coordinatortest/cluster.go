@@ -174,9 +174,13 @@ func (c *Cluster) EnrollStudio(studio string) *Studio {
 	ctx, home := NewContext(c.t), c.t.TempDir()
 	invitation, err := c.Admin.InviteAgain(ctx, studio, time.Hour)
 	require.NoError(c.t, err)
-	credentials, err := enrollment.Join(ctx, enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	credentials, err := enrollment.Join(ctx,
+		enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
 	require.NoError(c.t, err)
-	return &Studio{Home: home, Credentials: credentials, Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()}}
+	return &Studio{
+		Home: home, Credentials: credentials,
+		Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()},
+	}
 }
 
 // NewClient returns a client of the studio that is closed when the test ends.

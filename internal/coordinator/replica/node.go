@@ -150,7 +150,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.completeRequest(protocol.Completion{Request: pending.request, Err: ErrStopped})
 	}
 	if errors.Is(err, errStorageStuck) {
-		return err // The goroutines and the lock stay with the stuck storage until the process exits.
+		return err // The goroutines and the lock stay with the unresponsive storage until the process exits.
 	}
 	n.transport.WaitUntilStopped()
 	return errors.Join(err, n.directoryLock.Close())

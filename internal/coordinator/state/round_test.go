@@ -151,7 +151,7 @@ func TestClaimAdmitsOneSender(t *testing.T) {
 	f.requireRefused(newClaim(f.newUpload("a", mix, 2), 2), apiv1.RefusalCode_REFUSAL_CODE_CONFLICT)
 }
 
-func TestDeliveryAloneNotifiesNobody(t *testing.T) {
+func TestDeliveryAloneSendsNoNotification(t *testing.T) {
 	f := newFixture(t, 2, 1)
 	mix := f.createMix("a", "b")
 	for notifiedCount, studio := range []string{"a", "b"} {

@@ -37,7 +37,7 @@ func buildTable(function func(float64) float64) *table {
 	return &values
 }
 
-func (t *table) interpolate(argument float32) float32 {
+func (t *table) interpolateValue(argument float32) float32 {
 	position := plane.Clamp(argument, 0, 1) * lookUpSize
 	index := int(position)
 	return t[index] + (position-float32(index))*(t[index+1]-t[index])
@@ -47,11 +47,11 @@ func (t *table) interpolate(argument float32) float32 {
 func convertToLab(photo []plane.Plane) []plane.Plane {
 	lab := plane.MapChannels(photo, func(channel plane.Plane) plane.Plane { return plane.New(channel.Width, channel.Height) })
 	for index := range photo[0].Values {
-		red, green := linearLight.interpolate(photo[0].Values[index]), linearLight.interpolate(photo[1].Values[index])
-		blue := linearLight.interpolate(photo[2].Values[index])
-		x := perceivedLight.interpolate(0.4340*red + 0.3762*green + 0.1898*blue)
-		y := perceivedLight.interpolate(0.2127*red + 0.7151*green + 0.0722*blue)
-		z := perceivedLight.interpolate(0.0178*red + 0.1095*green + 0.8727*blue)
+		red, green := linearLight.interpolateValue(photo[0].Values[index]), linearLight.interpolateValue(photo[1].Values[index])
+		blue := linearLight.interpolateValue(photo[2].Values[index])
+		x := perceivedLight.interpolateValue(0.4340*red + 0.3762*green + 0.1898*blue)
+		y := perceivedLight.interpolateValue(0.2127*red + 0.7151*green + 0.0722*blue)
+		z := perceivedLight.interpolateValue(0.0178*red + 0.1095*green + 0.8727*blue)
 		lab[0].Values[index], lab[1].Values[index], lab[2].Values[index] = 116*y-16, 500*(x-y), 200*(y-z)
 	}
 	return lab

@@ -45,7 +45,7 @@ func describeSketch(sketch plane.Plane) (features descriptor) {
 	return features
 }
 
-func (d descriptor) subtract(other descriptor) descriptor {
+func (d descriptor) computeDifference(other descriptor) descriptor {
 	for index := range d {
 		d[index] -= other[index]
 	}
@@ -60,6 +60,6 @@ func (d descriptor) computeDot(other descriptor) (sum float64) {
 }
 
 func (d descriptor) computeDistance(other descriptor) float64 {
-	difference := d.subtract(other)
+	difference := d.computeDifference(other)
 	return math.Sqrt(difference.computeDot(difference))
 }

@@ -1,4 +1,4 @@
-// Package groups detects that the sketches of one style form clearly different groups, such as the hands of two designers,
+// Package groups detects that the sketches of one style form clearly different groups, such as the styles of two designers,
 // or flats and illustrations. journal/style-groups.md has the measurements behind the constants.
 package groups
 
@@ -50,7 +50,7 @@ func measureSeparation(first, second cluster) float64 {
 	for _, c := range []cluster{first, second} {
 		mean := c.computeMean()
 		for _, member := range c {
-			offset := member.subtract(mean)
+			offset := member.computeDifference(mean)
 			covariance.SymRankOne(covariance, 1/float64(2*len(c)), mat.NewVecDense(featureCount, offset[:]))
 		}
 	}

@@ -21,7 +21,7 @@ type variant struct {
 	renderPairs func(studio synthetic.Studio, member int, seed uint64, imageSize int) *dataset.Pairs
 }
 
-// usualPairCount is the smallest data set of the brief.
+// usualPairCount is the size of a small studio's data set.
 const usualPairCount = 2000
 
 var variants = []variant{

@@ -52,8 +52,8 @@ func (c *compositor) placeGarment(g garment) garment {
 	return garment{placed[:3], placed[3].MapValues(func(value float32) float32 { return plane.Clamp(value, 0, 1) })}
 }
 
-// recolor permutes the channels of photo and changes their gain and offset.
-func (c *compositor) recolor(photo []plane.Plane) []plane.Plane {
+// recolorPhoto permutes the channels of photo and changes their gain and offset.
+func (c *compositor) recolorPhoto(photo []plane.Plane) []plane.Plane {
 	gain, result := c.sampleUniform(0.4, 1.3), make([]plane.Plane, len(photo))
 	offset := c.sampleUniform(0, 1.1) * (1 - gain)
 	for channel, source := range c.random.Perm(len(photo)) {
@@ -80,16 +80,16 @@ func (c *compositor) sampleTexture(isFabric bool) []plane.Plane {
 		}
 	}
 	phaseX, phaseY := c.random.IntN(4*radius), c.random.IntN(4*radius)
-	reflect := func(index int) int { return min(index%(4*radius), 4*radius-index%(4*radius)) - radius }
+	reflectIndex := func(index int) int { return min(index%(4*radius), 4*radius-index%(4*radius)) - radius }
 	return plane.MapChannels(g.photo, func(channel plane.Plane) plane.Plane {
 		return plane.Generate(c.width, c.height, func(x, y int) float32 {
-			return channel.GetPixel(centerX+reflect(x+phaseX), centerY+reflect(y+phaseY))
+			return channel.GetPixel(centerX+reflectIndex(x+phaseX), centerY+reflectIndex(y+phaseY))
 		})
 	})
 }
 
-// overlay returns front over back with the given opacity.
-func overlay(back, front []plane.Plane, opacity plane.Plane) []plane.Plane {
+// overlayPlanes returns front over back with the given opacity.
+func overlayPlanes(back, front []plane.Plane, opacity plane.Plane) []plane.Plane {
 	result := make([]plane.Plane, len(back))
 	for channel := range result {
 		result[channel] = front[channel].MultiplyValues(opacity)
@@ -109,7 +109,7 @@ func (c *compositor) fillGray(luminance float32) []plane.Plane {
 func (c *compositor) addSecondSurface(backdrop []plane.Plane) []plane.Plane {
 	sine, cosine := math.Sincos(math.Pi/2*float64(c.random.IntN(4)) + 0.2*c.random.NormFloat64())
 	distance := float64(c.sampleUniform(0.15, 0.48))
-	return overlay(backdrop, c.sampleTexture(c.sampleBool(0.3)), plane.Generate(c.width, c.height, func(x, y int) float32 {
+	return overlayPlanes(backdrop, c.sampleTexture(c.sampleBool(0.3)), plane.Generate(c.width, c.height, func(x, y int) float32 {
 		position := cosine*(float64(x)/float64(c.width)-0.5) + sine*(float64(y)/float64(c.height)-0.5)
 		return plane.Clamp(float32(80*(position-distance)), 0, 1)
 	}))
@@ -127,7 +127,7 @@ func (c *compositor) sampleBackdrop(g garment, isCut bool) []plane.Plane {
 		shadow := g.mask.Blur(float64(c.sampleUniform(0.8, 3)))
 		darkness, offsetX, offsetY := c.sampleUniform(0, 0.6), c.random.IntN(7)-3, c.random.IntN(7)-4
 		texture := c.sampleTexture(c.sampleBool(0.35))
-		backdrop = overlay(texture, c.fillGray(0), plane.Generate(c.width, c.height, func(x, y int) float32 {
+		backdrop = overlayPlanes(texture, c.fillGray(0), plane.Generate(c.width, c.height, func(x, y int) float32 {
 			return darkness * shadow.GetPixel(x+offsetX, y+offsetY)
 		}))
 	}
@@ -167,18 +167,18 @@ func (c *compositor) sampleExample() finder.Example {
 	}
 	fabric := g.photo
 	if c.sampleBool(0.3) {
-		fabric = c.recolor(fabric)
+		fabric = c.recolorPhoto(fabric)
 	}
 	if c.sampleBool(0.3) { // Panels of another fabric, which may have the backdrop's color.
 		threshold, field := c.sampleUniform(0, 1), sampleField(c.random, c.width, c.height, 3+c.random.IntN(6))
 		panels := field.MapValues(func(value float32) float32 { return plane.Clamp(12*(value-threshold), 0, 1) })
 		if c.sampleBool(0.4) {
-			fabric = overlay(fabric, overlay(fabric, c.fillGray(1), c.fillGray(c.sampleUniform(0.7, 0.9))[0]), panels)
+			fabric = overlayPlanes(fabric, overlayPlanes(fabric, c.fillGray(1), c.fillGray(c.sampleUniform(0.7, 0.9))[0]), panels)
 		} else {
-			fabric = overlay(fabric, c.sampleTexture(true), panels)
+			fabric = overlayPlanes(fabric, c.sampleTexture(true), panels)
 		}
 	}
-	photo := overlay(c.sampleBackdrop(g, isCut), fabric, g.mask)
+	photo := overlayPlanes(c.sampleBackdrop(g, isCut), fabric, g.mask)
 	if c.sampleBool(0.1) {
 		gray := plane.ComputeLuminance(photo)
 		photo = []plane.Plane{gray, gray, gray}

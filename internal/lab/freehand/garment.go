@@ -50,9 +50,9 @@ func sampleField(random *rand.Rand, width, height, cellCount int) plane.Plane {
 	return field.MapValues(func(value float32) float32 { return (value - mean) / deviation })
 }
 
-// displace returns g as a person would copy it: with details omitted, other proportions and a smooth distortion. At strength
+// displaceOutline returns g as a person would copy it: with details omitted, other proportions and a smooth distortion. At strength
 // 1 the outline moves by 4.5% of the image on average, as in the QMUL Shoe-V2 sketches.
-func (g garment) displace(random *rand.Rand, strength float64) garment {
+func (g garment) displaceOutline(random *rand.Rand, strength float64) garment {
 	const omittedShare, logScaleMean, logScaleDeviation, logAspectDeviation = 0.3, -0.17, 0.1, 0.18
 	const shiftDeviation, warpDeviation = 0.01, 0.046
 	if strength == 0 {

@@ -28,7 +28,7 @@ type PairOptions struct {
 	Seed     uint64
 }
 
-func (o PairOptions) validate() error {
+func (o PairOptions) checkValues() error {
 	if len(o.Styles) == 0 {
 		return errors.New("no style is selected")
 	}
@@ -72,7 +72,7 @@ func visitGarments(ctx context.Context, directory string, visit func(index int, 
 // WritePairs sketches the photos under photoDirectory, and returns the number of photos that it used. It writes
 // studios/STYLE/{photos,sketches}, held-out photos to held-out, and their aligned sketches to references/STYLE.
 func WritePairs(ctx context.Context, photoDirectory, outputDirectory string, options PairOptions) (int, error) {
-	if err := options.validate(); err != nil {
+	if err := options.checkValues(); err != nil {
 		return 0, err
 	}
 	if entries, _ := os.ReadDir(outputDirectory); len(entries) > 0 {
@@ -90,7 +90,7 @@ func WritePairs(ctx context.Context, photoDirectory, outputDirectory string, opt
 		}
 		style := options.Styles[(index-index/heldOutInterval)%len(options.Styles)]
 		directory := filepath.Join(outputDirectory, "studios", style)
-		sketch := g.displace(random, options.Strength).renderSketches(random, style)[0]
+		sketch := g.displaceOutline(random, options.Strength).renderSketches(random, style)[0]
 		return errors.Join(writeImage(filepath.Join(directory, "photos", name+".jpg"), g.photo...),
 			writeImage(filepath.Join(directory, "sketches", name+".png"), sketch.Invert()))
 	})

@@ -18,10 +18,10 @@ func TrainPublicFinder(ctx context.Context, photoDirectory string, stepCount int
 	var mutex sync.Mutex // guards byIndex
 	byIndex := map[int]garment{}
 	_, err := visitGarments(ctx, photoDirectory, func(index int, g garment) error {
-		shrink := func(image plane.Plane) plane.Plane {
+		shrinkPlane := func(image plane.Plane) plane.Plane {
 			return image.Resize(image.Width*finder.Size/renderSize, image.Height*finder.Size/renderSize)
 		}
-		g = garment{plane.MapChannels(g.photo, shrink), shrink(g.mask)}
+		g = garment{plane.MapChannels(g.photo, shrinkPlane), shrinkPlane(g.mask)}
 		mutex.Lock()
 		defer mutex.Unlock()
 		byIndex[index] = g

@@ -97,12 +97,12 @@ func (m *matcher) evaluateObservation(ctx context.Context, observed observation,
 		floats.AddScaled(correlations[:], scores[index]-floats.Sum(scores)/float64(len(scores)), decoy[:])
 	}
 	lowerCount := floats.Count(func(score float64) bool { return score < plantedScore }, scores)
-	estimate, err := m.climbScore(ctx, correlations.selectDarkCells(), observed)
+	estimate, err := m.maximizeScore(ctx, correlations.selectDarkCells(), observed)
 	return estimate, float64(lowerCount) / float64(len(scores)), err
 }
 
-// climbScore flips one cell of estimate at a time, and keeps the flips that raise the score.
-func (m *matcher) climbScore(ctx context.Context, estimate logo, observed observation) (logo, error) {
+// maximizeScore flips one cell of estimate at a time, and keeps the flips that raise the score.
+func (m *matcher) maximizeScore(ctx context.Context, estimate logo, observed observation) (logo, error) {
 	bestScore, err := m.scoreLogo(ctx, estimate, observed)
 	for step, lastGain := 0, 0; err == nil && step < min(lastGain+cellCount, maxSweepCount*cellCount); step++ {
 		var score float64

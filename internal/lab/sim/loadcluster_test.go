@@ -91,7 +91,8 @@ func (c *loadCluster) connectStudios(workstationCount int, link shaper.Link) {
 		dial, err := client.NewDialer(proxyURL)
 		require.NoError(t, err)
 		for range workstationCount {
-			workstation, err := client.New(client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS(), Dial: dial, Logger: logger})
+			workstation, err := client.New(
+				client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS(), Dial: dial, Logger: logger})
 			require.NoError(t, err)
 			t.Cleanup(workstation.Close)
 			studio.workstations = append(studio.workstations, workstation)
@@ -120,7 +121,8 @@ func (c *loadCluster) enrollStudio(id string) *pki.Credentials {
 	invitation, err := c.Admin.Invite(c.t.Context(), id, time.Hour)
 	require.NoError(c.t, err)
 	home := filepath.Join(c.t.TempDir(), id)
-	_, err = enrollment.Join(c.t.Context(), enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	_, err = enrollment.Join(c.t.Context(),
+		enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
 	require.NoError(c.t, err)
 	credentials, err := pki.OpenCredentials(home)
 	require.NoError(c.t, err)
@@ -157,7 +159,8 @@ func (c *loadCluster) createMixes(count int) []uint64 {
 
 // newDelta returns a valid delta for an averaged round of a mix in which no round was refused.
 func (c *loadCluster) newDelta(mix uint64, round uint32, variant int) (*apiv1.DeltaHeader, []byte) {
-	return &apiv1.DeltaHeader{Mix: mix, Round: round, BaseVersion: round - 1}, loadmodel.GenerateDelta(c.layout, 0, mix<<32+uint64(round)<<8+uint64(variant))
+	header := &apiv1.DeltaHeader{Mix: mix, Round: round, BaseVersion: round - 1}
+	return header, loadmodel.GenerateDelta(c.layout, 0, mix<<32+uint64(round)<<8+uint64(variant))
 }
 
 // listFullReceipts requires roundCount rounds, each committed with a delta of every member.

@@ -137,7 +137,8 @@ func (r *Report) FindFailure() error {
 	}
 	for _, mix := range r.Mixes {
 		if mix.State != stateComplete && !mix.HasLostStudio {
-			failures = append(failures, fmt.Sprintf("mix %d is %s, with missing studios %q and reason %q", mix.Index, mix.State, mix.MissingStudios, mix.Reason))
+			failures = append(failures,
+				fmt.Sprintf("mix %d is %s, with missing studios %q and reason %q", mix.Index, mix.State, mix.MissingStudios, mix.Reason))
 		}
 	}
 	if len(failures) == 0 {
@@ -173,7 +174,8 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "mixes        %d of %d complete, %d reported as poor, %d rounds committed, %d refused\n",
 		completeCount, len(r.Mixes), poorCount, committedCount, refusedCount)
-	fmt.Fprintf(&text, "history      %d violations, %d accepted uploads, largest %d bytes\n", len(r.Violations), r.AcceptedUploadCount, r.MaxUploadBytes)
+	fmt.Fprintf(&text, "history      %d violations, %d accepted uploads, largest %d bytes\n", len(r.Violations),
+		r.AcceptedUploadCount, r.MaxUploadBytes)
 	fmt.Fprintf(&text, "upload ack   %s\n", r.UploadAckMs.formatValues("%.0f ms"))
 	fmt.Fprintf(&text, "elections    %d\n", r.ElectionCount)
 	for _, fault := range r.Faults {
@@ -191,9 +193,11 @@ func (r *Report) WriteSummary(writer io.Writer) error {
 			*r.MedianBlendError, r.PassingBlendCount, maxPassingBlendError, *r.MedianRetrieval)
 	}
 	limit := r.LowerBound
-	fmt.Fprintf(&text, "lower bound  %.2f s (compute %.2f, uplink %.2f, downlink %.2f, round trips %.2f, host %.2f)\n", limit.Seconds,
-		limit.BusiestComputeSeconds, limit.BusiestUplinkSeconds, limit.BusiestDownlinkSeconds, limit.RoundTripSeconds, limit.HostComputeSeconds)
-	fmt.Fprintf(&text, "p99 bound    %.2f s (critical path %.2f, queueing %.2f)\n", limit.P99Seconds, limit.P99CriticalPathSeconds, limit.P99QueueingSeconds)
+	fmt.Fprintf(&text, "lower bound  %.2f s (compute %.2f, uplink %.2f, downlink %.2f, round trips %.2f, host %.2f)\n",
+		limit.Seconds, limit.BusiestComputeSeconds, limit.BusiestUplinkSeconds, limit.BusiestDownlinkSeconds,
+		limit.RoundTripSeconds, limit.HostComputeSeconds)
+	fmt.Fprintf(&text, "p99 bound    %.2f s (critical path %.2f, queueing %.2f)\n", limit.P99Seconds,
+		limit.P99CriticalPathSeconds, limit.P99QueueingSeconds)
 	fmt.Fprintf(&text, "mix duration %s\n", r.MixDurationSeconds.formatValues("%.2f s"))
 	_, err := io.WriteString(writer, text.String())
 	return err

@@ -22,7 +22,7 @@ func TestPercentilesUseNearestRankWithNilAsInfinite(t *testing.T) {
 	require.Equal(t, Percentiles{}, computePercentiles(nil))
 }
 
-func TestOnlyALostStudioExcusesAnIncompleteMix(t *testing.T) {
+func TestIncompleteMixIsAFailureUnlessAStudioIsLost(t *testing.T) {
 	report := Report{Mixes: []MixReport{{State: stateComplete}, {Index: 1, State: "partial", HasLostStudio: true}}}
 	require.NoError(t, report.FindFailure())
 	report.Violations = []checker.Violation{{Rule: checker.RuleFork, Message: "two receipts"}}

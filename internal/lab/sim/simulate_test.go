@@ -44,7 +44,8 @@ func runSimulation(t *testing.T, directory, faults string, flags ...string) (*si
 		"studios": [{"id": "Atelier É", %[3]s}, {"id": "studio-01", %[3]s}, {"id": "c", %[3]s}]}`, mix, faults, link)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "scenario.json"), []byte(content), 0o600))
 	require.NoError(t, os.MkdirAll(filepath.Join(directory, "results"), 0o700))
-	command := exec.CommandContext(t.Context(), executable, append([]string{"simulate", "scenario.json", "--output", "results", "--timeout", "5m"}, flags...)...)
+	command := exec.CommandContext(t.Context(), executable,
+		append([]string{"simulate", "scenario.json", "--output", "results", "--timeout", "5m"}, flags...)...)
 	command.Dir = directory
 	output, runErr := command.CombinedOutput()
 	stateDirectories, err := filepath.Glob(filepath.Join(directory, "results", "state-*"))
@@ -61,7 +62,8 @@ func runSimulation(t *testing.T, directory, faults string, flags ...string) (*si
 
 func writeDataSets(t *testing.T, directory string, pairCount int) {
 	for i, id := range studioIDs {
-		require.NoError(t, dataset.WritePairs(filepath.Join(directory, "data", id), synthetic.NewStudio(1, i).RenderPairs(pairCount, sim.ImageSize)))
+		require.NoError(t,
+			dataset.WritePairs(filepath.Join(directory, "data", id), synthetic.NewStudio(1, i).RenderPairs(pairCount, sim.ImageSize)))
 	}
 }
 
@@ -133,8 +135,9 @@ func TestUnusableDataFailsTheSetup(t *testing.T) {
 
 func TestTimeoutFailsTheRunAndKeepsTheReport(t *testing.T) {
 	t.Parallel()
-	report, output, err := runSimulation(t, t.TempDir(), `{"at_s": 0, "action": "partition", "target": "coordinator:all", "duration_s": 3600}`,
-		"--synthetic-delta-bytes", "2000", "--timeout", "20s")
+	report, output, err := runSimulation(t, t.TempDir(),
+		`{"at_s": 0, "action": "partition", "target": "coordinator:all", "duration_s": 3600}`, "--synthetic-delta-bytes", "2000",
+		"--timeout", "20s")
 	require.Error(t, err)
 	require.Contains(t, output, "the timeout of 20s has passed")
 	require.NotNil(t, report, output)
@@ -145,7 +148,8 @@ func TestTimeoutFailsTheRunAndKeepsTheReport(t *testing.T) {
 func TestPhotosThatSketchesWouldReplaceAreRefused(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	require.NoError(t, dataset.WritePairs(filepath.Join(directory, "results", "mixes", "0"), synthetic.NewStudio(2, 0).RenderPairs(1, sim.ImageSize)))
+	require.NoError(t,
+		dataset.WritePairs(filepath.Join(directory, "results", "mixes", "0"), synthetic.NewStudio(2, 0).RenderPairs(1, sim.ImageSize)))
 	_, output, err := runSimulation(t, directory, "", "--photos", "results/mixes/0")
 	require.Error(t, err)
 	require.Contains(t, output, "choose another --output")

@@ -83,7 +83,9 @@ func (t *traffic) addRecord(record *history.Record) {
 // measureAckDelay returns the number of uploads that were in flight at a fault, and their longest time from the
 // fault, or from their start if that is later, to their acknowledgement. It omits an upload during which its own
 // studio had one of the faults. A studio's allowance is subtracted from the times of its uploads.
-func (t *traffic) measureAckDelay(faultTime time.Time, faults []*faultRecord, allowances map[string]time.Duration) (uploadCount int, maxDelay time.Duration) {
+func (t *traffic) measureAckDelay(
+	faultTime time.Time, faults []*faultRecord, allowances map[string]time.Duration,
+) (uploadCount int, maxDelay time.Duration) {
 nextUpload:
 	for key, upload := range t.uploads {
 		if upload.ackTime.Before(faultTime) || upload.startTime.After(faultTime.Add(inflightWindow)) {

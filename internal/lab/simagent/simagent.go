@@ -69,7 +69,7 @@ func (o Options) Configure(config *studio.Config) (err error) {
 	return err
 }
 
-// RunAgent is Agent.Run with the options' stalls. Heartbeats continue during a stall, and the coordinator is not told.
+// RunAgent is Agent.Run with the options' stalls. Heartbeats continue during a stall, and the coordinator is not notified.
 func (o Options) RunAgent(ctx context.Context, agent *studio.Agent) error {
 	if o.StallFile == "" {
 		return agent.Run(ctx)

@@ -107,7 +107,8 @@ func (camera Camera) drawClutter(c canvas) []float64 {
 		center := point{FrameUnits * c.random.Float64(), FrameUnits * c.random.Float64()}
 		direction, halfLength := newDirection(90*math.Round(c.random.Float64())+10*c.random.NormFloat64()), sampleUniform(c.random, 1, 10)
 		half := point{direction.x * halfLength, direction.y * halfLength}
-		c.drawSegment(clutter, point{center.x - half.x, center.y - half.y}, point{center.x + half.x, center.y + half.y}, sampleUniform(c.random, 0.8, 3))
+		c.drawSegment(clutter, point{center.x - half.x, center.y - half.y}, point{center.x + half.x, center.y + half.y},
+			sampleUniform(c.random, 0.8, 3))
 	}
 	mottling := newNoise(5)(c)
 	for index := range clutter {

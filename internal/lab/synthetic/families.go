@@ -79,7 +79,8 @@ var regularFills = []Family{
 	}},
 	{"crosshatch", development, func(sampleRange sampler) []layer {
 		degrees, period := sampleRange(35, 55), sampleRange(3.2, 4.2)
-		return fillInside(sampleRange(0.6, 0.85), combinePatterns(newStripes(degrees, period, 0.8), newStripes(degrees+90, period, 0.8), math.Max))
+		return fillInside(sampleRange(0.6, 0.85),
+			combinePatterns(newStripes(degrees, period, 0.8), newStripes(degrees+90, period, 0.8), math.Max))
 	}},
 	{"herringbone", development, func(sampleRange sampler) []layer {
 		halfPeriod := sampleRange(2.5, 3.5)
@@ -132,14 +133,17 @@ var structuredFills = []Family{
 		return fillInside(sampleRange(0.6, 0.9), newContour(-sampleRange(1.7, 2.2), sampleRange(0.7, 1)))
 	}},
 	{"topstitch", heldOut, func(sampleRange sampler) []layer {
-		return fillInside(sampleRange(0.75, 1), multiplyPatterns(newContour(-sampleRange(1.5, 1.9), sampleRange(0.9, 1.1)), newDashes(sampleRange(2.5, 3.5), 0.55)))
+		return fillInside(sampleRange(0.75, 1),
+			multiplyPatterns(newContour(-sampleRange(1.5, 1.9), sampleRange(0.9, 1.1)), newDashes(sampleRange(2.5, 3.5), 0.55)))
 	}},
 	{"hem_band", development, func(sampleRange sampler) []layer {
-		return fillInside(sampleRange(0.6, 0.9), mapPattern(newShiftedMask(0, -sampleRange(2.5, 3.5)), func(mask float64) float64 { return 1 - mask }))
+		return fillInside(sampleRange(0.6, 0.9),
+			mapPattern(newShiftedMask(0, -sampleRange(2.5, 3.5)), func(mask float64) float64 { return 1 - mask }))
 	}},
 	{"side_shading", heldOut, func(sampleRange sampler) []layer {
 		slope := sampleRange.drawSign() / sampleRange(3, 5)
-		return fillInside(sampleRange(0.6, 0.85), newFixed(func(g *Garment, at pixel) float64 { return clampToUnit(0.3 + slope*(at.x-g.CenterX)) }))
+		return fillInside(sampleRange(0.6, 0.85),
+			newFixed(func(g *Garment, at pixel) float64 { return clampToUnit(0.3 + slope*(at.x-g.CenterX)) }))
 	}},
 	{"gradient_wash", development, func(sampleRange sampler) []layer {
 		slope := sampleRange.drawSign() * sampleRange(1, 1.4)
@@ -149,10 +153,13 @@ var structuredFills = []Family{
 	}},
 	{"pooled_wash", development, func(sampleRange sampler) []layer {
 		depth := sampleRange(1.5, 2.5)
-		return fillInside(sampleRange(0.7, 0.95), newFixed(func(_ *Garment, at pixel) float64 { return math.Exp(min(0, at.distance) / depth) }))
+		return fillInside(sampleRange(0.7, 0.95),
+			newFixed(func(_ *Garment, at pixel) float64 { return math.Exp(min(0, at.distance) / depth) }))
 	}},
 	{"offset_marker", development, func(sampleRange sampler) []layer {
-		return []layer{{frameInk, sampleRange(0.35, 0.55), newShiftedMask(sampleRange.drawSign()*sampleRange(1, 1.8), -sampleRange(0.5, 1.5))}}
+		return []layer{
+			{frameInk, sampleRange(0.35, 0.55), newShiftedMask(sampleRange.drawSign()*sampleRange(1, 1.8), -sampleRange(0.5, 1.5))},
+		}
 	}},
 }
 
@@ -180,7 +187,12 @@ var lineVariations = []Family{
 		})}}
 	}},
 	{"beaded_line", development, func(sampleRange sampler) []layer {
-		return []layer{{lineWidth, sampleRange(0.6, 0.85), mapPattern(newDashes(sampleRange(3, 4), 0.5), func(dash float64) float64 { return 2*dash - 0.8 })}}
+		return []layer{
+			{
+				lineWidth, sampleRange(0.6, 0.85),
+				mapPattern(newDashes(sampleRange(3, 4), 0.5), func(dash float64) float64 { return 2*dash - 0.8 }),
+			},
+		}
 	}},
 	{"retraced_line", development, func(sampleRange sampler) []layer {
 		drift, width := sampleRange(1.2, 1.8), sampleRange(0.7, 1)
@@ -203,14 +215,17 @@ var surrounds = []Family{
 		return []layer{{outsideInk, sampleRange(0.5, 0.75), shadow}, {insideInk, sampleRange(0, 0.2), drawFlat}}
 	}},
 	{"spatter", heldOut, func(sampleRange sampler) []layer {
-		return fillOutside(sampleRange(0.6, 0.85), multiplyPatterns(newMarks(sampleRange(0.22, 0.35), 0, 0), newSurround(sampleRange(2.6, 3.4))))
+		return fillOutside(sampleRange(0.6, 0.85),
+			multiplyPatterns(newMarks(sampleRange(0.22, 0.35), 0, 0), newSurround(sampleRange(2.6, 3.4))))
 	}},
 	{"halo_wash", development, func(sampleRange sampler) []layer {
 		reach := sampleRange(2.5, 3.8)
-		return fillOutside(sampleRange(0.5, 0.75), newFixed(func(_ *Garment, at pixel) float64 { return clampToUnit(1 - at.distance/reach) }))
+		return fillOutside(sampleRange(0.5, 0.75),
+			newFixed(func(_ *Garment, at pixel) float64 { return clampToUnit(1 - at.distance/reach) }))
 	}},
 	{"background_hatch", heldOut, func(sampleRange sampler) []layer {
-		return fillOutside(sampleRange(0.5, 0.75), multiplyPatterns(newStripes(sampleRange(35, 55), sampleRange(2.6, 3.4), 1.1), newSurround(sampleRange(2.6, 3.4))))
+		return fillOutside(sampleRange(0.5, 0.75),
+			multiplyPatterns(newStripes(sampleRange(35, 55), sampleRange(2.6, 3.4), 1.1), newSurround(sampleRange(2.6, 3.4))))
 	}},
 	{"ground_shadow", development, func(sampleRange sampler) []layer {
 		radiusX, radiusY := sampleRange(6, 7.5), sampleRange(1.4, 2)

@@ -32,16 +32,16 @@ type FashionMNIST struct{ training, test fashionSplit }
 // LoadFashionMNIST reads the four *-ubyte.gz files in directory.
 func LoadFashionMNIST(directory string) (*FashionMNIST, error) {
 	photos := &FashionMNIST{}
-	if err := photos.training.load(filepath.Join(directory, "train")); err != nil {
+	if err := photos.training.loadFiles(filepath.Join(directory, "train")); err != nil {
 		return nil, err
 	}
-	if err := photos.test.load(filepath.Join(directory, "t10k")); err != nil {
+	if err := photos.test.loadFiles(filepath.Join(directory, "t10k")); err != nil {
 		return nil, err
 	}
 	return photos, nil
 }
 
-func (s *fashionSplit) load(pathPrefix string) error {
+func (s *fashionSplit) loadFiles(pathPrefix string) error {
 	labels, err := readIDXFile(pathPrefix+"-labels-idx1-ubyte.gz", nil)
 	if err != nil {
 		return err

@@ -78,7 +78,10 @@ func sampleHalfOutline(random *rand.Rand, category int) []point {
 	case 1: // dress
 		return []point{{0, top}, {sampleRange(1.8, 2.8), top}, {sampleRange(2, 2.8), top + 4}, {sampleRange(4.5, 6.5), bottom}, {0, bottom}}
 	case 2: // trousers
-		return []point{{0, top}, {sampleRange(3.2, 4.2), top}, {sampleRange(4.5, 6), bottom}, {sampleRange(1, 1.8), bottom}, {0, top + sampleRange(4, 6)}}
+		return []point{
+			{0, top}, {sampleRange(3.2, 4.2), top}, {sampleRange(4.5, 6), bottom}, {sampleRange(1, 1.8), bottom},
+			{0, top + sampleRange(4, 6)},
+		}
 	case 3: // skirt
 		return []point{{0, top + 2}, {sampleRange(2.2, 3.5), top + 2}, {sampleRange(4.5, 6.5), bottom - 1}, {0, bottom - 1}}
 	default: // jacket

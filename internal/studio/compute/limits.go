@@ -137,5 +137,5 @@ func (e *Engine) getPauseReason() string {
 	return e.limits.pauseReason
 }
 
-// SetSuspended stops or resumes all training, and tells nobody.
+// SetSuspended stops or resumes all training, without notifying the coordinator.
 func (e *Engine) SetSuspended(isSuspended bool) { e.setSuspended(suspendedByCaller, isSuspended) }

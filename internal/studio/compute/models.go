@@ -50,7 +50,7 @@ func (e *Engine) refuseBuiltInModel(name string) error {
 	return nil
 }
 
-// EnableModel is the only place where the agent takes a model from the coordinator. It keeps that copy, and leaves any
+// EnableModel is the only call in which the agent takes a model from the coordinator. It keeps that copy, and leaves any
 // mix whose model differs from it.
 func (e *Engine) EnableModel(name string, downloadModel func() (*apiv1.Model, error)) (*apiv1.LocalModel, error) {
 	e.modelMutex.Lock()

@@ -20,7 +20,7 @@ import (
 const (
 	// The delay between two attempts doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 15 * time.Second
-	// reportedFailureCount is the number of consecutive failures at which the owner and the partners are told.
+	// reportedFailureCount is the number of consecutive failures at which the owner and the partners are notified.
 	reportedFailureCount = 3
 	// maxStatefulFailureCount is the number of a trainer's consecutive errors, about 13 s of them, after which the task's
 	// reused state counts as a possible cause.

@@ -118,7 +118,7 @@ func TestCancelledTaskHoldsItsSlotUntilTheExecutorStops(t *testing.T) {
 	})
 }
 
-func TestOnlyTheHolderCompletesALeaseAndIsToldOfARefusal(t *testing.T) {
+func TestOnlyTheHolderCompletesALeaseAndReceivesARefusal(t *testing.T) {
 	testWithLease(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.CompleteLease(Holder{Queue: holder.Queue, Name: "second"},
 			&apiv1.CompleteTaskRequest{LeaseId: f.leaseID}))

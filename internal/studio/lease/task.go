@@ -32,7 +32,7 @@ type Task struct {
 	Alternative <-chan struct{}
 	// ReportProgress, if not nil, receives the executor's progress reports.
 	ReportProgress func(*apiv1.GeneratorResult)
-	// CheckReport, if not nil, validates a successful report while its executor can still be told. It may change it.
+	// CheckReport, if not nil, validates a successful report while its executor can still be notified. It may change it.
 	CheckReport func(*apiv1.CompleteTaskRequest) error
 }
 

@@ -17,7 +17,7 @@ func TestEntriesSumToByteCounter(t *testing.T) {
 	require.NoError(t, err)
 	defer records.Close()
 	var sentBytes uint64
-	book, now := New(records, func() uint64 { return sentBytes }), time.Unix(1_000_000, 0)
+	ledger, now := New(records, func() uint64 { return sentBytes }), time.Unix(1_000_000, 0)
 	listSizesByRound := func() map[uint32][]uint64 {
 		sizes := map[uint32][]uint64{}
 		require.NoError(t, records.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
@@ -28,23 +28,23 @@ func TestEntriesSumToByteCounter(t *testing.T) {
 	}
 
 	header := &apiv1.DeltaHeader{Mix: 1, Round: 1}
-	repeated, err := book.BeginUpload(header, []string{"trunk"}, make([]byte, 500), now)
+	repeated, err := ledger.BeginUpload(header, []string{"trunk"}, make([]byte, 500), now)
 	require.NoError(t, err)
 	require.Equal(t, map[uint32][]uint64{1: {500}}, listSizesByRound(), "the entry precedes the transmission")
 	sentBytes += 300
-	require.NoError(t, book.Flush(now))
+	require.NoError(t, ledger.Flush(now))
 	sentBytes += 200 + 500 + 70
-	require.NoError(t, book.RecordTransmission(header, now))
-	require.NoError(t, book.RecordTransmission(header, now))
-	require.NoError(t, book.EndUpload(repeated))
-	require.NoError(t, book.Flush(now))
+	require.NoError(t, ledger.RecordTransmission(header, now))
+	require.NoError(t, ledger.RecordTransmission(header, now))
+	require.NoError(t, ledger.EndUpload(repeated))
+	require.NoError(t, ledger.Flush(now))
 
-	interrupted, err := book.BeginUpload(&apiv1.DeltaHeader{Mix: 1, Round: 2}, nil, make([]byte, 900), now)
+	interrupted, err := ledger.BeginUpload(&apiv1.DeltaHeader{Mix: 1, Round: 2}, nil, make([]byte, 900), now)
 	require.NoError(t, err)
 	sentBytes += 400
-	require.NoError(t, book.EndUpload(interrupted))
-	require.NoError(t, book.Flush(now))
+	require.NoError(t, ledger.EndUpload(interrupted))
+	require.NoError(t, ledger.Flush(now))
 	sentBytes += 30
-	require.NoError(t, book.Flush(now.Add(overheadPeriod)))
+	require.NoError(t, ledger.Flush(now.Add(overheadPeriod)))
 	require.Equal(t, map[uint32][]uint64{0: {470, 30}, 1: {500, 500}}, listSizesByRound())
 }

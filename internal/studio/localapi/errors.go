@@ -71,7 +71,7 @@ func hasErrorCode(err error, code apiv1.AgentErrorCode) bool {
 
 // writeError answers a request that has not reached a Connect handler.
 func writeError(writer http.ResponseWriter, request *http.Request, err error) {
-	_ = connect.NewErrorWriter().Write(writer, request, encodeError(err)) // It fails only if the client has gone.
+	_ = connect.NewErrorWriter().Write(writer, request, encodeError(err)) // It fails only if the client has disconnected.
 }
 
 // coordinatorTimeout bounds a coordinator call that a user waits for. It covers an election and a reconnection.

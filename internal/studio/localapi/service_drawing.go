@@ -21,7 +21,7 @@ const (
 	// photoCacheBytes holds 200 photos of each of 6 designers at 128 pixels.
 	photoCacheBytes = 64 << 20
 	// generatorSlotCount bounds the exports and external models' drawings in progress, each of which holds a whole generator.
-	// With two, one slow download blocks nobody.
+	// With two, one slow download blocks no other request.
 	generatorSlotCount = 2
 	// samplePhotoCount is the number of photos that the page draws until the designer adds some.
 	samplePhotoCount = 6

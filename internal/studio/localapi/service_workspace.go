@@ -61,7 +61,7 @@ func (s *Server) uploadFile(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	_, _ = io.WriteString(writer, protojson.Format(file)) // It fails only if the client has gone.
+	_, _ = io.WriteString(writer, protojson.Format(file)) // It fails only if the client has disconnected.
 }
 
 func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request) {

@@ -31,12 +31,12 @@ func TestNewAccountPassesABacklogAndThenSharesTheSlotEqually(t *testing.T) {
 			queueJobs(scheduler, &Job{Kind: KindRound, Mix: mix, Requester: "busy", RequestTime: startTime})
 		}
 		runSteps(scheduler, &now, &running, 100)
-		newcomer := &Job{Kind: kind, Requester: "other", RequestTime: now}
-		scheduler.QueueCompute(newcomer, now)
-		require.Equal(t, 10, runSteps(scheduler, &now, &running, 10)[newcomer], "kind %d", kind)
+		laterJob := &Job{Kind: kind, Requester: "other", RequestTime: now}
+		scheduler.QueueCompute(laterJob, now)
+		require.Equal(t, 10, runSteps(scheduler, &now, &running, 10)[laterJob], "kind %d", kind)
 		runSteps(scheduler, &now, &running, 300)
 		// The more urgent account keeps a lead of usageTolerance, which is a share of 57%.
-		require.InDelta(t, 150, runSteps(scheduler, &now, &running, 300)[newcomer], 24, "kind %d", kind)
+		require.InDelta(t, 150, runSteps(scheduler, &now, &running, 300)[laterJob], 24, "kind %d", kind)
 	}
 }
 

@@ -24,7 +24,7 @@ func NewHandler() http.Handler {
 	mux := webpage.NewServeMux(staticFiles)
 	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-		_ = document.ExecuteTemplate(writer, "index.html", nil) // It fails only if the client has gone.
+		_ = document.ExecuteTemplate(writer, "index.html", nil) // It fails only if the client has disconnected.
 	})
 	return webpage.AddSecurityHeaders(mux)
 }

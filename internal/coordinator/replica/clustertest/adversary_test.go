@@ -49,8 +49,8 @@ func (a *adversary) runEpisode() {
 	status := a.leader.process.core.GetStatus()
 	a.term, a.writeIndex, a.network.shouldDrop = status.Term, status.LastIndex+1, a.interceptMessage
 	// Half of the episodes have elections, and half of those a leader that has not synced the write.
-	hasElections := a.drawChance(0.5)
-	if hasElections && a.drawChance(0.5) {
+	hasElections := a.drawBernoulli(0.5)
+	if hasElections && a.drawBernoulli(0.5) {
 		a.leader.diskStalledUntil = a.now + 3*time.Second
 	}
 	a.proposeWrite(a.leader)
@@ -59,7 +59,7 @@ func (a *adversary) runEpisode() {
 		a.runRandomStep(hasElections)
 		a.rollBackPromiser()
 	}
-	if a.drawChance(0.8) && !a.rollBackNode(a.leader) {
+	if a.drawBernoulli(0.8) && !a.rollBackNode(a.leader) {
 		a.leader.diskStalledUntil, a.leader.process.runningAppend = 0, nil
 		a.crashNode(a.leader, true, 0)
 		a.leader.startProcess()
@@ -70,12 +70,12 @@ func (a *adversary) runEpisode() {
 
 // rollBackPromiser prefers a node on which the step alone relied. That node recovers at once, or in later steps.
 func (a *adversary) rollBackPromiser() {
-	if len(a.promisers) == 0 || a.isWriteCommitted() || !a.drawChance(0.6/float64(len(a.promisers))) {
+	if len(a.promisers) == 0 || a.isWriteCommitted() || !a.drawBernoulli(0.6/float64(len(a.promisers))) {
 		return
 	}
-	if target := pickValue(a.simulation, a.promisers...); a.rollBackNode(target) && a.drawChance(0.4) {
+	if target := pickValue(a.simulation, a.promisers...); a.rollBackNode(target) && a.drawBernoulli(0.4) {
 		a.runStep(func(message protocol.Message) bool { return message.Query != nil && message.From == target.peer.Name })
-		if a.drawChance(0.7) {
+		if a.drawBernoulli(0.7) {
 			a.releaseEntries(target)
 		}
 	}
@@ -155,18 +155,18 @@ func (a *adversary) runRandomStep(hasElections bool) {
 	switch {
 	case len(running) == 0:
 		a.runStep(func(message protocol.Message) bool { return message.Query != nil })
-	case len(waiting) > 0 && a.drawChance(0.65):
+	case len(waiting) > 0 && a.drawBernoulli(0.65):
 		sender, single := pickValue(a.simulation, waiting...), []*node{pickValue(a.simulation, running...)}
 		receivers := pickValue(a.simulation, running, running, running, single, single, single, []*node{a.leader})
 		a.runStep(func(message protocol.Message) bool {
 			return message.Query != nil && message.From == sender.peer.Name && slices.Contains(receivers, a.findNode(message.To))
 		})
-		if len(receivers) > 1 && a.drawChance(0.5) {
+		if len(receivers) > 1 && a.drawBernoulli(0.5) {
 			a.isReleased = releaseNothing
 			a.advanceTime(time.Second) // Timeouts expire.
 		}
-	case hasElections && a.drawChance(0.1+0.7*float64(len(holding))):
-		candidate, isVoteReleased := pickValue(a.simulation, slices.Concat(running, holding, holding, holding)...), a.drawChance(0.2)
+	case hasElections && a.drawBernoulli(0.1+0.7*float64(len(holding))):
+		candidate, isVoteReleased := pickValue(a.simulation, slices.Concat(running, holding, holding, holding)...), a.drawBernoulli(0.2)
 		a.reportLeaderDown()
 		a.runStep(func(message protocol.Message) bool {
 			return message.From == candidate.peer.Name &&

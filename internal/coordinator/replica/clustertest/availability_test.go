@@ -15,9 +15,9 @@ import (
 // resumeTimeout is the simulated time within which a cluster that can serve must do so.
 const resumeTimeout = 5 * time.Second
 
-// Each seed runs one situation under the workload, and then checks the history as the random faults do.
+// Each seed runs one testCase under the workload, and then checks the history as the random faults do.
 func TestClusterServesWheneverItSafelyCan(t *testing.T) {
-	situations := []struct {
+	testCases := []struct {
 		memberCount int
 		run         func(*scenario)
 	}{
@@ -29,11 +29,11 @@ func TestClusterServesWheneverItSafelyCan(t *testing.T) {
 		{5, (*scenario).removeNodesConcurrently}, {3, (*scenario).resumeLateMemberChange},
 	}
 	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
-		situation := situations[seed%uint64(len(situations))]
-		s := newScenario(t, seed, situation.memberCount, 0)
+		testCase := testCases[seed%uint64(len(testCases))]
+		s := newScenario(t, seed, testCase.memberCount, 0)
 		s.startWorkload()
 		s.advanceTime(time.Second + s.drawDuration(time.Second))
-		situation.run(s)
+		testCase.run(s)
 		s.healFaults()
 		s.requireServing(healTimeout, s.listActiveNodes()...)
 		s.verifyFinalState()

@@ -85,7 +85,7 @@ func (s *simulation) interceptVote(voter *node, message protocol.Message) {
 	}
 	s.faults.isVoteIntercepted = false
 	s.scheduleEvent(0, func() {
-		if s.drawChance(0.5) {
+		if s.drawBernoulli(0.5) {
 			s.pauseProcess(s.findNode(message.To))
 		}
 		s.rollBackDisk(voter)

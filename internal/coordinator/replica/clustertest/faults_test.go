@@ -65,10 +65,10 @@ func (s *simulation) startFaults() {
 		s.pickTarget().copyDisk()
 		return !s.faults.isHealed
 	})
-	if s.drawChance(0.3) {
+	if s.drawBernoulli(0.3) {
 		s.scheduleEvent(s.drawDuration(faultDuration/2), func() { s.degradeNode(s.pickTarget()) })
 	}
-	if s.drawChance(0.3) {
+	if s.drawBernoulli(0.3) {
 		s.scheduleEvent(s.drawDuration(faultDuration*3/4), s.startReplacement)
 	}
 }
@@ -103,7 +103,7 @@ func (s *simulation) findLeader() *node {
 }
 
 func (s *simulation) pickTarget() *node {
-	if leader := s.findLeader(); leader != nil && s.drawChance(0.3) {
+	if leader := s.findLeader(); leader != nil && s.drawBernoulli(0.3) {
 		return leader
 	}
 	return pickValue(s, s.listActiveNodes()...)
@@ -111,11 +111,11 @@ func (s *simulation) pickTarget() *node {
 
 // crashNode ends the process, possibly within a log write, and restarts it after downtime.
 func (s *simulation) crashNode(target *node, isPowerLost bool, downtime time.Duration) {
-	if p := target.process; p != nil && p.runningAppend != nil && s.drawChance(0.7) {
+	if p := target.process; p != nil && p.runningAppend != nil && s.drawBernoulli(0.7) {
 		path, sizeBytes := target.findNewestSegment()
 		p.remainingLogWrites = s.random.IntN(4)
 		isInterrupted := p.disk.AppendTask(*p.runningAppend) != nil
-		if isInterrupted && isPowerLost && s.drawChance(0.5) {
+		if isInterrupted && isPowerLost && s.drawBernoulli(0.5) {
 			s.recordEvent("torn log write", target.peer.Name)
 			target.tearWrite(path, sizeBytes)
 		}
@@ -271,7 +271,7 @@ func (s *simulation) disturbClock(target *node) {
 func (s *simulation) reportFalsePeerDown(target *node) {
 	s.recordEvent("false failure report", target.peer.Name)
 	for _, other := range s.nodes {
-		if p := other.process; p != nil && other != target && s.drawChance(0.7) {
+		if p := other.process; p != nil && other != target && s.drawBernoulli(0.7) {
 			p.scheduleInput(0, func() { p.core.HandlePeerDown(target.peer.Name) })
 		}
 	}

@@ -154,7 +154,7 @@ func (s *simulation) drawSkewedDuration(limit time.Duration) time.Duration {
 	return s.drawDuration(limit >> s.random.IntN(10))
 }
 
-func (s *simulation) drawChance(probability float64) bool { return s.random.Float64() < probability }
+func (s *simulation) drawBernoulli(probability float64) bool { return s.random.Float64() < probability }
 
 func pickValue[T any](s *simulation, values ...T) T { return values[s.random.IntN(len(values))] }
 

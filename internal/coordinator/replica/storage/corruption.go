@@ -19,7 +19,7 @@ func newCorruptionError(format string, values ...any) error {
 
 func isMissingData(err error) bool {
 	return errors.Is(err, iofs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
-		errors.Is(err, errSegmentGone)
+		errors.Is(err, errSegmentRemoved)
 }
 
 // markMissingData marks the error of a read whose file, and whose range of bytes, must exist.

@@ -230,5 +230,5 @@ func TestSegmentThatIsTakenForReuseCannotBePinned(t *testing.T) {
 	pool, err := newSegmentPool(options.FS, logDirectory, 2)
 	require.NoError(t, err)
 	_, err = pool.pinSegment(pool.takeSpare(2))
-	require.ErrorIs(t, err, errSegmentGone)
+	require.ErrorIs(t, err, errSegmentRemoved)
 }

@@ -76,7 +76,7 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	disk.purgedIndex = slices.Max(append(purgedIndexes, 0))
 	disk.lastGeneration.Store(log.state.Generation)
 	if err = disk.switchStore(log.state.Generation); err == nil {
-		err = disk.removeLeftovers()
+		err = disk.removeOrphanedFiles()
 	}
 	if err != nil {
 		return nil, errors.Join(err, disk.Close())
@@ -121,7 +121,7 @@ func (d *Disk) switchStore(generation uint64) error {
 	return nil
 }
 
-func (d *Disk) removeLeftovers() error {
+func (d *Disk) removeOrphanedFiles() error {
 	generations, err := listNumberedFiles(d.options.FS, d.options.joinPath(replicaName), storeNameFormat)
 	for _, generation := range generations {
 		if generation != d.generation {

@@ -104,7 +104,7 @@ func (p *segmentPool) removeExcessSegments() (err error) {
 	return err
 }
 
-var errSegmentGone = errors.New("the log segment no longer exists")
+var errSegmentRemoved = errors.New("the log segment no longer exists")
 
 // pinnedSegment is an open segment that is neither deleted nor overwritten until releasePin.
 type pinnedSegment struct {
@@ -119,7 +119,7 @@ func (p *segmentPool) pinSegment(sequence uint64) (*pinnedSegment, error) {
 	path := getSegmentPath(p.fs, p.directory, sequence)
 	spareIndex, isSpare := slices.BinarySearch(p.spares, sequence)
 	if sequence < p.firstSequence && !isSpare && p.pinCounts[sequence] == 0 {
-		return nil, fmt.Errorf("%s: %w", path, errSegmentGone)
+		return nil, fmt.Errorf("%s: %w", path, errSegmentRemoved)
 	}
 	file, err := p.fs.Open(path)
 	if err != nil {

@@ -168,7 +168,7 @@ func TestDamagedLogIsCorruptUnlessOnlyItsLastWriteIs(t *testing.T) {
 	}
 }
 
-func TestOpenNeverMistakesFailedCallForCorruption(t *testing.T) {
+func TestOpenNeverReportsFailedCallAsCorruption(t *testing.T) {
 	original := vfs.NewCrashableMem()
 	createTestReplica(t, buildOptions(original, "/data"))
 	for failingCall := int64(1); ; failingCall++ {

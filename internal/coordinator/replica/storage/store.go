@@ -197,7 +197,7 @@ func (s *store) commitBatch(batch *storeBatch, checkpoint protocol.Checkpoint) (
 
 // insertSuffixLocked stores the value itself if it cannot refer to the log, so that even a failed commit is complete.
 func (s *store) insertSuffixLocked(key string, suffix commandSuffix) error {
-	err := errSegmentGone
+	err := errSegmentRemoved
 	if segment, offset, isPresent := s.log.locateEntryData(suffix.entry); isPresent {
 		err = s.logValues.addValue(key, logValue{
 			segment: segment, offset: uint64(offset) + uint64(suffix.offset-len(suffix.value)),
@@ -207,7 +207,7 @@ func (s *store) insertSuffixLocked(key string, suffix commandSuffix) error {
 	if err != nil {
 		s.active.addWrite(key, bytes.Clone(suffix.value))
 	}
-	if errors.Is(err, errSegmentGone) { // A snapshot has replaced the log.
+	if errors.Is(err, errSegmentRemoved) { // A snapshot has replaced the log.
 		return nil
 	}
 	return err

@@ -138,7 +138,8 @@ func ReadFile(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
-	scenario.IgnoredFields = slices.Concat(listUnknownFields[Studio](fields, "studios"), listUnknownFields[Mix](fields, "mixes"), listUnknownFields[Fault](fields, "faults"))
+	scenario.IgnoredFields = slices.Concat(listUnknownFields[Studio](fields, "studios"), listUnknownFields[Mix](fields, "mixes"),
+		listUnknownFields[Fault](fields, "faults"))
 	return scenario, nil
 }
 

@@ -99,7 +99,8 @@ func (s *Scenario) validateFault(fault Fault, isStudioTarget bool) error {
 	case fault.Target == TargetFollower && s.CoordinatorNodes == 1:
 		return fmt.Errorf("target is %q, but coordinator_nodes is 1", fault.Target)
 	case !isStudioTarget && !isNodeIndex && fault.Target != TargetLeader && fault.Target != TargetFollower && fault.Target != TargetAllNodes:
-		return fmt.Errorf("target is %q; expected a studio ID, %s, %s, %s or %sN", fault.Target, TargetLeader, TargetFollower, TargetAllNodes, NodePrefix)
+		return fmt.Errorf("target is %q; expected a studio ID, %s, %s, %s or %sN", fault.Target, TargetLeader, TargetFollower,
+			TargetAllNodes, NodePrefix)
 	}
 	if err := validateAction(fault, isStudioTarget); err != nil {
 		return err

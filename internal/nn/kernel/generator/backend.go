@@ -50,18 +50,18 @@ type backend interface {
 	addRegister(destination, source register)
 	addImmediate(destination register, value int)
 	defineLabel(label string)
-	jump(label string)
+	emitJump(label string)
 	jumpIfLess(value register, limit int, label string)
 	decrementAndJumpIfNonzero(counter register, label string)
 
-	load(destination vector, source address)
+	emitLoad(destination vector, source address)
 	// loadBytes converts one unsigned byte per lane.
 	loadBytes(destination vector, source address)
-	broadcast(destination vector, source address)
-	store(destination address, source vector)
-	move(destination, source vector)
+	emitBroadcast(destination vector, source address)
+	emitStore(destination address, source vector)
+	emitMove(destination, source vector)
 	setZero(destination vector)
-	apply(kind operation, destination, left, right vector)
+	emitOperation(kind operation, destination, left, right vector)
 	// multiplyAdd computes accumulator += left * right.
 	multiplyAdd(accumulator, left, right vector)
 	// multiplyAddBroadcast computes accumulators[i] += source * rights[i]. It may overwrite scratch.
@@ -71,8 +71,8 @@ type backend interface {
 	computeSquareRoot(destination, source vector)
 	// scaleWhereNotPositive multiplies value by factor in the lanes where condition <= 0. It overwrites condition.
 	scaleWhereNotPositive(value, factor, condition vector)
-	// deinterleave sets left to the even lanes of left and right, in that order, and right to their odd lanes.
-	deinterleave(left, right vector)
+	// emitDeinterleave sets left to the even lanes of left and right, in that order, and right to their odd lanes.
+	emitDeinterleave(left, right vector)
 	// prepareShuffles loads the constants of deinterleave.
 	prepareShuffles()
 }

@@ -39,7 +39,7 @@ func (x avx512) emitWithRegisters(instruction evexInstruction, destination, firs
 // accumulatePairs is the accumulateFunction for operands whose elements are pairs of bfloat16 values.
 func (x avx512) accumulatePairs(accumulators []vector, source address, rights []vector, scratch vector) {
 	if len(rights) > 1 {
-		x.broadcast(scratch, source)
+		x.emitBroadcast(scratch, source)
 		for i, right := range rights {
 			x.emitWithRegisters(dotProductOfPairs, accumulators[i], right, scratch)
 		}
@@ -60,7 +60,7 @@ var bfloat16Kernels = []elementwiseKernel{
 		x.VMOVUPS(source, x.getVector(e.x))
 		x.VMOVUPS(source.Offset(e.getVectorBytes()), x.getVector(e.y))
 		x.emitWithRegisters(convertTwoVectors, e.x, e.y, e.x)
-		e.store(e.operands[0], e.x)
+		e.emitStore(e.operands[0], e.x)
 	}},
 	{"PackOperands", 3, 2, func(e element) {
 		const firstAndSecondOrThird = 0xea // A truth table of VPTERNLOGD.
@@ -70,6 +70,6 @@ var bfloat16Kernels = []elementwiseKernel{
 		x.VPADDD(getMemory(e.operands[2]), x.getVector(e.constants[0]), high)
 		x.VPSRLD(operand.U8(16), low, low)
 		x.VPTERNLOGD(operand.U8(firstAndSecondOrThird), low, x.getVector(e.constants[1]), high)
-		e.store(e.operands[0], e.y)
+		e.emitStore(e.operands[0], e.y)
 	}},
 }

@@ -23,102 +23,102 @@ type elementwiseKernel struct {
 	emit                        func(e element)
 }
 
-// read loads an operand into destination, and returns destination.
-func (e element) read(destination vector, operandIndex int) vector {
-	e.load(destination, e.operands[operandIndex])
+// readOperand loads an operand into destination, and returns destination.
+func (e element) readOperand(destination vector, operandIndex int) vector {
+	e.emitLoad(destination, e.operands[operandIndex])
 	return destination
 }
 
 // computeSigmoid sets e.y to 1/(2*sqrt(1+g*g)) and e.x to 1/2 + g*e.y, for the operand g. Constants 0 and 1 are 1 and 1/2.
 func (e element) computeSigmoid(operandIndex int) {
-	e.move(e.y, e.constants[0])
-	e.multiplyAdd(e.y, e.read(e.w, operandIndex), e.w)
+	e.emitMove(e.y, e.constants[0])
+	e.multiplyAdd(e.y, e.readOperand(e.w, operandIndex), e.w)
 	e.computeSquareRoot(e.y, e.y)
-	e.apply(divide, e.y, e.constants[1], e.y)
-	e.move(e.x, e.constants[1])
+	e.emitOperation(divide, e.y, e.constants[1], e.y)
+	e.emitMove(e.x, e.constants[1])
 	e.multiplyAdd(e.x, e.w, e.y)
 }
 
 var elementwiseKernels = []elementwiseKernel{
-	{"Copy", 2, 0, func(e element) { e.store(e.operands[0], e.read(e.x, 1)) }},
+	{"Copy", 2, 0, func(e element) { e.emitStore(e.operands[0], e.readOperand(e.x, 1)) }},
 	{"Combine", 3, 3, func(e element) {
-		e.move(e.y, e.constants[2])
-		e.multiplyAdd(e.y, e.read(e.x, 1), e.constants[0])
-		e.multiplyAdd(e.y, e.read(e.x, 2), e.constants[1])
-		e.store(e.operands[0], e.y)
+		e.emitMove(e.y, e.constants[2])
+		e.multiplyAdd(e.y, e.readOperand(e.x, 1), e.constants[0])
+		e.multiplyAdd(e.y, e.readOperand(e.x, 2), e.constants[1])
+		e.emitStore(e.operands[0], e.y)
 	}},
 	{"Scale", 2, 1, func(e element) {
-		e.apply(multiply, e.x, e.read(e.x, 1), e.constants[0])
-		e.store(e.operands[0], e.x)
+		e.emitOperation(multiply, e.x, e.readOperand(e.x, 1), e.constants[0])
+		e.emitStore(e.operands[0], e.x)
 	}},
 	{"CombineFour", 5, 4, func(e element) {
-		e.apply(multiply, e.y, e.read(e.x, 1), e.constants[0])
+		e.emitOperation(multiply, e.y, e.readOperand(e.x, 1), e.constants[0])
 		for i := 1; i < 4; i++ {
-			e.multiplyAdd(e.y, e.read(e.x, i+1), e.constants[i])
+			e.multiplyAdd(e.y, e.readOperand(e.x, i+1), e.constants[i])
 		}
-		e.store(e.operands[0], e.y)
+		e.emitStore(e.operands[0], e.y)
 	}},
 	{"Multiply", 3, 0, func(e element) {
-		e.apply(multiply, e.x, e.read(e.x, 1), e.read(e.y, 2))
-		e.store(e.operands[0], e.x)
+		e.emitOperation(multiply, e.x, e.readOperand(e.x, 1), e.readOperand(e.y, 2))
+		e.emitStore(e.operands[0], e.x)
 	}},
 	{"AddProduct", 3, 0, func(e element) {
-		e.multiplyAdd(e.read(e.w, 0), e.read(e.x, 1), e.read(e.y, 2))
-		e.store(e.operands[0], e.w)
+		e.multiplyAdd(e.readOperand(e.w, 0), e.readOperand(e.x, 1), e.readOperand(e.y, 2))
+		e.emitStore(e.operands[0], e.w)
 	}},
 	{"LeakyReLU", 2, 1, func(e element) {
-		e.apply(multiply, e.y, e.read(e.x, 1), e.constants[0])
-		e.apply(maximum, e.y, e.y, e.x)
-		e.store(e.operands[0], e.y)
+		e.emitOperation(multiply, e.y, e.readOperand(e.x, 1), e.constants[0])
+		e.emitOperation(maximum, e.y, e.y, e.x)
+		e.emitStore(e.operands[0], e.y)
 	}},
 	{"LeakyReLUBackward", 3, 1, func(e element) {
-		e.scaleWhereNotPositive(e.read(e.x, 1), e.constants[0], e.read(e.y, 2))
-		e.store(e.operands[0], e.x)
+		e.scaleWhereNotPositive(e.readOperand(e.x, 1), e.constants[0], e.readOperand(e.y, 2))
+		e.emitStore(e.operands[0], e.x)
 	}},
 	{"Gate", 3, 2, func(e element) {
 		e.computeSigmoid(2)
-		e.apply(multiply, e.x, e.x, e.read(e.y, 1))
-		e.store(e.operands[0], e.x)
+		e.emitOperation(multiply, e.x, e.x, e.readOperand(e.y, 1))
+		e.emitStore(e.operands[0], e.x)
 	}},
 	{"GateBackward", 5, 3, func(e element) {
 		e.computeSigmoid(4)
-		e.apply(multiply, e.x, e.x, e.read(e.z, 2))
-		e.store(e.operands[0], e.x)
-		e.apply(multiply, e.z, e.z, e.read(e.x, 3))
-		e.apply(multiply, e.x, e.y, e.y)
-		e.apply(multiply, e.y, e.y, e.constants[2])
-		e.apply(multiply, e.x, e.x, e.y)
-		e.apply(multiply, e.x, e.x, e.z)
-		e.store(e.operands[1], e.x)
+		e.emitOperation(multiply, e.x, e.x, e.readOperand(e.z, 2))
+		e.emitStore(e.operands[0], e.x)
+		e.emitOperation(multiply, e.z, e.z, e.readOperand(e.x, 3))
+		e.emitOperation(multiply, e.x, e.y, e.y)
+		e.emitOperation(multiply, e.y, e.y, e.constants[2])
+		e.emitOperation(multiply, e.x, e.x, e.y)
+		e.emitOperation(multiply, e.x, e.x, e.z)
+		e.emitStore(e.operands[1], e.x)
 	}},
 	{"Clamp", 2, 2, func(e element) {
-		e.apply(maximum, e.x, e.constants[0], e.read(e.x, 1))
-		e.apply(minimum, e.x, e.constants[1], e.x)
-		e.store(e.operands[0], e.x)
+		e.emitOperation(maximum, e.x, e.constants[0], e.readOperand(e.x, 1))
+		e.emitOperation(minimum, e.x, e.constants[1], e.x)
+		e.emitStore(e.operands[0], e.x)
 	}},
 	{"ClampBackward", 4, 0, func(e element) {
-		e.apply(subtract, e.y, e.read(e.y, 3), e.read(e.x, 2))
-		e.apply(multiply, e.y, e.y, e.read(e.x, 1))
-		e.move(e.z, e.x)
+		e.emitOperation(subtract, e.y, e.readOperand(e.y, 3), e.readOperand(e.x, 2))
+		e.emitOperation(multiply, e.y, e.y, e.readOperand(e.x, 1))
+		e.emitMove(e.z, e.x)
 		e.setZero(e.w)
 		e.scaleWhereNotPositive(e.z, e.w, e.y)
-		e.apply(subtract, e.x, e.x, e.z)
-		e.apply(add, e.x, e.x, e.read(e.y, 0))
-		e.store(e.operands[0], e.x)
+		e.emitOperation(subtract, e.x, e.x, e.z)
+		e.emitOperation(add, e.x, e.x, e.readOperand(e.y, 0))
+		e.emitStore(e.operands[0], e.x)
 	}},
 	{"Adam", 4, 4, func(e element) {
-		e.apply(subtract, e.z, e.read(e.w, 3), e.read(e.x, 1))
+		e.emitOperation(subtract, e.z, e.readOperand(e.w, 3), e.readOperand(e.x, 1))
 		e.multiplyAdd(e.x, e.z, e.constants[0])
-		e.store(e.operands[1], e.x)
-		e.apply(multiply, e.z, e.w, e.w)
-		e.apply(add, e.z, e.z, e.constants[3])
-		e.apply(subtract, e.z, e.z, e.read(e.y, 2))
+		e.emitStore(e.operands[1], e.x)
+		e.emitOperation(multiply, e.z, e.w, e.w)
+		e.emitOperation(add, e.z, e.z, e.constants[3])
+		e.emitOperation(subtract, e.z, e.z, e.readOperand(e.y, 2))
 		e.multiplyAdd(e.y, e.z, e.constants[1])
-		e.store(e.operands[2], e.y)
+		e.emitStore(e.operands[2], e.y)
 		e.computeSquareRoot(e.y, e.y)
-		e.apply(divide, e.x, e.x, e.y)
-		e.multiplySubtract(e.read(e.w, 0), e.x, e.constants[2])
-		e.store(e.operands[0], e.w)
+		e.emitOperation(divide, e.x, e.x, e.y)
+		e.multiplySubtract(e.readOperand(e.w, 0), e.x, e.constants[2])
+		e.emitStore(e.operands[0], e.w)
 	}},
 }
 
@@ -128,7 +128,7 @@ func emitElementwise(r *routine, kernel elementwiseKernel) {
 	e.w, e.x, e.y, e.z = r.allocateVector(), r.allocateVector(), r.allocateVector(), r.allocateVector()
 	offset, table := r.loadArgument("constants"), r.loadArgument("operands")
 	for i, constant := range e.constants {
-		r.broadcast(constant, address{base: offset, displacement: 4 * i})
+		r.emitBroadcast(constant, address{base: offset, displacement: 4 * i})
 	}
 	for i := range kernel.operandCount {
 		e.operands = append(e.operands, address{base: r.allocateRegister(), index: offset})
@@ -159,13 +159,13 @@ var conversionArguments = argumentsType{
 func emitConvertBytes(r *routine) {
 	result, source, constants := r.loadArgument("result"), r.loadArgument("source"), r.loadArgument("constants")
 	value, scale, shift := r.allocateVector(), r.allocateVector(), r.allocateVector()
-	r.broadcast(scale, address{base: constants})
-	r.broadcast(shift, address{base: constants, displacement: 4})
+	r.emitBroadcast(scale, address{base: constants})
+	r.emitBroadcast(shift, address{base: constants, displacement: 4})
 	r.emitLoop("vectorCount", func() {
 		r.loadBytes(value, address{base: source})
-		r.apply(multiply, value, value, scale)
-		r.apply(add, value, value, shift)
-		r.store(address{base: result}, value)
+		r.emitOperation(multiply, value, value, scale)
+		r.emitOperation(add, value, value, shift)
+		r.emitStore(address{base: result}, value)
 		r.addImmediate(source, r.getTarget().laneCount)
 		r.addImmediate(result, r.getVectorBytes())
 	})

@@ -41,7 +41,7 @@ func (*neon) getTarget() target {
 	}
 }
 
-func (n *neon) emit(format string, values ...any) { fmt.Fprintf(n, "\t"+format+"\n", values...) }
+func (n *neon) emitLine(format string, values ...any) { fmt.Fprintf(n, "\t"+format+"\n", values...) }
 
 // emitEncoded emits an instruction with the operands destination, first source and, if present, second source.
 func (n *neon) emitEncoded(instruction encoding, operands ...vector) {
@@ -49,7 +49,7 @@ func (n *neon) emitEncoded(instruction encoding, operands ...vector) {
 	for i, operand := range operands {
 		word, names[i] = word|uint32(operand)<<[]int{0, 5, 16}[i], fmt.Sprintf("V%d.4S", operand)
 	}
-	n.emit("WORD $0x%08x // %s %s", word, instruction.mnemonic, strings.Join(names, ", "))
+	n.emitLine("WORD $0x%08x // %s %s", word, instruction.mnemonic, strings.Join(names, ", "))
 }
 
 // resolveAddress returns a memory operand of the form displacement(register). It adds an index in the scratch register.
@@ -57,105 +57,111 @@ func (n *neon) resolveAddress(source address) string {
 	if source.index == argumentsRegister {
 		return fmt.Sprintf("%d(R%d)", source.displacement, source.base)
 	}
-	n.emit("ADD R%d, R%d, %s", source.index, source.base, neonScratchRegister)
+	n.emitLine("ADD R%d, R%d, %s", source.index, source.base, neonScratchRegister)
 	return fmt.Sprintf("%d(%s)", source.displacement, neonScratchRegister)
 }
 
 func (n *neon) beginRoutine(name string) {
 	fmt.Fprintf(n, "\nTEXT ·%s(SB), NOSPLIT, $0-8\n", name)
-	n.emit("MOVD arguments+0(FP), R%d", argumentsRegister)
+	n.emitLine("MOVD arguments+0(FP), R%d", argumentsRegister)
 }
 
-func (n *neon) endRoutine() { n.emit("RET") }
+func (n *neon) endRoutine() { n.emitLine("RET") }
 
 func (n *neon) loadInteger(destination register, source address) {
-	n.emit("MOVD %s, R%d", n.resolveAddress(source), destination)
+	n.emitLine("MOVD %s, R%d", n.resolveAddress(source), destination)
 }
 
 func (n *neon) loadUint32(destination register, source address) {
-	n.emit("MOVWU %s, R%d", n.resolveAddress(source), destination)
+	n.emitLine("MOVWU %s, R%d", n.resolveAddress(source), destination)
 }
 
 func (n *neon) addInteger(destination register, source address) {
-	n.emit("MOVD %s, %s", n.resolveAddress(source), neonScratchRegister)
-	n.emit("ADD %s, R%d", neonScratchRegister, destination)
+	n.emitLine("MOVD %s, %s", n.resolveAddress(source), neonScratchRegister)
+	n.emitLine("ADD %s, R%d", neonScratchRegister, destination)
 }
 
 func (n *neon) storeInteger(destination address, source register) {
-	n.emit("MOVD R%d, %s", source, n.resolveAddress(destination))
+	n.emitLine("MOVD R%d, %s", source, n.resolveAddress(destination))
 }
 
-func (n *neon) andRegister(destination, source register) { n.emit("AND R%d, R%d", source, destination) }
+func (n *neon) andRegister(destination, source register) {
+	n.emitLine("AND R%d, R%d", source, destination)
+}
 
-func (n *neon) addRegister(destination, source register) { n.emit("ADD R%d, R%d", source, destination) }
+func (n *neon) addRegister(destination, source register) {
+	n.emitLine("ADD R%d, R%d", source, destination)
+}
 
 func (n *neon) addImmediate(destination register, value int) {
 	if value < 0 {
-		n.emit("SUB $%d, R%d", -value, destination)
+		n.emitLine("SUB $%d, R%d", -value, destination)
 	} else {
-		n.emit("ADD $%d, R%d", value, destination)
+		n.emitLine("ADD $%d, R%d", value, destination)
 	}
 }
 
 func (n *neon) defineLabel(label string) { n.WriteString(label + ":\n") }
 
-func (n *neon) jump(label string) { n.emit("B %s", label) }
+func (n *neon) emitJump(label string) { n.emitLine("B %s", label) }
 
 func (n *neon) jumpIfLess(value register, limit int, label string) {
-	n.emit("CMP $%d, R%d", limit, value)
-	n.emit("BLT %s", label)
+	n.emitLine("CMP $%d, R%d", limit, value)
+	n.emitLine("BLT %s", label)
 }
 
 func (n *neon) decrementAndJumpIfNonzero(counter register, label string) {
-	n.emit("SUBS $1, R%d", counter)
-	n.emit("BNE %s", label)
+	n.emitLine("SUBS $1, R%d", counter)
+	n.emitLine("BNE %s", label)
 }
 
-func (n *neon) load(destination vector, source address) {
-	n.emit("FMOVQ %s, F%d", n.resolveAddress(source), destination)
+func (n *neon) emitLoad(destination vector, source address) {
+	n.emitLine("FMOVQ %s, F%d", n.resolveAddress(source), destination)
 }
 
 func (n *neon) loadBytes(destination vector, source address) {
-	n.emit("FMOVS %s, F%d", n.resolveAddress(source), destination)
-	n.emit("VUXTL V%d.B8, V%[1]d.H8", destination)
-	n.emit("VUXTL V%d.H4, V%[1]d.S4", destination)
+	n.emitLine("FMOVS %s, F%d", n.resolveAddress(source), destination)
+	n.emitLine("VUXTL V%d.B8, V%[1]d.H8", destination)
+	n.emitLine("VUXTL V%d.H4, V%[1]d.S4", destination)
 	n.emitEncoded(encoding{"UCVTF", 0x6e21d800}, destination, destination)
 }
 
-func (n *neon) broadcast(destination vector, source address) {
+func (n *neon) emitBroadcast(destination vector, source address) {
 	memory := n.resolveAddress(source)
 	if source.displacement != 0 { // LD1R takes no displacement.
-		n.emit("MOVD $%s, %s", memory, neonScratchRegister)
+		n.emitLine("MOVD $%s, %s", memory, neonScratchRegister)
 		memory = "(" + neonScratchRegister + ")"
 	}
-	n.emit("VLD1R %s, [V%d.S4]", memory, destination)
+	n.emitLine("VLD1R %s, [V%d.S4]", memory, destination)
 }
 
-func (n *neon) store(destination address, source vector) {
-	n.emit("FMOVQ F%d, %s", source, n.resolveAddress(destination))
+func (n *neon) emitStore(destination address, source vector) {
+	n.emitLine("FMOVQ F%d, %s", source, n.resolveAddress(destination))
 }
 
-func (n *neon) move(destination, source vector) { n.emit("VMOV V%d.B16, V%d.B16", source, destination) }
+func (n *neon) emitMove(destination, source vector) {
+	n.emitLine("VMOV V%d.B16, V%d.B16", source, destination)
+}
 
-func (n *neon) setZero(destination vector) { n.emit("VMOVI $0, V%d.B16", destination) }
+func (n *neon) setZero(destination vector) { n.emitLine("VMOVI $0, V%d.B16", destination) }
 
-func (n *neon) apply(kind operation, destination, left, right vector) {
+func (n *neon) emitOperation(kind operation, destination, left, right vector) {
 	n.emitEncoded(neonOperations[kind], destination, left, right)
 }
 
 func (n *neon) multiplyAdd(accumulator, left, right vector) {
-	n.emit("VFMLA V%d.S4, V%d.S4, V%d.S4", right, left, accumulator)
+	n.emitLine("VFMLA V%d.S4, V%d.S4, V%d.S4", right, left, accumulator)
 }
 
 func (n *neon) multiplyAddBroadcast(accumulators []vector, source address, rights []vector, scratch vector) {
-	n.broadcast(scratch, source)
+	n.emitBroadcast(scratch, source)
 	for i, right := range rights {
 		n.multiplyAdd(accumulators[i], scratch, right)
 	}
 }
 
 func (n *neon) multiplySubtract(accumulator, left, right vector) {
-	n.emit("VFMLS V%d.S4, V%d.S4, V%d.S4", right, left, accumulator)
+	n.emitLine("VFMLS V%d.S4, V%d.S4, V%d.S4", right, left, accumulator)
 }
 
 func (n *neon) computeSquareRoot(destination, source vector) {
@@ -164,14 +170,14 @@ func (n *neon) computeSquareRoot(destination, source vector) {
 
 func (n *neon) scaleWhereNotPositive(value, factor, condition vector) {
 	n.emitEncoded(neonIsNotPositive, condition, condition)
-	n.apply(multiply, neonScratchVector, value, factor)
-	n.emit("VBIT V%d.B16, V%d.B16, V%d.B16", condition, neonScratchVector, value)
+	n.emitOperation(multiply, neonScratchVector, value, factor)
+	n.emitLine("VBIT V%d.B16, V%d.B16, V%d.B16", condition, neonScratchVector, value)
 }
 
-func (n *neon) deinterleave(left, right vector) {
-	n.emit("VUZP1 V%d.S4, V%d.S4, V%d.S4", right, left, neonScratchVector)
-	n.emit("VUZP2 V%d.S4, V%d.S4, V%[1]d.S4", right, left)
-	n.move(left, neonScratchVector)
+func (n *neon) emitDeinterleave(left, right vector) {
+	n.emitLine("VUZP1 V%d.S4, V%d.S4, V%d.S4", right, left, neonScratchVector)
+	n.emitLine("VUZP2 V%d.S4, V%d.S4, V%[1]d.S4", right, left)
+	n.emitMove(left, neonScratchVector)
 }
 
 func (*neon) prepareShuffles() {}

@@ -47,7 +47,7 @@ func emitProduct(r *routine, width int, accumulate accumulateFunction) {
 		r.loadUint32(first, address{base: table, displacement: termIndex * offsetPairBytes})
 		r.loadUint32(second, address{base: table, displacement: termIndex*offsetPairBytes + 4})
 		for j := range width {
-			r.load(rights[j], address{right, second, j * r.getVectorBytes()})
+			r.emitLoad(rights[j], address{right, second, j * r.getVectorBytes()})
 		}
 		for i, left := range lefts {
 			accumulate(accumulators[i*width:][:width], address{base: left, index: first}, rights, scratch)
@@ -57,7 +57,7 @@ func emitProduct(r *routine, width int, accumulate accumulateFunction) {
 	tileLoop, termLoop, lastTerm, termsEnd, end := r.createLabel(), r.createLabel(), r.createLabel(), r.createLabel(), r.createLabel()
 	r.defineLabel(tileLoop)
 	r.loadInteger(counter, r.getArgument("initialMask"))
-	visitResults("initial", true, r.load)
+	visitResults("initial", true, r.emitLoad)
 	for i, left := range lefts {
 		r.loadUint32(left, address{base: table, displacement: i * offsetPairBytes})
 		r.addInteger(left, r.getArgument("left"))
@@ -74,7 +74,7 @@ func emitProduct(r *routine, width int, accumulate accumulateFunction) {
 	emitTerm(odd, 1)
 	r.addImmediate(table, 2*offsetPairBytes)
 	r.addImmediate(counter, -2)
-	r.jump(termLoop)
+	r.emitJump(termLoop)
 	r.defineLabel(lastTerm)
 	r.jumpIfLess(counter, 1, termsEnd)
 	emitTerm(even, 0)
@@ -82,10 +82,10 @@ func emitProduct(r *routine, width int, accumulate accumulateFunction) {
 
 	if width == 1 {
 		for i := range even {
-			r.apply(add, even[i], even[i], odd[i])
+			r.emitOperation(add, even[i], even[i], odd[i])
 		}
 	}
-	visitResults("result", false, func(accumulator vector, destination address) { r.store(destination, accumulator) })
+	visitResults("result", false, func(accumulator vector, destination address) { r.emitStore(destination, accumulator) })
 	addToArgument := func(name string, value int) {
 		r.loadInteger(counter, r.getArgument(name))
 		r.addImmediate(counter, value)
@@ -94,7 +94,7 @@ func emitProduct(r *routine, width int, accumulate accumulateFunction) {
 	addToArgument("rowOffsetBytes", rowCount*offsetPairBytes)
 	addToArgument("tileCount", -1)
 	r.jumpIfLess(counter, 1, end)
-	r.jump(tileLoop)
+	r.emitJump(tileLoop)
 	r.defineLabel(end)
 }
 

@@ -14,22 +14,22 @@ func emitTranspose(r *routine) {
 	r.prepareShuffles()
 	r.emitLoop("blockCount", func() {
 		for _, row := range rows {
-			r.load(row, address{base: source})
+			r.emitLoad(row, address{base: source})
 			r.addRegister(source, sourceStride)
 		}
 		// Each pass rotates the bits of an element's index by one, so log2(laneCount) passes swap row and column.
 		for size := 1; size < len(rows); size *= 2 {
 			var evens, odds []vector
 			for i := 0; i < len(rows); i += 2 {
-				r.deinterleave(rows[i], rows[i+1])
+				r.emitDeinterleave(rows[i], rows[i+1])
 				evens, odds = append(evens, rows[i]), append(odds, rows[i+1])
 			}
 			rows = append(evens, odds...)
 		}
-		r.store(address{base: result}, rows[0])
+		r.emitStore(address{base: result}, rows[0])
 		r.loadInteger(offset, r.getArgument("resultStrideBytes"))
 		for _, row := range rows[1:] {
-			r.store(address{base: result, index: offset}, row)
+			r.emitStore(address{base: result, index: offset}, row)
 			r.addRegister(offset, resultStride)
 		}
 		r.addImmediate(result, r.getVectorBytes())

@@ -78,7 +78,7 @@ func (x x86) addImmediate(destination register, value int) {
 
 func (x x86) defineLabel(label string) { x.Label(label) }
 
-func (x x86) jump(label string) { x.JMP(operand.LabelRef(label)) }
+func (x x86) emitJump(label string) { x.JMP(operand.LabelRef(label)) }
 
 func (x x86) jumpIfLess(value register, limit int, label string) {
 	x.CMPQ(x86Registers[value], operand.I32(limit))
@@ -90,7 +90,7 @@ func (x x86) decrementAndJumpIfNonzero(counter register, label string) {
 	x.JNZ(operand.LabelRef(label))
 }
 
-func (x x86) load(destination vector, source address) {
+func (x x86) emitLoad(destination vector, source address) {
 	x.VMOVUPS(getMemory(source), x.getVector(destination))
 }
 
@@ -99,15 +99,15 @@ func (x x86) loadBytes(destination vector, source address) {
 	x.VCVTDQ2PS(x.getVector(destination), x.getVector(destination))
 }
 
-func (x x86) broadcast(destination vector, source address) {
+func (x x86) emitBroadcast(destination vector, source address) {
 	x.VBROADCASTSS(getMemory(source), x.getVector(destination))
 }
 
-func (x x86) store(destination address, source vector) {
+func (x x86) emitStore(destination address, source vector) {
 	x.VMOVUPS(x.getVector(source), getMemory(destination))
 }
 
-func (x x86) move(destination, source vector) {
+func (x x86) emitMove(destination, source vector) {
 	x.VMOVAPS(x.getVector(source), x.getVector(destination))
 }
 
@@ -116,7 +116,7 @@ func (x x86) setZero(destination vector) {
 	x.VXORPS(zeroed, zeroed, zeroed)
 }
 
-func (x x86) apply(kind operation, destination, left, right vector) {
+func (x x86) emitOperation(kind operation, destination, left, right vector) {
 	emit := map[operation]func(...operand.Op){
 		add: x.VADDPS, subtract: x.VSUBPS, multiply: x.VMULPS, divide: x.VDIVPS, maximum: x.VMAXPS, minimum: x.VMINPS,
 	}[kind]
@@ -128,7 +128,7 @@ func (x x86) multiplyAdd(accumulator, left, right vector) {
 }
 
 func (x x86) multiplyAddBroadcast(accumulators []vector, source address, rights []vector, scratch vector) {
-	x.broadcast(scratch, source)
+	x.emitBroadcast(scratch, source)
 	for i, right := range rights {
 		x.multiplyAdd(accumulators[i], scratch, right)
 	}
@@ -185,7 +185,7 @@ func (x avx512) prepareShuffles() {
 	x.VMOVUPS(x.pairIndices.Offset(64), reg.Z30)
 }
 
-func (x avx512) deinterleave(left, right vector) {
+func (x avx512) emitDeinterleave(left, right vector) {
 	x.VMOVAPS(x.getVector(left), reg.Z31)
 	x.VPERMT2PS(x.getVector(right), reg.Z29, x.getVector(left))
 	x.VPERMT2PS(x.getVector(right), reg.Z30, reg.Z31)
@@ -221,7 +221,7 @@ func checkScratchIsFree(operands ...vector) {
 
 func (avx2) prepareShuffles() {}
 
-func (x avx2) deinterleave(left, right vector) {
+func (x avx2) emitDeinterleave(left, right vector) {
 	const selectEvenLanes, selectOddLanes = 0x88, 0xdd
 	checkScratchIsFree(left, right)
 	x.VSHUFPS(operand.U8(selectEvenLanes), x.getVector(right), x.getVector(left), reg.Y15)
