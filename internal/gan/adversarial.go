@@ -59,6 +59,11 @@ func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFacto
 	if localWeight < 1 {
 		w.measureDistance(residuals, wideTaps, 2*(1-localWeight))
 	}
+	if w.isColor() {
+		// At these sizes a hatch's period exceeds the filters of the distance, so only the critic can set it.
+		const minColorVariance = 0.1
+		o.variance = max(o.variance, minColorVariance)
+	}
 	if weight := min(o.criticWeightFactor*o.variance, maxCriticWeight); weight > 0 {
 		tape.AddSoftplusLoss(o.critic.ComputeLogits(tape, w.addInstanceNoise(sketches), o.photos), -1, weight)
 	}
