@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -85,9 +84,8 @@ type Config struct {
 	ResolvePeer func(Peer) Peer
 
 	// These replace the defaults in tests.
-	fs              vfs.FS
-	retention       protocol.Retention
-	suspensionDelay time.Duration
+	fs        vfs.FS
+	retention protocol.Retention
 }
 
 // Bootstrap creates the data directory of one initial member. Every member gets the same clusterID and peers.

@@ -51,7 +51,7 @@ func newDriver(node *Node) *driver {
 		node: node,
 		core: protocol.NewCore(protocol.Config{
 			Name: config.Name, Seeds: config.Seeds, Logger: config.Logger, Retention: config.retention,
-			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SuspensionDelay: config.suspensionDelay,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}),
 		inputs:      make(chan func(*protocol.Core), maxQueuedInputs),
 		failure:     make(chan error, 1),

@@ -22,7 +22,11 @@ inline raise_term(new_term) {
 
 inline learn_change(e) { self.known = (IS_BEFORE(self.known, e) -> e : self.known) }
 
+/* The active followers are interchangeable, and so are the suspended ones. One of each suffices as the first candidate. */
+#define IS_REPRESENTATIVE(i) (i <= 1 || i >= VOTERS - (SUSPENDED > 0))
+
 inline start_campaign(t) {
+  (campaign_count > 0 || IS_REPRESENTATIVE(me)) &&
   t <= MAX_TERM && t > self.term && t <= highest_term + 1 && campaign_count < MAX_CAMPAIGNS && COUNTS_FOR(me, me) &&
   (self.phase == verified || self.phase == catching_up && !HAS(VERIFIED_CANDIDATE)) ->
   printf("%d campaigns in term %d\n", me, t);
