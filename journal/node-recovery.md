@@ -127,7 +127,7 @@ The first model had no member changes. With them, SPIN found three more ways to 
 Two guesses were wrong. Limiting a snapshot to the term of its message has no counterexample, so the model allows any committed
 snapshot. And correction 1 hides defect 3 on three nodes, so its counterexample needs five.
 
-Each of the 20 rules has a counterexample, and 20 searches with all rules found none.
+Each of the 20 rules has a counterexample, and 18 searches with all rules found none.
 
 | Nodes | Largest completed searches | Million states |
 |---|---|---|
