@@ -217,7 +217,7 @@ func (c *Client) attemptDial(ctx context.Context, address string, attempts chan<
 }
 
 // findPermanentFailure returns a failure that a retry cannot resolve, if a majority of the nodes report it.
-// One misconfigured or outdated node is no reason to give up.
+// One misconfigured or outdated node is not a permanent failure.
 func (s *supervisor) findPermanentFailure() error {
 	var permanent []error
 	for address, err := range s.failures {

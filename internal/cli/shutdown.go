@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// shutdownTimeout lies above every bounded wait of a normal shutdown, and below the 30 s after which Kubernetes sends SIGKILL.
+// shutdownTimeout exceeds every bounded wait of a normal shutdown, and is below the 30 s after which Kubernetes sends SIGKILL.
 const shutdownTimeout = 25 * time.Second
 
 // runWithShutdownTimeout returns the result of run, or an error if run has not returned shutdownTimeout after the end of

@@ -12,7 +12,7 @@ type convolutionGeometry struct {
 // With bfloat16, each product sums over pairs: of adjacent channels in the forward pass and the input gradient, and of a pixel
 // from each half of the batch in the weight gradient. Its tables are those of a geometry with half as many channels or pixels.
 
-// minPackedReuseCount is the number of products that a value must take part in for packing it to pay.
+// minPackedReuseCount is the number of products per value from which packing saves time.
 const minPackedReuseCount = 32
 
 func (g convolutionGeometry) packsInputChannels() bool {

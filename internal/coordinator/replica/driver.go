@@ -25,7 +25,7 @@ const (
 	closeTimeout = 10 * time.Second
 )
 
-var errStorageStuck = errors.New("storage did not finish its work when the node stopped; the disk is stalled or full")
+var errStorageUnresponsive = errors.New("storage did not finish its work when the node stopped; the disk is stalled or full")
 
 // driver runs one Core on one data directory. Its event loop owns the Core and performs no blocking write.
 type driver struct {
@@ -137,7 +137,7 @@ func (d *driver) runUntilDone(ctx context.Context) error {
 	case closeErr := <-closed:
 		return errors.Join(err, closeErr)
 	case <-time.After(closeTimeout):
-		return errors.Join(err, errStorageStuck)
+		return errors.Join(err, errStorageUnresponsive)
 	}
 }
 

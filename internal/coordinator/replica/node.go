@@ -149,7 +149,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, pending := range n.takeSubmissions(nil) {
 		n.completeRequest(protocol.Completion{Request: pending.request, Err: ErrStopped})
 	}
-	if errors.Is(err, errStorageStuck) {
+	if errors.Is(err, errStorageUnresponsive) {
 		return err // The goroutines and the lock stay with the unresponsive storage until the process exits.
 	}
 	n.transport.WaitUntilStopped()
@@ -163,7 +163,7 @@ func isDataUnusable(err error) bool {
 func (n *Node) runDrivers(ctx context.Context) error {
 	for {
 		err := n.driver.Load().runUntilDone(ctx)
-		if !isDataUnusable(err) || errors.Is(err, errStorageStuck) || ctx.Err() != nil {
+		if !isDataUnusable(err) || errors.Is(err, errStorageUnresponsive) || ctx.Err() != nil {
 			return err
 		}
 		if err := n.discardData(err); err != nil {

@@ -140,7 +140,7 @@ func installIdentity(staging, home string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	// These files describe the restored mixes. The tokens and workers of a lost machine must not come back.
+	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
 	for _, pattern := range []string{"deleted-mixes.json", "own-styles.json", "revisions-*.json", "style-definitions.json"} {
 		err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
 	}

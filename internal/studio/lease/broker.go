@@ -42,7 +42,7 @@ type Activity struct {
 
 type holderState struct {
 	slotCount int
-	// lastRelease is when the holder last gave up a slot.
+	// lastRelease is when the holder last released a slot.
 	lastRelease time.Time
 	tasks       apiv1.TaskCounts
 }

@@ -54,7 +54,7 @@ type lease struct {
 	isCancellationSent atomic.Bool
 }
 
-// RunTask waits for an executor and for its report, which is nil if there was none. When ctx ends, the executor is told
+// RunTask waits for an executor and for its report, which is nil if there was none. When ctx ends, the executor is notified
 // to stop, and RunTask returns once it has, because its slot is busy until then.
 func (b *Broker) RunTask(ctx context.Context, task Task) (*apiv1.CompleteTaskRequest, error) {
 	// An earlier lease of the same task may still be being sent, so its message is not changed.

@@ -87,7 +87,7 @@ func (s *Server) matchPartnerStyle(reference apiv1.StyleReference) string {
 	return name
 }
 
-// checkPartnerStyles refuses the default style of a partner that offers only named ones. The mix would wait for it in vain.
+// checkPartnerStyles refuses the default style of a partner that offers only named ones. The mix could never complete.
 func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 	for _, entry := range weights {
 		offered := s.catalog.listStyles(entry.GetStudio())

@@ -81,7 +81,7 @@ func (s *Scheduler) computeDeadline(job *Job) time.Time {
 	return job.RequestTime.Add(generatorDelayFactor * s.EstimateCompute(job))
 }
 
-// ShouldSkip reports whether the studio should ask to be excused from job, which has not been queued yet. The later work
+// ShouldSkip reports whether the studio should ask to skip job, which has not been queued yet. The later work
 // of job's own mix is no reason, so a studio with one mix joins every round.
 func (s *Scheduler) ShouldSkip(job *Job, now time.Time) bool {
 	if !job.IsSkippable {

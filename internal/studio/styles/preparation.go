@@ -216,7 +216,7 @@ func (l *Library) startTraining(prepared *preparation, previous, parent *Base) {
 }
 
 // selectParent returns the base of the largest style from which prepared may inherit. If there is none yet, mustWait says
-// whether one is coming, so that of several styles only the first pays for a training from scratch.
+// whether one is coming, so that of several styles only the first trains from scratch.
 func (l *Library) selectParent(prepared *preparation) (parent *Base, mustWait bool) {
 	child, modelName, sharing := prepared.style, prepared.model.GetName(), l.config.GetSharing()
 	first := child

@@ -41,7 +41,7 @@ func startChromium(t *testing.T, downloadDirectory string) driver {
 			if err != nil {
 				return
 			}
-			// The source "network" reports each refused request, which tests cause on purpose.
+			// The source "network" reports each refused request, which tests cause deliberately.
 			if message.IsException() || (message.Type == "error" && message.Source != "network") {
 				t.Errorf("browser console: %s (%s:%d)", message.Text, message.URL, message.Line+1)
 			}

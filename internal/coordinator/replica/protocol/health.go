@@ -2,7 +2,7 @@ package protocol
 
 import "time"
 
-// A degraded node runs, but so slowly that the cluster is better off without it. It gives up leadership and its clients,
+// A degraded node runs, but so slowly that it delays the cluster. It transfers leadership and sheds its clients,
 // and keeps voting and storing entries. Every test is relative to the peers, so a cluster that is slow everywhere has no
 // degraded node. journal/degraded-nodes.md has the measurements.
 

@@ -17,7 +17,7 @@ import (
 const (
 	// maxGarbagePercent of dead bytes lets the blob files take 1.5 times their live size.
 	maxGarbagePercent = 35
-	// minGarbageSegments is the garbage, in log segments, below which a scan of all keys does not pay.
+	// minGarbageSegments is the garbage, in log segments, below which a scan of all keys costs more than it frees.
 	minGarbageSegments = 8
 	// rewriteBatchBytes and rewriteKeyCount bound the time for which a rewrite holds up a flush.
 	rewriteBatchBytes = 4 << 20

@@ -127,7 +127,7 @@ func (s *store) releaseReference() {
 
 func (s *store) closeFiles() error { return errors.Join(s.db.Close(), s.directory.Close()) }
 
-// closeStore gives up the owner's reference. onClosed is called when the last operation has ended.
+// closeStore releases the owner's reference. onClosed is called when the last operation has ended.
 func (s *store) closeStore(onClosed func(error)) {
 	s.onClosed = onClosed
 	s.releaseReference()
