@@ -67,7 +67,7 @@ func listConfigs() []*Config {
 		Teacher:        newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
 		Generator:      newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
 		Discriminator:  newArchitecture(outline.ChannelCount, 16, 1, 16, 1, 16),
-		RoundTimeoutMs: 30_000, RoundCount: 10, MomentumPermille: 200, TrunkStepPermille: 2000, HeadStepPermille: 100,
+		RoundTimeoutMs: 30_000, RoundCount: 10, MomentumPermille: 200, TrunkStepPermille: 2000, HeadStepPermille: 30,
 		DiscriminatorBatchSize: 1, GeneratorBatchSize: 2, CropSize: 16,
 		MaxPairCount: 2048, SampleCount: 768, TeacherStepCount: 4800, CriticRunCount: 3,
 		RoundStepCount: 500, HeadStepCount: 240, LiveStepCount: 40, GeneratorStepCount: 400,
@@ -76,7 +76,7 @@ func listConfigs() []*Config {
 	medium.Name, medium.ImageSize, medium.CropSize, medium.PlaneSize = "sketch32-v2", 32, 32, 36
 	medium.Teacher = newArchitecture(outline.ChannelCount, 32, 1, 32, 2, 32)
 	medium.Discriminator = newArchitecture(outline.ChannelCount, 32, 1, 16, 1, 32)
-	medium.RoundTimeoutMs, medium.CandidateCount = 60_000, 12
+	medium.RoundTimeoutMs, medium.CandidateCount, medium.HeadStepPermille = 60_000, 12, 80
 	medium.RoundStepCount, medium.HeadStepCount, medium.LiveStepCount, medium.GeneratorStepCount = 1000, 300, 50, 600
 	large := medium
 	large.Name, large.ImageSize, large.CropSize, large.PlaneSize = "sketch128-v2", 128, 40, 60

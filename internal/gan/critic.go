@@ -19,7 +19,7 @@ func (p *pretraining) pretrainCritic(ctx context.Context) error {
 	if p.HasNoFakes {
 		return nil
 	}
-	runCount, stepCount := p.CriticRunCount, p.GeneratorStepCount
+	runCount, stepCount := p.CriticRunCount, p.GeneratorStepCount/p.getWorkDivisor()
 	if p.start != nil {
 		copyParameters(p.critic.ListHead(), p.start.critic.ListHead())
 		runCount = 1

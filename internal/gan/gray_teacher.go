@@ -46,19 +46,20 @@ func (p *pretraining) prepareRealPairs(ctx context.Context, maxCount int) (*samp
 
 // trainGrayTeacher trains a generator on the real pairs, against a critic that is then discarded.
 func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
-	const teacherRate, criticRate, reportInterval = 0.012, 0.008, 512
+	const criticRate, reportInterval = 0.008, 512
 	// A teacher that continues from another one already has the features of the photos.
-	const continuationDivisor = 6
-	generator, stepCount := network.NewGenerator(p.Teacher, p.PlaneSize), p.TeacherStepCount
+	const updateDivisor, childDivisor = 6, 12
+	generator, stepCount, teacherRate := network.NewGenerator(p.Teacher, p.PlaneSize), p.TeacherStepCount, float32(0.012)
 	generator.Initialize(p.random)
 	if p.start != nil {
 		copyParameters(generator.ListParameters(), p.start.teacher.ListParameters())
-		if stepCount /= continuationDivisor; !p.isUpdate {
+		if stepCount /= updateDivisor; !p.isUpdate {
 			generator.ResetStyle(p.random)
+			stepCount, teacherRate = p.TeacherStepCount/childDivisor, generatorRate
 		}
 	}
 	p.preparer, p.teacher = grayPreparer{}, generator
-	reals, err := p.prepareRealPairs(ctx, min(p.MaxPairCount, max(2*stepCount, minPairCount)))
+	reals, err := p.prepareRealPairs(ctx, min(p.MaxPairCount, max(stepCount, minPairCount)))
 	if err != nil {
 		return err
 	}

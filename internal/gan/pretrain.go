@@ -71,6 +71,14 @@ func (p *pretraining) loadStart() {
 	}
 }
 
+// getWorkDivisor halves the stages after the teacher for a gray style that has a parent. They would be most of its cost.
+func (p *pretraining) getWorkDivisor() int {
+	if p.start != nil && !p.isUpdate && !p.isColor() {
+		return 2
+	}
+	return 1
+}
+
 // teacherShare is the teacher's share of the one-time training's CPU time.
 const teacherShare = 0.8
 
@@ -110,7 +118,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 func (p *pretraining) drawSamples(ctx context.Context) error {
 	// Beyond a few warps per photo, further samples add little.
 	const maxSamplesPerPair = 3
-	p.samples = p.newSampleSet(min(p.SampleCount, maxSamplesPerPair*p.pairs.GetCount()), p.ImageSize)
+	p.samples = p.newSampleSet(min(p.SampleCount/p.getWorkDivisor(), maxSamplesPerPair*p.pairs.GetCount()), p.ImageSize)
 	source, seed := newPhotoSource(p.pairs, p.preparer), p.random.Uint64()
 	return training.RunParallel(ctx, p.samples.getCount(), func(ctx context.Context, index int) error {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))

@@ -12,20 +12,28 @@ import (
 type fit struct {
 	// Error is the RMS of the difference relative to that of the targets: 0 is a perfect match, and blank paper scores 1.
 	Error float64 `json:"error"`
+	// Bias is the mean relative difference of the channels' sums. Random or misplaced strokes raise Error, and only wrong ones Bias.
+	Bias float64 `json:"bias"`
 	// TargetRMS is near 0 for the targets of blank paper.
 	TargetRMS float64 `json:"target_rms"`
 }
 
 const (
-	minTargetRMS    = 0.004
-	maxPartnerError = 0.5
+	// minTargetRMS is about that of an outline in 3% gray.
+	minTargetRMS = 0.004
+	// Trained heads measure 0.07 to 0.34, and random ones 0.55 or more.
+	maxPartnerError = 0.45
+	// Good teachers measure up to 0.55, in styles with long random strokes.
 	maxTeacherError = 0.7
+	// Trained teachers measure up to 0.3, and the speckle of untrained ones 0.55 or more.
+	maxBias = 0.45
 )
 
 // measureFit draws the first count photos of samples. sigma is the blur's deviation in embedding positions.
 func (w *workspace) measureFit(style drawer, samples *sampleSet, count int, sigma float64, embed func(batch) *nn.Tensor) fit {
 	var errorSum, targetSum, valueCount float64
 	taps := nn.NewGaussianTaps(sigma)
+	residualSums, targetSums := make([]float32, network.EmbeddingSize), make([]float32, network.EmbeddingSize)
 	for index := range count {
 		w.tape.ResetForInference()
 		sample := samples.loadSample(w.tape, index)
@@ -35,13 +43,20 @@ func (w *workspace) measureFit(style drawer, samples *sampleSet, count int, sigm
 		errorSum += float64(nn.ComputeDotProduct(residuals.Values, residuals.Values))
 		targetSum += float64(nn.ComputeDotProduct(targets.Values, targets.Values))
 		valueCount += float64(len(targets.Values))
+		nn.AddChannelSums(residualSums, residuals.Values)
+		nn.AddChannelSums(targetSums, targets.Values)
 	}
 	result := fit{Error: math.Sqrt(errorSum / targetSum), TargetRMS: math.Sqrt(targetSum / valueCount)}
 	if math.IsNaN(targetSum) || math.IsInf(targetSum, 0) {
 		return fit{Error: 1, TargetRMS: 1}
 	}
 	if result.TargetRMS < minTargetRMS || !(result.Error < 1) {
-		result.Error = 1
+		return fit{Error: 1, Bias: 1, TargetRMS: result.TargetRMS}
+	}
+	for channel, expected := range targetSums {
+		// The constant keeps a channel that is nearly 0 in both from counting.
+		total := float64(2*expected+residualSums[channel]) + 0.05*result.TargetRMS*valueCount/network.EmbeddingSize
+		result.Bias += 2 * math.Abs(float64(residualSums[channel])) / total / network.EmbeddingSize
 	}
 	return result
 }
@@ -66,6 +81,8 @@ func (f fit) describeTeacherProblem() string {
 	case f.Error > maxTeacherError:
 		return fmt.Sprintf("its sketches differ from the style's drawings (error %.2f, limit %.2f); "+
 			"check that each drawing shows the garment of its photo", f.Error, maxTeacherError)
+	case f.Bias > maxBias:
+		return fmt.Sprintf("its strokes are unlike those of the style's drawings (difference %.2f, limit %.2f)", f.Bias, maxBias)
 	}
 	return ""
 }

@@ -17,7 +17,13 @@ const binCount = 6
 func MatchFeatures(layers []Layer, guide plane.Plane, filters *network.SketchFilters) plane.Plane {
 	const stepCount, momentum, rate = 16, 0.7, 0.12
 	// The weights are those of the neighborhoods and of the distance from the cross-fade. A weaker anchor adds noise.
-	const localWeight, anchorWeight = 0.2, 0.5
+	const localWeight, anchorWeight = 0.2, 0.2
+	// The widest filters respond mostly to the outline, whose contrast a blend of two line widths need not keep.
+	const wideFilterWeight = 0.2
+	channelWeights := nn.NewConstant(nn.NewShape(1, 1, 1, network.EmbeddingSize), slices.Repeat([]float32{1}, network.EmbeddingSize))
+	for channel := range network.WideChannelCount {
+		channelWeights.Values[network.ToneChannelCount+channel] = wideFilterWeight
+	}
 	tape := network.AcquireTape()
 	defer network.ReleaseTape(tape)
 	mean, taps := CrossFade(layers), nn.NewGaussianTaps(1.5)
@@ -33,6 +39,7 @@ func MatchFeatures(layers []Layer, guide plane.Plane, filters *network.SketchFil
 		responses := filters.ComputeResponses(tape, sketch)
 		residuals := tape.NewInput(responses.Shape)
 		nn.CombineValues(residuals.Values, responses.Values, 1, target, -1)
+		residuals = tape.ScaleChannels(residuals, channelWeights)
 		addBinMeans(tape.GetGradients(responses), residuals.Values, guide)
 		nn.AddScaledValues(tape.GetGradients(responses), tape.Blur(residuals, taps).Values, localWeight)
 		tape.Backpropagate()

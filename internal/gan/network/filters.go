@@ -9,8 +9,10 @@ import (
 const (
 	// EmbeddingSize is the number of channels in which the discriminator compares a sketch with a photo.
 	EmbeddingSize = 16
-	// toneChannelCount channels measure ink above a threshold. The others measure the contrast of strokes.
-	toneChannelCount = 3
+	// ToneChannelCount channels measure ink above a threshold. The others measure the contrast of strokes.
+	ToneChannelCount = 3
+	// WideChannelCount channels of the lowest frequency follow the tone channels.
+	WideChannelCount = 4
 	filterSize       = 5
 )
 
@@ -23,10 +25,10 @@ type SketchFilters struct {
 }
 
 // gaborWaves are the frequencies in cycles per pixel, and the phases, of the contrast filters: three rings of four
-// directions, and the checkerboard.
-var gaborWaves = [EmbeddingSize - toneChannelCount]struct{ x, y, phase float64 }{
+// directions, and the checkerboard. A phase of 0 in the middle ring would make that channel resemble the sketch.
+var gaborWaves = [EmbeddingSize - ToneChannelCount]struct{ x, y, phase float64 }{
 	{0.15, 0.06, 1.2}, {-0.06, 0.15, 1.2}, {-0.15, 0.06, 1.2}, {-0.06, -0.15, 1.2},
-	{0.3, 0, 0}, {0, 0.3, 0}, {0.21, 0.21, 0}, {-0.21, 0.21, 0},
+	{0.3, 0, -0.9}, {0, 0.3, -0.9}, {0.21, 0.21, 0.9}, {-0.21, 0.21, 0.9},
 	{0.5, 0, math.Pi}, {0, 0.5, math.Pi}, {0.34, 0.34, 2}, {-0.34, 0.34, -2},
 	{0.5, 0.5, 0},
 }
@@ -50,18 +52,18 @@ func NewSketchFilters(toneWindow int) *SketchFilters {
 	// The gains balance tone against contrast. The tone channels have thresholds of 0, 0.3 and 0.6 of full ink.
 	const toneGain, contrastGain = 2, 1.25
 	point, pointSum := sampleFilter(func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / 0.4) })
-	for channel := range toneChannelCount {
+	for channel := range ToneChannelCount {
 		setFilter(channel, point, toneGain/pointSum)
 		f.biases.Values[channel], f.isTone.Values[channel] = -0.3*toneGain*float32(channel), 1
 	}
-	computeWindow := func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / 4) }
+	computeWindow := func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / 3) }
 	window, windowSum := sampleFilter(computeWindow)
 	for index, wave := range gaborWaves {
 		taps, sum := sampleFilter(func(x, y float64) float64 {
 			return computeWindow(x, y) * math.Cos(2*math.Pi*(wave.x*x+wave.y*y)+wave.phase)
 		})
 		nn.AddScaledValues(taps, window, -sum/windowSum)
-		setFilter(toneChannelCount+index, taps, float32(contrastGain/math.Sqrt(float64(nn.ComputeDotProduct(taps, taps)))))
+		setFilter(ToneChannelCount+index, taps, float32(contrastGain/math.Sqrt(float64(nn.ComputeDotProduct(taps, taps)))))
 	}
 	return f
 }

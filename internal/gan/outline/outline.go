@@ -104,9 +104,10 @@ func extractDetail(luminance, distances plane.Plane) plane.Plane {
 	for i, weight := range weights.Blur(sigma).Values {
 		detail.Values[i] = luminance.Values[i] - detail.Values[i]/weight
 	}
-	// Some styles draw a fold by its absolute contrast and others by its relative one. The square root serves both.
+	// Some styles draw a fold by its absolute contrast and others by its relative one. The square root serves both. At the
+	// smallest size the detail is mostly sensor noise, so it is amplified less.
 	_, deviation := detail.ComputeWeightedMoments(weights.MultiplyValues(weights))
-	gain := 3 / float32(math.Sqrt(float64(deviation+0.005)))
+	gain := 1.5 * float32(luminance.Width/Size) / float32(math.Sqrt(float64(deviation+0.005)))
 	return detail.CombineValues(weights, func(value, weight float32) float32 {
 		return 0.5 + 0.5*compressValue(gain*value)*max(weight, minGainFactor)
 	})

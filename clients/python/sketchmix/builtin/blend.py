@@ -26,9 +26,10 @@ def match_features(inks: Tensor, weights: Tensor, guide: Tensor) -> Tensor:
     for step in range(STEP_COUNT):
         responses = compute_filter_responses(ink.requires_grad_()[None])
         residuals = responses.detach() - target
+        residuals[3:7] *= 0.2
         bin_means = residuals.flatten(1) @ memberships.T / (memberships.sum(1) + 1) @ memberships
         (gradient,) = torch.autograd.grad(responses, ink, bin_means.view_as(target) + 0.2 * blur_with_zero_border(residuals, 1.5))
-        velocity = 0.7 * velocity + gradient + 0.5 * (ink.detach() - mean)
+        velocity = 0.7 * velocity + gradient + 0.2 * (ink.detach() - mean)
         ink = (ink.detach() - 0.12 * min(1, 2 - 2 * step / STEP_COUNT) * velocity).clamp(0, 1)
     return ink
 

@@ -20,7 +20,7 @@ TONE_CHANNEL_COUNT = 3
 # The frequencies along x and y in cycles per pixel, and the phases, of the contrast filters.
 GABOR_WAVES = [
     (0.15, 0.06, 1.2), (-0.06, 0.15, 1.2), (-0.15, 0.06, 1.2), (-0.06, -0.15, 1.2),
-    (0.3, 0, 0), (0, 0.3, 0), (0.21, 0.21, 0), (-0.21, 0.21, 0),
+    (0.3, 0, -0.9), (0, 0.3, -0.9), (0.21, 0.21, 0.9), (-0.21, 0.21, 0.9),
     (0.5, 0, math.pi), (0, 0.5, math.pi), (0.34, 0.34, 2), (-0.34, 0.34, -2), (0.5, 0.5, 0),
 ]  # fmt: skip
 
@@ -96,7 +96,7 @@ def apply_deep_unet(weights: Weights, blocks: Tensor) -> Tensor:
 def build_sketch_filters() -> tuple[Tensor, Tensor]:
     """Returns the fixed kernel and biases of the sketch side of the discriminator's distance branch."""
     y, x = torch.meshgrid(torch.arange(-2.0, 3), torch.arange(-2.0, 3), indexing="ij")
-    point, window = (-(x * x + y * y) / 0.4).exp(), (-(x * x + y * y) / 4).exp()
+    point, window = (-(x * x + y * y) / 0.4).exp(), (-(x * x + y * y) / 3).exp()
     filters = [2 * point / point.sum()] * TONE_CHANNEL_COUNT
     for frequency_x, frequency_y, phase in GABOR_WAVES:
         taps = window * (2 * math.pi * (frequency_x * x + frequency_y * y) + phase).cos()

@@ -49,7 +49,7 @@ def extract_detail(photo: Tensor, distances: Tensor) -> Tensor:
     weights = (-2 * distances).clamp(0.02, 1)
     sums, weight_sums = plane.blur_with_replicated_border(torch.stack([photo * weights, weights]), 1.5).unbind()
     detail = photo - sums / weight_sums
-    gain = 3 / math.sqrt(plane.compute_weighted_moments(detail, weights * weights)[1] + 0.005)
+    gain = 1.5 * len(photo) / 16 / math.sqrt(plane.compute_weighted_moments(detail, weights * weights)[1] + 0.005)
     return 0.5 + 0.5 * plane.compress_values(gain * detail) * weights.clamp_min(0.3)
 
 

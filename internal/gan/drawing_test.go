@@ -1,0 +1,37 @@
+package gan
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+)
+
+// hatchDrawer draws vertical lines with a period of 3 pixels and a random phase.
+type hatchDrawer struct {
+	drawer
+	stream uint64
+}
+
+func (d hatchDrawer) Draw(_ []uint8, seed uint64) []uint8 {
+	phase := rand.New(rand.NewPCG(seed, d.stream)).IntN(3)
+	return plane.EncodeBytes(plane.Generate(16, 16, func(x, _ int) float32 { return plane.ConvertBool(x%3 == phase) }))
+}
+
+func TestEqualHatchesCoincide(t *testing.T) {
+	for seed := range uint64(20) {
+		aligner := newStrokeAligner(make([]uint8, 16*16), 16)
+		first, second := aligner.drawStyle(hatchDrawer{stream: 1}, seed, 24), aligner.drawStyle(hatchDrawer{stream: 2}, seed, 24)
+		require.Equal(t, first[:15], second[:15])
+	}
+}
+
+func TestSeedsMoveAPhotoSlightly(t *testing.T) {
+	const size = 128
+	square := plane.Generate(size, size, func(x, y int) float32 { return plane.ConvertBool(min(x, y) > 30 && max(x, y) < 100) })
+	first, second := displacePhoto(plane.EncodeBytes(square), size, 1), displacePhoto(plane.EncodeBytes(square), size, 2)
+	require.NotEqual(t, first, second)
+	require.InDelta(t, 0.97, plane.ComputeOverlap(square, plane.DecodeBytes(first, size)[0].SelectAbove(0.5)), 0.025)
+}
