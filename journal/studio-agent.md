@@ -64,6 +64,9 @@ directions and the synthetic model changed to 100 rounds of 3.4 KB. Each variant
 The last is the fastest, but a backlog of a quarter of a second would then take a studio out of a whole mix's trunk. The simulator's
 downlink bound of 292 s assumes that every member downloads every version, so it is no bound once versions are deferred.
 
+With 12 rounds of 386 KB, the same links and only the first 40 mixes, one run had a p99 of 811 s against a downlink bound of 776 s. Accepted
+deltas were 98.9% of all uplink bytes. A run of all 300 mixes was stopped after 680 s, when 57 had ended.
+
 A wrong guess: the built-in model takes skipped steps in its head task, so a skip seemed only to postpone work. A first pair of runs agreed,
 with a p99 of 19.0 s with skips and 9.4 s without. Three alternating pairs on `peak.json` at 16 pixels did not:
 
