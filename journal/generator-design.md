@@ -1,5 +1,7 @@
 # Generator and blend
 
+This entry is about the retired models, whose training commit 1dd2685 holds. gan-method.md describes the present ones.
+
 ## Problem
 
 The first generator (training-method.md) was a 3-layer convolutional network with one style vector per member. A

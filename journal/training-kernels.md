@@ -1,5 +1,7 @@
 # Training kernels
 
+This entry is about the retired models, whose training commit 1dd2685 holds. gan-method.md describes the present ones.
+
 ## Problem
 
 The busiest laptop's training time sets the p99 of a mix. The PyTorch reference needs 11 to 13 CPU-seconds per 4-studio mix.

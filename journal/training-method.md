@@ -1,5 +1,7 @@
 # Training method
 
+This entry is about the retired models, whose training commit 1dd2685 holds. gan-method.md describes the present ones.
+
 ## Problem
 
 Averaging discriminators does not blend styles: in the PyTorch study its blend error was 0.96 to 0.99, where 1 is the

@@ -1,5 +1,7 @@
 # Trunk, heads and the adversarial rounds
 
+This entry is about the retired models, whose training commit 1dd2685 holds. gan-method.md describes the present ones.
+
 The measures are those of generator-design.md. One more is the **spectrum error**: the distance between mean Fourier
 amplitudes (×100) on 24 further styles, drawn with the first study's Python rasterizer, in 72 or 120 mixes. A correct hatch
 scores about 1 and one with the wrong period 3 or more. Its noise is about 0.1.

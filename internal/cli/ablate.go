@@ -26,7 +26,7 @@ func newAblateCommand() *cobra.Command {
 		Short: "Compare variants of the training method on procedurally drawn styles",
 		Long: "Runs the same mixes under each variant, in this process and through the real delta codec, and scores the sketches.\n" +
 			"Errors are medians: 0 on the requested blend and 1 at the requester's own style. Differences are paired with the\n" +
-			"default variant, with one standard error. A mix takes about 15 CPU-seconds for all variants at 16x16 pixels.",
+			"default variant, with one standard error. A mix takes about 50 CPU-seconds for all variants at 16x16 pixels.",
 		Example: "  sketchmix ablate --held-out --mixes 105 --sheet sheet.png\n  sketchmix ablate --variants zeroed-deltas --json",
 		Args:    cobra.NoArgs,
 	}
@@ -39,6 +39,7 @@ func newAblateCommand() *cobra.Command {
 	flags.BoolVar(&options.Bed.IsHeldOut, "held-out", false, "use the style families on which nothing is tuned")
 	flags.StringSliceVar(&options.VariantNames, "variants", nil,
 		"`names` of the variants to compare with the default one (default: all): "+strings.Join(ablation.ListVariantNames()[1:], ", "))
+	flags.BoolVar(&options.IsQuick, "quick", false, "train only a few steps, to try the other flags; the scores then mean nothing")
 	cameras := flags.String("cameras", "varied", "`kind` of photos: plain, varied or cluttered")
 	fashionDirectory := flags.String("fashion-mnist", "",
 		"`directory` of Fashion-MNIST's *-ubyte.gz files, to use its photos and photo filters as styles")

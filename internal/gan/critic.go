@@ -35,7 +35,8 @@ func (p *pretraining) pretrainCritic(ctx context.Context) error {
 			generator = newGeneratorTrainer(p.generator, generatorRate)
 		}
 		reals := p.samples.sampleBatch(p.tape, p.GeneratorBatchSize, p.CropSize, p.random)
-		goal := objective{reals.photos, p.filters.EmbedSketches(p.tape, reals.sketches), generator.meanDistance, p.critic, criticWeightFactor}
+		targets := p.filters.EmbedSketches(p.tape, reals.sketches)
+		goal := objective{reals.photos, targets, generator.meanDistance, p.critic, criticWeightFactor}
 		fakes, _ := p.runGeneratorStep(generator, goal, computeRateFactor(step%stepCount, stepCount))
 		selected := history.selectComparison(p.workspace, comparison{reals, fakes})
 		p.runCriticStep(critic, selected.reals, selected.fakes, computeRateFactor(step, runCount*stepCount))

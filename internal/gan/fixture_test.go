@@ -62,7 +62,9 @@ func trainPartner(t testing.TB, config *Config, partner training.StyleTrainer) *
 	}}
 }
 
-func trainGenerator(t testing.TB, requester training.StyleTrainer, task *apiv1.GeneratorTask) (*Generator, *apiv1.GeneratorResult) {
+func trainGenerator(
+	t testing.TB, requester training.StyleTrainer, task *apiv1.GeneratorTask,
+) (*Generator, *apiv1.GeneratorResult) {
 	result, err := requester.TrainGenerator(t.Context(), task, nil)
 	require.NoError(t, err)
 	generator, err := LoadGenerator(result.GetGenerator())

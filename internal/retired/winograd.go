@@ -38,7 +38,8 @@ func newWinogradConvolution(weights, biases []float32) winogradConvolution {
 
 func transformInput(d pointRow) pointRow {
 	even1, odd1, even2, odd2 := d[4]-4*d[2], d[3]-4*d[1], d[4]-d[2], d[3]-d[1]
-	return pointRow{multiplyAdd(-5, d[2], d[4]+4*d[0]), even1 + odd1, even1 - odd1, even2 + 2*odd2, even2 - 2*odd2, d[5] - d[3] - 4*odd2}
+	first := multiplyAdd(-5, d[2], d[4]+4*d[0])
+	return pointRow{first, even1 + odd1, even1 - odd1, even2 + 2*odd2, even2 - 2*odd2, d[5] - d[3] - 4*odd2}
 }
 
 func transformOutput(d pointRow) pointRow {

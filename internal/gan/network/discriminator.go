@@ -73,7 +73,8 @@ func (d *Discriminator) InitializePhotoHead(random *rand.Rand) {
 func (d *Discriminator) EmbedPhotos(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
 	// A sketch's embedding is never negative, and exactly 0 on blank paper.
 	const scale, maxValue = 0.2, 4
-	return tape.Clamp(tape.ApplyAffine(tape.ApplyLayer(d.body.computeFeatures(tape, photos), d.projection, 1), scale, 0), 0, maxValue)
+	projected := tape.ApplyLayer(d.body.computeFeatures(tape, photos), d.projection, 1)
+	return tape.Clamp(tape.ApplyAffine(projected, scale, 0), 0, maxValue)
 }
 
 // GetVariance returns the expected squared distance of a real pair.

@@ -42,7 +42,8 @@ func TestWeightsArePinned(t *testing.T) {
 
 func TestTrainingReducesTheError(t *testing.T) {
 	require.Len(t, TrainWeights(0), len(encodedWeights))
-	require.Less(t, measureError(trainDetector(256, 4), synthetic.TestBed{}), measureError(trainDetector(0, 4), synthetic.TestBed{})/2)
+	var bed synthetic.TestBed
+	require.Less(t, measureError(trainDetector(256, 4), bed), measureError(trainDetector(0, 4), bed)/2)
 }
 
 func TestInvertingAPhotoChangesOnlyItsLuminanceChannels(t *testing.T) {

@@ -32,6 +32,8 @@ type Options struct {
 	// VariantNames selects variants besides the default one. Empty selects all.
 	VariantNames []string
 	WorkerCount  int
+	// IsQuick applies gan.Config.ShortenTraining.
+	IsQuick bool
 	// ReportProgress, if not nil, is called once after each mix, never concurrently.
 	ReportProgress func(finishedCount int)
 }
@@ -54,6 +56,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.MixCount < 1 || options.MixCount > MaxMixCount || options.WorkerCount < 1 {
 		return nil, fmt.Errorf("got %d mixes and %d workers, expected 1 to %d mixes and at least 1 worker",
 			options.MixCount, options.WorkerCount, MaxMixCount)
+	}
+	if options.IsQuick {
+		config.ShortenTraining()
 	}
 	selected, err := selectVariants(options.VariantNames)
 	if err != nil {

@@ -18,31 +18,34 @@ func TestMixLearnsThePartnerAndNeedsItsDeltas(t *testing.T) {
 		Studios:     []synthetic.Studio{synthetic.NewStudio(1, 0), synthetic.NewStudio(1, 4)},
 		FamilyNames: []string{"plain", "hatched"}, Weights: []float64{0.5, 0.5},
 	}
-	selected, err := selectVariants([]string{"zeroed-deltas", "unaveraged"})
+	selected, err := selectVariants([]string{"zeroed-deltas"})
 	require.NoError(t, err)
 	results, sheet, err := runTrial(t.Context(), config, cohort, 1, selected)
 	require.NoError(t, err)
 	require.NotEmpty(t, sheet)
-	method, zeroed, unaveraged := results[0], results[1], results[2]
-	for _, outcome := range []result{method, unaveraged} {
-		require.True(t, outcome.isConverged)
-		require.Less(t, outcome.score.Spectral.BlendError, passingError)
-		require.Less(t, outcome.score.Regional.ShareError, 0.15)
-		require.Greater(t, zeroed.detailError, 1.3*outcome.detailError)
-	}
+	method, zeroed := results[0], results[1]
+	require.True(t, method.isConverged)
+	require.Less(t, method.score.Spectral.BlendError, passingError)
+	require.Less(t, method.score.Regional.ShareError, 0.15)
+	require.Greater(t, zeroed.detailError, 1.3*method.detailError)
 }
 
-func TestPartnerOfACohortOfTwoIsNoOutlier(t *testing.T) {
+func TestCohortOfTwoHasNoOutlierAndFitsTheByteBudget(t *testing.T) {
 	config, _ := gan.GetConfig(gan.DefaultModelName)
 	short := new(*config)
 	short.ShortenTraining()
 	studio, err := NewStudio(t.Context(), short, synthetic.NewStudio(1, 0).RenderPairs(32, config.ImageSize), nil)
 	require.NoError(t, err)
 	mix := &Mix{Config: config, Studios: []*Studio{studio, studio}, Weights: []float64{1, 1}}
-	_, _, err = mix.Run(t.Context())
+	generator, _, err := mix.Run(t.Context())
 	require.NoError(t, err)
 	require.Zero(t, mix.ClippedRoundCount)
 	require.Less(t, mix.UploadBytes/2, 23_000)
+
+	unaveraged := &Mix{Config: short, Studios: mix.Studios, Weights: mix.Weights, Conditions: Conditions{IsUnaveraged: true}}
+	separate, _, err := unaveraged.Run(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, generator.GetMetadata(), separate.GetMetadata(), "the partner's teacher is not in the result")
 }
 
 func TestRunRefusesInvalidOptions(t *testing.T) {

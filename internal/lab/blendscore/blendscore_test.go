@@ -125,7 +125,8 @@ func TestSeparableTransformsEqualDirectSums(t *testing.T) {
 		require.InDelta(t, 0, cmplx.Abs(actual), 1e-9)
 	}
 	for frequencyIndex, amplitudes := range measureWindowAmplitudes(&ink) {
-		wave := newWave(float64(windowFrequencies[frequencyIndex][0])/windowSize, float64(windowFrequencies[frequencyIndex][1])/windowSize)
+		wave := newWave(float64(windowFrequencies[frequencyIndex][0])/windowSize,
+			float64(windowFrequencies[frequencyIndex][1])/windowSize)
 		for index, actual := range amplitudes {
 			var sum complex128
 			for tap := range windowSize * windowSize {

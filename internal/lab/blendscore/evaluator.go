@@ -129,7 +129,8 @@ func (c *cohort) reduceSketches(sketches []uint8) []sketch {
 
 func (c *cohort) parseSketches(sketches []uint8) ([]sketch, error) {
 	if expected := len(c.garments) * c.size * c.size; len(sketches) != expected {
-		return nil, fmt.Errorf("sketches has %d pixels, expected %d: one %dx%d sketch per photo", len(sketches), expected, c.size, c.size)
+		return nil, fmt.Errorf("sketches has %d pixels, expected %d: one %dx%d sketch per photo",
+			len(sketches), expected, c.size, c.size)
 	}
 	return c.reduceSketches(sketches), nil
 }

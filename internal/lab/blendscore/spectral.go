@@ -70,12 +70,15 @@ func newSpectralRegions(geometry *frame) *spectralRegions {
 		func(index int) bool { return geometry.tone[index] > meanTone+0.1 },
 		func(index int) bool { return geometry.tone[index] < meanTone-0.1 },
 	} {
-		regions.half = append(regions.half, selectRegion(func(index int) bool { return geometry.distance[index] < -1 && contains(index) }))
+		regions.half = append(regions.half, selectRegion(func(index int) bool {
+			return geometry.distance[index] < -1 && contains(index)
+		}))
 	}
 	for index := range cellCount {
 		var centerDistance float64
 		for corner := range 4 {
-			centerDistance += geometry.distance.getCell(min(index%gridSize+corner%2, gridSize-1), min(index/gridSize+corner/2, gridSize-1)) / 4
+			x, y := min(index%gridSize+corner%2, gridSize-1), min(index/gridSize+corner/2, gridSize-1)
+			centerDistance += geometry.distance.getCell(x, y) / 4
 		}
 		zone := 1
 		if centerDistance < -1.5 {
@@ -120,7 +123,8 @@ func (r *spectralRegions) sumFeatures(ink *plane) *spectralSums {
 	return sums
 }
 
-// measureWindowAmplitudes returns, per frequency and cell (x, y), the Fourier amplitude of the window from (x-1, y-1) to (x+2, y+2).
+// measureWindowAmplitudes returns, per frequency and cell (x, y), the Fourier amplitude of the window
+// from (x-1, y-1) to (x+2, y+2).
 func measureWindowAmplitudes(ink *plane) *[len(windowFrequencies)]plane {
 	// rows[frequency][y+1][x] is the transform of row y of the window at x, with zero padding.
 	var rows [3][gridSize + windowSize - 1][gridSize]complex128

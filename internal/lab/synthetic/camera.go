@@ -45,7 +45,8 @@ func sampleCamera(random *rand.Rand, variation PhotoVariation) Camera {
 	}
 	camera := Camera{
 		HasLightBackdrop: random.IntN(2) == 1, BackdropGray: sampleRange(0, 0.25), PrintProbability: sampleRange(0.2, 0.7),
-		Lighting: sampleRange(0, 0.2), Vignette: sampleRange(0, 0.2), Blur: max(0, sampleRange(-0.3, 0.3)), ExtraNoise: sampleRange(-0.02, 0.015),
+		Lighting: sampleRange(0, 0.2), Vignette: sampleRange(0, 0.2), Blur: max(0, sampleRange(-0.3, 0.3)),
+		ExtraNoise: sampleRange(-0.02, 0.015),
 	}
 	if variation == ClutteredPhotos {
 		camera.Clutter = sampleRange(0.1, 0.25)
@@ -105,7 +106,8 @@ func (camera Camera) drawClutter(c canvas) []float64 {
 	}
 	for range 1 + c.random.IntN(3) {
 		center := point{FrameUnits * c.random.Float64(), FrameUnits * c.random.Float64()}
-		direction, halfLength := newDirection(90*math.Round(c.random.Float64())+10*c.random.NormFloat64()), sampleUniform(c.random, 1, 10)
+		direction := newDirection(90*math.Round(c.random.Float64()) + 10*c.random.NormFloat64())
+		halfLength := sampleUniform(c.random, 1, 10)
 		half := point{direction.x * halfLength, direction.y * halfLength}
 		c.drawSegment(clutter, point{center.x - half.x, center.y - half.y}, point{center.x + half.x, center.y + half.y},
 			sampleUniform(c.random, 0.8, 3))

@@ -25,7 +25,9 @@ var filterFamilies = []Family{
 	}},
 	{"threshold", development, func(draw sampler) []layer {
 		level := draw(0.45, 0.65)
-		return fillInside(draw(0.7, 0.95), mapPattern(drawTone, func(tone float64) float64 { return clampToUnit(0.5 + 10*(tone-level)) }))
+		return fillInside(draw(0.7, 0.95), mapPattern(drawTone, func(tone float64) float64 {
+			return clampToUnit(0.5 + 10*(tone-level))
+		}))
 	}},
 	{"engraving", development, func(draw sampler) []layer {
 		return applyFilter(draw(1, 1.3), multiplyPatterns(drawTone, newLattice(0, 1, draw.drawInteger(2, 3), 1)))
@@ -33,7 +35,9 @@ var filterFamilies = []Family{
 	{"soft_wash", development, func(draw sampler) []layer { return applyFilter(draw(0.45, 0.7), drawSmoothTone) }},
 	{"tone_contours", development, func(draw sampler) []layer {
 		frequency := draw(9, 13)
-		return fillInside(draw(0.55, 0.8), mapPattern(drawSmoothTone, func(tone float64) float64 { return max(0, -math.Cos(frequency*tone)) }))
+		return fillInside(draw(0.55, 0.8), mapPattern(drawSmoothTone, func(tone float64) float64 {
+			return max(0, -math.Cos(frequency*tone))
+		}))
 	}},
 	{"vertical_edges", development, func(draw sampler) []layer {
 		return applyFilter(draw(1.1, 1.5), newFixed(func(g *Garment, at pixel) float64 {

@@ -76,7 +76,9 @@ func sampleHalfOutline(random *rand.Rand, category int) []point {
 			{3.4, top + 4.5}, {sampleRange(3, 4), bottom}, {0, bottom},
 		}
 	case 1: // dress
-		return []point{{0, top}, {sampleRange(1.8, 2.8), top}, {sampleRange(2, 2.8), top + 4}, {sampleRange(4.5, 6.5), bottom}, {0, bottom}}
+		return []point{
+			{0, top}, {sampleRange(1.8, 2.8), top}, {sampleRange(2, 2.8), top + 4}, {sampleRange(4.5, 6.5), bottom}, {0, bottom},
+		}
 	case 2: // trousers
 		return []point{
 			{0, top}, {sampleRange(3.2, 4.2), top}, {sampleRange(4.5, 6), bottom}, {sampleRange(1, 1.8), bottom},

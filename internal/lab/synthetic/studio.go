@@ -23,7 +23,9 @@ type Studio struct {
 // distinct combinations of outline, fill and shadow; later ones repeat them with other small variations.
 func NewStudio(seed uint64, studioIndex int) Studio {
 	random := newRandom(seed, uint64(studioIndex))
-	return Studio{Seed: random.Uint64(), Style: selectStyle(seed, studioIndex, random), CategoryWeights: sampleCategoryWeights(random)}
+	return Studio{
+		Seed: random.Uint64(), Style: selectStyle(seed, studioIndex, random), CategoryWeights: sampleCategoryWeights(random),
+	}
 }
 
 // newRandom returns a generator for one (seed, stream) pair. Adjacent seeds give unrelated sequences.

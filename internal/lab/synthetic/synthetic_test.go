@@ -64,8 +64,10 @@ func TestCategoriesFollowTheirWeights(t *testing.T) {
 }
 
 func TestInterpolationIsTheWeightedMean(t *testing.T) {
-	blend := InterpolateStyles([]Style{{StrokeWidth: 1, Tone: 1, layers: fillInside(1, drawFlat)}, {StrokeWidth: 2, Shadow: 1}}, []float64{1, 3})
-	require.Equal(t, []float64{1.75, 0.25, 0.75, 0.25}, []float64{blend.StrokeWidth, blend.Tone, blend.Shadow, blend.layers[0].strength})
+	blend := InterpolateStyles([]Style{{StrokeWidth: 1, Tone: 1, layers: fillInside(1, drawFlat)}, {StrokeWidth: 2, Shadow: 1}},
+		[]float64{1, 3})
+	require.Equal(t, []float64{1.75, 0.25, 0.75, 0.25},
+		[]float64{blend.StrokeWidth, blend.Tone, blend.Shadow, blend.layers[0].strength})
 }
 
 func TestAThirdOfTheFamiliesIsHeldOut(t *testing.T) {
@@ -117,7 +119,8 @@ func TestFashionMNISTKeepsItsTestSplitForEvaluation(t *testing.T) {
 	imagesHeader := []byte{0, 0, 8, 3, 0, 0, 0, 5, 0, 0, 0, 28, 0, 0, 0, 28}
 	for split, value := range map[string]byte{"train": 255, "t10k": 51} {
 		writeGzip(t, filepath.Join(directory, split+"-labels-idx1-ubyte.gz"), []byte{0, 0, 8, 1, 0, 0, 0, 5, 0, 1, 3, 5, 8})
-		writeGzip(t, filepath.Join(directory, split+"-images-idx3-ubyte.gz"), slices.Concat(imagesHeader, bytes.Repeat([]byte{value}, 5*28*28)))
+		writeGzip(t, filepath.Join(directory, split+"-images-idx3-ubyte.gz"),
+			slices.Concat(imagesHeader, bytes.Repeat([]byte{value}, 5*28*28)))
 	}
 	photos, err := LoadFashionMNIST(directory)
 	require.NoError(t, err)
