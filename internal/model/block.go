@@ -3,6 +3,7 @@ package model
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"sync"
 )
@@ -16,28 +17,44 @@ const (
 	maxMagnitudeBits = 30
 	maxMagnitude     = 1 << maxMagnitudeBits
 	// vectorLaneCount is the number of elements past a slice's length that a kernel may access in a levelBuffer.
-	vectorLaneCount = 16
+	vectorLaneCount = 64
 )
 
-type levelBuffer [blockSize + vectorLaneCount]int32
+// levelType is int8 for a block whose magnitudes fit, if the CPU has kernels for that. The encoding is the same.
+type levelType interface{ int8 | int32 }
+
+type levelBuffer[Level levelType] [blockSize + vectorLaneCount]Level
+
+type levelBuffers[Level levelType] struct{ front, back levelBuffer[Level] }
 
 // blockCoder is the scratch memory for coding one block at a time.
 type blockCoder struct {
-	front, back levelBuffer
+	levelBuffers[int32]
+	narrow levelBuffers[int8]
 	// planes[0] marks the nonzero levels, and planes[i] the quotients of at least i.
 	planes    [1 + maxQuotientPlanes]bitmap
 	setCounts [1 + maxQuotientPlanes]int
 	lowPlanes [maxMagnitudeBits]bitmap
 	signs     bitmap
 	gaps      gapCode
+	// isNarrow is true if the last block was read into narrow.
+	isNarrow bool
 }
 
 var blockCoderPool = sync.Pool{New: func() any { return new(blockCoder) }}
 
 // writeBlock appends 1 to blockSize levels, each of at most maxMagnitude. levels may be a prefix of c.front.
 func (c *blockCoder) writeBlock(writer *bitWriter, levels []int32) {
-	defer writer.writePadding()
-	values := c.back[:kernels.compactNonzero(&c.back, &c.planes[0], levels, 0)]
+	if narrow := c.narrow.front[:len(levels)]; kernels.narrow != nil && kernels.narrow.narrowLevels(narrow, levels) {
+		c.narrow.writeLevels(c, &kernels.narrow.levelKernels, writer, narrow)
+	} else {
+		c.writeLevels(c, &kernels.levelKernels, writer, levels)
+	}
+	writer.writePadding()
+}
+
+func (b *levelBuffers[Level]) writeLevels(c *blockCoder, kernels *levelKernels[Level], writer *bitWriter, levels []Level) {
+	values := b.back[:kernels.compactNonzero(&b.back, &c.planes[0], levels, 0)]
 	nonzeroCount := len(values)
 	c.gaps.writePlane(writer, &c.planes[0], len(levels), nonzeroCount)
 	if nonzeroCount == 0 {
@@ -51,7 +68,7 @@ func (c *blockCoder) writeBlock(writer *bitWriter, levels []int32) {
 	}
 	for range maxQuotientPlanes {
 		bitCount := len(values)
-		values = c.back[:kernels.compactNonzero(&c.back, &c.planes[1], values, 1)]
+		values = b.back[:kernels.compactNonzero(&b.back, &c.planes[1], values, 1)]
 		c.gaps.writePlane(writer, &c.planes[1], bitCount, len(values))
 		if len(values) == 0 {
 			break
@@ -76,7 +93,7 @@ type blockSummary struct {
 	magnitudeBound int64
 }
 
-// readBlock validates a block of levelCount levels. If needsLevels is set and any is nonzero, it leaves them in c.front.
+// readBlock validates a block of levelCount levels. If needsLevels is set and any is nonzero, addLevels may follow.
 func (c *blockCoder) readBlock(reader *bitReader, levelCount int, needsLevels bool) (summary blockSummary, err error) {
 	summary, err = c.readLevels(reader, levelCount, needsLevels)
 	isPaddingZero := reader.skipPadding()
@@ -104,7 +121,36 @@ func (c *blockCoder) readLevels(reader *bitReader, levelCount int, needsLevels b
 		summary.magnitudeBound = int64(len(setCounts))
 		return summary, nil
 	}
-	values, maxQuotient := c.readQuotients(reader, setCounts)
+	header := blockHeader{levelCount, lowBitCount, setCounts, needsLevels, hasOnlyPlanes}
+	c.isNarrow = kernels.narrow != nil && len(setCounts) <= maxQuotientPlanes && int64(len(setCounts))<<lowBitCount <= math.MaxInt8
+	if c.isNarrow {
+		return c.narrow.readValues(c, &kernels.narrow.levelKernels, reader, header, summary)
+	}
+	return c.readValues(c, &kernels.levelKernels, reader, header, summary)
+}
+
+// addLevels adds the levels of the last block that was read, times step, to target.
+func (c *blockCoder) addLevels(target []int32, step int32) {
+	if c.isNarrow {
+		kernels.narrow.addScaled(target, c.narrow.front[:len(target)], step)
+	} else {
+		kernels.addScaled(target, c.front[:len(target)], step)
+	}
+}
+
+// blockHeader describes a block whose planes have been read.
+type blockHeader struct {
+	levelCount, lowBitCount    int
+	setCounts                  []int
+	needsLevels, hasOnlyPlanes bool
+}
+
+// readValues reads the rest of a block, and completes the summary of its planes.
+func (b *levelBuffers[Level]) readValues(
+	c *blockCoder, kernels *levelKernels[Level], reader *bitReader, header blockHeader, summary blockSummary,
+) (blockSummary, error) {
+	lowBitCount := header.lowBitCount
+	values, maxQuotient := b.readQuotients(c, kernels, reader, header.setCounts)
 	if maxQuotient >= maxMagnitude>>lowBitCount {
 		return summary, fmt.Errorf("quotient %d with %d low bits overflows the largest level, %d",
 			maxQuotient, lowBitCount, maxMagnitude)
@@ -116,11 +162,11 @@ func (c *blockCoder) readLevels(reader *bitReader, levelCount int, needsLevels b
 	}
 	reader.readBitmap(&c.signs, len(values))
 	kernels.mergeSigns(values, &c.signs)
-	if !hasOnlyPlanes {
+	if !header.hasOnlyPlanes {
 		summary.squareSum = kernels.sumSquares(values)
 	}
-	if needsLevels {
-		kernels.expandNonzero(c.front[:levelCount], &c.planes[0], values, 0)
+	if header.needsLevels {
+		kernels.expandNonzero(b.front[:header.levelCount], &c.planes[0], values, 0)
 	}
 	return summary, nil
 }
@@ -139,10 +185,12 @@ func (c *blockCoder) readPlanes(reader *bitReader, levelCount int) (setCounts []
 	return setCounts, lowBitCount, err
 }
 
-// readQuotients returns the quotients of a block, as a prefix of c.back, and the largest of them.
-func (c *blockCoder) readQuotients(reader *bitReader, setCounts []int) (quotients []int32, maxQuotient int64) {
+// readQuotients returns the quotients of a block, as a prefix of b.back, and the largest of them.
+func (b *levelBuffers[Level]) readQuotients(
+	c *blockCoder, kernels *levelKernels[Level], reader *bitReader, setCounts []int,
+) (quotients []Level, maxQuotient int64) {
 	depth := len(setCounts) - 1
-	buffers := [2]*levelBuffer{&c.back, &c.front}
+	buffers := [2]*levelBuffer[Level]{&b.back, &b.front}
 	quotients = buffers[depth%2][:setCounts[depth]]
 	clear(quotients)
 	maxQuotient = int64(depth)
@@ -152,7 +200,7 @@ func (c *blockCoder) readQuotients(reader *bitReader, setCounts []int) (quotient
 			reader.position += width + 1
 			excess := 1<<width + int64(reader.readBits(width)) - 1
 			maxQuotient = max(maxQuotient, maxQuotientPlanes+excess)
-			quotients[i] = int32(excess)
+			quotients[i] = Level(excess)
 		}
 	}
 	for ; depth > 0; depth-- {

@@ -5,26 +5,46 @@ import (
 	"math/bits"
 )
 
-// kernelSet holds the loops over the values of one block. The plain function of each name is its specification, and
+// levelKernels holds the loops over the levels of one block. The plain function of each name is its specification, and
 // every set computes the same bits. A kernel that writes a bitmap zeroes the rest of its last word.
+type levelKernels[Level levelType] struct {
+	compactNonzero func(target *levelBuffer[Level], plane *bitmap, source []Level, decrement Level) int
+	expandNonzero  func(target []Level, plane *bitmap, source []Level, increment Level)
+	splitSigns     func(values []Level, signs *bitmap) uint64
+	mergeSigns     func(values []Level, signs *bitmap)
+	shiftOutBits   func(values []Level, plane *bitmap)
+	shiftInBits    func(values []Level, plane *bitmap)
+	sumSquares     func(values []Level) uint64
+	addScaled      func(target []int32, levels []Level, step int32)
+}
+
+// narrowKernels process levels as bytes, four times as many per instruction.
+type narrowKernels struct {
+	levelKernels[int8]
+	// narrowLevels copies source to target, and reports whether no magnitude is above math.MaxInt8.
+	narrowLevels func(target []int8, source []int32) bool
+}
+
+// kernelSet holds all kernels of one instruction set.
 type kernelSet struct {
-	compactNonzero func(target *levelBuffer, plane *bitmap, source []int32, decrement int32) int
-	expandNonzero  func(target []int32, plane *bitmap, source []int32, increment int32)
-	splitSigns     func(values []int32, signs *bitmap) uint64
-	mergeSigns     func(values []int32, signs *bitmap)
-	shiftOutBits   func(values []int32, plane *bitmap)
-	shiftInBits    func(values []int32, plane *bitmap)
-	sumSquares     func(values []int32) uint64
-	addScaled      func(target, levels []int32, step int32)
-	divideRounded  func(target, source []int32, by divisor)
-	copyShifted    func(target []uint64, source []byte, shift uint)
-	encodeGaps     func(code *gapCode, plane []uint64)
-	decodeGaps     func(code *gapCode, plane *bitmap, bitCount int) bool
+	levelKernels[int32]
+	divideRounded func(target, source []int32, by divisor)
+	copyShifted   func(target []uint64, source []byte, shift uint)
+	encodeGaps    func(code *gapCode, plane []uint64)
+	decodeGaps    func(code *gapCode, plane *bitmap, bitCount int) bool
+	// narrow is nil unless the instruction set can compress and expand bytes.
+	narrow *narrowKernels
+}
+
+func newPlainLevelKernels[Level levelType]() levelKernels[Level] {
+	return levelKernels[Level]{
+		compactNonzeroPlain[Level], expandNonzeroPlain[Level], splitSignsPlain[Level], mergeSignsPlain[Level],
+		shiftOutBitsPlain[Level], shiftInBitsPlain[Level], sumSquaresPlain[Level], addScaledPlain[Level],
+	}
 }
 
 var plainKernels = kernelSet{
-	compactNonzeroPlain, expandNonzeroPlain, splitSignsPlain, mergeSignsPlain, shiftOutBitsPlain, shiftInBitsPlain,
-	sumSquaresPlain, addScaledPlain, divideRoundedPlain, copyShiftedPlain, encodeGapsPlain, decodeGapsPlain,
+	newPlainLevelKernels[int32](), divideRoundedPlain, copyShiftedPlain, encodeGapsPlain, decodeGapsPlain, nil,
 }
 
 // kernels is the fastest of the sets that this CPU supports.
@@ -35,7 +55,7 @@ const maxSquareSum = 1 << 60
 
 // compactNonzeroPlain marks the nonzero values of source in plane, copies them, less decrement, to the start of target,
 // and returns their count. source may be a prefix of target.
-func compactNonzeroPlain(target *levelBuffer, plane *bitmap, source []int32, decrement int32) int {
+func compactNonzeroPlain[Level levelType](target *levelBuffer[Level], plane *bitmap, source []Level, decrement Level) int {
 	count := 0
 	for i := 0; i < len(source); i += 64 {
 		var word uint64
@@ -52,7 +72,7 @@ func compactNonzeroPlain(target *levelBuffer, plane *bitmap, source []int32, dec
 
 // expandNonzeroPlain inverts compactNonzeroPlain. source has one value per set bit of plane and does not overlap target.
 // It is a prefix of a levelBuffer.
-func expandNonzeroPlain(target []int32, plane *bitmap, source []int32, increment int32) {
+func expandNonzeroPlain[Level levelType](target []Level, plane *bitmap, source []Level, increment Level) {
 	clear(target)
 	count := 0
 	for i, word := range plane[:countWords(len(target))] {
@@ -64,10 +84,10 @@ func expandNonzeroPlain(target []int32, plane *bitmap, source []int32, increment
 }
 
 // splitSignsPlain marks the negative values in signs, replaces each value with its magnitude less 1, and returns their sum.
-func splitSignsPlain(values []int32, signs *bitmap) (sum uint64) {
+func splitSignsPlain[Level levelType](values []Level, signs *bitmap) (sum uint64) {
 	clear(signs[:countWords(len(values))])
 	for i, value := range values {
-		sign := value >> 31
+		sign := Level(int32(value) >> 31)
 		signs[i/64] |= uint64(sign&1) << (i & 63)
 		values[i] = (value ^ sign) - sign - 1
 		sum += uint64(values[i])
@@ -76,15 +96,15 @@ func splitSignsPlain(values []int32, signs *bitmap) (sum uint64) {
 }
 
 // mergeSignsPlain inverts splitSignsPlain.
-func mergeSignsPlain(values []int32, signs *bitmap) {
+func mergeSignsPlain[Level levelType](values []Level, signs *bitmap) {
 	for i, value := range values {
-		sign := -int32(signs[i/64] >> (i & 63) & 1)
+		sign := -Level(signs[i/64] >> (i & 63) & 1)
 		values[i] = ((value + 1) ^ sign) - sign
 	}
 }
 
 // shiftOutBitsPlain moves the lowest bit of each value to plane.
-func shiftOutBitsPlain(values []int32, plane *bitmap) {
+func shiftOutBitsPlain[Level levelType](values []Level, plane *bitmap) {
 	clear(plane[:countWords(len(values))])
 	for i, value := range values {
 		plane[i/64] |= uint64(value&1) << (i & 63)
@@ -93,14 +113,14 @@ func shiftOutBitsPlain(values []int32, plane *bitmap) {
 }
 
 // shiftInBitsPlain inverts shiftOutBitsPlain.
-func shiftInBitsPlain(values []int32, plane *bitmap) {
+func shiftInBitsPlain[Level levelType](values []Level, plane *bitmap) {
 	for i, value := range values {
-		values[i] = value<<1 | int32(plane[i/64]>>(i&63)&1)
+		values[i] = value<<1 | Level(plane[i/64]>>(i&63)&1)
 	}
 }
 
 // sumSquaresPlain returns the sum of the squares of values, or maxSquareSum if that is less.
-func sumSquaresPlain(values []int32) (sum uint64) {
+func sumSquaresPlain[Level levelType](values []Level) (sum uint64) {
 	for _, value := range values {
 		sum = min(sum+uint64(int64(value)*int64(value)), maxSquareSum)
 	}
@@ -108,9 +128,9 @@ func sumSquaresPlain(values []int32) (sum uint64) {
 }
 
 // addScaledPlain adds levels * step to target and saturates at maxMagnitude.
-func addScaledPlain(target, levels []int32, step int32) {
+func addScaledPlain[Level levelType](target []int32, levels []Level, step int32) {
 	for i, level := range levels[:len(target)] {
-		target[i] = max(-maxMagnitude, min(target[i]+level*step, maxMagnitude))
+		target[i] = max(-maxMagnitude, min(target[i]+int32(level)*step, maxMagnitude))
 	}
 }
 

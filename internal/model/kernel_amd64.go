@@ -17,16 +17,23 @@ func init() {
 		}
 	}
 	if cpu.X86.HasAVX2 && cpu.X86.HasBMI2 {
-		addKernels(kernelSet{
-			compactNonzeroAVX2, expandNonzeroAVX2, splitSignsAVX2, mergeSignsAVX2, shiftOutBitsAVX2, shiftInBitsAVX2,
-			sumSquaresAVX2, addScaledAVX2, divideRoundedAVX2, copyShiftedAVX2, newGapEncoder(measureGapsAVX2), decodeGapsBMI2,
-		})
+		wide := levelKernels[int32]{
+			compactNonzeroAVX2, expandNonzeroAVX2, splitSignsAVX2, mergeSignsAVX2,
+			shiftOutBitsAVX2, shiftInBitsAVX2, sumSquaresAVX2, addScaledAVX2,
+		}
+		addKernels(kernelSet{wide, divideRoundedAVX2, copyShiftedAVX2, newGapEncoder(measureGapsAVX2), decodeGapsBMI2, nil})
 	}
-	if cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2 {
-		addKernels(kernelSet{
-			compactNonzeroAVX512, expandNonzeroAVX512, splitSignsAVX512, mergeSignsAVX512, shiftOutBitsAVX512, shiftInBitsAVX512,
-			sumSquaresAVX512, addScaledAVX512, divideRoundedAVX512, copyShiftedAVX512, newGapEncoder(measureGapsAVX512), decodeGapsBMI2,
-		})
+	if cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2 {
+		wide := levelKernels[int32]{
+			compactNonzeroAVX512, expandNonzeroAVX512, splitSignsAVX512, mergeSignsAVX512,
+			shiftOutBitsAVX512, shiftInBitsAVX512, sumSquaresAVX512, addScaledAVX512,
+		}
+		narrow := &narrowKernels{levelKernels[int8]{
+			compactNonzeroNarrow, expandNonzeroNarrow, splitSignsNarrow, mergeSignsNarrow,
+			shiftOutBitsNarrow, shiftInBitsNarrow, sumSquaresNarrow, addScaledNarrow,
+		}, narrowLevelsAVX512}
+		encodeGaps := newGapEncoder(measureGapsAVX512)
+		addKernels(kernelSet{wide, divideRoundedAVX512, copyShiftedAVX512, encodeGaps, decodeGapsBMI2, narrow})
 	}
 }
 
@@ -61,7 +68,7 @@ func newGapEncoder(measureGaps func(gaps *gapBuffer, plane []uint64) int) func(*
 func decodeDenseGapsBMI2(code *gapCode, plane *bitmap, bitCount int, slotBases uint64) bool
 func measureGapsAVX512(gaps *gapBuffer, plane []uint64) int
 func packGapsBMI2(code *gapCode, gaps *gapBuffer, gapCount int) bool
-func compactNonzeroAVX512(target *levelBuffer, plane *bitmap, source []int32, decrement int32) int
+func compactNonzeroAVX512(target *levelBuffer[int32], plane *bitmap, source []int32, decrement int32) int
 func expandNonzeroAVX512(target []int32, plane *bitmap, source []int32, increment int32)
 func splitSignsAVX512(values []int32, signs *bitmap) uint64
 func mergeSignsAVX512(values []int32, signs *bitmap)
@@ -71,9 +78,19 @@ func sumSquaresAVX512(values []int32) uint64
 func addScaledAVX512(target, levels []int32, step int32)
 func divideRoundedAVX512(target, source []int32, by divisor)
 func copyShiftedAVX512(target []uint64, source []byte, shift uint)
+func narrowLevelsAVX512(target []int8, source []int32) bool
+
+func compactNonzeroNarrow(target *levelBuffer[int8], plane *bitmap, source []int8, decrement int8) int
+func expandNonzeroNarrow(target []int8, plane *bitmap, source []int8, increment int8)
+func splitSignsNarrow(values []int8, signs *bitmap) uint64
+func mergeSignsNarrow(values []int8, signs *bitmap)
+func shiftOutBitsNarrow(values []int8, plane *bitmap)
+func shiftInBitsNarrow(values []int8, plane *bitmap)
+func sumSquaresNarrow(values []int8) uint64
+func addScaledNarrow(target []int32, levels []int8, step int32)
 
 func measureGapsAVX2(gaps *gapBuffer, plane []uint64) int
-func compactNonzeroAVX2(target *levelBuffer, plane *bitmap, source []int32, decrement int32) int
+func compactNonzeroAVX2(target *levelBuffer[int32], plane *bitmap, source []int32, decrement int32) int
 func expandNonzeroAVX2(target []int32, plane *bitmap, source []int32, increment int32)
 func splitSignsAVX2(values []int32, signs *bitmap) uint64
 func mergeSignsAVX2(values []int32, signs *bitmap)

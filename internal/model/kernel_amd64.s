@@ -1,5 +1,6 @@
 #include "go_asm.h"
 #include "textflag.h"
+#include "reduce_amd64.h"
 
 // Each kernel handles 16 values per iteration. kernel.go has the specifications.
 //
@@ -41,16 +42,6 @@ done:
 #define BROADCAST(VALUE, TARGET) \
 	MOVL         VALUE, DX \
 	VPBROADCASTD DX, TARGET
-
-// REDUCE_Z4 sets AX to the sum of the 64-bit lanes of Z4.
-#define REDUCE_Z4 \
-	VEXTRACTI64X4 $1, Z4, Y0    \
-	VPADDQ        Y0, Y4, Y4    \
-	VEXTRACTI128  $1, Y4, X0    \
-	VPADDQ        X0, X4, X4    \
-	VPSHUFD       $0x4e, X4, X0 \
-	VPADDQ        X0, X4, X4    \
-	VMOVQ         X4, AX
 
 // The compress instruction writes a register, because its store form is microcoded on some CPUs.
 #define COMPACT \
@@ -221,9 +212,52 @@ TEXT ·addScaledAVX512(SB), NOSPLIT, $0-52
 	VZEROUPPER
 	RET
 
+#define ADD_SCALED_NARROW \
+	VPMOVSXBD.Z (SI)(AX*1), K7, Z0     \
+	VPMULLD     Z0, Z1, Z0             \
+	VPADDD.Z    (DI)(AX*4), Z0, K7, Z0 \
+	VPMINSD     Z2, Z0, Z0             \
+	VPMAXSD     Z3, Z0, Z0             \
+	VMOVDQU32   Z0, K7, (DI)(AX*4)
+
+TEXT ·addScaledNarrow(SB), NOSPLIT, $0-52
+	MOVQ target_base+0(FP), DI
+	MOVQ target_len+8(FP), CX
+	MOVQ levels_base+24(FP), SI
+	MOVL step+48(FP), DX
+	VPBROADCASTD DX, Z1
+	BROADCAST($const_maxMagnitude, Z2)
+	BROADCAST($-const_maxMagnitude, Z3)
+	FOR_EACH_VECTOR(ADD_SCALED_NARROW)
+	VZEROUPPER
+	RET
+
+// Z4 is the OR of the magnitudes.
+#define NARROW \
+	VMOVDQU32.Z (SI)(AX*4), K7, Z0 \
+	VPMOVDB     Z0, X2             \
+	VMOVDQU8    X2, K7, (DI)(AX*1) \
+	VPABSD      Z0, Z0             \
+	VPORD       Z0, Z4, Z4
+
+TEXT ·narrowLevelsAVX512(SB), NOSPLIT, $0-49
+	MOVQ     target_base+0(FP), DI
+	MOVQ     target_len+8(FP), CX
+	MOVQ     source_base+24(FP), SI
+	VPXORD   Z4, Z4, Z4
+	FOR_EACH_VECTOR(NARROW)
+	BROADCAST($-128, Z1)
+	VPTESTMD Z1, Z4, K1
+	KORTESTW K1, K1
+	SETEQ    ret+48(FP)
+	VZEROUPPER
+	RET
+
 // Z8 is the divisor, Z10 the multiplier, Z11 the shift, and Z13 is 0. Z6 holds the dithers and Z7 their increment.
 // Z2 computes the even lanes and Z3 the odd lanes, in 64 bits.
+// Callers process the next block of a vector soon, so its load from memory overlaps with this arithmetic.
 #define DIVIDE \
+	PREFETCHT1  (4*const_blockSize)(SI)(AX*4) \
 	VMOVDQU32.Z (SI)(AX*4), K7, Z0 \
 	VPCMPGTD    Z0, Z13, K1        \
 	VPABSD      Z0, Z0             \

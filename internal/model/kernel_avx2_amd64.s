@@ -244,7 +244,9 @@ TEXT ·addScaledAVX2(SB), NOSPLIT, $0-52
 
 // Y8 is the divisor, Y10 the multiplier and Y11 the shift. Y6 holds the dithers and Y7 their increment.
 // Y2 computes the even lanes and Y3 the odd lanes, in 64 bits.
+// Callers process the next block of a vector soon, so its load from memory overlaps with this arithmetic.
 #define DIVIDE(LOAD, STORE) \
+	PREFETCHT1 (4*const_blockSize)(SI)(AX*4) \
 	LOAD((SI)(AX*4), Y1) \
 	VPABSD   Y1, Y0      \
 	VPSRLQ   $32, Y6, Y3 \

@@ -17,7 +17,7 @@ type kernelTrace struct {
 }
 
 func traceKernels(set kernelSet, source []int32, by divisor) (trace kernelTrace) {
-	var buffer levelBuffer
+	var buffer levelBuffer[int32]
 	var plane, signs, lowBits bitmap
 	for i := range plane {
 		plane[i], signs[i], lowBits[i] = 1<<64-1, 1<<64-1, 1<<64-1

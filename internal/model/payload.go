@@ -177,7 +177,7 @@ func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step in
 		}
 	}
 	if target != nil && summary.squareSum > 0 {
-		kernels.addScaled(target[:levelCount], coder.front[:levelCount], step)
+		coder.addLevels(target[:levelCount], step)
 	}
 	return nil
 }

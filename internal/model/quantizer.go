@@ -135,7 +135,7 @@ func appendAndFit(data []byte, values []int32, squareSum uint64, stepCode int) (
 	writer, by, errorSquareSum := bitWriter{data: data}, roundToNearest.newDivisor(step), uint64(0)
 	for block := range slices.Chunk(values, blockSize) {
 		levels, remainders := coder.front[:len(block)], coder.back[:copy(coder.back[:], block)]
-		kernels.divideRounded(levels, remainders, by)
+		kernels.divideRounded(levels, block, by)
 		kernels.addScaled(remainders, levels, -step)
 		fit.levelSquareSum += kernels.sumSquares(levels)
 		errorSquareSum += kernels.sumSquares(remainders)
