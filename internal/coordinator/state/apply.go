@@ -57,6 +57,8 @@ type transaction struct {
 	rekeyedStudios  []string
 	stateHashes     []*statepb.StateHash
 	pendingVersions []*pendingVersion
+	// prefetchSum keeps the compiler from removing the loads of prefetchMixes. Nothing reads it.
+	prefetchSum uint64
 	// err is the first storage or encoding error.
 	err error
 }
@@ -86,6 +88,9 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 	t := &transaction{Machine: m, batch: batch, dirtyStudios: map[*studio]struct{}{}}
 	results := make([]Result, len(commands))
 	for index, command := range commands {
+		if index%prefetchCount == 0 {
+			t.prefetchMixes(commands[index:min(index+prefetchCount, len(commands))])
+		}
 		t.commandIndex, t.administrator = index, command.Administrator
 		err := t.applyAtRevision(command, &results[index])
 		if results[index].Refusal = apiv1.FindRefusal(err); results[index].Refusal == nil {
@@ -218,7 +223,7 @@ func (t *transaction) writeChanges() Changes {
 			err = dirty.pendingVersion.computeVersion(t.batch)
 		}
 		if err == nil && !dirty.Status.State.IsFinal() {
-			records[index], err = dirty.MarshalVT()
+			records[index], err = dirty.encodeLiveRecord()
 		}
 		return err
 	}))

@@ -32,6 +32,8 @@ type studio struct {
 type mixEntry struct {
 	*statepb.MixRecord
 	layout *model.Layout
+	// encodedSpec is the record's first field, which never changes, or nil before the first encodeLiveRecord.
+	encodedSpec []byte
 	// studios is by member index.
 	studios []*studio
 	// pendingVersion is set while Hash lags Status.Version, until finishVersions runs. It is nil between batches.
@@ -114,6 +116,21 @@ func (m *Machine) resolveMix(record *statepb.MixRecord) *mixEntry {
 		resolved.studios = append(resolved.studios, m.studios[share.Studio])
 	}
 	return resolved
+}
+
+// encodeLiveRecord returns the same bytes as MarshalVT, but encodes the spec only once. It needs exclusive access to mix.
+func (mix *mixEntry) encodeLiveRecord() (encoded []byte, err error) {
+	spec := mix.Spec
+	if mix.encodedSpec == nil {
+		if mix.encodedSpec, err = (&statepb.MixRecord{Spec: spec}).MarshalVT(); err != nil {
+			return nil, err
+		}
+	}
+	mix.Spec = nil
+	encoded = make([]byte, len(mix.encodedSpec)+mix.SizeVT())
+	_, err = mix.MarshalToSizedBufferVT(encoded[copy(encoded, mix.encodedSpec):])
+	mix.Spec = spec
+	return encoded, err
 }
 
 func (m *Machine) addLiveMix(added *mixEntry) {
