@@ -7,7 +7,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"sync"
 	"sync/atomic"
 
@@ -134,8 +134,11 @@ func (s *testStudio) ListKnownMixes() (known []client.KnownMix) {
 	return known
 }
 
+// timeoutPattern matches a silence timeout and a node that reports itself unhealthy, but no reaction to a broken link.
+var timeoutPattern = regexp.MustCompile(`no data received|node "[^"]+" .*; use another node`)
+
 func (s *testStudio) HandleDisconnect(err error) {
-	if text := err.Error(); strings.Contains(text, "no data received") || strings.Contains(text, "use another node") {
+	if timeoutPattern.MatchString(err.Error()) {
 		s.hasTimedOut.Store(true)
 	}
 	s.mutex.Lock()

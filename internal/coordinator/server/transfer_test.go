@@ -39,16 +39,45 @@ func (s *testStudio) getReceivedBytes() int {
 	return int(received)
 }
 
-// requireFewerBytes does not apply after a timeout, which makes the client start again on another node.
-func (s *testStudio) requireFewerBytes(actualBytes, limitBytes int) {
-	s.cluster.t.Helper()
-	if !s.hasTimedOut.Load() {
-		require.Less(s.cluster.t, actualBytes, limitBytes)
+// boundChecker checks the bounds of one measurement.
+type boundChecker struct {
+	t *testing.T
+	// isInconclusive is set if a bound was exceeded after a timeout, which makes the client start again on another node.
+	isInconclusive bool
+}
+
+func (b *boundChecker) requireLess(studio *testStudio, actual, limit int) {
+	b.t.Helper()
+	if actual >= limit && studio.hasTimedOut.Load() {
+		b.t.Logf("measured %d after a timeout, expected less than %d", actual, limit)
+		b.isInconclusive = true
+		return
 	}
+	require.Less(b.t, actual, limit)
+}
+
+// requireMeasurement passes only if one call of measure meets all its bounds. It repeats only an inconclusive call.
+func requireMeasurement(t *testing.T, measure func(*testing.T, *boundChecker)) {
+	const maxAttemptCount = 5
+	for range maxAttemptCount {
+		var bounds boundChecker
+		hasPassed := t.Run("attempt", func(t *testing.T) {
+			bounds.t = t
+			measure(t, &bounds)
+		})
+		if !hasPassed || !bounds.isInconclusive {
+			return
+		}
+	}
+	t.Fatalf("all %d attempts timed out and exceeded a bound", maxAttemptCount)
 }
 
 func TestTransfersResumeOnALinkThatBreaksBeforeEachEnds(t *testing.T) {
 	t.Parallel()
+	requireMeasurement(t, measureResumedTransfers)
+}
+
+func measureResumedTransfers(t *testing.T, bounds *boundChecker) {
 	const deltaBytes, limitBytes = 384_000, 100_000
 	cluster, mix := startMix(t, 3, 2, deltaBytes)
 	sender, receiver := mix.cohort[0], mix.cohort[1]
@@ -56,14 +85,18 @@ func TestTransfersResumeOnALinkThatBreaksBeforeEachEnds(t *testing.T) {
 	receiver.link.limitConnections(false, true, limitBytes)
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
-	sender.requireFewerBytes(sender.getSentBytes(), 2*deltaBytes)
+	bounds.requireLess(sender, sender.getSentBytes(), 2*deltaBytes)
+	require.Greater(t, sender.getSentBytes(), 3*limitBytes)
+	require.Greater(t, sender.link.dialCount.Load(), int64(3), "the upload needs 4 connections")
+	require.Greater(t, receiver.link.dialCount.Load(), int64(1), "the download was interrupted")
 
 	// A reset loses at most the node's receive window of 128 KiB, and one chunk.
 	const lateLimitBytes, maxLostBytes = 320_000, 170_000
 	sender.link.limitConnections(true, true, lateLimitBytes)
-	sentBytes := sender.getSentBytes()
+	sentBytes, dialCount := sender.getSentBytes(), sender.link.dialCount.Load()
 	mix.runRounds(2, 2)
-	sender.requireFewerBytes(sender.getSentBytes()-sentBytes, deltaBytes+maxLostBytes)
+	require.Greater(t, sender.link.dialCount.Load(), dialCount, "the upload was reset")
+	bounds.requireLess(sender, sender.getSentBytes()-sentBytes, deltaBytes+maxLostBytes)
 	mix.requireFullRounds(2)
 
 	manifest, values := mix.layout.GetManifest().CloneVT(), make([]float32, 4*deltaBytes)
@@ -96,6 +129,10 @@ func (c *versionCounter) ObserveVersion(_ uint64, version *apiv1.Version) {
 
 func TestVersionsThatOvertakeADownloadAreSentOnce(t *testing.T) {
 	t.Parallel()
+	requireMeasurement(t, measureOvertakingVersions)
+}
+
+func measureOvertakingVersions(t *testing.T, bounds *boundChecker) {
 	cluster, mix := startMix(t, 1, 2, 2*largeDeltaBytes)
 	counter := &versionCounter{isReleased: make(chan struct{})}
 	synchronizationCount := mix.cohort[0].getSynchronizationCount()
@@ -114,11 +151,16 @@ func TestVersionsThatOvertakeADownloadAreSentOnce(t *testing.T) {
 	close(counter.isReleased)
 	mix.requireFullRounds(2)
 	require.EqualValues(t, 2, counter.count.Load())
-	require.True(t, countBeforeRelease == 2 || mix.cohort[0].hasTimedOut.Load(), "version 2 arrives in its event")
+	lateVersionCount := 2 - int(countBeforeRelease) // Version 2 must arrive in its event.
+	bounds.requireLess(mix.cohort[0], lateVersionCount, 1)
 }
 
 func TestReconnectionWithHundredsOfMixesTakesAFewKilobytes(t *testing.T) {
 	t.Parallel()
+	requireMeasurement(t, measureReconnection)
+}
+
+func measureReconnection(t *testing.T, bounds *boundChecker) {
 	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
 	var requests sync.WaitGroup
 	for range 30 {
@@ -135,7 +177,8 @@ func TestReconnectionWithHundredsOfMixesTakesAFewKilobytes(t *testing.T) {
 	studio.moveToNode(cluster.nodes[0])
 	sentBytes, receivedBytes = studio.getSentBytes()-sentBytes, studio.getReceivedBytes()-receivedBytes
 	t.Logf("sent %d bytes and received %d, with the TLS handshake", sentBytes, receivedBytes)
-	studio.requireFewerBytes(max(sentBytes, receivedBytes), 8000)
+	require.Positive(t, min(sentBytes, receivedBytes))
+	bounds.requireLess(studio, max(sentBytes, receivedBytes), 8000)
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
 }
