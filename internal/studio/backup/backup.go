@@ -73,7 +73,7 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 	})
 }
 
-// RestoreArchive restores an archive into home, which must have no store. It never replaces a file: if the studio has
+// RestoreArchive restores an archive into home, which must have no store. It replaces no intact file: if the studio has
 // enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
 func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err error) {
 	if _, err := os.Stat(store.GetDirectory(home)); err == nil {
@@ -91,17 +91,30 @@ func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err 
 	if err := extractArchive(bufio.NewReader(input), staging); err != nil {
 		return false, fmt.Errorf("read the backup: %w", err)
 	}
+	generatorNames, err := store.SelectRestoredGenerators(store.GetDirectory(staging), store.GetDirectory(home))
+	if err != nil {
+		return false, err
+	}
 	if isIdentityRestored, err = installIdentity(staging, home); err != nil {
 		return false, err
 	}
 	if err := workspace.MergeWorkspaces(staging, home); err != nil {
 		return false, err
 	}
-	generatorDirectory := store.GetGeneratorDirectory(store.GetDirectory(home))
-	if err := moveMissingFiles(store.GetGeneratorDirectory(store.GetDirectory(staging)), generatorDirectory, "*"); err != nil {
+	if err := moveGenerators(staging, home, generatorNames); err != nil {
 		return false, err
 	}
 	return isIdentityRestored, atomicfile.Rename(store.GetDirectory(staging), store.GetDirectory(home))
+}
+
+func moveGenerators(staging, home string, names []string) error {
+	source := store.GetGeneratorDirectory(store.GetDirectory(staging))
+	destination := store.GetGeneratorDirectory(store.GetDirectory(home))
+	err := os.MkdirAll(destination, 0o700)
+	for _, name := range names {
+		err = errors.Join(err, atomicfile.Rename(filepath.Join(source, name), filepath.Join(destination, name)))
+	}
+	return err
 }
 
 // moveMissingFiles moves the files that match pattern, except those that destinationDirectory has.

@@ -4,6 +4,7 @@
 package blobfile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,10 +23,19 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Write durably replaces path with the concatenation of parts. It creates missing directories.
 func Write(path string, parts ...[]byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := createDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	return atomicfile.WriteStream(path, func(file io.Writer) error { return writeParts(file, parts) })
+}
+
+// createDirectory creates directory and its missing parents. It syncs the parent of each, or a power loss could drop it.
+func createDirectory(directory string) error {
+	parent := filepath.Dir(directory)
+	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) || parent == directory {
+		return err
+	}
+	return cmp.Or(createDirectory(parent), os.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(parent))
 }
 
 // WriteUnsynced is Write for a value that can be recomputed. During the call and after a crash, Read may return ErrDamaged.

@@ -6,10 +6,12 @@ package store
 //	generator | size of the header: varint | storepb.GeneratorHeader | the generator in its model's encoding |
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -105,6 +107,26 @@ func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator 
 		}
 	}
 	return err
+}
+
+// SelectRestoredGenerators returns the file names of the generators that the closed store in sourceDirectory has, and that the
+// one in directory lacks or has damaged. It fails if the two use one number for different mixes, as local mixes can.
+func SelectRestoredGenerators(sourceDirectory, directory string) (names []string, err error) {
+	logger := slog.New(slog.DiscardHandler)
+	source, destination := &Store{directory: sourceDirectory, logger: logger}, &Store{directory: directory, logger: logger}
+	err = source.VisitGenerators(func(record *storepb.MixRecord, _ []byte) error {
+		spec := record.GetMix().GetSpec()
+		path := getMixPath(GetGeneratorDirectory(directory), spec.GetNumber())
+		existing, _, err := destination.readGeneratorFile(spec.GetNumber())
+		if existing == nil {
+			names = append(names, filepath.Base(path))
+		} else if !bytes.Equal(existing.GetRecord().GetMix().GetSpec().GetGenesisHash(), spec.GetGenesisHash()) {
+			return fmt.Errorf("%s belongs to another mix than the backup's mix %d; restore into another --home, "+
+				"or move that file away", path, spec.GetNumber())
+		}
+		return err
+	})
+	return names, err
 }
 
 // removeInterruptedWrites removes the temporary files that a crash has left, which would outlive the deletion of their mixes.

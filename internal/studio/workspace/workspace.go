@@ -67,16 +67,21 @@ func (s *Store) readIndex(accountID string) (*apiv1.Workspace, error) {
 	switch {
 	case err == nil:
 		err = proto.Unmarshal(encoded, index)
-	case errors.Is(err, blobfile.ErrDamaged):
-		s.logger.Error("a workspace's index is damaged; its files are kept, without their names and blends", "error", err)
-		if index.Files, err = s.listStoredFiles(accountID); err == nil {
-			err = s.writeIndex(accountID, index)
-		}
-	case errors.Is(err, fs.ErrNotExist):
-		err = nil
+	case errors.Is(err, blobfile.ErrDamaged), errors.Is(err, fs.ErrNotExist):
+		err = s.rebuildIndex(accountID, index, err)
 	}
 	s.updateUsage(index)
 	return index, err
+}
+
+// rebuildIndex fills index from the account's files. A new account has neither an index nor files.
+func (s *Store) rebuildIndex(accountID string, index *apiv1.Workspace, cause error) (err error) {
+	index.Files, err = s.listStoredFiles(accountID)
+	if err != nil || len(index.GetFiles()) == 0 && errors.Is(cause, fs.ErrNotExist) {
+		return ignoreNotExist(err)
+	}
+	s.logger.Error("a workspace's index is damaged or missing; its files are kept, without their names and blends", "error", cause)
+	return s.writeIndex(accountID, index)
 }
 
 func (s *Store) writeIndex(accountID string, index *apiv1.Workspace) error {

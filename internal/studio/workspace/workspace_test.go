@@ -47,4 +47,9 @@ func TestWorkspaceKeepsFilesWithinItsQuotaAndOutlastsADamagedIndex(t *testing.T)
 	require.Len(t, index.GetFiles(), 1)
 	require.EqualValues(t, len(photo), index.GetUsedBytes())
 	require.NoFileExists(t, store.getPath("maria", id))
+
+	require.NoError(t, os.Remove(store.getPath("maria", indexFile)))
+	index, err = store.GetWorkspace("maria")
+	require.NoError(t, err)
+	require.Len(t, index.GetFiles(), 1)
 }
