@@ -73,9 +73,11 @@ func TestConcurrentRemovalsLeaveAHealthyMajority(t *testing.T) {
 		group.Go(func() { errs[i] = cluster.Admin.RemoveNode(ctx, cluster.Nodes[i+1].Name) })
 	}
 	group.Wait()
+	removedIndex := 1 + slices.Index(errs, nil)
 	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 	require.Len(t, errs, 2)
 	require.ErrorContains(t, errs[0], "no majority")
 	_, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{OfflineTimeoutMs: 12_345})
 	require.NoError(t, err)
+	cluster.StopRemovedNode(cluster.Nodes[removedIndex].Name)
 }

@@ -43,6 +43,8 @@ type Cluster struct {
 	ports     map[string]*port      // by address
 	stopFuncs map[string]func()     // by the name of a running node
 	exits     map[string]chan error // by node name
+	// removedNames holds the nodes that may exit with replica.ErrRemoved.
+	removedNames sync.Map
 }
 
 // Studio is an enrolled studio.
@@ -129,7 +131,8 @@ func (c *Cluster) StartNode(name string) {
 	c.exits[name] = stopped
 	c.stopFuncs[name] = func() {
 		cancel()
-		if err := <-stopped; !errors.Is(err, replica.ErrRemoved) {
+		_, isRemoved := c.removedNames.LoadAndDelete(name)
+		if err := <-stopped; !isRemoved || !errors.Is(err, replica.ErrRemoved) {
 			assert.NoError(c.t, err, "node %q", name)
 		}
 	}
@@ -142,6 +145,12 @@ func (c *Cluster) StopNode(name string) {
 	delete(c.stopFuncs, name)
 	c.mutex.Unlock()
 	stop()
+}
+
+// StopRemovedNode is StopNode for a node that may have exited already, because the test has removed it.
+func (c *Cluster) StopRemovedNode(name string) {
+	c.removedNames.Store(name, true)
+	c.StopNode(name)
 }
 
 // WaitForExit returns the error with which the named node stops by itself.

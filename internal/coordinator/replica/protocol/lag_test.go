@@ -64,3 +64,17 @@ func TestNodeKeepsUpOnlyWithProgressAndWithoutAFasterPeer(t *testing.T) {
 	require.True(t, isKeepingUp(2, 2*ticksPerSecond))
 	require.False(t, isKeepingUp(2, 0), "only the peer's proposals are applied")
 }
+
+func TestNodeLagsOnlyRelativeToHealthyPeers(t *testing.T) {
+	for _, canPeersServe := range []bool{false, true} {
+		node := newRestartedNode(t, "abc")
+		node.proposals.sent = []sentBatch{{requests: []*Request{{deadlineTick: minuteTicks}}}}
+		for range 2 * (lagTicks + lagConfirmationTicks) {
+			for _, peer := range []string{"b", "c"} {
+				node.HandleMessage(Message{From: peer, ClusterID: "test", Ping: &Ping{CanServe: canPeersServe}})
+			}
+			node.advanceClock(1)
+		}
+		require.Equal(t, canPeersServe, node.health.lag.isLagging())
+	}
+}
