@@ -32,7 +32,8 @@ func shufflePureStyles(c *cohort) []uint8 {
 }
 
 func TestEvaluatorSeparatesABlendFromItsFailures(t *testing.T) {
-	for _, size := range []int{16, 32} {
+	// The shuffle scores 0.916 and 0.848, because the amplitude of a hatch depends on the size.
+	for size, minShuffleError := range map[int]float64{16: 0.9, 32: 0.835} {
 		evaluator, err := NewEvaluator([]synthetic.Style{plainStyle, hatchedStyle, tonedStyle}, []float64{1, 1, 1}, size)
 		require.NoError(t, err)
 		scoreSketches := func(sketches []uint8) Score {
@@ -53,7 +54,7 @@ func TestEvaluatorSeparatesABlendFromItsFailures(t *testing.T) {
 		require.InDeltaSlice(t, []float64{1, 0, 0}, own.Shares, 1e-3)
 
 		shuffle := scoreSketches(shufflePureStyles(evaluator.cohort))
-		require.Greater(t, shuffle.BlendError, 0.8)
+		require.Greater(t, shuffle.BlendError, minShuffleError)
 		require.Less(t, shuffle.BlendedFraction, 0.05)
 
 		require.Less(t, scoreSketches(slices.Concat(interpolated[size*size:], interpolated[:size*size])).Retrieval, 0.05)
