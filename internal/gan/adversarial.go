@@ -54,15 +54,16 @@ func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFacto
 	embeddings = w.filters.EmbedSketches(tape, sketches)
 	residuals := tape.Combine(embeddings, 1, t.compensateTargets(tape, o.targets, embeddings), -1)
 	localWeight := min(max(maxExactVariance*maxExactVariance/(o.variance*o.variance), minLocalWeight), 1)
+	if w.isColor() {
+		// Here the variance misleads. It is low for a hatch, whose period exceeds the filters and is set by the critic alone, and
+		// high for dense fine lines, which a strong critic detaches from the photo.
+		const colorVariance = 0.08 // At 0.17, half of the fineliner generators drew mere texture.
+		o.variance, localWeight = colorVariance, 1
+	}
 	t.meanDistance += distanceMeanRate * (w.measureDistance(residuals, neighborTaps, localWeight) - t.meanDistance)
 	tape.AddSquaredError(residuals, nil, localWeight*exactWeight*network.EmbeddingSize)
 	if localWeight < 1 {
 		w.measureDistance(residuals, wideTaps, 2*(1-localWeight))
-	}
-	if w.isColor() {
-		// At these sizes a hatch's period exceeds the filters of the distance, so only the critic can set it.
-		const minColorVariance = 0.1
-		o.variance = max(o.variance, minColorVariance)
 	}
 	if weight := min(o.criticWeightFactor*o.variance, maxCriticWeight); weight > 0 {
 		tape.AddSoftplusLoss(o.critic.ComputeLogits(tape, w.addInstanceNoise(sketches), o.photos), -1, weight)

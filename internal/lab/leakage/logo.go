@@ -38,9 +38,9 @@ func (l logo) selectDarkCells() logo {
 	return createLogo(cells)
 }
 
-// visitLogoPixels visits the logo's area at the center of an image: cells of 1 pixel at size 16, 2 at 32, and 4 at 128.
+// visitLogoPixels visits the logo's area at the center of an image: cells of 2 pixels at sizes 16 and 32, and 4 at 128.
 func visitLogoPixels(size int, visit func(pixel, cell int)) {
-	cellSide := max(min(size/16, 2), size/32)
+	cellSide := max(2, size/32)
 	side := logoSide * cellSide
 	margin := (size - side) / 2
 	for y := range side {
