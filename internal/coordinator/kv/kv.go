@@ -14,8 +14,6 @@ type Reader interface {
 // with each other.
 type Batch interface {
 	Reader
-	// GetWithBuffer is Get, but may overwrite buffer up to its capacity and return a part of it, instead of allocating.
-	GetWithBuffer(key, buffer []byte) ([]byte, error)
 	// Set stores value under key. value must not be empty, and must not be modified afterwards.
 	Set(key, value []byte)
 	// InsertFromCommand is Set for a short-lived value with which the batch's command at commandIndex ends. The store may

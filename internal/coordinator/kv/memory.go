@@ -12,14 +12,6 @@ type Memory map[string][]byte
 // Get implements Reader.
 func (m Memory) Get(key []byte) ([]byte, error) { return bytes.Clone(m[string(key)]), nil }
 
-// GetWithBuffer implements Batch.
-func (m Memory) GetWithBuffer(key, buffer []byte) ([]byte, error) {
-	if value := m[string(key)]; value != nil {
-		return append(buffer[:0], value...), nil
-	}
-	return nil, nil
-}
-
 // Scan implements Reader.
 func (m Memory) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	var keys []string

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -108,18 +107,22 @@ func (t *transaction) storeVersions() {
 }
 
 // computeVersion writes only to p and to its mix.
-func (p *pendingVersion) computeVersion(store kv.Batch) (err error) {
+func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 	mix, receipt := p.mix, p.version.Receipt
-	if mix.layout.IsPerMember(receipt.Phase) {
-		for _, index := range p.memberIndices {
-			payload, err := store.Get(mix.getDeltaKey(index))
-			if err != nil {
-				return err
-			}
-			p.version.Rows = append(p.version.Rows, &apiv1.Row{MemberIndex: uint32(index), Payload: payload})
+	var deltas [][]byte
+	for _, index := range p.memberIndices {
+		payload, err := store.Get(mix.getDeltaKey(index))
+		if err != nil {
+			return err
 		}
-	} else if len(p.memberIndices) > 0 {
-		if err := p.computeUpdate(store); err != nil {
+		if mix.layout.IsPerMember(receipt.Phase) {
+			p.version.Rows = append(p.version.Rows, &apiv1.Row{MemberIndex: uint32(index), Payload: payload})
+		} else {
+			deltas = append(deltas, payload)
+		}
+	}
+	if len(deltas) > 0 {
+		if err := p.computeUpdate(store, deltas); err != nil {
 			return fmt.Errorf("average round %d of mix %d: %w", receipt.Round, mix.Spec.Number, err)
 		}
 		receipt.UpdateDigest = model.Digest(p.version.Update)
@@ -138,20 +141,7 @@ func (p *pendingVersion) computeVersion(store kv.Batch) (err error) {
 	return p.foldVersions(store)
 }
 
-// deltaBufferPool holds the memory for the deltas of one round, which no update refers to.
-var deltaBufferPool = sync.Pool{New: func() any { return new([apiv1.MaxCohortSize][]byte) }}
-
-func (p *pendingVersion) computeUpdate(store kv.Batch) (err error) {
-	buffers := deltaBufferPool.Get().(*[apiv1.MaxCohortSize][]byte)
-	defer deltaBufferPool.Put(buffers)
-	deltas := make([][]byte, len(p.memberIndices))
-	for i, index := range p.memberIndices {
-		if deltas[i], err = store.GetWithBuffer(p.mix.getDeltaKey(index), buffers[i]); err != nil {
-			return err
-		}
-		// A result may be the store's own memory, so it never becomes a buffer.
-		buffers[i] = slices.Grow(buffers[i], len(deltas[i]))
-	}
+func (p *pendingVersion) computeUpdate(store kv.Reader, deltas [][]byte) (err error) {
 	receipt, budgetBytes := p.version.Receipt, int(p.mix.Spec.Request.BudgetBytes)
 	if p.mix.Spec.FeatureLevel < 2 {
 		p.version.Update, err = p.mix.layout.AverageDeltas(receipt.Phase, deltas, budgetBytes)

@@ -39,16 +39,14 @@ func (b *storeBatch) addCommands(entry protocol.Position, batch protocol.Batch) 
 	}
 }
 
-func (b *storeBatch) Get(key []byte) ([]byte, error) { return b.GetWithBuffer(key, nil) }
-
-func (b *storeBatch) GetWithBuffer(key, buffer []byte) ([]byte, error) {
+func (b *storeBatch) Get(key []byte) ([]byte, error) {
 	if suffix, isInserted := b.suffixes[string(key)]; isInserted {
 		return suffix.value, nil
 	}
 	if value, isWritten := b.findWrite(key); isWritten {
 		return value, nil
 	}
-	return b.store.getWithBuffer(key, buffer)
+	return b.store.Get(key)
 }
 
 func (b *storeBatch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {

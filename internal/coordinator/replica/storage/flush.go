@@ -48,7 +48,7 @@ func (s *store) moveSparseValues() error {
 	}
 	s.bufferMutex.RUnlock()
 	for _, next := range moves {
-		data, err := next.readBytes(next.segment, nil)
+		data, err := next.readBytes(next.segment)
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (s *store) scanSnapshot(visit func(key, value []byte) bool) error {
 
 func scanLogValues(index *logValueIndex, visit func(key, value []byte) bool) (shouldContinue bool, err error) {
 	for _, key := range slices.Sorted(maps.Keys(index.values)) {
-		value, err := index.readValue([]byte(key), nil)
+		value, err := index.readValue([]byte(key))
 		if err != nil || !visit(buildUserKey([]byte(key)), value) {
 			return false, err
 		}

@@ -32,9 +32,8 @@ type logValue struct {
 	sizeBytes, checksum uint32
 }
 
-// readBytes uses the memory of buffer if its capacity suffices.
-func (v logValue) readBytes(segment *pinnedSegment, buffer []byte) ([]byte, error) {
-	data := slices.Grow(buffer[:0], int(v.sizeBytes))[:v.sizeBytes]
+func (v logValue) readBytes(segment *pinnedSegment) ([]byte, error) {
+	data := make([]byte, v.sizeBytes)
 	_, err := segment.ReadAt(data, int64(v.offset))
 	if err == nil && crc32.Checksum(data, crcTable) != v.checksum {
 		err = newCorruptionError("it fails its checksum")
@@ -94,7 +93,7 @@ func (index *logValueIndex) removeValue(key string) bool {
 }
 
 // readValue returns nil if key is absent.
-func (index *logValueIndex) readValue(key, buffer []byte) ([]byte, error) {
+func (index *logValueIndex) readValue(key []byte) ([]byte, error) {
 	if !index.isPartitionUsed[findPartition(key)] {
 		return nil, nil
 	}
@@ -102,7 +101,7 @@ func (index *logValueIndex) readValue(key, buffer []byte) ([]byte, error) {
 	if !isPresent {
 		return nil, nil
 	}
-	return value.readBytes(index.segments[value.segment].pinnedSegment, buffer)
+	return value.readBytes(index.segments[value.segment].pinnedSegment)
 }
 
 // copyRange adds the values in [lower, upper) to target.
@@ -112,7 +111,7 @@ func (index *logValueIndex) copyRange(target map[string][]byte, lower, upper []b
 	}
 	for key := range index.values {
 		if err == nil && isInRange(key, lower, upper) {
-			target[key], err = index.readValue([]byte(key), nil)
+			target[key], err = index.readValue([]byte(key))
 		}
 	}
 	return err

@@ -133,12 +133,10 @@ func (s *store) closeStore(onClosed func(error)) {
 	s.releaseReference()
 }
 
-func (s *store) Get(key []byte) ([]byte, error) { return s.getWithBuffer(key, nil) }
-
-func (s *store) getWithBuffer(key, buffer []byte) (value []byte, err error) {
+func (s *store) Get(key []byte) (value []byte, err error) {
 	err = s.useDatabase(func(db *pebble.DB) error {
 		var isKnown bool
-		if value, isKnown, err = s.findRecentValue(key, buffer); !isKnown {
+		if value, isKnown, err = s.findRecentValue(key); !isKnown {
 			value, err = getValue(db, buildUserKey(key))
 		}
 		return err
@@ -147,10 +145,10 @@ func (s *store) getWithBuffer(key, buffer []byte) (value []byte, err error) {
 }
 
 // findRecentValue reports false if db has the answer.
-func (s *store) findRecentValue(key, buffer []byte) (value []byte, isKnown bool, err error) {
+func (s *store) findRecentValue(key []byte) (value []byte, isKnown bool, err error) {
 	s.bufferMutex.RLock()
 	defer s.bufferMutex.RUnlock()
-	if value, err = s.logValues.readValue(key, buffer); value != nil || err != nil {
+	if value, err = s.logValues.readValue(key); value != nil || err != nil {
 		return value, true, err
 	}
 	if value, isKnown = s.active.findWrite(key); !isKnown {
