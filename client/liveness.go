@@ -79,11 +79,11 @@ func (c *Client) waitForSilence(conn *connection, timeout time.Duration) (int64,
 			continue
 		}
 		now, pendingSince, lastRead := conn.getAge(), startTime.Sub(conn.startTime), conn.lastRead.Load()
-		interval, quietSince := heartbeatInterval, max(time.Duration(conn.lastMessage.Load()), pendingSince)
+		interval, idleSince := heartbeatInterval, max(time.Duration(conn.lastMessage.Load()), pendingSince)
 		if c.getSubscription() == nil {
-			interval, quietSince = probeInterval, max(quietSince, time.Duration(lastRead))
+			interval, idleSince = probeInterval, max(idleSince, time.Duration(lastRead))
 		}
-		heartbeatDelay := quietSince + interval - now
+		heartbeatDelay := idleSince + interval - now
 		if heartbeatDelay <= 0 {
 			conn.isHeartbeatDue.Store(true)
 			sendSignal(c.requests.hasUnsent)

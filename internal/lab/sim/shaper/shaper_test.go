@@ -54,7 +54,8 @@ func runNetworkTest(t *testing.T, test func(*testing.T, *testNetwork)) {
 func sendConnect(t *testing.T, client net.Conn, address string) int {
 	_, err := fmt.Fprintf(client, "CONNECT %s HTTP/1.1\r\nHost: %s\r\n\r\n", address, address)
 	require.NoError(t, err)
-	response, err := http.ReadResponse(bufio.NewReader(client), &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // The body is the tunnel.
+	//nolint:bodyclose // The body is the tunnel.
+	response, err := http.ReadResponse(bufio.NewReader(client), &http.Request{Method: http.MethodConnect})
 	require.NoError(t, err)
 	return response.StatusCode
 }
