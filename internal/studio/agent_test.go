@@ -249,6 +249,17 @@ func TestChangedDataDirectoryLosesNoMix(t *testing.T) {
 	member, directory := studios[1], filepath.Join(t.TempDir(), "data")
 	member.config.Data, member.config.DataDirectory = nil, directory
 	require.NoError(t, dataset.WritePairs(directory, synthetic.NewStudio(1, 0).RenderPairs(dataset.MinPairCount, testImageSize)))
+	var firstRunCount, updateCount atomic.Int32
+	member.config.Models[0].Pretrain = func(
+		_ context.Context, _ *dataset.Pairs, task *apiv1.PretrainTask, _ func(*apiv1.PretrainProgress),
+	) (*apiv1.PretrainResult, error) {
+		if len(task.GetPreviousBase()) == 0 {
+			firstRunCount.Add(1)
+		} else {
+			updateCount.Add(1)
+		}
+		return &apiv1.PretrainResult{Base: []byte("base")}, nil
+	}
 	blocker := member.blockRounds(1)
 	startAgents(studios...)
 	studios[0].createMix("coats", "b")
@@ -272,4 +283,8 @@ func TestChangedDataDirectoryLosesNoMix(t *testing.T) {
 		"the new pairs are loaded",
 		func() bool { return member.getStatus().GetPairCount() == dataset.MinPairCount+5 },
 	)
+	coordinatortest.WaitUntil(t, "the one-time training is updated", func() bool { return updateCount.Load() > 0 })
+	member.stopAgent()
+	require.EqualValues(t, 1, firstRunCount.Load())
+	require.EqualValues(t, 1, updateCount.Load())
 }

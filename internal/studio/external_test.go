@@ -112,6 +112,7 @@ func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
 	requester.waitForMix("coats", "names the missing trainer", func(mix *apiv1.LocalMix) bool {
 		return strings.Contains(mix.GetExplanation(), "no trainer of model external-model is attached")
 	})
+	requester.waitForPause("coats", 0, "no trainer is attached")
 	requester.createMix("built-in", "b")
 	requester.requireFinalState("built-in", stateComplete)
 
@@ -143,7 +144,7 @@ func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 		member.completeExternalTask("cannot read unreleased-collection.png")
 	}
 	require.Contains(t, member.getStatus().GetProblem(), "unreleased-collection.png")
-	mix := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})
+	mix := requester.waitForPause("coats", 1, "its training fails")
 	require.NotContains(t, mix.String(), "unreleased-collection")
 	runExternalTrainers(requester, member)
 	require.Empty(t, member.getStatus().GetProblem())

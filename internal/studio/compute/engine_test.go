@@ -196,3 +196,17 @@ func TestAwaitedOneTimeTrainingPreemptsAnEarlierOne(t *testing.T) {
 		require.InDelta(t, 60, stepCounts[1].Load(), 2)
 	})
 }
+
+func TestTaskCancelledWhilePreemptedReleasesItsSlotOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startEngine(t, t.TempDir(), &apiv1.ComputeLimits{SlotCount: new(uint32(2))}, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := f.runBackgroundWork(ctx, apiv1.TaskImport, nil, func(ctx context.Context) error {
+			_, err := f.SetLimits(&apiv1.ComputeLimits{IsPaused: new(true)})
+			return errors.Join(err, training.Yield(ctx))
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Len(t, f.ownSlots.GetFreeChannel(), 2)
+	})
+}
