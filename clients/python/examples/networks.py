@@ -50,7 +50,13 @@ def create_discriminator() -> Weights:
 def draw_ink(generator: Weights, photos: Tensor, seed: int | None = None) -> Tensor:
     """Returns ink from 0 to 1."""
     ink = network.generate_ink(generator, photos, int(torch.randint(2**62, ())) if seed is None else seed)
-    return ink.clamp(0, 1)
+    if not ink.requires_grad:
+        return ink.clamp(0, 1)
+    # A clamped pixel keeps the gradient that moves it back into the range. Otherwise, blank paper would never recover.
+    values = ink.detach()
+    clamped = values.clamp(0, 1)
+    ink.register_hook(lambda gradient: gradient * (gradient * (values - clamped) >= 0))
+    return clamped + (ink - values)
 
 
 def embed_photos(discriminator: Weights, photos: Tensor) -> Tensor:

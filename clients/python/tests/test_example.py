@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import torch
+from PIL import Image
 
 import networks
 import sketchmix
@@ -16,11 +17,19 @@ import style_gan
 ROOT = Path(__file__).parents[1]
 SHORT_TRAINER = """
 import sketchmix, style_gan
-sketchmix.run_trainer(style_gan.StyleTrainer(10, 20, 30), style_gan.MODEL_NAME, style_gan.IMAGE_SIZE, channel_count=3)
+sketchmix.run_trainer(style_gan.StyleTrainer(80, 60, 90), style_gan.MODEL_NAME, style_gan.IMAGE_SIZE, channel_count=3)
 """
 
 
-def test_example_completes_a_mix_behind_shaped_links(executable: Path, tmp_path: Path) -> None:
+def test_example_trains_its_trunk_and_draws_the_partners_style(executable: Path, tmp_path: Path) -> None:
+    """The requester outlines a disc, and the partner fills it, so the ink inside a disc is the partner's share."""
+    depths = np.linspace(24, 46, 80)[:, None, None] - np.hypot(*np.mgrid[-64:64, -64:64])
+    for studio_id, is_ink in (("a", abs(depths) < 2), ("b", depths > 0)):
+        sides = {"photos": np.where(depths[..., None] > 0, [180, 40, 60], 235), "sketches": 255 * ~is_ink}
+        for side, images in sides.items():
+            (directory := tmp_path / "data" / studio_id / side).mkdir(parents=True)
+            for index, pixels in enumerate(images):
+                Image.fromarray(pixels.astype(np.uint8)).save(directory / f"{index}.png")
     studio = {"pairs": 100, "compute_slots": 1, "compute_slowdown": 1, "uplink_kbps": 1000, "downlink_kbps": 4000}
     mix = {"at_s": 0, "requester": "a", "weights": {"a": 0.2, "b": 0.8}}
     scenario = {"seed": 1, "coordinator_nodes": 1, "studios": [studio | {"id": "a"}, studio | {"id": "b"}], "mixes": [mix]}
@@ -29,10 +38,23 @@ def test_example_completes_a_mix_behind_shaped_links(executable: Path, tmp_path:
     subprocess.run([sys.executable, "-m", "style_gan", "initial.safetensors"], cwd=tmp_path, env=environment, check=True)
     model = ["--manifest", str(ROOT / "examples" / "manifest.json"), "--weights", "initial.safetensors"]
     command = [str(executable), "simulate", "scenario.json", "--output", ".", "--timeout", "10m", *model]
+    command += ["--data", "data", "--photos", "data/a/photos"]
     subprocess.run([*command, "--", sys.executable, "-c", SHORT_TRAINER], cwd=tmp_path, env=environment, check=True)
     report = json.loads((tmp_path / "report.json").read_text())
     assert report["max_upload_bytes"] > 1000
     assert report["mixes"][0]["state"] == "complete"
+    ink = 1 - np.asarray(Image.open(tmp_path / "mixes" / "0" / "40.png").convert("L")) / 255
+    assert ink[depths[40] > 6].mean() > 0.5
+    assert ink[depths[40] < -6].mean() < 0.1
+
+
+def test_generator_that_draws_blank_paper_still_gets_a_gradient() -> None:
+    generator = networks.create_generator()
+    generator["output.bias"] = torch.full_like(generator["output.bias"], -100).requires_grad_()
+    generator["planes"] *= 0
+    ink = networks.draw_ink(generator, torch.zeros(1, networks.CHANNEL_COUNT, 16, 16))
+    assert ink.max() == 0
+    assert torch.autograd.grad((1 - ink).square().mean(), generator["output.bias"])[0].abs().max() > 0
 
 
 def test_example_draws_a_style_that_it_knows_only_from_the_partners_head() -> None:
