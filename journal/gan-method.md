@@ -30,8 +30,11 @@ to see how far the targets were, and one sheet of `ablate --held-out` was viewed
 | No fakes, `patch` | 1.5 times | 6.6 against 4.4: 1.5 times, with no margin. On `hard` it costs 0.007. |
 | One category; a tenth of the data; a member that misses every round | +0.05 each | +0.040; +0.006; +0.040 |
 | `small`, mixes under 0.5 | 92% | **87.5%** (35 of 40), as in the study |
-| `ablate --held-out` | 0.41 | **Missed**; docs/method.md has the table |
+| `ablate --held-out` | 0.41 | **0.496**; the partners' own teachers 0.429 |
 | Rounds; KB per member at 16 and 32 pixels | 24; 23 and 40 | 10; 19.7 and 38.8 |
+
+On the Fashion-MNIST filter styles of `sketchmix ablate` the controls are weaker: zeroed deltas raise the style error by 30%, and no fakes by 20%
+with the same median patch distance.
 
 A member takes 0.05 and 0.31 CPU-seconds, and the requester 0.10 and 0.44 per partner, on a loaded machine.
 
@@ -100,7 +103,8 @@ Dots remain too regular, already in the teacher (6.6).
   Limited to nearly black strokes it gives 0.28 against 0.19. Pencil with pen improved from 0.18 to 0.00, and thin with thick stays at 0.05 (cross-fade 0.57).
 - At 128 pixels, transport at the study's scale merges lines of 4 and 16 pixels better (0.11 of the cross-fade's error, against 0.82),
   but lines of 1 and 3 pixels worse (1.20 against 0.76). Pens matter more, so the scale is half the study's.
-- The simulator's scorer reduced sketches to 16×16 first, where a hatch vanishes if it is half a cell off. It now reads the pixels.
+- The simulator's scorer reduced sketches to 16×16 first, where a hatch vanishes if it is half a cell off. It now reads the pixels, so its
+  scores above 16 pixels from before commit a69cdad are not comparable (a shuffle of pure styles at 32 pixels: 0.917 → 0.848).
 - **The two 16-pixel targets pull apart.** `small` rewards restored texture, and `regional` smoothness:
 
 | Blend | `small` | `regional` |
@@ -117,5 +121,5 @@ histograms gained 0.008 on `small` and cost 0.02.
 
 ## Retired models
 
-Their drawing is 600 lines of plain Go instead of 10,000 of assembly. The same pixels needed the kernels' order of rounding: Winograd's transform,
+Their drawing is 650 lines of plain Go instead of 10,000 of assembly. The same pixels needed the kernels' order of rounding: Winograd's transform,
 fused multiply-adds, and four accumulators per sum. With one accumulator, 2 of 16,384 pixels were off by one level.
