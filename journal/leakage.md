@@ -97,3 +97,18 @@ planted in sketches and, separately, in photos. A data set size passes if:
 
 The minimum for a shared style is the smallest of 64, 128 and 256 pairs that passes at every measured image size. If photos
 fail at 256 pairs, the rounds must use generated photos.
+
+## Attempts
+
+docs/leakage.md has the results: 64 pairs pass at every size, so the minimum is unchanged and the rounds keep the studio's photos.
+The color models have only 8 logos per medium.
+
+| Attempt | Result |
+|---|---|
+| A linear template per cell, with 8 planted pairs in the control | The control recovered 1 of 64 sketch logos and no photo logo from 8 deltas. Its zeros on the model meant nothing. |
+| A search over simulated deltas, with one pair in the control | The control recovers 50% to 100%. |
+| The first gray teacher, 250 epochs on 64 pairs | It redrew 78% of the cells of 4 logos. With at most 64 epochs it redraws 56% to 58%, on other data. |
+| Cells of 1 pixel at 16 pixels | The control recovered 9 of 32 sketch logos, which fails condition 3. The run was repeated with 2-pixel cells. Neither run recovered a logo from an upload. |
+
+The rule counts recovery, not detection. An observer who already has the logo ranks it above a random one up to 74% of the time.
+Imitation of a style from trunk deltas was shown for a prototype and not repeated here; the documentation assumes that it works.

@@ -77,3 +77,20 @@ The quality verdict first compared the teacher with sketches as drawn, and flagg
 
 Batches of 2 crops of 64 pixels scored like batches of 3 or 4 (garments 0.11, shoes 0.10) at about half the cost. Crops of
 48 pixels were worse on garments (0.13).
+
+## Faults that appeared only through real agents
+
+The first complete run scored 0.20 on garments, against 0.11 in one process.
+
+| Cause | Fix | Effect |
+|---|---|---|
+| A blend with 1% of a brush turned gray hatch lines black | A layer's reach shrinks with its weight | Hatch 0.28 to 0.20 and shoes' pencil 0.26 to 0.10, with other changes. In one process 1% now scores like 0%. |
+| Cubic enlargement to the photo's size faded thin lines | Sharpen before interpolating | Fineliner 0.17 to 0.12 |
+| The critic's weight followed the style's variance. It was too low to set a hatch's period, and so high for fineliner that 2 of 3 generators drew mere texture. | One weight for the color models | Hatch 0.17 to 0.13; no collapse in 7 runs. Fading the critic in did not prevent the collapse. |
+
+The prototype's scorer then gave these margins, style distances and gray shares at 256 pixels, in one run each: shoes 0.082,
+0.108, 0.008, and the prototype's garment pairs 0.269, 0.125, 0.017. docs/freehand.png shows the latter. The
+fineliner of `sketchmix freehand pairs` scored 0.37 with a gray fill, and its cause was not found.
+
+At 128 pixels, before the last tuning and in one process, 11 aligned styles had 0.96 to 1.06 times the pixel error of their own
+teachers, but 1.8 to 3.7 times the style distance (0.05 to 0.11).
