@@ -125,7 +125,7 @@ No older version was delivered, and complete mixes kept their generators. operat
 ### Review of the restore's exclusion
 
 `verify` rightly rejects a history that spans a restore, so a filter removed **every** later record about an old mix, and renumbered the rest. The second
-checker excused everything last seen between the backup and the restore. An independent review seeded six violations into the records of a real restore.
+checker exempted everything last seen between the backup and the restore. An independent review seeded six violations into the records of a real restore.
 Both checkers missed all six, so runs 4 and 5 say less about a restore than they seemed to.
 
 | Seeded violation | Why it was hidden | Now reported by |
@@ -138,9 +138,9 @@ Both checkers missed all six, so runs 4 and 5 say less about a restore than they
 | A line of a history is missing | Renumbered | `verify` |
 
 The filter now removes two answers only, and only for a mix that nobody saw end before the backup: a member's status "failed: restored from a backup" that is no
-older than what was seen before the backup, and the refusals "unknown" and "ended". It keeps all sequence numbers. The second checker excuses only what was first seen
+older than what was seen before the backup, and the refusals "unknown" and "ended". It keeps all sequence numbers. The second checker exempts only what was first seen
 after the backup began **and** lies beyond the mix's last round in the restored cluster. Two restores on one machine passed both, with 27 and 10 records removed.
-A record that is lost although it was first seen while the backup was being written is still excused, because nothing says on which side of the snapshot it fell.
+A record that is lost although it was first seen while the backup was being written is still exempted, because nothing says on which side of the snapshot it fell.
 
 ### Added checks
 

@@ -41,7 +41,7 @@ What failed:
 | Preemption with rounds always first | Light 4.83 | A laptop's generators then run only in the gaps. |
 | Bottleneck-aware order: earlier by 0.5, 1 or 2 times the largest backlog in the cohort | Heavy 38.5 to 38.9 against 37.5; light 2.83 to 2.99 against 2.90; large (0.01 and 0.1 times) 1,112 and 1,125 against 1,094 | The bottleneck already has a queue, so serving it sooner gains nothing. It would also have needed a new protocol field. |
 | Skippable future rounds in the backlog, at 50% or at the measured participation | Large 1,112 and 1,093 against 1,094 | No better than counting none. |
-| Train at full priority while the skip is unanswered | Heavy 34.4 against 32.9 | The bottleneck spends its slot on rounds that it is then excused from. |
+| Train at full priority while the skip is unanswered | Heavy 34.4 against 32.9 | The bottleneck spends its slot on rounds that it then skips. |
 | Shortest generator first; fewest remaining rounds first | Within 1%; heavy 34.4 against 33.1 | |
 
 ## On real processes
