@@ -129,3 +129,22 @@ been 6.5% of the CPU on the serial path, and a fold reads its versions by key. N
 
 Sharding was not tried. The nodes and the load generator already use most of this machine, so only less CPU per upload would help: for
 example one node that averages and replicates the update, with the others checking a sample.
+
+## Third round of changes
+
+On Zen 5, the update took 9%, 28% and 39% of a node's CPU at 1 KB, 16 KB and 390 KB, and system calls 17 to 19%. The rest of each
+profile is flat. The machine was overloaded, so these gains are CPU times or medians of short operations. Every stored byte is unchanged.
+
+| Change | Its own gain |
+|---|---|
+| Blocks with magnitudes up to 127 are coded as bytes, 64 per instruction. AVX-512 only, because AVX2 cannot compress bytes. | Update of 4 deltas, best and worst of 5 runs. 1 KB: 14.8 and 25.6 µs to 11.4 and 20.2. 16 KB: 209 and 377 µs to 156 and 270. 390 KB: 7.2 and 10.8 ms to 5.6 and 10.3. |
+| The division prefetches the vector's next block | 390 KB: 5.6 and 10.3 ms to 4.8 and 7.7. None at the smaller sizes. Not measured with AVX2. |
+| Apply loads the mixes of 16 commands at once, so that their cache misses overlap | `BenchmarkApplyUploads`, with the variants in alternating batches: 21.8, 23.0, 21.7 µs to 19.1, 20.9, 18.9 |
+| A mix's spec is encoded once, as it was before feature level 2 | The same runs: 22.5, 20.3, 20.2 µs alone, and 17.5, 17.2, 17.2 with the previous row |
+| Deltas are read into pooled buffers (4af977d; removed again) | Node CPU per upload changed by -4%, 0% and -4% at 16 KB, and by -10%, +13% and +11% at 390 KB. The profile had suggested -2%. |
+
+The norm and the state hash were suspected wrongly. The norm is a by-product of validation, and the time under the state hash
+is the averaging of the pending versions that a tick has to finish.
+
+Not tried: keeping residuals in memory, which saves their reads (4% at 16 KB) but not their writes, and a fused kernel for
+division, remainder and norms, estimated at 2%. Neither comes near the targets, which need a third to a half of today's cost.
