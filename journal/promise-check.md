@@ -3,7 +3,8 @@
 The unit tests and the deterministic cluster test passed before this check began. It asks whether the promises also hold for the
 real binary, on separate machines and under load. Within the fault budget, the only violation was of promise 3 across an agent's restart, in run 6. The runs also found eleven
 faults, most of them in liveness. [Run 7](#run-7) adds promise 5. [Run 8](#run-8) adds the refusals of promise 4.
-It kept every promise, and failed the criterion that no node panics. [Run 9](#run-9) checks the final code, and passed.
+It kept every promise, and failed the criterion that no node panics. [Run 9](#run-9) checks the first release, and passed.
+[Runs 10 to 12](#runs-10-to-12) check the GAN and feature level 2, and [the peak](#the-peak-on-separate-machines) was timed on the same machines.
 
 ## What is promised
 
@@ -261,6 +262,76 @@ No write of Pebble's manifest failed this time, so the fix itself was reviewed b
 | Promise 5 | No finding in 558,946 messages with 274,753 deltas |
 | Consent; workers; studio backup | No violation in 197 confirmed withdrawals; 51,261 tasks, and 9 lost; 5 restores, and 183 identical generators |
 | Gaps in the seven consortia with agents | At most 1.9 s at a single node's fault, so the 6.4 s of run 8 did not recur. The large 3-node cluster stopped for 22.3 s, when a disk filled up while another node was replacing its corrupt data. |
+
+## Runs 10 to 12
+
+No run showed a lost delta, a fork or a wrong result. Run 11 is incomplete, because two studios' machines were lost with their records.
+
+Three nodes and the 40 studios of `scenarios/peak.json` each had an AMD EPYC virtual machine with 4 vCPUs, or 2 for a one-slot laptop. A studio's link
+had 1 Mbps each way and lost 2% of what it sent. 29 studios were 80 ms away and 11 were 200 ms away. Each studio kept 7 `mix create --wait` commands running,
+with 1 to 5 unevenly chosen partners. They used `sketch16-v2`, or an external Python trainer whose trunk and heads have known values.
+The load was split over three consortia: a main one, one that began on 1dd2685, and one that was restored.
+
+Beside `verify`, a Python script that shares no code with the product compared the studios' records with `admin audit`. It detected each of 15 doctored records.
+
+| Promise | Rule of the script |
+|---|---|
+| Brief 1 and 2 | Each acknowledged digest is in its round's receipt. Each audited delta was sent by that member, for that round and base version, and counts once. |
+| Brief 3 | Deliveries and statuses ascend, also across restarts, and each received hash is the audited one. From run 11, so do the versions that `mix list` shows. |
+| Brief 4 | Each averaged version has a quorum, and no delta over budget |
+| `complete` means every style and a durable generator | Each partner's head is committed. Each generator exports the same tensors at the end as when it was reported. The external trainer receives the known values. |
+| Only the requester receives heads; the ledger lists what left | No other member's history has a head. Each acknowledged digest is in a ledger. |
+| Revocation and consent | Nothing is acknowledged to a revoked studio. From run 11, nothing is uploaded to another's mix after a withdrawal. |
+| A restore keeps the backup and ends the old cluster | Mixes that had ended are identical. No agent gets an acknowledgement from the old cluster after it has seen a mix of the new one. `verify` does not apply here. |
+
+The schedule took 5 minutes: a rolling upgrade of the nodes, with a power loss while the releases were mixed, and then of the agents; a paused leader; an isolated node,
+a split that studios can cross and a one-way partition; power loss on all nodes; `cluster renew`; a studio revoked and readmitted; 30% loss at a node; a disk from 24 s earlier;
+a paused studio; a wiped disk; power loss on every node and studio at once; a disk of 20 operations per second; and a restore, after which the paused old majority resumed.
+Run 11 added a withdrawal of consent just before the last power loss, and moved all clocks 62 days ahead, so that the studios renewed their certificates.
+Run 12 repeated the core in 80 s, with one consortium of the remaining 38 studios: the paused leader, the split, revocation, `cluster renew`, both disks and the power loss everywhere.
+
+| Run | Commit | Acknowledged deltas | Generators exported at the end | Known results | `verify` | Main consortium's mixes |
+|---|---|---|---|---|---|---|
+| 10 | 9a5d9aa | 123,824 | 4,324 | 1,373 | 0 violations | All 2,632 complete |
+| 11 | 13b27e1 | 117,014 | 3,993 | 1,236 | Fails without the two histories | 2,611 complete, and 107 wait for a lost studio |
+| 12 | 13b27e1 | 40,155 | 1,287 | 552 | 0 violations | All 1,549 complete |
+
+Every node was healthy at the end, and no process panicked. After each restore both old nodes exited and said why. In run 11 all 114 surviving agents renewed their certificates.
+The script reports every failed request and every mix that is not `complete`, so it passed none of these runs outright. These were all its reports:
+
+| Report | Cause |
+|---|---|
+| A status with an older version than the previous one: 171, 134 and 45 times | The rule was wrong. Each pair answered two overlapping requests, and the history records a status before the client orders it. Such pairs are now listed separately, a change that a second reader accepted. The rule for `mix list` was added to check what a user sees, and no version fell in 1.5 million samples. |
+| Run 11: deltas and heads that no history had sent | All belong to the two lost studios. The host lost their machines, which was no part of the schedule. `verify` reported 3,535 violations and listed 1,704, of which 1,698 name those studios' deltas. The others that were read concern previews, and the unlisted ones were not examined. Every waiting mix includes one of the two. |
+| Run 11: `--wait` exited with 0 for a mix that is not `complete` | The withdrawal made it `partial`, and the command said so. Five mixes ended that way. |
+| 37 and 35 mixes failed in the upgrade, and about 950 requests were refused or interrupted | Raising the feature level ends the retired model's mixes. A studio then has no built-in mix until its agent is upgraded. So the upgrade loses no data, but it does interrupt designers. |
+| Mixes failed in the restore, and requests that involve the revoked or withdrawn studio were refused | As documented |
+
+In run 10 the slowest mixes took 104 s, against a median of 11 s. The five slowest all included the busiest studio.
+
+Not covered: promise 5 (no messages were captured); uploads over budget and a systematic test of refused rounds; 5 nodes, membership changes, suspension and `cluster recover`;
+full and corrupt disks; workers, named styles, vetoes and a studio's backup; large deltas, the color models and the PyTorch example. No build with a seeded bug was run.
+
+## The peak on separate machines
+
+Commit 6f57ee3 ran the 300 mixes of `scenarios/peak.json` on the machines above, with the scenario's slots and slowdowns. Each run had a new consortium, new agent state and a new data seed.
+A time runs from the scheduled request to the exit of `mix create --wait`, and excludes the one-time training. The links are tunnels with an MTU of 1,500 bytes, and TCP used BBR.
+A plain download of 500 KB over a 1 Mbps link reached 98 to 112 KB/s. Processor speeds can differ between the machines by a factor of 2.
+
+| Model | Links | p50, s | p99, s | Busiest studio received, sent |
+|---|---|---|---|---|
+| `sketch16-v2` | 1 Mbps each way | 8.7, 8.5, 8.6 | 18.3, 18.9, 18.9 | 2.4 MB, 1.3 MB |
+| | The same, with 2% loss each way | 10.5, 10.7, 10.3 | 23.6, 20.6, 22.0 | 2.3 MB, 1.3 MB |
+| | 4 Mbps, with the scenario's uplinks enforced by `--max-uplink-kbps` | 3.7, 3.7, 3.6 | 7.0, 6.9, 6.7 | 2.4 MB, 1.6 MB |
+| `sketch32-v2` | 1 Mbps each way | 21.5, 21.3, 21.2 | 43.1, 39.7, 42.6 | 4.7 MB, 2.9 MB |
+| | The same, with 2% loss each way | 24.9, 22.9, 24.1 | 44.5, 41.5, 42.7 | 4.7 MB, 2.9 MB |
+
+All 4,500 mixes completed, and neither checker found a violation. The agents reported no quality problem, and a median held-out error for partners' styles of 0.07 at 16 pixels
+and 0.06 at 32. The blends were not scored independently.
+
+With 1 Mbps each way, the targets of 10 s and 30 s are missed. The busiest studio's downlink needs 19 s and 37 s for its bytes, and skipping rounds does not reduce them.
+The scenario's own downlinks are at least 4 Mbps, which the third row approximates. Three earlier runs of the first row, on 9a5d9aa before the models were final,
+had a p99 of 26.5, 21.2 and 18.8 s. The second of them overlapped the first and missed one request. The cause of the slower first run was not found.
 
 ## Scenarios
 
