@@ -143,6 +143,14 @@ profile is flat. The machine was overloaded, so these gains are CPU times or med
 | A mix's spec is encoded once, as it was before feature level 2 | The same runs: 22.5, 20.3, 20.2 µs alone, and 17.5, 17.2, 17.2 with the previous row |
 | Deltas are read into pooled buffers (4af977d; removed again) | Node CPU per upload changed by -4%, 0% and -4% at 16 KB, and by -10%, +13% and +11% at 390 KB. The profile had suggested -2%. |
 
+All together at 1 KB, in three alternating pairs on 32 idle vCPUs: 36,392, 36,244, 35,992 uploads/s (0cc86b7) to 38,991, 41,367,
+38,334 (fe03e12), and 464 to 466 µs of node CPU per upload to 415 to 444. One run of NATS with 8 streams took 29,330, so the ratio is
+1.3 to 1.4; against its earlier 38,500 it is 1.0 to 1.1.
+
+The larger sizes have no valid throughput figure, because the test suite ran at the same time. Those runs gave 9,239, 8,119, 9,519
+to 9,618, 7,769, 11,595 uploads/s at 16 KB, and 556, 512 to 362, 224 at 390 KB. In three pairs that ran simultaneously on the
+overloaded machine, with 300 studios, the node CPU per upload fell by 5%, 8% and 5% at 16 KB, and by 14%, 18% and 9% at 390 KB.
+
 The norm and the state hash were suspected wrongly. The norm is a by-product of validation, and the time under the state hash
 is the averaging of the pending versions that a tick has to finish.
 
