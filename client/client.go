@@ -210,7 +210,8 @@ func (c *Client) callWithFailover(ctx context.Context, attempt func(context.Cont
 			return err
 		case ctx.Err() != nil:
 			return c.explainTimeout(ctx)
-		case connect.CodeOf(err) == connect.CodeUnavailable:
+		// ctx is still live here, so a cancellation comes from a node that is shutting down.
+		case connect.CodeOf(err) == connect.CodeUnavailable, connect.CodeOf(err) == connect.CodeCanceled:
 			conn.fail(err)
 		case connect.CodeOf(err) == connect.CodeDeadlineExceeded:
 			c.config.Logger.Debug("retrying a call whose request did not reach the node in time", "error", err)
