@@ -87,17 +87,37 @@ func (s executorService) acquireWorkerTask(
 				"the worker lacks the agent's model %q; install the agent's release of sketchmix on this workstation", name)
 		}
 	}
+	response, changed := s.describeBases()
+	if response.GetDataVersion() != request.GetDataVersion() {
+		return response, nil
+	}
+	// Most changes of the styles leave the bases as they are. If those ended the poll, the worker would miss tasks until its next one.
+	pollCtx, endPoll := context.WithCancel(ctx)
+	defer endPoll()
+	go func() {
+		defer endPoll()
+		for current := response; current.GetDataVersion() == request.GetDataVersion(); current, changed = s.describeBases() {
+			select {
+			case <-changed:
+			case <-pollCtx.Done():
+				return
+			}
+		}
+	}()
+	granted := s.broker.AcquireLease(ctx, getHolder(ctx), pollCtx.Done(), workerport.GetDisconnectSignal(ctx))
+	return &apiv1.AcquireTaskResponse{Lease: granted, DataVersion: request.GetDataVersion()}, nil
+}
+
+// describeBases returns the current bases with their digest, and a channel that is closed when they may have changed.
+func (s executorService) describeBases() (*apiv1.AcquireTaskResponse, <-chan struct{}) {
 	response, digest := &apiv1.AcquireTaskResponse{}, sha256.New()
 	bases, changed := s.Styles.ListBases()
 	for _, base := range bases {
 		response.Bases = append(response.Bases, &apiv1.BaseSelector{Model: base.Model, Style: base.Style, Version: base.Version})
 		digest.Write([]byte(base.Version))
 	}
-	if response.DataVersion = hex.EncodeToString(digest.Sum(nil)); response.GetDataVersion() == request.GetDataVersion() {
-		response.Lease, response.Bases = s.broker.AcquireLease(ctx, getHolder(ctx), changed, workerport.GetDisconnectSignal(ctx)),
-			nil
-	}
-	return response, nil
+	response.DataVersion = hex.EncodeToString(digest.Sum(nil))
+	return response, changed
 }
 
 func (s executorService) RenewLease(
