@@ -1,5 +1,5 @@
 // Package bench drives a running cluster with synthetic studios that use the real client, mutual TLS and the codec.
-// It measures the acknowledgements and checks every version. docs/scale.md describes the workload.
+// It measures the acknowledgements and checks every version. docs/performance.md describes the workload.
 package bench
 
 import (
