@@ -51,3 +51,5 @@ That run shared its machine with a benchmark of the coordinator.
 - A stopping node answered a call with `Canceled`, which the client returned to its caller. The client now fails over.
 - A worker got no task in two tests. Every change of the styles ended its poll, which is the probable cause. Now only changed bases do.
 - `TestEquallySlowNodesKeepTheirClients` saw one reconnection too many. The cause is unknown; 24 concurrent repetitions passed. The test is unchanged.
+- In the next run, a lagging node served again after it had shed its clients. By the code, one late proposal ends a stall before the lag is
+  confirmed. A stopped node now resumes only after a prompt proposal, or when no peer is much faster.

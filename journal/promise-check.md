@@ -205,7 +205,7 @@ The documents also promise the following, which no run on separate machines cove
 - The refusals of promise 4. No round reached its deadline and no upload exceeded its budget, so the run shows only that nothing committed below a quorum.
 - A single stalled studio, 600 workstations at once, and the resume bounds, which the scenarios and load tests below cover on one machine
 - The ledger's total, a studio's full disk, two agents with one home, and the expiry of weights and receipts
-- Packet loss, reordering and torn writes, and loads near the limits in [scale.md](../docs/performance.md)
+- Packet loss, reordering and torn writes, and loads near the limits in [performance.md](../docs/performance.md)
 
 ### Second review of three changed checks
 

@@ -45,10 +45,7 @@ func (s *Server) Run(ctx context.Context) error {
 		if status.CanServe && (step%state.PresenceInterval == 0 || !s.CanServe()) {
 			s.proposeInBackground(newPresenceCommand(status.Name, s.collectHeartbeats()))
 		}
-		lastApplied := time.Duration(s.lastApplied.Load())
-		hasApplied := lastApplied > 0 && time.Since(s.startTime)-lastApplied < stallTimeout
-		s.setCanServe(!status.IsRecovering && !status.IsDraining && s.GetDivergence() == "" &&
-			(hasApplied || s.CanServe() && status.IsKeepingUp))
+		s.setCanServe(!status.IsRecovering && !status.IsDraining && s.GetDivergence() == "" && s.isCommitting(status.IsKeepingUp))
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -56,6 +53,18 @@ func (s *Server) Run(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// isCommitting reports whether the node's proposals are applied soon enough for it to serve. A node that has stopped does not
+// resume on a slow proposal while its peers are much faster, because it would shed its clients again.
+func (s *Server) isCommitting(isKeepingUp bool) bool {
+	isRecent := func(elapsed int64) bool {
+		return elapsed > 0 && time.Since(s.startTime)-time.Duration(elapsed) < stallTimeout
+	}
+	if s.CanServe() {
+		return isRecent(s.lastApplied.Load()) || isKeepingUp
+	}
+	return isRecent(s.lastAppliedPromptly.Load()) || isRecent(s.lastApplied.Load()) && isKeepingUp
 }
 
 // CanServe reports whether the node accepts the calls of studios.
@@ -115,11 +124,15 @@ func (s *Server) proposeInBackground(command *statepb.Command) {
 
 // proposeAndNotify calls onDone when the proposal has been applied or has failed.
 func (s *Server) proposeAndNotify(command *statepb.Command, onDone func()) {
+	proposalTime := time.Now()
 	encoded, err := proto.Marshal(command)
 	if err == nil {
 		err = s.node.ProposeAsync(encoded, func(_ any, err error) {
 			if err == nil {
 				s.recordApplied()
+				if time.Since(proposalTime) < stallTimeout/2 {
+					s.lastAppliedPromptly.Store(s.lastApplied.Load())
+				}
 			}
 			onDone()
 		})

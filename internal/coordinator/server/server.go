@@ -70,6 +70,8 @@ type Server struct {
 
 	// lastApplied is when a proposal of this node was last applied, in nanoseconds since startTime; 0 before the first.
 	lastApplied atomic.Int64
+	// lastAppliedPromptly is the same for periodic proposals that took less than half of stallTimeout.
+	lastAppliedPromptly atomic.Int64
 	// pendingTickTerm is the term of the tick in flight, or 0.
 	pendingTickTerm atomic.Uint64
 	canServe        atomic.Bool
