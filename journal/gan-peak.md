@@ -53,3 +53,4 @@ That run shared its machine with a benchmark of the coordinator.
 - `TestEquallySlowNodesKeepTheirClients` saw one reconnection too many. The cause is unknown; 24 concurrent repetitions passed. The test is unchanged.
 - In the next run, a lagging node served again after it had shed its clients. By the code, one late proposal ends a stall before the lag is
   confirmed. A stopped node now resumes only after a prompt proposal, or when no peer is much faster.
+- With 30 further test processes on the machine, a starved node counted as degraded and ended a test's raw upload. CI now runs one package at a time.
