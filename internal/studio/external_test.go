@@ -82,10 +82,14 @@ func (s *testStudio) buildExternalReport(granted *apiv1.Lease, failure string) *
 // runExternalTrainers acts as each studio's trainer until the first studio's mix "coats" is complete. The number of tasks varies,
 // because a task is aborted while the other studio has no trainer.
 func runExternalTrainers(studios ...*testStudio) {
+	defer attachExternalTrainers(studios...)()
+	studios[0].requireFinalState("coats", stateComplete)
+}
+
+// attachExternalTrainers acts as each studio's trainer until detachTrainers is called.
+func attachExternalTrainers(studios ...*testStudio) (detachTrainers func()) {
 	var trainers sync.WaitGroup
-	defer trainers.Wait()
 	ctx, cancel := context.WithCancel(studios[0].ctx)
-	defer cancel()
 	for _, studio := range studios {
 		token, err := os.ReadFile(agentclient.GetOwnerTokenPath(studio.config.Home))
 		require.NoError(studio.t, err)
@@ -102,7 +106,10 @@ func runExternalTrainers(studios ...*testStudio) {
 			}
 		})
 	}
-	studios[0].requireFinalState("coats", stateComplete)
+	return func() {
+		cancel()
+		trainers.Wait()
+	}
 }
 
 func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
@@ -127,7 +134,7 @@ func TestExternalMixWaitsVisiblyForItsTrainerAndBlocksNoOtherMix(t *testing.T) {
 
 func TestDisablingAModelLeavesItsMixes(t *testing.T) {
 	requester, member := startExternalMix(t)
-	requester.completeExternalTask("")
+	defer attachExternalTrainers(requester)()
 	member.completeExternalTask("")
 	callAgent(member, member.api.DisableModel, &apiv1.ModelSelector{Name: externalModelName})
 	status := requester.requireFinalState("coats", stateFailed).GetMix().GetStatus()
@@ -139,7 +146,8 @@ func TestDisablingAModelLeavesItsMixes(t *testing.T) {
 
 func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 	requester, member := startExternalMix(t)
-	requester.completeExternalTask("")
+	// Without a trainer the requester would pause the mix, and the member would get no further task.
+	defer attachExternalTrainers(requester)()
 	for range 4 {
 		member.completeExternalTask("cannot read unreleased-collection.png")
 	}
