@@ -148,7 +148,8 @@ func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 	requester, member := startExternalMix(t)
 	// Without a trainer the requester would pause the mix, and the member would get no further task.
 	defer attachExternalTrainers(requester)()
-	for range 4 {
+	// Three successive failures are reported. The mix's initial pause can abort the task and restart that count.
+	for attempt := 0; attempt < 8 && !strings.Contains(member.getStatus().GetProblem(), "unreleased"); attempt++ {
 		member.completeExternalTask("cannot read unreleased-collection.png")
 	}
 	require.Contains(t, member.getStatus().GetProblem(), "unreleased-collection.png")

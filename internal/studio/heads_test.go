@@ -153,7 +153,10 @@ func TestLongMixHasAPreviewBeforeItsRoundsEnd(t *testing.T) {
 		return hasPreview && err == nil && mix.GetUsage().GetAcceptedBytes()[1] == sentBytes
 	})
 	close(blocker.opened)
-	mix := requester.waitForMix("coats", "has a preview", (*apiv1.LocalMix).GetHasPreview)
+	// The preview can be ready before the blocked round commits.
+	mix := requester.waitForMix("coats", "has a preview", func(mix *apiv1.LocalMix) bool {
+		return mix.GetHasPreview() && mix.GetMix().GetStatus().GetVersion() > blockedVersion
+	})
 	require.EqualValues(t, blockedVersion+1, mix.GetMix().GetStatus().GetVersion())
 	preview := &apiv1.GeneratorTask{}
 	require.NoError(t, proto.Unmarshal(requester.agent.mixes.GetProgress(1).Preview.GetGenerator(), preview))
