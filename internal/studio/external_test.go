@@ -51,6 +51,11 @@ func (s *testStudio) openExecutorClient(token string) apiv1connect.ExecutorServi
 // completeExternalTask waits for a task and completes it. A round sets its tensor to the studio's row value, and a
 // generator holds the task's tensors. A non-empty failure fails the task instead.
 func (s *testStudio) completeExternalTask(failure string) {
+	executors, granted := s.acquireExternalTask()
+	callAgent(s, executors.CompleteTask, s.buildExternalReport(granted, failure))
+}
+
+func (s *testStudio) acquireExternalTask() (apiv1connect.ExecutorServiceClient, *apiv1.Lease) {
 	token, err := os.ReadFile(agentclient.GetOwnerTokenPath(s.config.Home))
 	require.NoError(s.t, err)
 	executors := s.openExecutorClient(string(token))
@@ -59,7 +64,7 @@ func (s *testStudio) completeExternalTask(failure string) {
 		granted = callAgent(s, executors.AcquireTask,
 			&apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}).GetLease()
 	}
-	callAgent(s, executors.CompleteTask, s.buildExternalReport(granted, failure))
+	return executors, granted
 }
 
 func (s *testStudio) buildExternalReport(granted *apiv1.Lease, failure string) *apiv1.CompleteTaskRequest {
@@ -148,8 +153,14 @@ func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 	requester, member := startExternalMix(t)
 	// Without a trainer the requester would pause the mix, and the member would get no further task.
 	defer attachExternalTrainers(requester)()
-	// Three successive failures are reported. The mix's initial pause can abort the task and restart that count.
-	for attempt := 0; attempt < 8 && !strings.Contains(member.getStatus().GetProblem(), "unreleased"); attempt++ {
+	// The pauses from before the trainers were attached can abort a task, which restarts its failure count. They end by the first commit.
+	executors, granted := member.acquireExternalTask()
+	for granted.GetTask().GetRound().GetVersion() == 0 {
+		callAgent(member, executors.CompleteTask, member.buildExternalReport(granted, ""))
+		_, granted = member.acquireExternalTask()
+	}
+	callAgent(member, executors.CompleteTask, member.buildExternalReport(granted, "cannot read unreleased-collection.png"))
+	for range 3 {
 		member.completeExternalTask("cannot read unreleased-collection.png")
 	}
 	require.Contains(t, member.getStatus().GetProblem(), "unreleased-collection.png")
