@@ -95,10 +95,16 @@ func (k *KnownMix) advanceVersion(response *apiv1.GetVersionsResponse) error {
 	if !k.isContinuedBy(response) {
 		return fmt.Errorf("%w: mix %d: received version %d after version %d", ErrBrokenChain, k.Mix, receipt.GetVersion(), k.Version)
 	}
-	if response.GetCheckpoint() == nil && k.Hash != nil {
-		if err := model.VerifyVersion(k.Hash, response.GetVersion()); err != nil {
-			return fmt.Errorf("%w: mix %d, version %d: %w", ErrBrokenChain, k.Mix, receipt.GetVersion(), err)
-		}
+	var err error
+	switch checkpoint := response.GetCheckpoint(); {
+	case k.Hash == nil:
+	case checkpoint == nil:
+		err = model.VerifyVersion(k.Hash, response.GetVersion())
+	case len(checkpoint.GetMergedUpdate()) > 0:
+		err = model.VerifyMergedCheckpoint(k.Version, k.Hash, checkpoint)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: mix %d, version %d: %w", ErrBrokenChain, k.Mix, receipt.GetVersion(), err)
 	}
 	k.Version, k.Hash = receipt.GetVersion(), receipt.GetHash()
 	return nil

@@ -662,7 +662,7 @@ type MixEvent struct {
 	Status *MixStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// Consecutive new versions, if they are small. The client fetches any others with GetVersions.
 	Versions []*Version `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
-	// The studio skips rounds of a long plan. It should fetch the missing versions later, when a checkpoint replaces most.
+	// The studio skips the open round. It should fetch the missing versions later, when a merged update may replace them.
 	AreVersionsDeferred bool `protobuf:"varint,5,opt,name=are_versions_deferred,json=areVersionsDeferred,proto3" json:"are_versions_deferred,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

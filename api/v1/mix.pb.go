@@ -887,9 +887,11 @@ type Receipt struct {
 	// The preview heads that were stored since the previous version, in ascending member order. The hash covers them.
 	Previews []*Contribution `protobuf:"bytes,9,rep,name=previews,proto3" json:"previews,omitempty"`
 	// The norm to which larger deltas were scaled down, or 0 if none was. It follows from the mix's deltas so far.
-	NormLimit     uint64 `protobuf:"varint,10,opt,name=norm_limit,json=normLimit,proto3" json:"norm_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NormLimit uint64 `protobuf:"varint,10,opt,name=norm_limit,json=normLimit,proto3" json:"norm_limit,omitempty"`
+	// SHA-256 of the version's merged update, or empty. With one, the version's weights are the initial ones plus that update.
+	MergedUpdateDigest []byte `protobuf:"bytes,11,opt,name=merged_update_digest,json=mergedUpdateDigest,proto3" json:"merged_update_digest,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -992,6 +994,13 @@ func (x *Receipt) GetNormLimit() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetMergedUpdateDigest() []byte {
+	if x != nil {
+		return x.MergedUpdateDigest
+	}
+	return nil
+}
+
 // Row is encoded data of one member's per-member tensors. In a sealed mix it is a sealed head, preview or final.
 type Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1053,7 +1062,9 @@ type Version struct {
 	Update []byte `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
 	// In the per-member phase: the deltas that the reader may see. Those of dropped members may be absent.
 	// In a sealed mix, for the requester: the heads that the receipt names, unless they were replaced.
-	Rows          []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Rows []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Only in the coordinator's store. A studio receives it in a Checkpoint, or computes it.
+	MergedUpdate  []byte `protobuf:"bytes,4,opt,name=merged_update,json=mergedUpdate,proto3" json:"merged_update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1109,7 +1120,14 @@ func (x *Version) GetRows() []*Row {
 	return nil
 }
 
-// Checkpoint holds the exact weights of a version whose updates are no longer stored.
+func (x *Version) GetMergedUpdate() []byte {
+	if x != nil {
+		return x.MergedUpdate
+	}
+	return nil
+}
+
+// Checkpoint holds the exact weights of a version whose updates are no longer stored, or are larger than its merged update.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -1117,9 +1135,13 @@ type Checkpoint struct {
 	// The rows that the reader may see. Those of dropped members may be absent.
 	Rows []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The exact velocity of a model with momentum.
-	Velocity      []byte `protobuf:"bytes,4,opt,name=velocity,proto3" json:"velocity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Velocity []byte `protobuf:"bytes,4,opt,name=velocity,proto3" json:"velocity,omitempty"`
+	// Replaces shared: the change of the averaged tensors since version 0. The receipt has its digest.
+	MergedUpdate []byte `protobuf:"bytes,5,opt,name=merged_update,json=mergedUpdate,proto3" json:"merged_update,omitempty"`
+	// With merged_update: the receipts between the reader's version and this one, without their hashes, if all are stored.
+	SkippedReceipts []*Receipt `protobuf:"bytes,6,rep,name=skipped_receipts,json=skippedReceipts,proto3" json:"skipped_receipts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -1176,6 +1198,20 @@ func (x *Checkpoint) GetRows() []*Row {
 func (x *Checkpoint) GetVelocity() []byte {
 	if x != nil {
 		return x.Velocity
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetMergedUpdate() []byte {
+	if x != nil {
+		return x.MergedUpdate
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetSkippedReceipts() []*Receipt {
+	if x != nil {
+		return x.SkippedReceipts
 	}
 	return nil
 }
@@ -1251,7 +1287,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"compute_ms\x18\x05 \x03(\x04R\tcomputeMs\"I\n" +
 	"\fContribution\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xd9\x02\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8b\x03\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -1264,20 +1300,24 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\bpreviews\x18\t \x03(\v2\x1a.sketchmix.v1.ContributionR\bpreviews\x12\x1d\n" +
 	"\n" +
 	"norm_limit\x18\n" +
-	" \x01(\x04R\tnormLimit\"B\n" +
+	" \x01(\x04R\tnormLimit\x120\n" +
+	"\x14merged_update_digest\x18\v \x01(\fR\x12mergedUpdateDigest\"B\n" +
 	"\x03Row\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"y\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x9e\x01\n" +
 	"\aVersion\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.sketchmix.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06update\x18\x02 \x01(\fR\x06update\x12%\n" +
-	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows\"\x98\x01\n" +
+	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows\x12#\n" +
+	"\rmerged_update\x18\x04 \x01(\fR\fmergedUpdate\"\xff\x01\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.sketchmix.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\fR\x06shared\x12%\n" +
 	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows\x12\x1a\n" +
-	"\bvelocity\x18\x04 \x01(\fR\bvelocity*\xc7\x01\n" +
+	"\bvelocity\x18\x04 \x01(\fR\bvelocity\x12#\n" +
+	"\rmerged_update\x18\x05 \x01(\fR\fmergedUpdate\x12@\n" +
+	"\x10skipped_receipts\x18\x06 \x03(\v2\x15.sketchmix.v1.ReceiptR\x0fskippedReceipts*\xc7\x01\n" +
 	"\bMixState\x12\x19\n" +
 	"\x15MIX_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10MIX_STATE_QUEUED\x10\x01\x12\x15\n" +
@@ -1341,11 +1381,12 @@ var file_api_v1_mix_proto_depIdxs = []int32{
 	11, // 11: sketchmix.v1.Version.rows:type_name -> sketchmix.v1.Row
 	10, // 12: sketchmix.v1.Checkpoint.receipt:type_name -> sketchmix.v1.Receipt
 	11, // 13: sketchmix.v1.Checkpoint.rows:type_name -> sketchmix.v1.Row
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 14: sketchmix.v1.Checkpoint.skipped_receipts:type_name -> sketchmix.v1.Receipt
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_mix_proto_init() }

@@ -21,7 +21,7 @@ const (
 	KindUploadResult Kind = "upload_result" // Header, Digest, and Refusal unless acknowledged
 	KindStatus       Kind = "status"        // Status, RequestTimeNs, and Spec unless the source has recorded it
 	KindVersion      Kind = "version"       // Receipt, Payload (the update), Rows
-	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows, Velocity
+	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows, Velocity, IsMerged
 	KindDelivery     Kind = "delivery"      // Version, Digest (the version's hash)
 	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
 )
@@ -57,6 +57,8 @@ type Record struct {
 	Payload       *Payload           `json:"payload,omitempty"`
 	Rows          []Row              `json:"rows,omitempty"`
 	Velocity      *Payload           `json:"velocity,omitempty"`
+	// IsMerged is set if a checkpoint's Payload is a merged update.
+	IsMerged bool `json:"is_merged,omitempty"`
 }
 
 // Row is the payload of one member's per-member tensors.

@@ -188,9 +188,11 @@ func (r *Recorder) ObserveVersion(mix uint64, version *apiv1.Version) {
 
 // ObserveCheckpoint records a checkpoint as received.
 func (r *Recorder) ObserveCheckpoint(mix uint64, checkpoint *apiv1.Checkpoint) {
-	record := &Record{
-		Receipt: checkpoint.GetReceipt(), Payload: r.storePayload(checkpoint.GetShared()), Rows: r.storeRows(checkpoint.GetRows()),
+	record, payload := &Record{Receipt: checkpoint.GetReceipt(), Rows: r.storeRows(checkpoint.GetRows())}, checkpoint.GetShared()
+	if record.IsMerged = len(checkpoint.GetMergedUpdate()) > 0; record.IsMerged {
+		payload = checkpoint.GetMergedUpdate()
 	}
+	record.Payload = r.storePayload(payload)
 	if len(checkpoint.GetVelocity()) > 0 {
 		record.Velocity = r.storePayload(checkpoint.GetVelocity())
 	}

@@ -102,6 +102,10 @@ func HashReceipt(previousHash []byte, receipt *apiv1.Receipt) []byte {
 		input.addNumbers(uint64(preview.GetMemberIndex()))
 		input.addBytes(preview.GetDigest())
 	}
+	// Its length exceeds every member index, so it cannot be taken for a preview.
+	if digest := receipt.GetMergedUpdateDigest(); len(digest) > 0 {
+		input.addBytes(digest)
+	}
 	return Digest(input)
 }
 

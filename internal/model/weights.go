@@ -71,6 +71,8 @@ func (w *Weights) ApplyVersion(version *apiv1.Version) error {
 	apply := w.applyUpdate
 	if w.layout.IsPerMember(phase) {
 		apply = w.applyRows
+	} else if len(receipt.GetMergedUpdateDigest()) > 0 {
+		apply = w.applyAndRound
 	}
 	err := w.checkMemberIndexes(version.GetRows())
 	if err == nil {
@@ -191,7 +193,12 @@ func (w *Weights) decodeCheckpoint(checkpoint *apiv1.Checkpoint) (err error) {
 	if err := w.checkMemberIndexes(checkpoint.GetRows()); err != nil {
 		return err
 	}
-	if w.shared, err = w.layout.shared.decodeExact(checkpoint.GetShared()); err != nil {
+	if merged := checkpoint.GetMergedUpdate(); len(merged) > 0 {
+		err = w.loadMergedUpdate(merged, checkpoint.GetReceipt())
+	} else {
+		w.shared, err = w.layout.shared.decodeExact(checkpoint.GetShared())
+	}
+	if err != nil {
 		return err
 	}
 	for _, row := range w.filterPlainRows(checkpoint.GetRows()) {

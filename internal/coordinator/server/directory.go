@@ -31,8 +31,8 @@ func newMixDefinition(machine *state.Machine, spec *apiv1.MixSpec) (*mixDefiniti
 type liveMix struct {
 	*mixDefinition
 	members []*studio
-	// version is the last one published. The state machine's mutex guards it.
-	version uint32
+	// status is the last one published. The state machine's mutex guards it.
+	status *apiv1.MixStatus
 }
 
 // directory mirrors the studios and the live mixes, so that uploads, heartbeats and events never wait for Apply.
@@ -131,7 +131,7 @@ func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, chan
 
 func (d *directory) newLiveMix(machine *state.Machine, mix *apiv1.Mix) (*liveMix, error) {
 	definition, err := newMixDefinition(machine, mix.GetSpec())
-	live := &liveMix{mixDefinition: definition, version: mix.GetStatus().GetVersion()}
+	live := &liveMix{mixDefinition: definition, status: mix.GetStatus()}
 	for _, share := range mix.GetSpec().GetRequest().GetCohort() {
 		live.members = append(live.members, d.addStudio(share.GetStudio()))
 	}
@@ -156,56 +156,4 @@ func (d *directory) updateMix(machine *state.Machine, mix *apiv1.Mix) (_ *liveMi
 		delete(d.mixes, number)
 	}
 	return live, nil
-}
-
-// publishStatus reads the new versions once for all members, unless they hold rows, which differ by reader.
-func (m *liveMix) publishStatus(machine *state.Machine, store kv.Reader, mix *apiv1.Mix) {
-	var versions []*apiv1.Version
-	isReusable, previousVersion := false, m.version
-	m.version = mix.GetStatus().GetVersion()
-	for memberIndex, studio := range m.members {
-		studio.wakeOffers(mix.GetSpec().GetNumber(), mix.GetStatus())
-		isSkipping := mix.GetStatus().GetMembers()[memberIndex].GetRole() == apiv1.MemberRole_MEMBER_ROLE_SKIPPED
-		for _, outbox := range studio.listSubscribers() {
-			if isSkipping && outbox.hasProtocol2 && m.layout.GetRoundCount() > state.MaxTailLength {
-				outbox.addDeferringEvent(mix)
-				continue
-			}
-			if !isReusable {
-				reader := versionReader{machine: machine, store: store, viewer: studio.id, remainingBytes: maxInlineVersionBytes}
-				versions, isReusable = reader.readVersions(mix, previousVersion), !reader.hasSeenRows
-			}
-			outbox.addEvent(mix, versions)
-		}
-	}
-}
-
-// versionReader reads the versions that are small enough to travel in an event.
-type versionReader struct {
-	machine *state.Machine
-	store   kv.Reader
-	viewer  string
-	// remainingBytes bounds the reads, which block Apply.
-	remainingBytes int
-	hasSeenRows    bool
-}
-
-// readVersions stops at the first version that is large or unreadable. The client requests the rest with GetVersions,
-// which reports any error.
-func (r *versionReader) readVersions(mix *apiv1.Mix, afterVersion uint32) []*apiv1.Version {
-	var versions []*apiv1.Version
-	for number := afterVersion; number < mix.GetStatus().GetVersion() && r.remainingBytes > 0; number++ {
-		version, err := r.machine.GetVersion(r.store, r.viewer, mix.GetSpec().GetNumber(), number+1)
-		if err != nil || version == nil {
-			break
-		}
-		sizeBytes := version.SizeVT()
-		r.remainingBytes -= sizeBytes
-		r.hasSeenRows = r.hasSeenRows || len(version.GetUpdate()) == 0 || len(version.GetReceipt().GetPreviews()) > 0
-		if sizeBytes > 2*apiv1.MaxInlineBytes {
-			break
-		}
-		versions = append(versions, version)
-	}
-	return versions
 }

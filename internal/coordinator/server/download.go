@@ -89,9 +89,15 @@ func (s *Server) sendVersions(
 		return err
 	}
 	latest := mix.GetStatus().GetVersion()
-	for sent := after.GetVersion(); sent < min(latest, cmp.Or(request.GetLastVersion(), latest)); {
+	lastVersion := min(latest, cmp.Or(request.GetLastVersion(), latest))
+	for sent := after.GetVersion(); sent < lastVersion; {
 		response := new(apiv1.GetVersionsResponse)
 		err := s.stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+			response.Checkpoint, err = machine.GetMergedCheckpoint(store, caller, after.GetMix(), sent)
+			if err != nil || response.Checkpoint != nil && response.Checkpoint.GetReceipt().GetVersion() <= lastVersion {
+				return err
+			}
+			response.Checkpoint = nil
 			if response.Version, err = machine.GetVersion(store, caller, after.GetMix(), sent+1); response.Version == nil && err == nil {
 				response.Checkpoint, err = machine.GetCheckpoint(store, caller, after.GetMix())
 			}

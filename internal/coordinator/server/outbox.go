@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
@@ -16,16 +18,17 @@ const (
 	maxEventLimitBytes = 64 << 10
 	// maxQueuedReplyCount is the number of unsent replies at which a session stops reading.
 	maxQueuedReplyCount = 1024
+	// progressEventsPerSecond limits the events that only report progress to about 1% of a 1 Mbit/s downlink. They cause
+	// no message of their own, and leave with another one or with a heartbeat.
+	progressEventsPerSecond = 10
 	// maxEndedMixCount bounds the ended mixes that wait in the outbox of a client that does not read.
 	maxEndedMixCount = 2 * apiv1.MaxKnownMixCount
 )
 
 // dirtyMix is the unsent state of one mix.
 type dirtyMix struct {
-	mix                 *apiv1.Mix
-	versions            []*apiv1.Version
-	versionBytes        int
-	areVersionsDeferred bool
+	mixChange
+	versionBytes int
 }
 
 // outbox holds what a session has yet to send. A newer status replaces an unsent one, so its size depends on the
@@ -40,8 +43,10 @@ type outbox struct {
 	mutex      sync.Mutex // guards the fields below
 	replies    []*apiv1.Reply
 	dirtyMixes map[uint64]*dirtyMix
-	// dirtyOrder holds the keys of dirtyMixes, longest waiting first.
-	dirtyOrder []uint64
+	// dirtyOrder holds the keys of dirtyMixes, longest waiting first, except those with isProgressOnly, which progressOrder
+	// holds.
+	dirtyOrder, progressOrder []uint64
+	progressLimiter           *rate.Limiter
 	// eventLimitBytes bounds the events of the next message.
 	eventLimitBytes int
 	versionBytes    int
@@ -59,19 +64,11 @@ type outbox struct {
 func newOutbox(onOverflow func()) *outbox {
 	return &outbox{
 		hasContent: make(chan struct{}, 1), hasCapacity: make(chan struct{}, 1), onOverflow: onOverflow,
-		eventLimitBytes: minEventLimitBytes,
-		dirtyMixes:      map[uint64]*dirtyMix{}, unansweredCounts: map[uint64]int{}, announcedMixes: map[uint64]bool{},
+		eventLimitBytes: minEventLimitBytes, progressLimiter: rate.NewLimiter(progressEventsPerSecond, progressEventsPerSecond),
+		dirtyMixes: map[uint64]*dirtyMix{}, unansweredCounts: map[uint64]int{}, announcedMixes: map[uint64]bool{},
 		initialMixes: map[uint64]bool{},
 	}
 }
-
-// addEvent queues the latest state of a mix with its new versions.
-func (o *outbox) addEvent(mix *apiv1.Mix, versions []*apiv1.Version) {
-	o.queueEvent(mix, versions, false)
-}
-
-// addDeferringEvent queues the latest state of a mix whose versions the client does not need yet.
-func (o *outbox) addDeferringEvent(mix *apiv1.Mix) { o.queueEvent(mix, nil, true) }
 
 // markAnnounced records that the client has the spec of a mix.
 func (o *outbox) markAnnounced(number uint64) {
@@ -80,7 +77,9 @@ func (o *outbox) markAnnounced(number uint64) {
 	o.announcedMixes[number] = true
 }
 
-func (o *outbox) queueEvent(mix *apiv1.Mix, versions []*apiv1.Version, areVersionsDeferred bool) {
+// addEvent queues the latest state of a mix with its new versions.
+func (o *outbox) addEvent(change mixChange) {
+	mix := change.mix
 	if !o.hasProtocol2 && mix.GetSpec().IsSealed() {
 		return
 	}
@@ -88,17 +87,23 @@ func (o *outbox) queueEvent(mix *apiv1.Mix, versions []*apiv1.Version, areVersio
 	defer o.mutex.Unlock()
 	number := mix.GetSpec().GetNumber()
 	dirty := o.dirtyMixes[number]
-	if dirty == nil {
+	switch {
+	case dirty == nil && change.isProgressOnly:
+		dirty = &dirtyMix{mixChange: mixChange{isProgressOnly: true}}
+		o.dirtyMixes[number], o.progressOrder = dirty, append(o.progressOrder, number)
+	case dirty == nil:
 		dirty = new(dirtyMix)
 		o.dirtyMixes[number], o.dirtyOrder = dirty, append(o.dirtyOrder, number)
+	case dirty.isProgressOnly && !change.isProgressOnly:
+		o.promoteEvent(slices.Index(o.progressOrder, number))
 	}
 	if mix.GetStatus().GetState().IsFinal() && !dirty.mix.GetStatus().GetState().IsFinal() {
 		if o.endedCount++; o.endedCount == maxEndedMixCount {
 			o.onOverflow()
 		}
 	}
-	dirty.mix, dirty.areVersionsDeferred = mix, areVersionsDeferred
-	for _, version := range versions {
+	dirty.mix, dirty.areVersionsDeferred = mix, change.areVersionsDeferred
+	for _, version := range change.versions {
 		sizeBytes := version.SizeVT()
 		isConsecutive := len(dirty.versions) == 0 ||
 			dirty.versions[len(dirty.versions)-1].GetReceipt().GetVersion()+1 == version.GetReceipt().GetVersion()
@@ -109,16 +114,23 @@ func (o *outbox) queueEvent(mix *apiv1.Mix, versions []*apiv1.Version, areVersio
 		dirty.versionBytes += sizeBytes
 		o.versionBytes += sizeBytes
 	}
-	if o.unansweredCounts[number] == 0 {
+	if o.unansweredCounts[number] == 0 && !dirty.isProgressOnly {
 		sendSignal(o.hasContent)
 	}
+}
+
+// promoteEvent moves the mix at index of progressOrder to dirtyOrder.
+func (o *outbox) promoteEvent(index int) {
+	number := o.progressOrder[index]
+	o.dirtyMixes[number].isProgressOnly = false
+	o.dirtyOrder, o.progressOrder = append(o.dirtyOrder, number), slices.Delete(o.progressOrder, index, index+1)
 }
 
 // finishSnapshot sends is_synchronized after the events that are queued now.
 func (o *outbox) finishSnapshot(unknownMixes []uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for number := range o.dirtyMixes {
+	for _, number := range o.dirtyOrder {
 		o.initialMixes[number] = true
 	}
 	o.isSnapshotDone, o.unknownMixes = true, unknownMixes
@@ -162,6 +174,9 @@ func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 	response := &apiv1.SessionResponse{Replies: o.replies}
 	o.replies = nil
 	sendSignal(o.hasCapacity)
+	for len(o.progressOrder) > 0 && o.progressLimiter.Allow() {
+		o.promoteEvent(0)
+	}
 	remainingBytes := o.eventLimitBytes
 	o.dirtyOrder = slices.DeleteFunc(o.dirtyOrder, func(number uint64) bool {
 		if remainingBytes <= 0 || o.unansweredCounts[number] > 0 {

@@ -223,7 +223,7 @@ func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes []uint64, e
 		for _, mix := range machine.ListLiveMixes(s.studio.id) {
 			number := mix.GetSpec().GetNumber()
 			if checksum, isHeld := checksums[number]; !isHeld || checksum != mix.GetStatus().ComputeChecksum() {
-				s.outbox.addEvent(mix, reader.readVersions(mix, knownVersions[number]))
+				s.outbox.addEvent(reader.readFirstChange(mix, knownVersions[number]))
 			}
 			delete(knownVersions, number)
 		}
@@ -237,7 +237,7 @@ func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes []uint64, e
 		err = s.server.stateMachine.View(func(machine *state.Machine, store kv.Reader) error {
 			mix, err := machine.GetMix(store, s.studio.id, number)
 			if err == nil {
-				s.outbox.addEvent(mix, nil)
+				s.outbox.addEvent(mixChange{mix: mix})
 			}
 			return err
 		})

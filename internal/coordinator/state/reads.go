@@ -110,6 +110,7 @@ func (m *Machine) GetVersion(store kv.Reader, viewer string, number uint64, vers
 	}
 	stored, err := mix.readVersion(store, version)
 	if stored != nil {
+		stored.MergedUpdate = nil
 		stored.Rows, err = m.selectRows(store, mix, viewerIndex, stored.Rows, version, version)
 	}
 	return stored, err

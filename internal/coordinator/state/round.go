@@ -169,8 +169,8 @@ func (t *transaction) openNextRound(mix *mixEntry) {
 	status.Round++
 	status.Phase = mix.layout.FindPhase(status.Version)
 	status.IsCatchUp = isPlanComplete || mix.Spec.IsSealed() && mix.layout.IsPerMember(status.Phase)
-	for index, record := range mix.MemberRecords {
-		mix.Slots[index].HasAskedToSkip = uint64(status.Round) < record.SkipsUntilRound && mix.isDispensable(index)
+	for index := range mix.MemberRecords {
+		mix.Slots[index].HasAskedToSkip = mix.continuesSkip(index)
 	}
 	t.markChanged(mix)
 }

@@ -30,6 +30,8 @@ type pendingVersion struct {
 	// norms are those of the deltas of an averaged round at feature level 2, and residual is what its update leaves.
 	norms    []uint64
 	residual []byte
+	// needsMergedUpdate is the result of mixEntry.needsMergedUpdate.
+	needsMergedUpdate bool
 	// heads are the final heads of a sealed mix, which are stored outside the version.
 	heads []*apiv1.Row
 	// checkpoint is the new checkpoint, or nil if the version folds nothing.
@@ -42,7 +44,7 @@ func (t *transaction) scheduleVersion(mix *mixEntry, receipt *apiv1.Receipt) {
 	if mix.pendingVersion != nil {
 		t.finishVersions()
 	}
-	pending := &pendingVersion{mix: mix, version: &apiv1.Version{Receipt: receipt}}
+	pending := &pendingVersion{mix: mix, version: &apiv1.Version{Receipt: receipt}, needsMergedUpdate: mix.needsMergedUpdate()}
 	isPerMember := mix.layout.IsPerMember(receipt.Phase)
 	for _, contribution := range receipt.Contributions {
 		if !isPerMember || mix.Status.Members[contribution.MemberIndex].IsActive() {
@@ -127,6 +129,11 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 		}
 		receipt.UpdateDigest = model.Digest(p.version.Update)
 	}
+	if p.needsMergedUpdate {
+		if err := p.computeMergedUpdate(store); err != nil {
+			return err
+		}
+	}
 	if mix.Spec.IsSealed() {
 		p.heads, p.version.Rows = p.version.Rows, nil
 	}
@@ -159,24 +166,32 @@ func (p *pendingVersion) computeUpdate(store kv.Reader, deltas [][]byte) (err er
 	return err
 }
 
-// foldVersions reads each version by its key. A scan would visit every version in the store's write buffer.
-func (p *pendingVersion) foldVersions(store kv.Reader) error {
-	weights, number := p.mix.layout.NewWeights(p.mix.Spec), p.mix.Spec.Number
+// readWeights reads each version by its key. A scan would visit every version in the store's write buffer.
+func (mix *mixEntry) readWeights(store kv.Reader, lastVersion uint32) (*model.Weights, error) {
+	weights, number := mix.layout.NewWeights(mix.Spec), mix.Spec.Number
 	checkpoint, err := readRecord[apiv1.Checkpoint](store, newKey(checkpointPrefix, number))
 	if checkpoint != nil {
 		err = weights.LoadCheckpoint(checkpoint)
 	}
 	if err != nil {
-		return fmt.Errorf("load the checkpoint of mix %d: %w", number, err)
+		return nil, fmt.Errorf("load the checkpoint of mix %d: %w", number, err)
 	}
-	for folded := p.mix.CheckpointVersion + 1; folded < p.version.Receipt.Version-minTailLength; folded++ {
-		version, err := p.mix.readVersion(store, folded)
+	for next := mix.CheckpointVersion + 1; next <= lastVersion; next++ {
+		version, err := mix.readVersion(store, next)
 		if err == nil {
 			err = weights.ApplyVersion(version)
 		}
 		if err != nil {
-			return fmt.Errorf("fold version %d of mix %d into its checkpoint: %w", folded, number, err)
+			return nil, fmt.Errorf("apply version %d of mix %d: %w", next, number, err)
 		}
+	}
+	return weights, nil
+}
+
+func (p *pendingVersion) foldVersions(store kv.Reader) error {
+	weights, err := p.mix.readWeights(store, p.version.Receipt.Version-minTailLength-1)
+	if err != nil {
+		return err
 	}
 	p.checkpoint = weights.EncodeCheckpoint()
 	p.firstFoldedVersion, p.mix.CheckpointVersion = p.mix.CheckpointVersion+1, weights.GetVersion()

@@ -87,5 +87,8 @@ func hashReceipt(previousHash []byte, receipt *apiv1.Receipt) string {
 	for _, preview := range receipt.GetPreviews() {
 		fields = append(fields, preview.GetMemberIndex(), string(preview.GetDigest()))
 	}
+	if digest := receipt.GetMergedUpdateDigest(); len(digest) > 0 {
+		fields = append(fields, string(digest))
+	}
 	return hashFields(fields...)
 }

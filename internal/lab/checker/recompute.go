@@ -110,6 +110,9 @@ func (m *mixChecker) recomputeVersion(first *event, deltas []*upload, weights *m
 		}
 		if weights.shared != nil {
 			weights.addUpdate(tensors, update, int64(m.model.Manifest.GetMomentumPermille()))
+			if len(first.Receipt.GetMergedUpdateDigest()) > 0 {
+				weights.roundChanges(tensors, update, m.newWeights().shared)
+			}
 		}
 	}
 	m.result.RecomputedVersionCount++
@@ -125,18 +128,21 @@ func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVis
 		m.reportViolation(RuleBrokenChain, []*event{observed}, "the checkpoint of version 0 has hash %x, expected %x",
 			observed.Receipt.GetHash(), m.spec.GetGenesisHash())
 	}
+	if observed.IsMerged {
+		m.checkMergedDigest(observed)
+	}
 	if weights.version != version {
 		return
 	}
-	comparePayload := func(payload *history.Payload, kind apiv1.TensorKind, expected tensorValues) {
-		for name, values := range m.decodeValues(observed, payload, kind) {
+	compareValues := func(actual, expected tensorValues) {
+		for name, values := range actual {
 			if !slices.Equal(values, expected[name]) {
 				m.reportViolation(RuleWrongWeights, []*event{observed},
 					"tensor %q in the checkpoint of version %d is not the sum of its updates", name, version)
 			}
 		}
 	}
-	comparePayload(observed.Payload, apiv1.TensorKind_TENSOR_KIND_AVERAGED, weights.shared)
+	compareValues(m.decodeCheckpoint(observed), weights.shared)
 	if observed.Velocity != nil {
 		for name, values := range m.decodeValues(observed, observed.Velocity, apiv1.TensorKind_TENSOR_KIND_AVERAGED) {
 			if expected := weights.velocity[name]; expected != nil && !slices.Equal(values, expected) {
@@ -149,7 +155,8 @@ func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVis
 		if m.spec.IsSealed() {
 			m.checkCheckpointHead(observed, row)
 		} else {
-			comparePayload(row.Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, m.recomputeRow(weights.rows[int(row.MemberIndex)]))
+			compareValues(m.decodeValues(observed, row.Payload, apiv1.TensorKind_TENSOR_KIND_PER_MEMBER),
+				m.recomputeRow(weights.rows[int(row.MemberIndex)]))
 		}
 	}
 	for i := range m.getCohort() {
