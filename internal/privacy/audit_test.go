@@ -20,6 +20,8 @@ import (
 type audit struct {
 	t      *testing.T
 	layout *model.Layout
+	// memberCount is the length of a list that has a single integer per member.
+	memberCount int
 	// explained holds the values that may appear, and deltas those of them that were recomputed from a studio's base.
 	explained, deltas map[string]bool
 	// seenDeltas holds the deltas that appeared, by source.
@@ -70,8 +72,10 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 	switch kind := field.Kind(); {
 	case kind == protoreflect.MessageKind || field.FullName() == "sketchmix.v1.Tensor.shape":
 		return true
-	case source == sourceState && (field.Parent().Name() == "MixUsage" || field.Parent().Name() == "StateHash"):
-		return true // A node computes these from its log, which is audited.
+	case source == sourceState && field.Parent().Name() == "MixUsage" && field.IsList():
+		return kind == protoreflect.Uint64Kind && value.List().Len() == a.memberCount
+	case field.FullName() == "sketchmix.v1.PauseMixesRequest.mixes":
+		return value.List().Len() == 1 // An audit covers one mix.
 	case kind == protoreflect.StringKind && field.IsList():
 		for i := range value.List().Len() {
 			if !a.explained[value.List().Get(i).String()] {

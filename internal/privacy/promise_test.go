@@ -29,6 +29,8 @@ import (
 // privateText is in the data directories' names, the mix's name and a trainer's error. The audit does not explain it.
 const privateText = "unreleased-collection"
 
+var errTrainingFailed = errors.New("cannot read " + privateText + ".png")
+
 // tampering changes a trainer's results.
 type tampering struct {
 	// getSecret, if not nil, returns bytes that are added to each head, or of each trunk if isInTrunk is set.
@@ -36,6 +38,8 @@ type tampering struct {
 	isInTrunk bool
 	// failsOnce makes the first final head fail with privateText.
 	failsOnce bool
+	// vetoesMix makes every task fail with privateText, and then the owner veto the mix, which ends as partial.
+	vetoesMix bool
 }
 
 // recordingTrainer is the built-in trainer of one agent.
@@ -63,14 +67,17 @@ func (r *recordingTrainer) recordResult(task *apiv1.TrainingTask, weights []floa
 }
 
 func (r *recordingTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {
+	if r.vetoesMix {
+		return nil, errTrainingFailed
+	}
 	result, err := r.StyleTrainer.TrainRound(ctx, task)
 	r.recordResult(&apiv1.TrainingTask{Round: task}, result.GetWeights())
 	return result, err
 }
 
 func (r *recordingTrainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) (*apiv1.HeadResult, error) {
-	if r.failsOnce && !task.GetIsPreview() && !r.hasFailed.Swap(true) {
-		return nil, errors.New("cannot read " + privateText + ".png")
+	if r.vetoesMix || r.failsOnce && !task.GetIsPreview() && !r.hasFailed.Swap(true) {
+		return nil, errTrainingFailed
 	}
 	result, err := r.StyleTrainer.TrainHead(ctx, task)
 	r.recordResult(&apiv1.TrainingTask{Head: task}, result.GetWeights())
@@ -111,7 +118,18 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 		agents = append(agents, startRecordedAgent(t, homes[index], index, builtIn, trainers[index]))
 	}
 	agents[0].RequestMix("coats", privateText, studioIDs[1:]...)
-	agents[0].RequireFinalState("coats", apiv1.MixState_MIX_STATE_COMPLETE)
+	expectedState := apiv1.MixState_MIX_STATE_COMPLETE
+	for index, trainer := range trainers {
+		if trainer.vetoesMix {
+			coordinatortest.WaitUntil(t, "the failing member has paused the mix", func() bool {
+				mix := studiotest.CallMethod(t, agents[0].GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix()
+				return mix.GetStatus().GetMembers()[index].GetPauseReason() != ""
+			})
+			studiotest.CallMethod(t, agents[index].VetoMix, &apiv1.MixSelector{Mix: "1"})
+			expectedState = apiv1.MixState_MIX_STATE_PARTIAL
+		}
+	}
+	agents[0].RequireFinalState("coats", expectedState)
 
 	r := &recomputation{audit: newAudit(t, builtIn.Definition, append(studioIDs, fixedTexts...)...)}
 	for index, agent := range agents {
@@ -120,16 +138,18 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 	}
 	mixes, err := cluster.Admin.ListMixes(ctx, 0)
 	require.NoError(t, err)
-	r.spec = mixes[0].GetSpec()
+	r.spec, r.memberCount = mixes[0].GetSpec(), len(agents)
 	receipts, err := cluster.Admin.ListReceipts(ctx, r.spec.GetNumber())
 	require.NoError(t, err)
 
 	messages := readState(t, cluster)
 	for _, node := range cluster.Nodes {
 		cluster.StopNode(node.Name)
-		messages = append(messages, readLog(t, cluster.GetHome(node.Name), node.Name)...)
+		log := readLog(t, cluster.GetHome(node.Name), node.Name)
+		r.recomputeStateHashes(log)
+		messages = append(messages, log...)
 	}
-	requests := recorder.listMessages(t)
+	requests := recorder.listMessages(t, len(agents))
 	r.recomputeMix(receipts, r.listPayloads(requests))
 	for _, message := range append(messages, requests...) {
 		r.checkMessage(message)
@@ -140,17 +160,27 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 // fixedTexts are the texts, other than studio IDs and the model's names, that a node may see.
 var fixedTexts = []string{
 	"node-1", "node-2", "node-3", "coats", "owner", "admin",
-	"its training fails and is being retried; its agent's log has the error",
+	"its training fails and is being retried; its agent's log has the error", "its owner vetoed the mix",
+	"its training fails and is being retried",
 }
 
 func TestPromise5CoordinatorGetsOnlySchemaFieldsDeltasAndSealedHeads(t *testing.T) {
 	t.Parallel()
-	result := auditMix(t, 3, tampering{}, tampering{}, tampering{failsOnce: true})
-	require.Empty(t, slices.Sorted(maps.Keys(result.violations)))
-	_, roundCount := result.layout.CountAveragedRounds()
-	const quorum, headCount = 2, 3
-	require.GreaterOrEqual(t, len(result.seenDeltas[sourceRequest]), quorum*int(roundCount)+headCount)
-	require.GreaterOrEqual(t, len(result.seenDeltas[sourceLog]), quorum*int(roundCount)+headCount)
+	for name, testCase := range map[string]struct {
+		thirdMember tampering
+		headCount   int
+	}{"complete": {tampering{failsOnce: true}, 3}, "partial": {tampering{vetoesMix: true}, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := auditMix(t, 3, tampering{}, tampering{}, testCase.thirdMember)
+			require.Empty(t, slices.Sorted(maps.Keys(result.violations)))
+			_, roundCount := result.layout.CountAveragedRounds()
+			const quorum = 2
+			require.GreaterOrEqual(t, len(result.seenDeltas[sourceRequest]), quorum*int(roundCount)+testCase.headCount)
+			require.GreaterOrEqual(t, len(result.seenDeltas[sourceLog]), quorum*int(roundCount)+testCase.headCount)
+			require.Len(t, result.seenDeltas[sourceState], testCase.headCount)
+		})
+	}
 }
 
 // computeInkMoments returns the mean and the standard deviation of each pixel, which would normalize a generator's output.
@@ -178,8 +208,12 @@ func TestPromise5AuditDetectsPrivateDataInADeltaOrAHead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			storedField := "state: sketchmix.v1.Row.payload"
+			if tampered.isInTrunk {
+				storedField = "state: sketchmix.v1.Version.update"
+			}
 			require.Subset(t, slices.Collect(maps.Keys(auditMix(t, 1, tampering{}, tampered).violations)), []string{
-				"request: sketchmix.v1.Upload.payload", "log: sketchmix.state.v1.Upload.payload",
+				"request: sketchmix.v1.Upload.payload", "log: sketchmix.state.v1.Upload.payload", storedField,
 			})
 		})
 	}

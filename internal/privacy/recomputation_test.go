@@ -9,6 +9,9 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/training"
@@ -149,4 +152,20 @@ func (r *recomputation) recomputeVersion(receipt *apiv1.Receipt, averager *model
 		require.NoError(r.t, err)
 	}
 	return version
+}
+
+// recomputeStateHashes explains the state hashes that follow from the commands of one node's log, which are audited themselves.
+func (r *recomputation) recomputeStateHashes(log []encodedMessage) {
+	store := kv.Memory{}
+	machine, err := state.Load(store)
+	require.NoError(r.t, err)
+	for _, encoded := range log {
+		command, err := state.DecodeCommand(encoded.data)
+		require.NoError(r.t, err)
+		_, changes, err := machine.Apply(store, []*statepb.Command{command})
+		require.NoError(r.t, err)
+		for _, stateHash := range changes.StateHashes {
+			r.explainValues(stateHash.GetHash())
+		}
+	}
 }

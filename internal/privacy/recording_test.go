@@ -80,7 +80,7 @@ func (r *recordedRequest) Write(data []byte) (int, error) {
 
 // headerPatterns lists the headers that a request may have.
 var headerPatterns = map[string]string{
-	apiv1.InstanceHeader:       `^[0-9a-f]{1,16}(,[0-9a-f]{1,16}){0,7}$`,
+	apiv1.InstanceHeader:       `^[0-9a-f]{1,16}$`,
 	"Content-Type":             `^application/(connect\+)?proto$`,
 	"Content-Length":           `^\d+$`,
 	"Connect-Protocol-Version": `^1$`,
@@ -90,11 +90,16 @@ var headerPatterns = map[string]string{
 	"User-Agent":               `^connect-go/[\w.-]+ \(go[\w.:-]+\)$`,
 }
 
-// listMessages requires that each request calls a method of the schema, and splits its body into messages.
-func (r *requestRecorder) listMessages(t *testing.T) (messages []encodedMessage) {
+// listMessages requires that each request calls a method of the schema, and splits its body into messages. The instance
+// header must be a single integer that is constant for each of agentCount agents.
+func (r *requestRecorder) listMessages(t *testing.T, agentCount int) (messages []encodedMessage) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	instances := map[string]bool{}
 	for _, request := range r.requests {
+		if instance := request.header.Get(apiv1.InstanceHeader); instance != "" {
+			instances[instance] = true
+		}
 		for name, values := range request.header {
 			require.Contains(t, headerPatterns, name)
 			require.Regexp(t, headerPatterns[name], strings.Join(values, ","))
@@ -118,6 +123,7 @@ func (r *requestRecorder) listMessages(t *testing.T) (messages []encodedMessage)
 			body = body[end:]
 		}
 	}
+	require.Len(t, instances, agentCount)
 	return messages
 }
 
