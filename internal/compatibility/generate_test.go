@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -55,6 +56,9 @@ const finishedMixID, unfinishedMixID = "finished", "unfinished"
 
 const blockedVersion = 2
 
+// directoryVariable is set in the child process that runs the consortium, and names its directory.
+const directoryVariable = "FIXTURE_DIRECTORY"
+
 // blockingTrainer stops at blockedVersion while isBlocking is set.
 type blockingTrainer struct {
 	training.StyleTrainer
@@ -72,8 +76,11 @@ func TestWriteNewFixture(t *testing.T) {
 	if *newFixtureFlag == "" {
 		t.Skip("needs -new-fixture")
 	}
+	if directory := os.Getenv(directoryVariable); directory != "" {
+		runConsortiumUntilKilled(t, directory)
+	}
 	directory := t.TempDir()
-	writeConsortium(t, directory)
+	writeKilledConsortium(t, directory)
 	writeStudioBackup(t, directory)
 	for _, path := range listSecrets(t, filepath.Join(directory, "*")) {
 		require.NoError(t, os.Remove(path))
@@ -86,8 +93,28 @@ func TestWriteNewFixture(t *testing.T) {
 	require.NoError(t, file.Close())
 }
 
-// writeConsortium finishes one mix, and stops everything while a second one has only the requester's delta of a round.
-func writeConsortium(t *testing.T, directory string) {
+// writeKilledConsortium leaves the homes of the node and the agents in directory, as they are after a SIGKILL.
+func writeKilledConsortium(t *testing.T, directory string) {
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name(), "-new-fixture", *newFixtureFlag)
+	child.Env = append(os.Environ(), directoryVariable+"="+directory)
+	output, err := child.CombinedOutput()
+	require.EqualError(t, err, "signal: killed", "%s", output)
+	var historyPaths []string
+	for _, id := range studioIDs {
+		home := filepath.Join(directory, id)
+		historyPaths = append(historyPaths, filepath.Join(home, historyFile))
+		// The one-time training is left out for its size.
+		require.NoError(t, os.RemoveAll(filepath.Join(pki.GetStateDirectory(home), "bases")))
+	}
+	require.NoError(t, history.Merge(filepath.Join(directory, historyFile), historyPaths...))
+	for _, path := range historyPaths {
+		require.NoError(t, os.Remove(path))
+		require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(path), "payloads")))
+	}
+}
+
+// runConsortiumUntilKilled finishes one mix, and kills this process while a second one has only the requester's delta of a round.
+func runConsortiumUntilKilled(t *testing.T, directory string) {
 	_, err := admin.InitCluster(directory, []pki.Node{node})
 	require.NoError(t, err)
 	models := gan.ListTestModels()
@@ -99,16 +126,13 @@ func writeConsortium(t *testing.T, directory string) {
 		return blockingTrainer{trainer, &isBlocking}, err
 	}
 	var agents []*studiotest.Agent
-	var historyPaths []string
 	for index, id := range studioIDs {
 		config := running.getAgentConfig(directory, index)
 		running.enrollStudio(id, config.Home)
 		keyring := fmt.Appendf(nil, `{"format_version": 1, "secrets": ["AAA%d"]}`, index)
 		require.NoError(t, os.WriteFile(sealing.GetKeyringPath(config.Home), keyring, 0o600))
-		historyPaths = append(historyPaths, filepath.Join(t.TempDir(), historyFile))
-		recorder, err := history.OpenRecorder(historyPaths[index], id)
+		recorder, err := history.OpenRecorder(filepath.Join(config.Home, historyFile), id)
 		require.NoError(t, err)
-		defer recorder.Close()
 		if config.Observer = recorder; index > 0 {
 			config.Models = []studio.Model{blockingModel}
 		}
@@ -128,20 +152,11 @@ func writeConsortium(t *testing.T, directory string) {
 			mixes[1].GetStatus().GetMembers()[0].GetRole() == apiv1.MemberRole_MEMBER_ROLE_DELIVERED
 	}, coordinatortest.Timeout, 20*time.Millisecond)
 	time.Sleep(3 * time.Second) // The agents write their local states every 2 seconds.
-	for index, agent := range agents {
-		// Like a SIGKILL, a copy of the running agent's directory has no effect of its shutdown.
-		stateDirectory, killed := pki.GetStateDirectory(filepath.Join(directory, studioIDs[index])), t.TempDir()
-		require.NoError(t, os.CopyFS(killed, os.DirFS(stateDirectory)))
-		agent.Stop()
-		require.NoError(t, os.RemoveAll(stateDirectory))
-		// The one-time training is left out for its size.
-		for _, name := range []string{"store", "generators"}[:2-index] {
-			require.NoError(t, os.CopyFS(filepath.Join(stateDirectory, name), os.DirFS(filepath.Join(killed, name))))
-		}
-	}
-	require.NoError(t, history.Merge(filepath.Join(directory, historyFile), historyPaths...))
 	require.NoError(t, running.admin.WriteBackup(coordinatortest.NewContext(t), filepath.Join(directory, clusterBackupFile)))
-	running.stopNode()
+	process, err := os.FindProcess(os.Getpid())
+	require.NoError(t, err)
+	require.NoError(t, process.Kill())
+	select {}
 }
 
 func writeExpectations(t *testing.T, directory string, requester *studiotest.Agent) {
@@ -162,7 +177,9 @@ func writeExpectations(t *testing.T, directory string, requester *studiotest.Age
 
 // writeStudioBackup writes the requester's archive without its secrets, and so without encryption.
 func writeStudioBackup(t *testing.T, directory string) {
-	home := filepath.Join(directory, studioIDs[0])
+	// Opening the store recovers it, so the archive is made from a copy.
+	home := t.TempDir()
+	require.NoError(t, os.CopyFS(home, os.DirFS(filepath.Join(directory, studioIDs[0]))))
 	credentials, err := pki.OpenCredentials(home)
 	require.NoError(t, err)
 	records, err := store.Open(vfs.Default, store.GetDirectory(home), store.FormatOwner(credentials), slog.New(slog.DiscardHandler))
