@@ -2,9 +2,6 @@ package client
 
 import (
 	"context"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -13,7 +10,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
-	"github.com/sketchmix/sketchmix/internal/pki/pkitest"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
@@ -43,21 +39,9 @@ func (n *upgradedNodes) OpenSession(
 
 // skipWithRefusals returns the result of a call to three nodes whose first refusalCount sessions are refused.
 func skipWithRefusals(t *testing.T, refusalCount int64) error {
-	authority, nodes, mux := pkitest.NewAuthority(t), new(upgradedNodes), http.NewServeMux()
+	nodes := new(upgradedNodes)
 	nodes.refusalCount.Store(refusalCount)
-	mux.Handle(apiv1connect.NewCoordinatorServiceHandler(nodes))
-	listener := httptest.NewUnstartedServer(nil).Listener
-	server := &http.Server{Handler: mux, TLSConfig: authority.IssueNode("node").GetServerTLS()}
-	go func() { _ = server.ServeTLS(listener, "", "") }()
-	defer server.Close()
-	client, err := New(Config{
-		Addresses: testAddresses, TLS: authority.IssueStudio("studio").GetClientTLS(),
-		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
-			return dialDirect(ctx, listener.Addr().String())
-		},
-	})
-	require.NoError(t, err)
-	defer client.Close()
+	client, _ := connectToHandler(t, nodes)
 	return client.Skip(t.Context(), 1, 1)
 }
 
