@@ -36,6 +36,7 @@ type traffic struct {
 	receipts map[roundKey]*apiv1.Receipt
 	// deltaBytes and updateBytes hold the sizes of the payloads by phase.
 	deltaBytes, updateBytes map[uint32][]int
+	mergedUpdateBytes       []int
 }
 
 func readTraffic(ctx context.Context, path string) (*traffic, error) {
@@ -71,6 +72,8 @@ func (t *traffic) addRecord(record *history.Record) {
 		}
 	case record.Kind == history.KindUploadResult && record.Refusal == nil && t.uploads[key].ackTime.IsZero():
 		t.uploads[key] = uploadTimes{t.uploads[key].startTime, time.Unix(0, record.TimeNs)}
+	case record.IsMerged:
+		t.mergedUpdateBytes = append(t.mergedUpdateBytes, record.Payload.SizeBytes)
 	case record.Kind == history.KindVersion:
 		round := roundKey{record.Mix, record.Receipt.GetRound()}
 		if t.receipts[round] == nil && record.Payload != nil {

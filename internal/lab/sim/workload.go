@@ -29,6 +29,7 @@ func (s *Simulation) reportLowerBound(observed *traffic) {
 	}
 	workload.Head = bound.FitHeadCost(s.listHeadTotals(roundCount), rounds.computeMeanCPUSeconds())
 	workload.Head.SizeBytes, workload.GeneratorCPUSeconds = headBytes, s.estimateGeneratorCosts()
+	workload.MergedUpdateBytes = computeMean(observed.mergedUpdateBytes)
 	s.report.LowerBound = bound.ComputeLowerBound(workload)
 }
 

@@ -5,6 +5,7 @@
 package bound
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
@@ -32,6 +33,8 @@ type Workload struct {
 	Scenario *scenario.Scenario
 	Phases   []Phase
 	Head     Head
+	// MergedUpdateBytes is the size of the update that replaces all others for a member that skips, or 0 if there is none.
+	MergedUpdateBytes float64
 	// GeneratorCPUSeconds is the cost of each mix's generator, by the index of the mix.
 	GeneratorCPUSeconds []float64
 	HostCoreCount       int
@@ -86,10 +89,8 @@ func ComputeLowerBound(workload Workload) LowerBound {
 			compute.addRounds(mixIndex, cohort, phase.RoundCount, phase.TaskCPUSeconds, phase.TaskCPUSeconds-head.MissedRoundCPUSeconds)
 			uplink.addRounds(mixIndex, cohort, phase.RoundCount, phase.DeltaBytes, phase.DeltaBytes)
 			roundCount += phase.RoundCount
-			for _, studioIndex := range cohort {
-				downlink.addFixedWork(mixIndex, studioIndex, float64(phase.RoundCount)*phase.UpdateBytes)
-			}
 		}
+		workload.addDownloads(downlink, mixIndex, cohort)
 		for _, studioIndex := range cohort[1:] {
 			compute.addFixedWork(mixIndex, studioIndex, head.CPUSeconds+float64(roundCount)*head.MissedRoundCPUSeconds)
 			uplink.addFixedWork(mixIndex, studioIndex, head.SizeBytes)
@@ -117,6 +118,23 @@ func ComputeLowerBound(workload Workload) LowerBound {
 	return result
 }
 
+// addDownloads requires the final weights at every member. One that trains no round after the first gets the merged update, and
+// one that trains them all gets every update. The cost between the two is concave, so its chord is a lower bound.
+func (w Workload) addDownloads(downlink *resource, mixIndex int, cohort []int) {
+	laterRoundCount, totalBytes := -1, 0.0
+	for _, phase := range w.Phases {
+		laterRoundCount, totalBytes = laterRoundCount+phase.RoundCount, totalBytes+float64(phase.RoundCount)*phase.UpdateBytes
+	}
+	minBytes := min(totalBytes, cmp.Or(w.MergedUpdateBytes, totalBytes))
+	for _, studioIndex := range cohort {
+		downlink.addFixedWork(mixIndex, studioIndex, minBytes)
+	}
+	if laterRoundCount > 0 {
+		roundBytes := (totalBytes - minBytes) / float64(laterRoundCount)
+		downlink.addRounds(mixIndex, cohort, laterRoundCount, roundBytes, roundBytes)
+	}
+}
+
 func computeQuorum(cohortSize int) int {
 	return cohortSize/2 + 1
 }
@@ -139,25 +157,30 @@ func computeSum(values []float64) (sum float64) {
 func listTaskSeconds(members []scenario.Studio, phase Phase) []float64 {
 	seconds := make([]float64, len(members))
 	for i, member := range members {
-		seconds[i] = member.RoundTripMs/1000 + phase.TaskCPUSeconds*member.ComputeSlowdown + phase.DeltaBytes*computeSecondsPerByte(member.UplinkKbps)
+		seconds[i] = member.RoundTripMs/1000 + phase.TaskCPUSeconds*member.ComputeSlowdown +
+			phase.DeltaBytes*computeSecondsPerByte(member.UplinkKbps) + phase.UpdateBytes*computeSecondsPerByte(member.DownlinkKbps)
 	}
 	slices.Sort(seconds)
 	return seconds
 }
 
 // computeExchangeSeconds bounds the time until the requester of a mix that is alone has every head. The request and the
-// heads each take half of the requester's round trip.
+// heads each take half of the requester's round trip. The first round needs no update, and a head needs the last one.
 func (w Workload) computeExchangeSeconds(members []scenario.Studio) float64 {
 	var roundSeconds, headSeconds float64
+	head, quorumIndex := Phase{TaskCPUSeconds: w.Head.CPUSeconds, DeltaBytes: w.Head.SizeBytes}, computeQuorum(len(members))-1
 	for _, phase := range w.Phases {
-		roundSeconds += float64(phase.RoundCount) * listTaskSeconds(members, phase)[computeQuorum(len(members))-1]
+		first := phase
+		first.UpdateBytes, head.UpdateBytes = head.UpdateBytes, phase.UpdateBytes
+		roundSeconds += listTaskSeconds(members, first)[quorumIndex] +
+			float64(phase.RoundCount-1)*listTaskSeconds(members, phase)[quorumIndex]
 	}
 	for i := 1; i < len(members); i++ {
 		partner := members[i : i+1]
-		seconds := listTaskSeconds(partner, Phase{TaskCPUSeconds: w.Head.CPUSeconds, DeltaBytes: w.Head.SizeBytes})[0]
+		seconds := listTaskSeconds(partner, head)[0]
 		for _, phase := range w.Phases {
 			// A partner outside the fastest quorum either delays a round or makes it up in its head.
-			delay := max(0, listTaskSeconds(partner, phase)[0]-listTaskSeconds(members, phase)[computeQuorum(len(members))-1])
+			delay := max(0, listTaskSeconds(partner, phase)[0]-listTaskSeconds(members, phase)[quorumIndex])
 			seconds += float64(phase.RoundCount) * min(delay, w.Head.MissedRoundCPUSeconds*members[i].ComputeSlowdown)
 		}
 		headSeconds = max(headSeconds, seconds)

@@ -59,9 +59,10 @@ func TestRequesterWithGeneratorTakesFewerRounds(t *testing.T) {
 
 func TestCriticalPathWaitsForQuorumAndForEveryHead(t *testing.T) {
 	// A round takes its member 1.5 s plus the round trip, and a head 4.5 s. With a slowdown of 100, c's head takes 301.5 s.
-	require.InDelta(t, 0.02+9*1.54+4.7+6, computeThreeStudioBound(1, 0, 6).P99CriticalPathSeconds, 1e-9)
-	require.InDelta(t, 0.02+9*1.7+4.7, computeThreeStudioBound(1, 0.5, 0).P99CriticalPathSeconds, 1e-9)
-	require.InDelta(t, 0.02+9*1.7+301.54+9*50, computeThreeStudioBound(100, 0.5, 0).P99CriticalPathSeconds, 1e-9)
+	// Each of the 9 updates takes 0.5 s.
+	require.InDelta(t, 0.02+4.5+9*1.54+4.7+6, computeThreeStudioBound(1, 0, 6).P99CriticalPathSeconds, 1e-9)
+	require.InDelta(t, 0.02+4.5+9*1.7+4.7, computeThreeStudioBound(1, 0.5, 0).P99CriticalPathSeconds, 1e-9)
+	require.InDelta(t, 0.02+4.5+9*1.7+301.54+9*50, computeThreeStudioBound(100, 0.5, 0).P99CriticalPathSeconds, 1e-9)
 }
 
 func TestQueueingBoundUsesBusiestWindowAndOmitsLargestMixes(t *testing.T) {
@@ -69,4 +70,19 @@ func TestQueueingBoundUsesBusiestWindowAndOmitsLargestMixes(t *testing.T) {
 	mixSeconds := []float64{1, 5, 9, 5}
 	require.InDelta(t, 19-2, computeQueueingSeconds(mixes, mixSeconds, 0), 1e-9)
 	require.InDelta(t, 10-2, computeQueueingSeconds(mixes, mixSeconds, 1), 1e-9)
+}
+
+func TestSlowDownlinkCarriesOnlyTheMergedUpdate(t *testing.T) {
+	result := ComputeLowerBound(Workload{
+		Scenario: &scenario.Scenario{
+			Studios: []scenario.Studio{
+				{ID: "a", ComputeSlots: 1, ComputeSlowdown: 1}, {ID: "b", ComputeSlots: 1, ComputeSlowdown: 1},
+				{ID: "c", ComputeSlots: 1, ComputeSlowdown: 1, DownlinkKbps: 8},
+			},
+			Mixes: []scenario.Mix{{Requester: "a", Weights: map[string]float64{"a": 1, "b": 1, "c": 1}}},
+		},
+		Phases: []Phase{{RoundCount: 100, UpdateBytes: 1000}}, MergedUpdateBytes: 3000,
+		GeneratorCPUSeconds: []float64{0}, HostCoreCount: 4,
+	})
+	require.InDelta(t, 3, result.BusiestDownlinkSeconds, 1e-9)
 }

@@ -182,7 +182,9 @@ func parseScenario(content []byte) (*Scenario, error) {
 	file := struct {
 		// SlowdownFactor multiplies every studio's ComputeSlowdown.
 		SlowdownFactor float64 `json:"compute_slowdown_factor"`
-	}{1}
+		// LinkKbps, unless it is 0, replaces both rates of every studio.
+		LinkKbps float64 `json:"link_kbps"`
+	}{SlowdownFactor: 1}
 	if err := cmp.Or(jsonfile.Decode(content, scenario, false), jsonfile.Decode(content, &file, false)); err != nil {
 		return nil, err
 	}
@@ -198,6 +200,7 @@ func parseScenario(content []byte) (*Scenario, error) {
 			studio.ComputeSlowdown = 1
 		}
 		studio.ComputeSlowdown *= file.SlowdownFactor
+		studio.UplinkKbps, studio.DownlinkKbps = cmp.Or(file.LinkKbps, studio.UplinkKbps), cmp.Or(file.LinkKbps, studio.DownlinkKbps)
 	}
 	scenario.assignStyles()
 	return scenario, scenario.Validate()
