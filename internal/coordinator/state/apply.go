@@ -138,6 +138,9 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 		if err := t.checkInstance(command); err != nil {
 			return err
 		}
+		if t.isRaisingLevel() {
+			return newRetryRefusal("the cluster is raising its feature level")
+		}
 		return t.removeStudio(command.Studio, operation.RemoveStudio, result)
 	case nil:
 		// Skipping a command that a newer node understands would fork the state.

@@ -8,6 +8,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
+// maxIndexedMixCount mixes take about 20 ms to read. At 20 commands a second, a million mixes take under a minute.
+const maxIndexedMixCount = 1024
+
 // GetFeatureLevel returns the level whose rules apply to the next command.
 func (m *Machine) GetFeatureLevel() uint32 { return max(m.globals.FeatureLevel, 1) }
 
@@ -31,6 +34,10 @@ func NeedsLevel2(command *statepb.Command) bool {
 		command.GetRegisterModel().GetManifest().GetMomentumPermille() > 0
 }
 
+// isRaisingLevel reports whether a RaiseLevel command has begun to index the mixes, and more of them must follow.
+func (m *Machine) isRaisingLevel() bool { return m.globals.LastIndexedMix > 0 }
+
+// raiseLevel takes one bounded step. The leader repeats the command until the level has risen.
 func (t *transaction) raiseLevel(level uint32) error {
 	if level > apiv1.MaxFeatureLevel {
 		return errUnknownCommand
@@ -38,9 +45,14 @@ func (t *transaction) raiseLevel(level uint32) error {
 	if level <= t.GetFeatureLevel() {
 		return nil
 	}
+	t.globals.FormatVersion = level
+	if err := t.indexStyleHolders(); err != nil || t.isRaisingLevel() {
+		return err
+	}
 	t.finishVersions()
-	t.globals.FeatureLevel, t.globals.FormatVersion = level, level
-	for _, live := range sortMixes(t.liveMixes) {
+	t.globals.FeatureLevel = level
+	// Like a tick, this visits the live mixes only in memory.
+	for _, live := range t.liveMixes {
 		if !live.Status.State.IsFinal() {
 			addLevel2Fields(live.MixRecord)
 			t.markDirty(live)
@@ -51,7 +63,7 @@ func (t *transaction) raiseLevel(level uint32) error {
 	if slices.ContainsFunc(slices.Collect(maps.Values(t.studios)), func(member *studio) bool { return member.Studio.IsRemoved }) {
 		t.batch.PurgeDeletedValues()
 	}
-	return t.indexStyleHolders()
+	return nil
 }
 
 func addLevel2Fields(record *statepb.MixRecord) {
@@ -70,28 +82,19 @@ func (mix *mixEntry) getMemberRecord(index int) *statepb.MemberRecord {
 	return mix.MemberRecords[index]
 }
 
-// indexStyleHolders reads every mix once, so that no later removal has to. It holds one key per pair of studios.
+// indexStyleHolders adds the next maxIndexedMixCount mixes to the index, so that no later removal has to read them.
 func (t *transaction) indexStyleHolders() error {
-	holderKeys := map[string]struct{}{}
-	addHolders := func(record *statepb.MixRecord) {
-		for index, member := range record.Status.GetMembers() {
-			if index > 0 && member.RowCount > 0 {
-				holderKeys[string(getStyleHolderKey(record.Spec, index))] = struct{}{}
+	mixes, err := t.ListMixes(t.batch, "", t.globals.LastIndexedMix, maxIndexedMixCount)
+	for _, mix := range mixes {
+		t.globals.LastIndexedMix = mix.Spec.Number
+		for index, member := range mix.Status.Members {
+			if member.RowCount > 0 {
+				t.recordStyleHolder(mix.Spec, index)
 			}
 		}
 	}
-	for _, live := range t.liveMixes {
-		addHolders(live.MixRecord)
-	}
-	err := t.batch.Scan(newKey(endedPrefix), newKey(endedPrefix).getUpperBound(), func(_, value []byte) bool {
-		ended := new(statepb.MixRecord)
-		if t.recordError(ended.UnmarshalVTUnsafe(value)); t.err == nil {
-			addHolders(ended)
-		}
-		return t.err == nil
-	})
-	for holderKey := range holderKeys {
-		t.batch.Set([]byte(holderKey), marker)
+	if len(mixes) < maxIndexedMixCount {
+		t.globals.LastIndexedMix = 0
 	}
 	return err
 }

@@ -106,6 +106,63 @@ func TestRemovalErasesRowsInBoundedStepsAndThenPurges(t *testing.T) {
 	require.Equal(t, 1, f.purgeCount)
 }
 
+func TestRemovalDropsTheStudioFromLiveMixesInBoundedSteps(t *testing.T) {
+	const mixCount = 300
+	f := newFixture(t, 1, 1)
+	f.requireApplied(newRaiseLevel(2))
+	f.requireApplied(newSettings(&apiv1.Settings{MaxConcurrentMixCount: mixCount}))
+	for range mixCount - 2 {
+		f.createMix("a", "b", "c")
+	}
+	open, finished := f.createMix("a", "b", "c"), f.createMix("a", "b", "c")
+	f.uploadDeltas(open, "a", "b", "c", "b")
+	f.uploadDeltas(finished, "a", "b", "c", "a", "b", "c")
+	countMemberships := func() int {
+		return len(slices.DeleteFunc(f.machine.ListLiveMixes("b"), func(mix *apiv1.Mix) bool {
+			return !mix.Status.Members[1].IsActive()
+		}))
+	}
+	f.requireApplied(newRemove("b"))
+	require.Equal(t, mixCount-128, countMemberships())
+	f.reloadMachine()
+	f.applyTick(state.TickInterval)
+	require.Equal(t, mixCount-256, countMemberships())
+
+	f.uploadDeltas(open, "a", "c")
+	f.requireRefused(f.newComplete(finished), apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED)
+	_, err := f.machine.GetVersion(f.store, "a", finished, 2)
+	require.Positive(t, apiv1.FindRefusal(err).GetRetryAfterMs())
+	f.requireApplied(newInvite("b", "second invitation"))
+	f.requireApplied(newEnroll("b", "second invitation", "second key"))
+	f.createMix("c", "b")
+
+	f.applyTick(state.TickInterval)
+	require.Equal(t, 1, countMemberships(), "only the mix that was created after the studio rejoined includes it")
+	require.True(t, f.getStatus(open).HasFinishedRounds)
+	require.Zero(t, f.getStatus(open).Members[1].RowCount)
+	require.Equal(t, apiv1.MixState_MIX_STATE_PARTIAL, f.requireApplied(f.newComplete(finished)).Mix.Status.State)
+}
+
+func TestLevelRisesInBoundedStepsWithoutLosingAStyleHolder(t *testing.T) {
+	f := newFixture(t, 0, 1)
+	f.requireApplied(newSettings(&apiv1.Settings{MaxConcurrentMixCount: 2000}))
+	first := f.createMix("c", "b")
+	for range 1100 {
+		f.createMix("a", "b")
+	}
+	last := f.createMix("d", "b")
+	f.uploadDeltas(last, "d", "b")
+	f.requireApplied(newRaiseLevel(2))
+	f.reloadMachine()
+	require.EqualValues(t, 1, f.machine.GetFeatureLevel())
+	f.requireRefused(newRemove("b"), apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED)
+	f.uploadDeltas(first, "c", "b")
+	f.requireApplied(f.newComplete(last))
+	f.requireApplied(newRaiseLevel(2))
+	require.EqualValues(t, 2, f.machine.GetFeatureLevel())
+	require.Equal(t, []string{"c", "d"}, f.requireApplied(newRemove("b")).StyleHolders)
+}
+
 func TestMomentumThatWasRegisteredAtLevel1StaysIgnored(t *testing.T) {
 	f, registered := newFixture(t, 1, 1), newTestModel(t, 1, 1)
 	registered.Manifest.Name, registered.Manifest.MomentumPermille = "early", 500

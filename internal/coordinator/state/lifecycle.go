@@ -128,7 +128,7 @@ func (t *transaction) dropMember(mix *mixEntry, index int, reason string) {
 }
 
 func (t *transaction) completeMix(mix *mixEntry, callerIndex int, request *apiv1.CompleteMixRequest) error {
-	if err := mix.checkRequester(callerIndex, "complete"); err != nil {
+	if err := cmp.Or(mix.checkRequester(callerIndex, "complete"), t.checkRemovalsApplied(mix)); err != nil {
 		return err
 	}
 	status, activeCount := mix.Status, mix.countActiveMembers()

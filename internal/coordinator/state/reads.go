@@ -17,7 +17,11 @@ import (
 func compareMixes(left, right *mixEntry) int { return cmp.Compare(left.Spec.Number, right.Spec.Number) }
 
 func sortMixes(mixes map[uint64]*mixEntry) []*mixEntry {
-	return slices.SortedFunc(maps.Values(mixes), compareMixes)
+	sorted := make([]*mixEntry, 0, len(mixes))
+	for _, number := range slices.Sorted(maps.Keys(mixes)) { // Comparing the entries would miss the cache.
+		sorted = append(sorted, mixes[number])
+	}
+	return sorted
 }
 
 func (mix *mixEntry) takeSnapshot() *apiv1.Mix {
@@ -84,6 +88,9 @@ func (m *Machine) findWeights(store kv.Reader, viewer string, number uint64) (*m
 	if err == nil && mix.AreWeightsExpired {
 		return nil, 0, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED,
 			"the weights of mix %d were deleted after their retention period", number)
+	}
+	if err == nil {
+		err = m.checkRemovalsApplied(mix)
 	}
 	return mix, viewerIndex, err
 }

@@ -10,8 +10,20 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-// maxErasedMixCount bounds the work of one command. At 4 ticks a second, an hour erases 460,000 mixes.
-const maxErasedMixCount = 32
+const (
+	// maxDroppedMixCount bounds the live mixes from which one command drops removed studios. It exceeds the cohorts of the
+	// busiest studio at peak, so a removal usually needs no later tick.
+	maxDroppedMixCount = 128
+	// maxErasedMixCount bounds the other mixes whose rows one tick deletes. An hour of ticks erases 460,000 mixes.
+	maxErasedMixCount = 32
+)
+
+// newRetryRefusal refuses a request until the following commands have finished some bounded steps.
+func newRetryRefusal(format string, arguments ...any) error {
+	refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, format+"; retry later", arguments...)
+	refusal.RetryAfterMs = uint32(TickInterval.Milliseconds())
+	return refusal
+}
 
 func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudio, result *Result) error {
 	removed := t.studios[studioID]
@@ -34,11 +46,6 @@ func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudi
 	if !t.hasLevel2() {
 		return t.eraseStudioAtLevel1(removed, result)
 	}
-	for _, mix := range sortMixes(removed.liveMixes) {
-		if !mix.Status.State.IsFinal() {
-			t.recordError(t.eraseMember(mix, mix.Spec.FindMember(studioID)))
-		}
-	}
 	t.batch.Delete(newKey(profilePrefix).addName(studioID))
 	holderPrefix := newKey(styleHolderPrefix).addName(studioID)
 	for _, holderKey := range t.readKeys(holderPrefix, holderPrefix.getUpperBound(), math.MaxInt) {
@@ -47,6 +54,38 @@ func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudi
 	removed.StyleHolders = result.StyleHolders
 	if !wasRemoved {
 		t.globals.Erasures = append(t.globals.Erasures, &statepb.Erasure{Studio: studioID, LastMix: t.globals.LastMixNumber})
+		t.dropFromLiveMixes(t.globals.Erasures[len(t.globals.Erasures)-1:])
+	}
+	return nil
+}
+
+// dropFromLiveMixes drops removed studios from up to maxDroppedMixCount live mixes. Until it has reached a mix, that mix
+// makes no transition, cannot complete, and serves no version.
+func (t *transaction) dropFromLiveMixes(erasures []*statepb.Erasure) {
+	remainingCount := maxDroppedMixCount
+	for _, erasure := range erasures {
+		for _, mix := range sortMixes(t.studios[erasure.Studio].liveMixes) {
+			index := mix.Spec.FindMember(erasure.Studio)
+			if mix.Spec.Number > erasure.LastMix || mix.Status.State.IsFinal() || !mix.Status.Members[index].IsActive() {
+				continue
+			}
+			t.recordError(t.eraseMember(mix, index))
+			if remainingCount--; remainingCount == 0 {
+				return
+			}
+		}
+	}
+}
+
+// hasRemovedMember reports whether dropFromLiveMixes has yet to reach the mix.
+func (m *Machine) hasRemovedMember(mix *mixEntry) bool {
+	return len(m.globals.Erasures) > 0 && !mix.Status.State.IsFinal() &&
+		mix.countMembers(func(index int) bool { return mix.Status.Members[index].IsActive() && m.isBeingErased(mix, index) }) > 0
+}
+
+func (m *Machine) checkRemovalsApplied(mix *mixEntry) error {
+	if m.hasRemovedMember(mix) {
+		return newRetryRefusal("a member of mix %d has left the consortium and is about to be dropped", mix.Spec.Number)
 	}
 	return nil
 }
@@ -64,6 +103,7 @@ func (t *transaction) continueErasure() error {
 	if len(t.globals.Erasures) == 0 {
 		return nil
 	}
+	t.dropFromLiveMixes(t.globals.Erasures)
 	erasure := t.globals.Erasures[0]
 	getKeyAfter := func(number uint64) key { return getMembershipPrefix(erasure.Studio).addNumber(number + 1) }
 	numbers, err := readLastNumbers(t.batch, getKeyAfter(erasure.AfterMix), getKeyAfter(erasure.LastMix), maxErasedMixCount)
@@ -73,7 +113,7 @@ func (t *transaction) continueErasure() error {
 	for _, erasure.AfterMix = range numbers {
 		mix, index, err := t.findMix(t.batch, erasure.Studio, erasure.AfterMix)
 		if err == nil {
-			err = t.deleteRows(mix, index)
+			err = t.eraseMember(mix, index)
 		}
 		if err != nil {
 			return err
@@ -96,7 +136,7 @@ func (m *Machine) isBeingErased(mix *mixEntry, index int) bool {
 
 // recordStyleHolder notes that the requester can read a head of the member.
 func (t *transaction) recordStyleHolder(spec *apiv1.MixSpec, index int) {
-	if t.hasLevel2() && index > 0 {
+	if (t.hasLevel2() || t.isRaisingLevel()) && index > 0 {
 		t.batch.Set(getStyleHolderKey(spec, index), marker)
 	}
 }

@@ -47,6 +47,8 @@ func (t *transaction) findNextTimer(mix *mixEntry) uint64 {
 // and a member is marked stalled or dropped only once.
 func (t *transaction) makeTransition(mix *mixEntry) bool {
 	switch {
+	case t.hasRemovedMember(mix):
+		return false
 	case mix.Status.State == apiv1.MixState_MIX_STATE_QUEUED:
 		return !t.hasLevel2() && t.startMixAtLevel1(mix)
 	case mix.Status.HasFinishedRounds:

@@ -46,9 +46,11 @@ type Globals struct {
 	DigestSum     uint64   `protobuf:"fixed64,13,opt,name=digest_sum,json=digestSum,proto3" json:"digest_sum,omitempty"`
 	RetiredModels []string `protobuf:"bytes,14,rep,name=retired_models,json=retiredModels,proto3" json:"retired_models,omitempty"`
 	// The removed studios whose rows are still being deleted, oldest first.
-	Erasures      []*Erasure `protobuf:"bytes,15,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Erasures []*Erasure `protobuf:"bytes,15,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	// While the level is being raised, and so still at level 1: the mixes up to this one are in the index of style holders.
+	LastIndexedMix uint64 `protobuf:"varint,16,opt,name=last_indexed_mix,json=lastIndexedMix,proto3" json:"last_indexed_mix,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Globals) Reset() {
@@ -184,6 +186,13 @@ func (x *Globals) GetErasures() []*Erasure {
 		return x.Erasures
 	}
 	return nil
+}
+
+func (x *Globals) GetLastIndexedMix() uint64 {
+	if x != nil {
+		return x.LastIndexedMix
+	}
+	return 0
 }
 
 // Erasure is the progress of deleting a removed studio's rows from the mixes in (after_mix, last_mix].
@@ -927,7 +936,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\x8a\x05\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xb4\x05\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -946,7 +955,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"digest_sum\x18\r \x01(\x06R\tdigestSum\x12%\n" +
 	"\x0eretired_models\x18\x0e \x03(\tR\rretiredModels\x127\n" +
-	"\berasures\x18\x0f \x03(\v2\x1b.sketchmix.state.v1.ErasureR\berasures\"Y\n" +
+	"\berasures\x18\x0f \x03(\v2\x1b.sketchmix.state.v1.ErasureR\berasures\x12(\n" +
+	"\x10last_indexed_mix\x18\x10 \x01(\x04R\x0elastIndexedMix\"Y\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tafter_mix\x18\x02 \x01(\x04R\bafterMix\x12\x19\n" +

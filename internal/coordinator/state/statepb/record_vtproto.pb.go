@@ -39,6 +39,7 @@ func (m *Globals) CloneVT() *Globals {
 	r.FeatureLevel = m.FeatureLevel
 	r.StateHash = m.StateHash.CloneVT()
 	r.DigestSum = m.DigestSum
+	r.LastIndexedMix = m.LastIndexedMix
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -339,6 +340,13 @@ func (m *Globals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastIndexedMix != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndexedMix))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Erasures) > 0 {
 		for iNdEx := len(m.Erasures) - 1; iNdEx >= 0; iNdEx-- {
@@ -1153,6 +1161,9 @@ func (m *Globals) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LastIndexedMix != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastIndexedMix))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1815,6 +1826,25 @@ func (m *Globals) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndexedMix", wireType)
+			}
+			m.LastIndexedMix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastIndexedMix |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3915,6 +3945,25 @@ func (m *Globals) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndexedMix", wireType)
+			}
+			m.LastIndexedMix = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastIndexedMix |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
