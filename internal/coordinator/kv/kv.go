@@ -10,6 +10,9 @@ type Reader interface {
 	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
 }
 
+// DeferredWrite calls set, which is like Batch.Set, for each value that has changed since its last call.
+type DeferredWrite func(set func(key, value []byte)) error
+
 // Batch is a set of writes that become visible atomically. Its reads see its own writes, and may be concurrent
 // with each other.
 type Batch interface {
@@ -19,6 +22,9 @@ type Batch interface {
 	// InsertFromCommand is Set for a short-lived value with which the batch's command at commandIndex ends. The store may
 	// refer to its copy of the command instead of writing the value again. key must be absent.
 	InsertFromCommand(key, value []byte, commandIndex int)
+	// SetDeferred postpones the writes of values that change often and that only a newly loaded state machine reads. The store
+	// calls the latest write between two batches, before it is flushed or copied. Until then, reads may see older values.
+	SetDeferred(write DeferredWrite)
 	// Delete removes key if it is present.
 	Delete(key []byte)
 	// PurgeDeletedValues makes every node remove the bytes of all values deleted so far from its files, within minutes. It

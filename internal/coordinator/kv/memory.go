@@ -40,6 +40,13 @@ func (m Memory) InsertFromCommand(key, value []byte, _ int) {
 	m.Set(key, value)
 }
 
+// SetDeferred implements Batch. It writes at once, and panics if write fails.
+func (m Memory) SetDeferred(write DeferredWrite) {
+	if err := write(m.Set); err != nil {
+		panic(err)
+	}
+}
+
 // Delete implements Batch.
 func (m Memory) Delete(key []byte) { delete(m, string(key)) }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,9 +11,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
-
-// recordsPerWorker take about 100 µs to encode, several times the cost of waking another core.
-const recordsPerWorker = 32
 
 var errUnknownCommand = errors.New("the log holds a command that this build does not know: " +
 	"install the release that the other nodes run")
@@ -50,10 +45,8 @@ type transaction struct {
 	batch        kv.Batch
 	commandIndex int
 	// administrator has sent the current command, or is empty.
-	administrator string
-	// dirtyMixes are the live mixes that must be written.
-	dirtyMixes      []*mixEntry
-	dirtyStudios    map[*studio]struct{}
+	administrator   string
+	changedMixes    []*mixEntry
 	rekeyedStudios  []string
 	stateHashes     []*statepb.StateHash
 	pendingVersions []*pendingVersion
@@ -85,7 +78,7 @@ func DecodeCommand(data []byte) (*statepb.Command, error) {
 
 // Apply applies commands in order and writes their effects to batch. After an error the machine must be discarded.
 func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, Changes, error) {
-	t := &transaction{Machine: m, batch: batch, dirtyStudios: map[*studio]struct{}{}}
+	t := &transaction{Machine: m, batch: batch}
 	results := make([]Result, len(commands))
 	for index, command := range commands {
 		if index%prefetchCount == 0 {
@@ -189,80 +182,5 @@ func (t *transaction) applyStudioCommand(command *statepb.Command, result *Resul
 		})
 	default:
 		return fmt.Errorf("command %T has no handler", operation)
-	}
-}
-
-// markDirty schedules a live mix to be written at the end of the batch.
-func (t *transaction) markDirty(changed *mixEntry) {
-	if !changed.isDirty {
-		changed.isDirty, t.dirtyMixes = true, append(t.dirtyMixes, changed)
-	}
-}
-
-// markChanged is markDirty with a notification of the members.
-func (t *transaction) markChanged(changed *mixEntry) {
-	t.markDirty(changed)
-	changed.isChanged = true
-}
-
-func (t *transaction) markStudioDirty(changed *studio) { t.dirtyStudios[changed] = struct{}{} }
-
-// writeChanges computes the pending versions and encodes the records on all cores. Only the writes to the batch are
-// serial. Every mix with a pending version is dirty.
-func (t *transaction) writeChanges() Changes {
-	studios := slices.Collect(maps.Keys(t.dirtyStudios))
-	mixCount := len(t.dirtyMixes)
-	records, snapshots := make([][]byte, mixCount+len(studios)), make([]*apiv1.Mix, mixCount)
-	t.recordError(runInParallel(len(records), len(t.pendingVersions)+len(records)/recordsPerWorker, func(index int) (err error) {
-		if index >= mixCount {
-			records[index], err = studios[index-mixCount].MarshalVT()
-			return err
-		}
-		dirty := t.dirtyMixes[index]
-		if dirty.isChanged {
-			snapshots[index] = dirty.takeSnapshot()
-		}
-		if dirty.isDirty, dirty.isChanged = false, false; dirty.pendingVersion != nil {
-			err = dirty.pendingVersion.computeVersion(t.batch)
-		}
-		if err == nil && !dirty.Status.State.IsFinal() {
-			records[index], err = dirty.encodeLiveRecord()
-		}
-		return err
-	}))
-	t.storeVersions()
-	for index, dirty := range t.dirtyMixes {
-		if records[index] == nil {
-			t.removeLiveMix(dirty)
-		} else {
-			t.batch.Set(newKey(livePrefix, dirty.Spec.Number), records[index])
-		}
-	}
-	for index, dirty := range studios {
-		t.batch.Set(dirty.recordKey, records[mixCount+index])
-	}
-	t.batch.Set(newKey(globalsPrefix), t.encodeRecord(t.globals))
-	snapshots = slices.DeleteFunc(snapshots, func(snapshot *apiv1.Mix) bool { return snapshot == nil })
-	return Changes{Mixes: snapshots, RekeyedStudios: t.rekeyedStudios, StateHashes: t.stateHashes}
-}
-
-type record interface{ MarshalVT() ([]byte, error) }
-
-func (t *transaction) encodeRecord(encoded record) []byte {
-	value, err := encoded.MarshalVT()
-	t.recordError(err)
-	return value
-}
-
-// writeRecord writes a record that is not held in memory, and adds it to the state hash.
-func (t *transaction) writeRecord(recordKey key, written record) {
-	value := t.encodeRecord(written)
-	t.addToStateHash(value)
-	t.batch.Set(recordKey, value)
-}
-
-func (t *transaction) recordError(err error) {
-	if t.err == nil {
-		t.err = err
 	}
 }

@@ -210,6 +210,7 @@ func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *m
 	}
 	mix := t.resolveMix(record)
 	t.addLiveMix(mix)
+	t.batch.Set(newKey(livePrefix, number), t.encodeRecord(mix)) // ListMixes needs the key before writeDirtyRecords runs.
 	t.markChanged(mix)
 	return mix
 }

@@ -17,6 +17,9 @@ type Machine struct {
 	studios map[string]*studio
 	// liveMixes holds the mixes that have not ended. During Apply it also holds those that ended in the current batch.
 	liveMixes map[uint64]*mixEntry
+	// dirtyMixes and dirtyStudios differ from their stored records, until writeDirtyRecords.
+	dirtyMixes   []*mixEntry
+	dirtyStudios []*studio
 }
 
 // studio is a StudioRecord with the indexes derived from the live mixes.
@@ -26,19 +29,18 @@ type studio struct {
 	liveMixes map[uint64]*mixEntry
 	// startedCount and queuedCount partition the unfinished mixes that the studio requested.
 	startedCount, queuedCount uint64
+	isDirty                   bool
 }
 
 // mixEntry is a MixRecord with its references resolved.
 type mixEntry struct {
 	*statepb.MixRecord
 	layout *model.Layout
-	// encodedSpec is the record's first field, which never changes, or nil before the first encodeLiveRecord.
-	encodedSpec []byte
 	// studios is by member index.
 	studios []*studio
 	// pendingVersion is set while Hash lags Status.Version, until finishVersions runs. It is nil between batches.
 	pendingVersion *pendingVersion
-	// isDirty and isChanged record markDirty and markChanged. They are false between batches.
+	// isDirty and isChanged record markDirty and markChanged. isChanged is false between batches.
 	isDirty, isChanged bool
 	// idleUntilMs is a logical time before which a tick cannot change the mix. It is not stored, and 0 is always correct.
 	idleUntilMs uint64
@@ -116,21 +118,6 @@ func (m *Machine) resolveMix(record *statepb.MixRecord) *mixEntry {
 		resolved.studios = append(resolved.studios, m.studios[share.Studio])
 	}
 	return resolved
-}
-
-// encodeLiveRecord returns the same bytes as MarshalVT, but encodes the spec only once. It needs exclusive access to mix.
-func (mix *mixEntry) encodeLiveRecord() (encoded []byte, err error) {
-	spec := mix.Spec
-	if mix.encodedSpec == nil {
-		if mix.encodedSpec, err = (&statepb.MixRecord{Spec: spec}).MarshalVT(); err != nil {
-			return nil, err
-		}
-	}
-	mix.Spec = nil
-	encoded = make([]byte, len(mix.encodedSpec)+mix.SizeVT())
-	_, err = mix.MarshalToSizedBufferVT(encoded[copy(encoded, mix.encodedSpec):])
-	mix.Spec = spec
-	return encoded, err
 }
 
 func (m *Machine) addLiveMix(added *mixEntry) {

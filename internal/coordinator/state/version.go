@@ -2,14 +2,11 @@ package state
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"runtime"
-	"sync"
-	"sync/atomic"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
@@ -72,30 +69,10 @@ func (t *transaction) scheduleVersion(mix *mixEntry, receipt *apiv1.Receipt) {
 // finishVersions computes and stores every pending version. It must run before anything reads a mix's hash, receipts or
 // versions, or writes one of its deltas.
 func (t *transaction) finishVersions() {
-	t.recordError(runInParallel(len(t.pendingVersions), len(t.pendingVersions), func(index int) error {
+	t.recordError(parallel.RunIndexes(len(t.pendingVersions), len(t.pendingVersions), func(index int) error {
 		return t.pendingVersions[index].computeVersion(t.batch)
 	}))
 	t.storeVersions()
-}
-
-// runInParallel calls work for each index below count, on at most workerCount cores.
-func runInParallel(count, workerCount int, work func(index int) error) error {
-	errs := make([]error, count)
-	var takenCount atomic.Int64
-	runWorker := func() {
-		for index := int(takenCount.Add(1)) - 1; index < count; index = int(takenCount.Add(1)) - 1 {
-			if err := work(index); err != nil {
-				errs[index] = err
-			}
-		}
-	}
-	var workers sync.WaitGroup
-	for range min(workerCount, runtime.GOMAXPROCS(0)) - 1 {
-		workers.Go(runWorker)
-	}
-	runWorker()
-	workers.Wait()
-	return errors.Join(errs...)
 }
 
 // storeVersions writes the pending versions, which have been computed.

@@ -176,6 +176,7 @@ func (s *simulation) verifyFinalState() {
 	storeHashes := map[uint64]bool{}
 	for _, node := range nodes {
 		hash := uint64(0)
+		s.requireNoError(node.process.disk.FlushStore()) // This performs the deferred writes.
 		s.requireNoError(node.process.machine.store.Scan(nil, nil, func(key, value []byte) bool {
 			hash = hashBytes(hashBytes(hash, key), value)
 			return true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
@@ -26,8 +27,9 @@ type storeBatch struct {
 	commandEnds []commandEnd
 	writeBuffer
 	// suffixes take effect after the writeBuffer.
-	suffixes    map[string]commandSuffix
-	shouldPurge bool
+	suffixes      map[string]commandSuffix
+	deferredWrite kv.DeferredWrite
+	shouldPurge   bool
 	// err is the first error of a write. It fails the commit.
 	err error
 }
@@ -86,6 +88,8 @@ func (b *storeBatch) InsertFromCommand(key, value []byte, commandIndex int) {
 		b.suffixes[string(key)] = commandSuffix{commandEnd: b.commandEnds[commandIndex], value: value}
 	}
 }
+
+func (b *storeBatch) SetDeferred(write kv.DeferredWrite) { b.deferredWrite = write }
 
 func (b *storeBatch) Delete(key []byte) {
 	if _, isInserted := b.suffixes[string(key)]; isInserted {

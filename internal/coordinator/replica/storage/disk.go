@@ -190,6 +190,9 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 		}
 	}
 	results, err := d.applyCommands(writes)
+	if err == nil {
+		err = writes.store.drainFullBuffer()
+	}
 	if err != nil {
 		return result, fmt.Errorf("apply the entries up to index %d: %w", d.checkpoint.Applied.Index, err)
 	}
@@ -201,6 +204,8 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 }
 
 func (d *Disk) applyCommands(batch *storeBatch) ([]any, error) {
+	batch.store.applyMutex.Lock()
+	defer batch.store.applyMutex.Unlock()
 	commands, commitCount := batch.commands, 0
 	commit := func() error {
 		if commitCount++; commitCount > 1 {
@@ -224,6 +229,10 @@ func (d *Disk) applyCommands(batch *storeBatch) ([]any, error) {
 	}
 	if err == nil {
 		err = batch.err
+	}
+	if err != nil {
+		// The state machine's memory may be ahead of the store, so no later flush may take values from it.
+		batch.store.deferredWrite = func(func(_, _ []byte)) error { return err }
 	}
 	return results, err
 }

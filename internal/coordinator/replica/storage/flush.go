@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
 // The callers of this file's functions hold a reference to the store.
@@ -69,18 +71,42 @@ func (s *store) drainBuffer() error {
 	return s.drainBufferLocked()
 }
 
-func (s *store) drainBufferLocked() error {
+// drainFullBuffer is drainBuffer if the buffer has reached maxBufferBytes.
+func (s *store) drainFullBuffer() error {
+	s.bufferMutex.RLock()
+	isFull := s.active.sizeBytes >= maxBufferBytes
+	s.bufferMutex.RUnlock()
+	if isFull {
+		return s.drainBuffer()
+	}
+	return nil
+}
+
+// swapBuffers completes the active buffer with the deferred writes, and makes it the draining one. checkpoint is nil if
+// there is nothing to drain.
+func (s *store) swapBuffers() (writes *writeBuffer, logValues []byte, checkpoint *protocol.Checkpoint) {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
 	s.bufferMutex.Lock()
-	writes, checkpoint := s.active, s.checkpoint
-	if s.drainErr != nil || checkpoint == nil {
-		s.bufferMutex.Unlock()
+	defer s.bufferMutex.Unlock()
+	if s.deferredWrite != nil && s.drainErr == nil {
+		s.drainErr = s.deferredWrite(func(key, value []byte) { s.active.addWrite(string(key), value) })
+		s.deferredWrite = nil
+	}
+	if s.drainErr != nil || s.checkpoint == nil {
+		return nil, nil, nil
+	}
+	writes, checkpoint = s.active, s.checkpoint
+	s.active, s.draining, s.checkpoint = new(writeBuffer), writes, nil
+	s.unusedSegments = append(s.unusedSegments, s.logValues.takeEmptySegments()...)
+	return writes, s.logValues.encodeValues(), checkpoint
+}
+
+func (s *store) drainBufferLocked() error {
+	writes, logValues, checkpoint := s.swapBuffers()
+	if checkpoint == nil {
 		return s.drainErr
 	}
-	s.active, s.draining, s.checkpoint = new(writeBuffer), writes, nil
-	logValues := s.logValues.encodeValues()
-	s.unusedSegments = append(s.unusedSegments, s.logValues.takeEmptySegments()...)
-	s.bufferMutex.Unlock()
-
 	batch := s.db.NewBatchWithSize(writes.sizeBytes + len(logValues) + 4<<10)
 	s.drainErr = errors.Join(writes.encodeWrites(s.db, batch),
 		batch.Set([]byte(logValuesKey), logValues, nil), writeCheckpoint(batch, *checkpoint))

@@ -76,6 +76,9 @@ func (d *Disk) applyInMemory(afterIndex, lastIndex uint64) (map[string][]byte, e
 	if err == nil && len(batch.commands) > 0 {
 		_, err = d.stateMachine.Apply(batch, batch.commands, func() error { return batch.err })
 	}
+	if err == nil && batch.deferredWrite != nil {
+		err = batch.deferredWrite(batch.Set)
+	}
 	writes := map[string][]byte{}
 	for key, value := range batch.visitWrites {
 		writes[string(buildUserKey([]byte(key)))] = value

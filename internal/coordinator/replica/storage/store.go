@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
@@ -38,6 +39,9 @@ type store struct {
 	onClosed       func(error)
 	// onCorruption exists because Pebble's DataCorruption event misses reads of blob files.
 	onCorruption func(error)
+
+	applyMutex    sync.Mutex // is held while a batch is applied, and guards deferredWrite; it is locked after drainMutex
+	deferredWrite kv.DeferredWrite
 
 	bufferMutex sync.RWMutex // guards the four fields below
 	// active takes the writes. draining is older, and is empty unless drainBuffer is writing it to db.
@@ -177,7 +181,11 @@ func (s *store) Scan(lower, upper []byte, visit func(key, value []byte) bool) er
 
 // commitBatch makes the writes of batch visible, together with the checkpoint that they lead to.
 func (s *store) commitBatch(batch *storeBatch, checkpoint protocol.Checkpoint) (err error) {
+	if batch.deferredWrite != nil {
+		s.deferredWrite = batch.deferredWrite
+	}
 	s.bufferMutex.Lock()
+	defer s.bufferMutex.Unlock()
 	for key, value := range batch.visitWrites {
 		if wasInLog := s.logValues.removeValue(key); value != nil || !wasInLog {
 			s.active.addWrite(key, value)
@@ -187,11 +195,6 @@ func (s *store) commitBatch(batch *storeBatch, checkpoint protocol.Checkpoint) (
 		err = errors.Join(err, s.insertSuffixLocked(key, suffix))
 	}
 	s.checkpoint = &checkpoint
-	isFull := s.active.sizeBytes >= maxBufferBytes
-	s.bufferMutex.Unlock()
-	if isFull && err == nil {
-		return s.drainBuffer()
-	}
 	return err
 }
 

@@ -1,0 +1,40 @@
+// Package parallel spreads a loop over several cores.
+package parallel
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// RunIndexes calls work for each index below count, on at most workerCount cores, and returns one of its errors. It waits for
+// the calls and not for the goroutines, because on a busy machine some of them start only after the last call has returned.
+func RunIndexes(count, workerCount int, work func(index int) error) error {
+	var loop struct {
+		takenCount atomic.Int64
+		calls      sync.WaitGroup
+		err        atomic.Pointer[error]
+	}
+	loop.calls.Add(count)
+	runWorker := func() {
+		callCount := 0
+		for index := int(loop.takenCount.Add(1)) - 1; index < count; index = int(loop.takenCount.Add(1)) - 1 {
+			if err := work(index); err != nil {
+				loop.err.Store(new(err))
+			}
+			callCount++
+		}
+		if callCount > 0 {
+			loop.calls.Add(-callCount)
+		}
+	}
+	for range min(workerCount, count, runtime.GOMAXPROCS(0)) - 1 {
+		go runWorker()
+	}
+	runWorker()
+	loop.calls.Wait()
+	if err := loop.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
