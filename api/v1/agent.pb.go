@@ -1265,8 +1265,10 @@ func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
 }
 
 type BackupChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// The last chunk describes the unreadable files that the backup lacks.
+	Omissions     []string `protobuf:"bytes,2,rep,name=omissions,proto3" json:"omissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,6 +1306,13 @@ func (*BackupChunk) Descriptor() ([]byte, []int) {
 func (x *BackupChunk) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *BackupChunk) GetOmissions() []string {
+	if x != nil {
+		return x.Omissions
 	}
 	return nil
 }
@@ -1400,9 +1409,10 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x15\n" +
-	"\x13CreateBackupRequest\"!\n" +
+	"\x13CreateBackupRequest\"?\n" +
 	"\vBackupChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data*^\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +
+	"\tomissions\x18\x02 \x03(\tR\tomissions*^\n" +
 	"\vAccountRole\x12\x1c\n" +
 	"\x18ACCOUNT_ROLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ACCOUNT_ROLE_DESIGNER\x10\x01\x12\x16\n" +

@@ -43,20 +43,22 @@ func newStudioBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := atomicfile.WriteStream(
-			path,
-			func(file io.Writer) error { return encryptBackup(call, file, recipient) },
-		); err != nil {
+		var omissions backup.OmissionError
+		err = atomicfile.WriteStream(path, func(file io.Writer) error { return encryptBackup(call, file, recipient, &omissions) })
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(call.output, "Wrote %s. Only its passphrase can restore it.\n", path)
+		if len(omissions) > 0 {
+			return omissions
+		}
 		return nil
 	})
 	addPassphraseFlag(command)
 	return command
 }
 
-func encryptBackup(call agentCall, file io.Writer, recipient age.Recipient) error {
+func encryptBackup(call agentCall, file io.Writer, recipient age.Recipient, omissions *backup.OmissionError) error {
 	stream, err := call.agent.CreateBackup(call.ctx, connect.NewRequest(&apiv1.CreateBackupRequest{}))
 	if err != nil {
 		return err
@@ -65,6 +67,7 @@ func encryptBackup(call agentCall, file io.Writer, recipient age.Recipient) erro
 	encrypted, err := age.Encrypt(file, recipient)
 	for err == nil && stream.Receive() {
 		_, err = encrypted.Write(stream.Msg().GetData())
+		*omissions = append(*omissions, stream.Msg().GetOmissions()...)
 	}
 	if err := cmp.Or(err, stream.Err()); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 )
 
@@ -107,4 +109,41 @@ func TestNothingLearnedFromADeletedPairIsUploaded(t *testing.T) {
 	tasks, _ := member.trainer.getTasks()
 	require.EqualValues(t, 2, tasks[3].GetVersion(), "the round is trained again")
 	require.Empty(t, tasks[3].GetLocalState())
+}
+
+func TestRestoreIntoARejoinedHomeKeepsTheLocalMixesOfBoth(t *testing.T) {
+	t.Run("deleted", func(t *testing.T) { testRestoreIntoARejoinedHome(t, true) })
+	t.Run("kept", func(t *testing.T) { testRestoreIntoARejoinedHome(t, false) })
+}
+
+func testRestoreIntoARejoinedHome(t *testing.T, isDeleted bool) {
+	cluster, studio := startStudiosWithOwnStyles(t)
+	blend := map[string]float64{"a/anna": 0.75, "a/ben": 0.25}
+	createLocalMix := func(id string) {
+		request := newOwnStylesRequest()
+		request.Mix.Id = id
+		_, err := studio.agent.mixes.CreateMix(studio.ctx, request)
+		require.NoError(t, err)
+		studio.requireBlend(id, blend)
+	}
+	createLocalMix("archived")
+	var archive bytes.Buffer
+	require.NoError(t, backup.WriteArchive(&archive, studio.config.Home, studio.agent.store))
+	studio.stopAgent()
+
+	studio.config.Home = cluster.EnrollStudio("a").Home
+	startAgents(studio)
+	createLocalMix("rejoined")
+	if isDeleted {
+		callAgent(studio, studio.api.DeleteMix, &apiv1.MixSelector{Mix: "rejoined"})
+	}
+	studio.stopAgent()
+	require.NoError(t, os.RemoveAll(filepath.Join(pki.GetStateDirectory(studio.config.Home), "store")))
+	_, err := backup.RestoreArchive(&archive, studio.config.Home)
+	require.NoError(t, err)
+	startAgents(studio)
+	callAgent(studio, studio.api.GetMix, &apiv1.MixSelector{Mix: "archived"})
+	if studio.requireBlend("archived", blend); !isDeleted {
+		studio.requireBlend("rejoined", blend)
+	}
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -30,8 +29,18 @@ import (
 
 const maxRecordBytes = 1 << 30
 
-// WriteArchive writes the identity in home, without excludedFiles, its workspaces, and the contents of records.
+// OmissionError describes the unreadable files that an otherwise complete archive lacks.
+type OmissionError []string
+
+func (e OmissionError) Error() string {
+	return "the backup holds everything except these unreadable files:\n  " + strings.Join(e, "\n  ")
+}
+
+// WriteArchive writes the identity in home, without excludedFiles, its workspaces, and the contents of records. The archive is
+// also valid if the error is an OmissionError.
 func WriteArchive(output io.Writer, home string, records *store.Store, excludedFiles ...string) error {
+	var omissions OmissionError
+	reportOmission := func(cause error) { omissions = append(omissions, strings.ToValidUTF8(cause.Error(), "?")) }
 	writeRecord := func(record *storepb.BackupRecord) error {
 		_, err := protodelim.MarshalTo(output, record)
 		return err
@@ -57,7 +66,7 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 	}
 	err = workspace.VisitStoredFiles(home, func(name string, content []byte) error {
 		return writeRecord(&storepb.BackupRecord{FileName: name, Value: content})
-	})
+	}, reportOmission)
 	if err != nil {
 		return err
 	}
@@ -68,9 +77,13 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 	if err != nil {
 		return err
 	}
-	return records.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
+	err = records.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
 		return writeRecord(&storepb.BackupRecord{GeneratorRecord: record, Value: generator})
-	})
+	}, reportOmission)
+	if err == nil && len(omissions) > 0 {
+		return omissions
+	}
+	return err
 }
 
 // RestoreArchive restores an archive into home, which must have no store. It replaces no intact file: if the studio has
@@ -117,19 +130,6 @@ func moveGenerators(staging, home string, names []string) error {
 	return err
 }
 
-// moveMissingFiles moves the files that match pattern, except those that destinationDirectory has.
-func moveMissingFiles(sourceDirectory, destinationDirectory, pattern string) error {
-	names, err := fs.Glob(os.DirFS(sourceDirectory), pattern)
-	err = errors.Join(err, os.MkdirAll(destinationDirectory, 0o700))
-	for _, name := range names {
-		destination := filepath.Join(destinationDirectory, name)
-		if _, statErr := os.Lstat(destination); statErr != nil {
-			err = errors.Join(err, atomicfile.Rename(filepath.Join(sourceDirectory, name), destination))
-		}
-	}
-	return err
-}
-
 func installIdentity(staging, home string) (bool, error) {
 	archived, err := pki.OpenCredentials(staging)
 	if err != nil {
@@ -155,7 +155,7 @@ func installIdentity(staging, home string) (bool, error) {
 	}
 	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
 	for _, pattern := range []string{"deleted-mixes.json", "own-styles.json", "revisions-*.json", "style-definitions.json"} {
-		err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
+		err = errors.Join(err, mergeFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
 	}
 	accountIDs, listErr := workspace.ListAccountIDs(staging)
 	return false, errors.Join(err, listErr, account.RestoreWithoutTokens(staging, home, accountIDs), sealing.MergeKeyrings(staging, home))

@@ -33,7 +33,7 @@ func TestRestoreReplacesNothing(t *testing.T) {
 		&storepb.Generator{Generator: []byte("generator")}))
 	keyring, err := sealing.OpenKeyring(home)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "revisions-flats.json"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "revisions-flats.json"), []byte("{}"), 0o600))
 	var archive bytes.Buffer
 	require.NoError(t, WriteArchive(&archive, home, records))
 

@@ -59,3 +59,51 @@ func TestRestoreBesideExistingGenerators(t *testing.T) {
 		require.NoDirExists(t, pki.GetIdentityDirectory(home))
 	})
 }
+
+func TestUnreadableFilesAreReportedAndCostOnlyThemselves(t *testing.T) {
+	original := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	directory := filepath.Dir(writeLocalGenerator(t, original, "first mix", "archived"))
+	// Reading a directory fails, as reading a bad sector does.
+	unreadablePaths := []string{
+		filepath.Join(directory, fmt.Sprint(store.LastLocalMix)), filepath.Join(original, "workspaces", "a1", "index-1"),
+	}
+	for _, path := range unreadablePaths {
+		require.NoError(t, os.MkdirAll(path, 0o700))
+	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "7"), []byte("damaged"), 0o600))
+	var archive bytes.Buffer
+	err := WriteArchive(&archive, original, openStore(t, original))
+	for _, name := range []string{fmt.Sprint("mix ", store.LastLocalMix), "mix 7", "index-1"} {
+		require.ErrorContains(t, err, name)
+	}
+	require.ErrorAs(t, err, new(OmissionError))
+	home := t.TempDir()
+	_, err = RestoreArchive(&archive, home)
+	require.NoError(t, err)
+	generator, err := openStore(t, home).GetGenerator(store.FirstLocalMix)
+	require.NoError(t, err)
+	require.Equal(t, "archived", string(generator.GetGenerator()))
+}
+
+func TestRestoreMergesTheRecordsOfBothIdentities(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	original, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
+	files := map[string]struct{ archived, existing, expected string }{
+		"own-styles.json":  {`{"mixes":{"a":[1],"b":[2]}}`, `{"mixes":{"b":[3]}}`, `{"mixes":{"a":[1],"b":[3]}}`},
+		"revisions-1.json": {`{"changes":[1,2]}`, `{"changes":[3]}`, `{"changes":[1,2,3]}`},
+		"revisions-2.json": {`{"changes":[1,2]}`, `{"changes":[1,2,3]}`, `{"changes":[1,2,3]}`},
+	}
+	for name, file := range files {
+		require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(original), name), []byte(file.archived), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(rejoined), name), []byte(file.existing), 0o600))
+	}
+	var archive bytes.Buffer
+	require.NoError(t, WriteArchive(&archive, original, openStore(t, original)))
+	_, err := RestoreArchive(&archive, rejoined)
+	require.NoError(t, err)
+	for name, file := range files {
+		merged, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(rejoined), name))
+		require.NoError(t, err)
+		require.JSONEq(t, file.expected, string(merged))
+	}
+}

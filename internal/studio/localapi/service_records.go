@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -133,8 +134,10 @@ func (s *agentService) CreateBackup(
 	_ context.Context, _ *connect.Request[apiv1.CreateBackupRequest], stream *connect.ServerStream[apiv1.BackupChunk],
 ) error {
 	output := bufio.NewWriterSize(backupWriter{stream}, streamChunkBytes)
-	if err := backup.WriteArchive(output, s.config.Home, s.store, consent.PendingSharingFile); err != nil {
+	err := backup.WriteArchive(output, s.config.Home, s.store, consent.PendingSharingFile)
+	omissions, isValid := errors.AsType[backup.OmissionError](err)
+	if err != nil && !isValid {
 		return err
 	}
-	return output.Flush()
+	return cmp.Or(output.Flush(), stream.Send(&apiv1.BackupChunk{Omissions: omissions}))
 }

@@ -27,7 +27,7 @@ func (r *Runner) DeleteMix(number uint64) error {
 			return apiv1.NewInvalidRequest("mix %q has not ended; cancel it first with `sketchmix mix cancel`",
 				mix.GetSpec().GetRequest().GetId())
 		}
-		return r.addDeletion(number)
+		return r.addDeletion(record.GetMix().GetSpec())
 	})
 	lifecycle.SendTrigger(r.historyTrigger)
 	return errors.Join(err, r.store.Sync())

@@ -17,7 +17,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -141,11 +140,6 @@ func (r *Runner) createLocalMix(request Request) (*apiv1.Mix, error) {
 	number, err := r.store.FindNextLocalMix()
 	if err != nil {
 		return nil, err
-	}
-	for _, deleted := range r.deletions.Mixes {
-		if deleted <= store.LastLocalMix {
-			number = max(number, deleted+1) // The list of deletions outlives a lost store.
-		}
 	}
 	genesisHash := sha256.Sum256([]byte(rand.Text()))
 	record := &storepb.MixRecord{

@@ -1,9 +1,11 @@
 package mixes
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -18,9 +20,10 @@ const deletionsFormatVersion = 1
 // deletions lists the mixes that designers have deleted. It is a file in the identity directory, because a state directory
 // that is lost or rolled back is rebuilt from the coordinator, which still lists them.
 type deletions struct {
-	FormatVersion int `json:"format_version"`
-	// Mixes is in ascending order.
-	Mixes []uint64 `json:"mixes"`
+	FormatVersion int      `json:"format_version"`
+	Mixes         []uint64 `json:"mixes"`
+	// GenesisHashes keeps a deletion from applying to another mix of the same number. The previous release recorded none.
+	GenesisHashes map[uint64][]byte `json:"genesis_hashes,omitempty"`
 }
 
 func (r *Runner) getDeletionsPath() string {
@@ -50,9 +53,10 @@ func (r *Runner) loadDeletions() error {
 }
 
 // addDeletion makes saveRecord delete the mix. The caller holds the mutex.
-func (r *Runner) addDeletion(number uint64) error {
-	index, _ := slices.BinarySearch(r.deletions.Mixes, number)
-	next := deletions{FormatVersion: deletionsFormatVersion, Mixes: slices.Insert(slices.Clone(r.deletions.Mixes), index, number)}
+func (r *Runner) addDeletion(spec *apiv1.MixSpec) error {
+	next := deletions{deletionsFormatVersion, append(slices.Clone(r.deletions.Mixes), spec.GetNumber()), map[uint64][]byte{}}
+	maps.Copy(next.GenesisHashes, r.deletions.GenesisHashes)
+	next.GenesisHashes[spec.GetNumber()] = spec.GetGenesisHash()
 	err := jsonfile.WriteFile(r.getDeletionsPath(), next)
 	if err == nil {
 		r.deletions = next
@@ -60,11 +64,17 @@ func (r *Runner) addDeletion(number uint64) error {
 	return err
 }
 
+func (d deletions) containsMix(spec *apiv1.MixSpec) bool {
+	if hash, hasHash := d.GenesisHashes[spec.GetNumber()]; hasHash {
+		return bytes.Equal(hash, spec.GetGenesisHash())
+	}
+	return slices.Contains(d.Mixes, spec.GetNumber())
+}
+
 // markIfDeleted waits for the final state, because a rolled-back store can hold a deleted mix as a live one.
 func (d deletions) markIfDeleted(record *storepb.MixRecord) {
 	mix := record.GetMix()
-	if _, isDeleted := slices.BinarySearch(d.Mixes, mix.GetSpec().GetNumber()); (isDeleted || mix.GetStatus().GetIsDeleted()) &&
-		mix.GetStatus().GetState().IsFinal() {
+	if mix.GetStatus().GetState().IsFinal() && (d.containsMix(mix.GetSpec()) || mix.GetStatus().GetIsDeleted()) {
 		record.IsDeleted, record.Generator, record.Name = true, nil, ""
 	}
 }
@@ -76,7 +86,7 @@ func (r *Runner) sendDeletions(ctx context.Context) error {
 	r.mutex.Unlock()
 	for _, number := range numbers {
 		record, err := r.store.GetMix(number)
-		if err == nil && record != nil && !IsLocal(record.GetMix().GetSpec()) && !record.GetMix().GetStatus().GetIsDeleted() {
+		if err == nil && record.GetIsDeleted() && !IsLocal(record.GetMix().GetSpec()) && !record.GetMix().GetStatus().GetIsDeleted() {
 			err = r.sendDeletion(ctx, number)
 		}
 		if err != nil {

@@ -120,12 +120,24 @@ func isPermanentRefusal(err error) bool {
 		code == apiv1.RefusalCode_REFUSAL_CODE_MODEL_RETIRED
 }
 
+// rereadGenerator is adoptStoredGenerator, repeated once after a delay if the file exists. A read error may be temporary, and a
+// generator that is trained again draws other sketches.
+func (r *Runner) rereadGenerator(ctx context.Context, mix *apiv1.Mix) (bool, error) {
+	if isStored, err := r.adoptStoredGenerator(mix); isStored || err != nil || !r.store.HasGeneratorFile(mix.GetSpec().GetNumber()) {
+		return isStored, err
+	}
+	if err := clock.Sleep(ctx, lifecycle.RetryInterval); err != nil {
+		return false, err
+	}
+	return r.adoptStoredGenerator(mix)
+}
+
 func (r *Runner) recoverGenerator(ctx context.Context, number uint64) error {
 	record, err := r.store.GetMix(number)
 	if err != nil || ctx.Err() != nil || !r.NeedsRecovery(record) {
 		return err
 	}
-	if isStored, err := r.adoptStoredGenerator(record.GetMix()); isStored || err != nil {
+	if isStored, err := r.rereadGenerator(ctx, record.GetMix()); isStored || err != nil {
 		return err
 	}
 	spec := record.GetMix().GetSpec()

@@ -63,13 +63,18 @@ func writeState(t *testing.T) string {
 	return directory
 }
 
-func writeVersion1State(t *testing.T) string {
-	directory := t.TempDir()
+func createVersion1Database(t *testing.T, directory string) *pebble.DB {
 	options := &pebble.Options{FormatMajorVersion: pebble.FormatWALSyncChunks, Logger: pebblelog.New(discardLogger)}
 	database, err := pebble.Open(filepath.Join(directory, "store"), options)
 	require.NoError(t, err)
 	require.NoError(t, database.Set([]byte{prefixFormat}, []byte{1}, nil))
 	require.NoError(t, errors.Join(database.Set([]byte{prefixOwner}, []byte("studio-a"), nil), database.Flush()))
+	return database
+}
+
+func writeVersion1State(t *testing.T) string {
+	directory := t.TempDir()
+	database := createVersion1Database(t, directory)
 	setMessage := func(key []byte, message proto.Message) {
 		value, err := proto.Marshal(message)
 		require.NoError(t, errors.Join(err, database.Set(key, value, pebble.Sync)))
@@ -212,5 +217,54 @@ func TestOnlyADamagedDatabaseOfVersion1IsKept(t *testing.T) {
 		require.NoError(t, openDiskStore(t, directory).Close())
 		_, err = os.Stat(filepath.Join(directory, "store"+version1CopySuffix))
 		require.Equal(t, pattern != "none", err == nil, pattern)
+	}
+}
+
+func TestDamagedTableMetadataOfVersion1CostsNoGenerator(t *testing.T) {
+	t.Parallel()
+	const metadataBytes, offsetStep = 800, 53 // The index, the properties and the footer end a table.
+	original := writeVersion1State(t)
+	for offset := 1; offset < metadataBytes; offset += offsetStep {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
+		tables, err := filepath.Glob(filepath.Join(directory, "store", "*.sst"))
+		require.NoError(t, err)
+		info, err := os.Stat(slices.Max(tables))
+		require.NoError(t, err)
+		invertByte(t, slices.Max(tables), 1-float64(offset)/float64(info.Size()))
+		store := openDiskStore(t, directory)
+		_, generatorCount := countLostItems(t, store)
+		require.NoError(t, store.Close())
+		require.Zero(t, generatorCount, "%d bytes before the end", offset)
+	}
+}
+
+// A compaction sets sequence numbers to 0, so the flushed logs that Pebble keeps for reuse appear newer than the tables.
+func TestMigrationIgnoresFlushedAndRecycledLogs(t *testing.T) {
+	directory := t.TempDir()
+	database := createVersion1Database(t, directory)
+	record, _, _ := newStoredMix(1)
+	for _, writeCount := range []int{40, 1, 1, 1} {
+		for range writeCount {
+			record.Name += "+"
+			value, err := proto.Marshal(record)
+			require.NoError(t, errors.Join(err, database.Set(makeKey(prefixMix, 1), value, pebble.Sync)))
+		}
+		require.NoError(t, database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	}
+	require.NoError(t, database.Close())
+	logs, err := fs.Glob(os.DirFS(directory), "store/*.log")
+	require.NoError(t, err)
+	require.Greater(t, len(logs), 1)
+	for _, log := range logs {
+		damaged := t.TempDir()
+		require.NoError(t, os.CopyFS(damaged, os.DirFS(directory)))
+		invertByte(t, filepath.Join(damaged, log), 0)
+		// Pebble deletes the flushed logs if it can open the database. A rebuild that has begun does not open it.
+		require.NoError(t, os.Rename(filepath.Join(damaged, "store"), filepath.Join(damaged, "store"+sourceSuffix)))
+		store := openDiskStore(t, damaged)
+		migrated, err := store.GetMix(1)
+		require.NoError(t, errors.Join(err, store.Close()))
+		require.Equal(t, record.GetName(), migrated.GetName(), log)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -68,56 +67,66 @@ func (s *Store) PutGenerator(record *storepb.MixRecord, generator *storepb.Gener
 	return blobfile.Write(path, protowire.AppendBytes(nil, header), generator.GetGenerator())
 }
 
-// GetGenerator returns the generator of a mix, without a second copy of its bytes. It returns nil for a damaged one too.
+// GetGenerator returns the generator of a mix, without a second copy of its bytes. It also returns nil if the file is damaged, or
+// can be opened but not read, as on a bad sector.
 func (s *Store) GetGenerator(mix uint64) (*storepb.Generator, error) {
 	header, generator, err := s.readGeneratorFile(mix)
+	if pathError, _ := errors.AsType[*fs.PathError](err); errors.Is(err, blobfile.ErrDamaged) ||
+		(pathError != nil && pathError.Op == "read") {
+		s.logger.Error("a generator is damaged", "mix", mix, "error", err)
+		return nil, nil
+	}
 	if header == nil {
 		return nil, err
 	}
 	return &storepb.Generator{Info: header.GetRecord().GetGenerator(), Generator: generator}, nil
 }
 
+// HasGeneratorFile reports whether the mix has a generator, which may be damaged.
+func (s *Store) HasGeneratorFile(mix uint64) bool {
+	_, err := os.Stat(getMixPath(GetGeneratorDirectory(s.directory), mix))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 func (s *Store) readGeneratorFile(mix uint64) (*storepb.GeneratorHeader, []byte, error) {
 	contents, err := blobfile.Read(getMixPath(GetGeneratorDirectory(s.directory), mix))
-	if errors.Is(err, blobfile.ErrDamaged) {
-		s.logger.Error("a generator is damaged", "mix", mix, "error", err)
-		return nil, nil, nil
-	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, nil
 	}
 	encoded, sizeBytes := protowire.ConsumeBytes(contents)
 	header := &storepb.GeneratorHeader{}
 	if err = cmp.Or(err, protowire.ParseError(sizeBytes), proto.Unmarshal(encoded, header)); err != nil {
-		return nil, nil, fmt.Errorf("read the generator of mix %d: %w", mix, err)
+		return nil, nil, fmt.Errorf("the generator of mix %d: %w", mix, err)
 	}
 	return header, contents[sizeBytes:], nil
 }
 
-// VisitGenerators visits each intact generator with the record in its file, whose generator field describes it.
-func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator []byte) error) error {
+// VisitGenerators visits each intact generator with the record in its file, whose generator field describes it. It calls
+// reportOmission with the error of each other one.
+func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator []byte) error, reportOmission func(error)) error {
 	mixes, err := listMixFiles(GetGeneratorDirectory(s.directory))
-	for _, mix := range mixes {
-		header, generator, err := s.readGeneratorFile(mix)
-		if header != nil {
+	for index := 0; index < len(mixes) && err == nil; index++ {
+		if header, generator, readErr := s.readGeneratorFile(mixes[index]); readErr != nil {
+			reportOmission(readErr)
+		} else if header != nil {
 			err = visit(header.GetRecord(), generator)
-		}
-		if err != nil {
-			return err
 		}
 	}
 	return err
 }
 
 // SelectRestoredGenerators returns the file names of the generators that the closed store in sourceDirectory has, and that the
-// one in directory lacks or has damaged. It fails if the two use one number for different mixes, as local mixes can.
+// one in directory lacks or has damaged. It fails if the two use one number for different mixes.
 func SelectRestoredGenerators(sourceDirectory, directory string) (names []string, err error) {
-	logger := slog.New(slog.DiscardHandler)
-	source, destination := &Store{directory: sourceDirectory, logger: logger}, &Store{directory: directory, logger: logger}
+	var readErr error
+	source, destination := &Store{directory: sourceDirectory}, &Store{directory: directory}
 	err = source.VisitGenerators(func(record *storepb.MixRecord, _ []byte) error {
 		spec := record.GetMix().GetSpec()
 		path := getMixPath(GetGeneratorDirectory(directory), spec.GetNumber())
 		existing, _, err := destination.readGeneratorFile(spec.GetNumber())
+		if errors.Is(err, blobfile.ErrDamaged) {
+			err = nil
+		}
 		if existing == nil {
 			names = append(names, filepath.Base(path))
 		} else if !bytes.Equal(existing.GetRecord().GetMix().GetSpec().GetGenesisHash(), spec.GetGenesisHash()) {
@@ -125,8 +134,8 @@ func SelectRestoredGenerators(sourceDirectory, directory string) (names []string
 				"or move that file away", path, spec.GetNumber())
 		}
 		return err
-	})
-	return names, err
+	}, func(cause error) { readErr = cause })
+	return names, cmp.Or(err, readErr)
 }
 
 // removeInterruptedWrites removes the temporary files that a crash has left, which would outlive the deletion of their mixes.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"os"
 	"strings"
 
@@ -74,9 +75,10 @@ func makeLocalMixRange() keyRange {
 	return keyRange{lower: makeKey(prefixMix, FirstLocalMix), upper: makeKey(prefixMix, LastLocalMix+1), isReversed: true}
 }
 
-// FindNextLocalMix returns the number above those of all recorded local mixes.
+// FindNextLocalMix returns the number above those of all recorded local mixes. The first one is random, so that the mixes of a
+// new store differ in number from those of a lost one, whose backup, generators or deletions may return.
 func (s *Store) FindNextLocalMix() (uint64, error) {
-	next := uint64(FirstLocalMix)
+	next := FirstLocalMix + rand.Uint64N((LastLocalMix-FirstLocalMix)/10*9)
 	err := s.visitRange(makeLocalMixRange(), func(key, _ []byte) error {
 		next = binary.BigEndian.Uint64(key[1:]) + 1
 		return ErrStop

@@ -4,15 +4,19 @@ package store
 // costs one block of a table, or one batch of a log.
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 // readRawRecords returns the newest value of each key, by Pebble's sequence numbers. The value of a deleted key is nil. It
@@ -28,9 +32,22 @@ func (s *Store) readRawRecords(directory string) (newest map[string]envelope, is
 		default:
 		}
 	}
+	// A compaction sets sequence numbers to 0, so a flushed log that Pebble keeps for reuse would appear newer than the tables.
+	var minLogNumber, logNumber uint64
+	isUnflushedLog := func(name string) bool {
+		number, _, isLog := wal.ParseLogFilename(name)
+		logNumber = uint64(number)
+		return isLog && logNumber >= minLogNumber
+	}
 	err = errors.Join(
-		s.visitFiles(directory, isTableFile, func(contents []byte) { isIntact = visitTable(contents, addRecord) && isIntact }),
-		s.visitFiles(directory, isLogFile, func(contents []byte) { isIntact = visitLog(contents, addRecord) && isIntact }))
+		s.visitFiles(directory, isManifestFile, func(contents []byte) { minLogNumber = max(minLogNumber, findUnflushedLog(contents)) }),
+		s.visitFiles(directory, isTableFile, func(contents []byte) {
+			if !visitTable(contents, addRecord) {
+				isIntact = false
+				visitLeadingBlocks(contents, addRecord)
+			}
+		}),
+		s.visitFiles(directory, isUnflushedLog, func(contents []byte) { isIntact = visitLog(contents, logNumber, addRecord) && isIntact }))
 	return newest, isIntact, err
 }
 
@@ -66,15 +83,30 @@ func visitTable(contents []byte, visit recordVisitor) (isIntact bool) {
 	return false
 }
 
+// findUnflushedLog returns the number of the first log whose records are in no table, according to a manifest's intact edits.
+func findUnflushedLog(manifest []byte) (logNumber uint64) {
+	const comparerTag, logNumberTag = 1, 2 // The first two fields of an edit, which are both optional.
+	reader := record.NewReader(bytes.NewReader(manifest), 0)
+	for next, err := reader.Next(); err == nil; next, err = reader.Next() {
+		edit, _ := io.ReadAll(next)
+		name := pebble.DefaultComparer.Name
+		edit = bytes.TrimPrefix(edit, append([]byte{comparerTag, byte(len(name))}, name...))
+		if field, hasField := bytes.CutPrefix(edit, []byte{logNumberTag}); hasField {
+			logNumber, _ = binary.Uvarint(field)
+		}
+	}
+	return logNumber
+}
+
 // visitLog visits the batches whose chunks are all intact. After a damaged chunk it searches for the next one.
-func visitLog(contents []byte, visit recordVisitor) (isIntact bool) {
+func visitLog(contents []byte, logNumber uint64, visit recordVisitor) (isIntact bool) {
 	const fullChunk, firstChunk, lastChunk = 0, 1, 3
 	var batch []byte
 	var nextSequence pebble.SeqNum
 	isIntact = true
 	for block := range slices.Chunk(contents, logBlockBytes) {
 		for len(block) > 0 {
-			position, payload, sizeBytes := decodeLogChunk(block)
+			position, payload, sizeBytes := decodeLogChunk(block, logNumber)
 			switch block = block[max(1, sizeBytes):]; {
 			case sizeBytes == 0:
 				batch = nil
@@ -84,7 +116,6 @@ func visitLog(contents []byte, visit recordVisitor) (isIntact bool) {
 				batch = append(batch, payload...)
 			}
 			if batch != nil && (position == fullChunk || position == lastChunk) {
-				// The remainder of a recycled log has lower sequence numbers, so only a gap is damage.
 				header, _ := batchrepr.ReadHeader(batch)
 				isIntact = isIntact && (nextSequence == 0 || header.SeqNum <= nextSequence)
 				nextSequence = max(nextSequence, header.SeqNum+pebble.SeqNum(header.Count))
@@ -96,12 +127,13 @@ func visitLog(contents []byte, visit recordVisitor) (isIntact bool) {
 	return isIntact
 }
 
-// decodeLogChunk returns a size of 0 unless data begins with an intact chunk. The chunk types 5 to 8 have a header of 11 bytes,
-// and the types 9 to 12 one of 19. Each group is full, first, middle, last.
+// decodeLogChunk returns a size of 0 unless data begins with an intact chunk of the log. A recycled file ends with chunks of
+// earlier logs. The chunk types 5 to 8 have a header of 11 bytes, and the types 9 to 12 one of 19. Each group is full, first,
+// middle, last.
 //
-//	| masked CRC-32C from type on: 4 bytes | payload size: 2 | type: 1 | rest of the header | payload |
-func decodeLogChunk(data []byte) (position byte, payload []byte, sizeBytes int) {
-	const typeOffset, recyclableHeaderBytes, checksumMask = 6, 11, 0xa282ead8
+//	| masked CRC-32C from type on: 4 bytes | payload size: 2 | type: 1 | log number: 4 | rest of the header | payload |
+func decodeLogChunk(data []byte, logNumber uint64) (position byte, payload []byte, sizeBytes int) {
+	const typeOffset, recyclableHeaderBytes = 6, 11
 	if len(data) <= typeOffset || data[typeOffset] < 5 || data[typeOffset] > 12 {
 		return 0, nil, 0
 	}
@@ -110,13 +142,8 @@ func decodeLogChunk(data []byte) (position byte, payload []byte, sizeBytes int) 
 		headerBytes = recyclableHeaderBytes
 	}
 	sizeBytes = headerBytes + int(binary.LittleEndian.Uint16(data[4:]))
-	if sizeBytes > len(data) ||
-		bits.RotateLeft32(
-			crc32.Checksum(data[typeOffset:sizeBytes], castagnoli),
-			17,
-		)+checksumMask != binary.LittleEndian.Uint32(
-			data,
-		) {
+	if sizeBytes > len(data) || binary.LittleEndian.Uint32(data[typeOffset+1:]) != uint32(logNumber) ||
+		maskChecksum(crc32.Checksum(data[typeOffset:sizeBytes], castagnoli)) != binary.LittleEndian.Uint32(data) {
 		return 0, nil, 0
 	}
 	return (data[typeOffset] - 1) % 4, data[headerBytes:sizeBytes], sizeBytes
@@ -136,3 +163,6 @@ func visitBatch(batch []byte, visit recordVisitor) {
 		visit(sequence, kind, key, value)
 	}
 }
+
+// maskChecksum returns a CRC-32C as Pebble stores it.
+func maskChecksum(checksum uint32) uint32 { return bits.RotateLeft32(checksum, 17) + 0xa282ead8 }

@@ -21,15 +21,19 @@ var storedNamePattern = regexp.MustCompile(
 func IsStoredName(name string) bool { return storedNamePattern.MatchString(name) }
 
 // VisitStoredFiles calls visit with each stored name in home and its content, while the agent may change them. It reads an
-// index before it lists the files, so it omits an indexed file only if that has been removed since.
-func VisitStoredFiles(home string, visit func(name string, content []byte) error) error {
+// index before it lists the files, so it omits an indexed file only if that has been removed since. It calls reportOmission
+// with the error of each file that it cannot read.
+func VisitStoredFiles(home string, visit func(name string, content []byte) error, reportOmission func(error)) error {
 	root := os.DirFS(home)
 	visitName := func(name string) error {
 		content, err := fs.ReadFile(root, name)
 		if err == nil {
 			return visit(name, content)
 		}
-		return ignoreNotExist(err)
+		if ignoreNotExist(err) != nil {
+			reportOmission(err)
+		}
+		return nil
 	}
 	accountIDs, err := ListAccountIDs(home)
 	for _, accountID := range accountIDs {
@@ -37,13 +41,15 @@ func VisitStoredFiles(home string, visit func(name string, content []byte) error
 			return err
 		}
 		entries, err := fs.ReadDir(root, path.Join(directoryName, accountID))
-		for _, entry := range entries {
-			if name := path.Join(directoryName, accountID, entry.Name()); err == nil && entry.Name() != indexFile && IsStoredName(name) {
-				err = visitName(name)
-			}
-		}
 		if ignoreNotExist(err) != nil {
-			return err
+			reportOmission(err)
+		}
+		for _, entry := range entries {
+			if name := path.Join(directoryName, accountID, entry.Name()); entry.Name() != indexFile && IsStoredName(name) {
+				if err := visitName(name); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return err
