@@ -1,0 +1,23 @@
+package dataset
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLargeImageWaitsForMemoryBeforeItIsDecoded(t *testing.T) {
+	const width, height = 6000, 4000
+	const usedBytes = decodeBudgetBytes - width*height*decodeBytesPerPixel + 1
+	require.NoError(t, decodeBudget.Acquire(t.Context(), usedBytes))
+	defer decodeBudget.Release(usedBytes)
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	header := encodePNGHeader(t, width, height)
+	_, err := decodeImage(ctx, io.NewSectionReader(bytes.NewReader(header), 0, int64(len(header))), reduction{size: 16})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}

@@ -1,0 +1,30 @@
+package studio
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func TestMixThatEndsEarlyShowsWhatItHasDisclosed(t *testing.T) {
+	t.Parallel()
+	for _, finalState := range []apiv1.MixState{stateCancelled, stateFailed} {
+		t.Run(finalState.GetName(), func(t *testing.T) {
+			_, studios := enrollStudios(t, 2)
+			requester, member := studios[0], studios[1]
+			blocker := requester.blockGenerators()
+			startAgents(studios...)
+			requester.createMix("coats", "b")
+			blocker.waitUntilReached(t)
+			if finalState == stateCancelled {
+				callAgent(requester, requester.api.CancelMix, &apiv1.MixSelector{Mix: "coats"})
+			} else {
+				callAgent(member, member.api.VetoMix, &apiv1.MixSelector{Mix: "1"})
+			}
+			require.Equal(t, apiv1.Disclosure_DISCLOSURE_STYLE, member.requireFinalState("1", finalState).GetDisclosure())
+			require.Equal(t, apiv1.Disclosure_DISCLOSURE_DELTAS, requester.requireFinalState("coats", finalState).GetDisclosure())
+		})
+	}
+}
