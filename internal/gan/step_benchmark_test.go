@@ -1,6 +1,7 @@
 package gan
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,27 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
+
+const benchmarkStepCount = 50
+
+// runBenchmarkSteps runs the steps of a round, of a head, of a requester's generator, or of a round with a live generator.
+func runBenchmarkSteps(ctx context.Context, m *memberState, name string) error {
+	plan := schedule{length: benchmarkStepCount}
+	switch name {
+	case "head":
+		m.discriminator.ListTrunk().SetTrainable(false)
+	case "generator":
+		return m.runSteps(ctx, 0, benchmarkStepCount, func(int) {
+			reals := m.samples.sampleBatch(m.tape, m.GeneratorBatchSize, m.CropSize, m.random)
+			targets := m.filters.EmbedSketches(m.tape, reals.sketches)
+			m.runGeneratorStep(m.live, objective{reals.photos, targets, m.discriminator.GetVariance(), m.discriminator.Critic, 1}, 1)
+		})
+	case "adversarial":
+		plan.liveStepCount = benchmarkStepCount
+	}
+	_, err := m.trainSteps(ctx, 0, benchmarkStepCount, plan)
+	return err
+}
 
 // BenchmarkStep times whole training steps, with sampling, losses and the optimizer. Only the convolutions' operations are
 // counted, and the peak is that of float32 multiply-adds in the same run.
@@ -17,8 +39,7 @@ func BenchmarkStep(b *testing.B) {
 			short := getShortConfig(config.Name)
 			own, err := config.decodeBase(pretrainBase(b, short, renderPairs(short, 0, 16), nil).GetBase())
 			require.NoError(b, err)
-			const stepCount = 100
-			for name, plan := range map[string]schedule{"distance": {stepCount, 0}, "adversarial": {stepCount, stepCount}} {
+			for _, name := range []string{"distance", "head", "generator", "adversarial"} {
 				b.Run(name, func(b *testing.B) {
 					w := config.acquireWorkspace(1, 2)
 					defer w.releaseTape()
@@ -26,11 +47,10 @@ func BenchmarkStep(b *testing.B) {
 					require.NoError(b, err)
 					w.tape.FLOPCount = 0
 					for b.Loop() {
-						_, err := m.trainSteps(b.Context(), 0, stepCount, plan)
-						require.NoError(b, err)
+						require.NoError(b, runBenchmarkSteps(b.Context(), m, name))
 					}
 					gflops := float64(w.tape.FLOPCount) / float64(b.Elapsed().Nanoseconds())
-					b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*stepCount), "µs/step")
+					b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*benchmarkStepCount), "µs/step")
 					b.ReportMetric(gflops, "GFLOP/s")
 					b.ReportMetric(100*gflops/max(kernel.MeasurePeakGFLOPS(), kernel.MeasurePeakGFLOPS()), "%peak")
 				})

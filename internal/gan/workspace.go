@@ -22,12 +22,12 @@ func (c *Config) acquireWorkspace(seed, stream uint64) *workspace {
 		Config: c, tape: network.AcquireTape(), random: rand.New(rand.NewPCG(seed, stream)),
 		filters: network.NewSketchFilters(c.ToneWindow),
 	}
-	w.tape.AllowsBFloat16 = true
+	w.tape.AllowsApproximation = true
 	return w
 }
 
 func (w *workspace) releaseTape() {
-	w.tape.AllowsBFloat16 = false
+	w.tape.AllowsApproximation = false
 	network.ReleaseTape(w.tape)
 }
 

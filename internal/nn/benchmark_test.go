@@ -23,7 +23,7 @@ func BenchmarkLayerStep(b *testing.B) {
 			x := newRandomTensor(random, geometry.input)
 			layer := NewLayer("layer", geometry.size, x.ChannelCount, geometry.outputCount)
 			FillNormal(layer.Kernel.Values, 1, random)
-			tape := Tape{AllowsBFloat16: true}
+			tape := Tape{AllowsApproximation: true}
 			for b.Loop() {
 				tape.Reset()
 				output := tape.ApplyLeakyReLU(tape.ApplyLayer(x, layer, geometry.stride), 0.2)

@@ -6,6 +6,11 @@ import "github.com/sketchmix/sketchmix/internal/nn/kernel"
 // {size, size, x.ChannelCount, outputCount}. x is padded with (size-1)/2 zeros above and on the left, and the output has
 // ceil(x.Height/stride) × ceil(x.Width/stride) pixels.
 func (t *Tape) Convolve(x, weights, biases *Tensor, stride int) *Tensor {
+	return t.applyConvolution(x, weights, biases, stride, 1, 0)
+}
+
+// applyConvolution returns max(v, slope*v) + residualScale*x, where v is the result of Convolve.
+func (t *Tape) applyConvolution(x, weights, biases *Tensor, stride int, slope, residualScale float32) *Tensor {
 	size, outputCount := weights.Height, weights.ChannelCount
 	checkShape("weights", weights.Shape, Shape{size, size, x.ChannelCount, outputCount})
 	if biases == nil {
@@ -16,14 +21,22 @@ func (t *Tape) Convolve(x, weights, biases *Tensor, stride int) *Tensor {
 		weights, biases = t.padChannels(weights), t.padChannels(biases)
 	}
 
-	plan := t.getPlan(convolutionGeometry{x.Shape, size, stride, weights.ChannelCount, t.AllowsBFloat16 && kernel.HasBFloat16()})
+	plan := t.getPlan(convolutionGeometry{x.Shape, size, stride, weights.ChannelCount, t.AllowsApproximation})
 	output := t.NewInput(plan.getOutputShape())
-	t.computeOutputs(plan, output.Values, x.Values, weights.Values, biases.Values)
+	epilogue := kernel.Epilogue{Biases: biases.Values, Slope: slope}
+	if residualScale != 0 {
+		epilogue.Addends, epilogue.AddendScale = x.Values, residualScale
+	}
+	if plan.winograd != nil {
+		t.computeWinogradOutputs(plan.winograd, output.Values, x.Values, weights.Values, epilogue)
+	} else {
+		t.computeOutputs(plan, output.Values, x.Values, weights.Values, epilogue)
+	}
 	flopCount := 2 * output.CountPixels() * plan.getFanIn() * outputCount
 	t.FLOPCount += int64(flopCount)
 	t.recordOperation(operation{
 		output: output, inputs: [3]*Tensor{x, weights, biases}, convolution: plan, integers: [3]int{flopCount},
-		backpropagate: backpropagateConvolution,
+		scalars: [2]float32{slope, residualScale}, backpropagate: backpropagateConvolution,
 	})
 	if output.ChannelCount != outputCount {
 		return t.SliceChannels(output, 0, outputCount)
@@ -31,20 +44,21 @@ func (t *Tape) Convolve(x, weights, biases *Tensor, stride int) *Tensor {
 	return output
 }
 
-func (t *Tape) computeOutputs(plan *convolutionPlan, outputs, inputs, weights, biases []float32) {
+func (t *Tape) computeOutputs(plan *convolutionPlan, outputs, inputs, weights []float32, epilogue kernel.Epilogue) {
 	defer t.restorePosition(t.arenaPosition)
 	isPacked := plan.packsInputChannels()
-	padded := t.padImages(inputs, plan.input, plan.getMargin(), isPacked)
-	if !plan.packsKernelRows() {
-		plan.getForward().Compute(outputs, biases, padded, t.packRows(weights, plan.outputCount, isPacked))
-		return
+	left, right := t.padImages(inputs, plan.input, plan.getMargin(), isPacked), t.packRows(weights, plan.outputCount, isPacked)
+	if plan.packsKernelRows() {
+		rowLength, offset := len(weights)/plan.size, plan.size/2
+		left, right = t.packShifted(left, plan.input.addMargin(plan.getMargin()).GetOffset(0, offset, 0)), t.packShifted(weights, offset*rowLength)
+		if plan.size%2 == 1 { // The middle row is in two pairs, and must count once.
+			kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, right[:rowLength], weights, t.allocateZeros(rowLength))
+		}
 	}
-	rowLength, offset := len(weights)/plan.size, plan.size/2
-	packed := t.packShifted(weights, offset*rowLength)
-	if plan.size%2 == 1 { // The middle row is in two pairs, and must count once.
-		kernel.ApplyFlat(kernel.PackOperands, kernel.PackConstants, packed[:rowLength], weights, t.allocateZeros(rowLength))
+	plan.getForward().Compute(outputs, epilogue.Biases, left, right, epilogue.Slope)
+	if epilogue.Addends != nil {
+		AddScaledValues(outputs, epilogue.Addends, epilogue.AddendScale)
 	}
-	plan.getForward().Compute(outputs, biases, t.packShifted(padded, plan.input.addMargin(plan.getMargin()).GetOffset(0, offset, 0)), packed)
 }
 
 func (t *Tape) getPlan(geometry convolutionGeometry) *convolutionPlan {
@@ -54,6 +68,9 @@ func (t *Tape) getPlan(geometry convolutionGeometry) *convolutionPlan {
 			t.convolutions = map[convolutionGeometry]*convolutionPlan{}
 		}
 		plan = &convolutionPlan{convolutionGeometry: geometry}
+		if geometry.usesWinograd() {
+			plan.winograd = newWinogradPlan(geometry)
+		}
 		t.convolutions[geometry] = plan
 	}
 	return plan
@@ -70,26 +87,34 @@ func (t *Tape) padImages(values []float32, shape Shape, margin int, isPacked boo
 	}
 	outer := inner.addMargin(margin)
 	padded := t.allocateValues(outer.CountValues())
-	if margin > 0 {
-		clearMargins(padded, inner, margin)
-	}
+	clearMargins(padded, inner, margin)
 	kernel.Apply(function, getImageExtent(inner), kernel.Constants{}, viewImages(padded, outer, margin, margin), viewImages(values, shape, 0, 0))
 	return padded
 }
 
-// clearMargins zeroes at least the border of padded, whose interior has the shape inner.
+// clearMargins zeroes the border of padded, whose interior has the shape inner.
 func clearMargins(padded []float32, inner Shape, margin int) {
-	// minSelectiveLength is the size, that of an L1 cache, from which one call per row costs less than clearing everything.
-	const minSelectiveLength = 8192
-	outer, start := inner.addMargin(margin), 0
-	for imageIndex := 0; imageIndex < inner.BatchSize && len(padded) >= minSelectiveLength; imageIndex++ {
-		for y := range inner.Height {
-			end := outer.GetOffset(imageIndex, margin+y, margin)
-			clear(padded[start:end])
-			start = end + inner.Width*inner.ChannelCount
-		}
+	if margin == 0 {
+		return
 	}
-	clear(padded[start:])
+	outer := inner.addMargin(margin)
+	// The right margin of each row adjoins the left one of the next.
+	sides := Shape{inner.BatchSize, inner.Height + 1, 2 * margin, inner.ChannelCount}
+	kernel.Apply(kernel.Clear, getImageExtent(sides), kernel.Constants{}, viewImages(padded, outer, margin-1, margin+inner.Width))
+	ends := viewImages(padded, outer, 0, 0)
+	ends.RowStride *= margin + inner.Height
+	kernel.Apply(kernel.Clear, getImageExtent(Shape{inner.BatchSize, 2, margin * outer.Width, inner.ChannelCount}), kernel.Constants{}, ends)
+}
+
+// transposeMatrix returns the transpose of matrix, with its rows padded with zeros to a multiple of kernel.LaneCount.
+func (a *arena) transposeMatrix(matrix []float32, columnCount int) []float32 {
+	rowCount := len(matrix) / columnCount
+	transposed := a.allocateValues(columnCount * roundUpToLanes(rowCount))
+	if len(transposed) > len(matrix) {
+		clear(transposed)
+	}
+	kernel.Transpose(transposed, matrix, rowCount, columnCount, roundUpToLanes(rowCount))
+	return transposed
 }
 
 // packRows returns matrix with rows 2i and 2i+1 as one row of pairs if isPacked is set, and matrix otherwise.
@@ -117,25 +142,61 @@ func (t *Tape) packShifted(values []float32, offset int) []float32 {
 }
 
 func backpropagateConvolution(t *Tape, call *operation) {
-	x, weights, outputGradients := call.inputs[0], call.inputs[1], call.output.gradients
-	AddChannelSums(t.GetGradients(call.inputs[2]), outputGradients)
+	plan, x, weights, residualScale := call.convolution, call.inputs[0], call.inputs[1], call.scalars[1]
+	gradients, pendingScale := t.backpropagateActivation(call), float32(1)
+	if residualScale != 0 {
+		if plan.winograd != nil && x.gradients == nil { // The output transform scales without a further pass.
+			pendingScale, residualScale = residualScale, 1
+		}
+		t.moveGradients(x, call.output, residualScale)
+		call.output.gradients = gradients
+	}
+	for _, input := range call.inputs[:2] {
+		if input.needsGradients {
+			t.FLOPCount += int64(call.integers[0])
+		}
+	}
+	if plan.winograd != nil {
+		t.addWinogradGradients(plan.winograd, x, weights, gradients, pendingScale)
+		return
+	}
 	if weights.needsGradients {
-		t.addWeightGradients(call.convolution, t.GetGradients(weights), x.Values, outputGradients)
-		t.FLOPCount += int64(call.integers[0])
+		t.addWeightGradients(plan, weights, x.Values, gradients)
 	}
 	if x.needsGradients {
-		t.addInputGradients(call.convolution, x, weights.Values, outputGradients)
-		t.FLOPCount += int64(call.integers[0])
+		t.addInputGradients(plan, x, weights.Values, gradients)
 	}
 }
 
-func (t *Tape) addWeightGradients(plan *convolutionPlan, gradients, inputs, outputGradients []float32) {
+// backpropagateActivation returns the gradients of a convolution before its activation, and adds their sums to those of the biases.
+func (t *Tape) backpropagateActivation(call *operation) []float32 {
+	output, sums, slope, residualScale := call.output, t.GetGradients(call.inputs[2]), call.scalars[0], call.scalars[1]
+	gradients, residuals := output.gradients, output.Values
+	if residualScale != 0 {
+		gradients, residuals = t.newGradientTerm(output).gradients, call.inputs[0].Values
+	} else if slope == 1 {
+		AddChannelSums(sums, gradients)
+		return gradients
+	}
+	if sums == nil {
+		sums = t.allocateZeros(output.ChannelCount)
+	}
+	kernel.ApplySummed(kernel.ActivationBackward, kernel.Constants{slope, residualScale}, sums, gradients, output.gradients, output.Values, residuals)
+	return gradients
+}
+
+func (t *Tape) addWeightGradients(plan *convolutionPlan, weights *Tensor, inputs, outputGradients []float32) {
+	isUnset := t.prepareGradients(weights)
 	defer t.restorePosition(t.arenaPosition)
 	product, padded := plan.getWeightGradient(), t.padImages(inputs, plan.input, plan.getMargin(), false)
 	if plan.packsPixels() {
 		padded, outputGradients = t.packShifted(padded, plan.secondHalfOffset), t.packShifted(outputGradients, len(outputGradients)/2)
 	}
-	product.Accumulate(gradients, padded, outputGradients)
+	if isUnset {
+		product.Compute(weights.gradients, nil, padded, outputGradients, 1)
+	} else {
+		product.Accumulate(weights.gradients, padded, outputGradients)
+	}
 }
 
 func (t *Tape) addInputGradients(plan *convolutionPlan, x *Tensor, weights, outputGradients []float32) {
@@ -143,13 +204,8 @@ func (t *Tape) addInputGradients(plan *convolutionPlan, x *Tensor, weights, outp
 	isUnset := fillsVectors && plan.size >= plan.stride && t.prepareGradients(x)
 	gradients := t.GetGradients(x)
 	defer t.restorePosition(t.arenaPosition)
-	rowLength, isPacked := roundUpToLanes(plan.getFanIn()), plan.packsOutputChannels()
-	transposed := t.allocateValues(plan.outputCount * rowLength)
-	if rowLength > plan.getFanIn() {
-		clear(transposed)
-	}
-	kernel.Transpose(transposed, weights, plan.getFanIn(), plan.outputCount, rowLength)
-	transposed = t.packRows(transposed, rowLength, isPacked)
+	isPacked := plan.packsOutputChannels()
+	transposed := t.packRows(t.transposeMatrix(weights, plan.outputCount), roundUpToLanes(plan.getFanIn()), isPacked)
 	if !fillsVectors {
 		t.addPatchGradients(plan, gradients, t.padImages(outputGradients, plan.getOutputShape(), 0, isPacked), transposed)
 		return
@@ -157,7 +213,7 @@ func (t *Tape) addInputGradients(plan *convolutionPlan, x *Tensor, weights, outp
 	padded := t.padImages(outputGradients, plan.getOutputShape(), plan.getMargin(), isPacked)
 	for _, product := range plan.getInputGradients() {
 		if isUnset {
-			product.Compute(gradients, t.allocateZeros(x.ChannelCount), padded, transposed)
+			product.Compute(gradients, nil, padded, transposed, 1)
 		} else {
 			product.Accumulate(gradients, padded, transposed)
 		}
@@ -167,30 +223,35 @@ func (t *Tape) addInputGradients(plan *convolutionPlan, x *Tensor, weights, outp
 // addPatchGradients backpropagates to an input whose channels do not fill vectors. It computes the gradients of each patch
 // with the patch's values in the lanes, and then adds the overlapping patches, one tap at a time.
 func (t *Tape) addPatchGradients(plan *convolutionPlan, gradients, outputGradients, transposed []float32) {
-	output, rowLength, paddedShape := plan.getOutputShape(), roundUpToLanes(plan.getFanIn()), plan.input.addMargin(plan.getMargin())
+	output, rowLength := plan.getOutputShape(), roundUpToLanes(plan.getFanIn())
 	pixelCount, channelCount := output.CountPixels(), plan.input.ChannelCount
 	patches, planes := t.allocateValues(pixelCount*rowLength), t.allocateValues((pixelCount+kernel.LaneCount)*rowLength)
-	plan.getPatchGradient().Compute(patches, t.allocateZeros(rowLength), outputGradients, transposed)
+	plan.getPatchGradient().Compute(patches, nil, outputGradients, transposed, 1)
 	planeStride := pixelCount + kernel.LaneCount // Not a power of two, which would map all planes to one cache set.
 	kernel.Transpose(planes, patches, pixelCount, rowLength, planeStride)
 
-	padded := t.allocateZeros(paddedShape.CountValues())
-	for i := range plan.getFanIn() {
-		tap := i / channelCount
-		result := viewImages(padded[i%channelCount:], paddedShape, tap/plan.size, tap%plan.size)
-		result.RowStride *= plan.stride
-		source := viewImages(planes[i*planeStride:], output.WithChannels(1), 0, 0)
-		addSpread(getImageExtent(output.WithChannels(1)), result, source, plan.stride*channelCount)
-	}
-	addShifted(gradients, plan.input, padded, paddedShape, plan.getCenter(), plan.getCenter(), 1)
+	// The input pixels whose coordinates are equal modulo the stride form an image of the output's size.
+	shape := output.WithChannels(1)
+	sums := t.allocateValues(pixelCount)
+	Shape{channelCount, plan.stride, plan.stride, 1}.visitPixels(0, 0, 1, func(channel, top, left int) {
+		clear(sums)
+		tapTop, tapLeft := top+plan.getCenter(), left+plan.getCenter()
+		taps := Shape{1, plan.size, plan.size, channelCount}
+		taps.visitPixels(tapTop%plan.stride, tapLeft%plan.stride, plan.stride, func(_, y, x int) {
+			source := planes[(taps.GetOffset(0, y, x)+channel)*planeStride:]
+			addShifted(sums, shape, source, shape, (tapTop-y)/plan.stride, (tapLeft-x)/plan.stride, 1)
+		})
+		if top < plan.input.Height && left < plan.input.Width {
+			phase := Shape{shape.BatchSize, (plan.input.Height-top-1)/plan.stride + 1, (plan.input.Width-left-1)/plan.stride + 1, 1}
+			result := viewImages(gradients[channel:], plan.input, top, left)
+			result.RowStride *= plan.stride
+			addSpread(getImageExtent(phase), result, viewImages(sums, shape, 0, 0), plan.stride*channelCount)
+		}
+	})
 }
 
 // addSpread adds column i of source to column i*step of result.
 func addSpread(extent kernel.Extent, result, source kernel.Operand, step int) {
-	if step == 1 {
-		addOperand(extent, result, source, 1)
-		return
-	}
 	for block := range extent.BlockCount {
 		for row := range extent.RowCount {
 			sums := result.Values[block*result.BlockStride+row*result.RowStride:]

@@ -6,7 +6,11 @@ import "github.com/sketchmix/sketchmix/internal/nn/kernel"
 type convolutionGeometry struct {
 	input                     Shape
 	size, stride, outputCount int
-	usesBFloat16              bool
+	allowsApproximation       bool
+}
+
+func (g convolutionGeometry) usesBFloat16() bool {
+	return g.allowsApproximation && kernel.HasBFloat16()
 }
 
 // With bfloat16, each product sums over pairs: of adjacent channels in the forward pass and the input gradient, and of a pixel
@@ -16,23 +20,23 @@ type convolutionGeometry struct {
 const minPackedReuseCount = 32
 
 func (g convolutionGeometry) packsInputChannels() bool {
-	return g.usesBFloat16 && g.input.ChannelCount%2 == 0 && g.input.Width*g.input.ChannelCount%(2*kernel.LaneCount) == 0 &&
+	return g.usesBFloat16() && g.input.ChannelCount%2 == 0 && g.input.Width*g.input.ChannelCount%(2*kernel.LaneCount) == 0 &&
 		g.size*g.size*g.outputCount >= minPackedReuseCount
 }
 
 // packsKernelRows reports whether the forward pass, for lack of channel pairs, pairs the kernel rows y and y + size/2.
 func (g convolutionGeometry) packsKernelRows() bool {
-	return g.usesBFloat16 && !g.packsInputChannels() && g.size > 1 && g.getFanIn() >= kernel.LaneCount
+	return g.usesBFloat16() && !g.packsInputChannels() && g.size > 1 && g.getFanIn() >= kernel.LaneCount
 }
 
 func (g convolutionGeometry) packsOutputChannels() bool {
-	return g.usesBFloat16 && g.getOutputShape().Width*g.outputCount%(2*kernel.LaneCount) == 0 && roundUpToLanes(g.getFanIn()) >= minPackedReuseCount
+	return g.usesBFloat16() && g.getOutputShape().Width*g.outputCount%(2*kernel.LaneCount) == 0 && roundUpToLanes(g.getFanIn()) >= minPackedReuseCount
 }
 
 func (g convolutionGeometry) packsPixels() bool {
 	output := g.getOutputShape()
 	hasEqualHalves := output.BatchSize%2 == 0 || output.BatchSize == 1 && output.Height%2 == 0
-	return g.usesBFloat16 && hasEqualHalves && g.size*g.size*g.outputCount >= minPackedReuseCount
+	return g.usesBFloat16() && hasEqualHalves && g.size*g.size*g.outputCount >= minPackedReuseCount
 }
 
 func (g convolutionGeometry) getOutputShape() Shape {
@@ -74,6 +78,7 @@ func (s Shape) visitPixels(top, left, step int, visit func(imageIndex, y, x int)
 // convolutionPlan holds the products of one geometry. Each is built when it is first needed.
 type convolutionPlan struct {
 	convolutionGeometry
+	winograd                               *winogradPlan // If not nil, it replaces the products.
 	forward, weightGradient, patchGradient *kernel.Product
 	inputGradients                         []*kernel.Product
 	secondHalfOffset                       int // Distance between the two pixels of a pair in the padded input.
@@ -169,23 +174,20 @@ func (p *convolutionPlan) getInputGradients() []*kernel.Product {
 func (p *convolutionPlan) getPatchGradient() *kernel.Product {
 	if p.patchGradient == nil {
 		output := p.getOutputShape().packChannels(p.packsOutputChannels())
-		product := newMatrixProduct(output.CountPixels(), output.ChannelCount, roundUpToLanes(p.getFanIn()), false)
+		product := newMatrixProduct(output.CountPixels(), output.ChannelCount, roundUpToLanes(p.getFanIn()))
 		p.patchGradient = product.WithPairs(p.packsOutputChannels())
 	}
 	return p.patchGradient
 }
 
-// newMatrixProduct returns the product of two row-major matrices, or that of the first one's transpose and the second.
-func newMatrixProduct(rowCount, termCount, columnCount int, isLeftTransposed bool) *kernel.Product {
-	rows, terms, rowStride, termStride := make([]kernel.Row, rowCount), make([]kernel.Term, termCount), termCount, 1
-	if isLeftTransposed {
-		rowStride, termStride = 1, rowCount
-	}
+// newMatrixProduct returns the product of two row-major matrices.
+func newMatrixProduct(rowCount, termCount, columnCount int) *kernel.Product {
+	rows, terms := make([]kernel.Row, rowCount), make([]kernel.Term, termCount)
 	for i := range rows {
-		rows[i] = kernel.Row{Left: i * rowStride, Result: i * columnCount}
+		rows[i] = kernel.Row{Left: i * termCount, Result: i * columnCount}
 	}
 	for i := range terms {
-		terms[i] = kernel.Term{Left: i * termStride, Right: i * columnCount}
+		terms[i] = kernel.Term{Left: i, Right: i * columnCount}
 	}
 	return kernel.NewProduct(rows, terms, columnCount)
 }

@@ -103,6 +103,7 @@ func TestGradientsMatchCentralDifferences(t *testing.T) {
 			"blur":           func(tape *Tape, a, _ *Tensor) *Tensor { return tape.Blur(a, []float32{1, 2, -1, 0.5}) },
 			"crop":           func(tape *Tape, a, _ *Tensor) *Tensor { return tape.Crop(a, -1, 2, 4, 9) },
 			"layer":          func(tape *Tape, a, _ *Tensor) *Tensor { return tape.ApplyLayer(a, layer, 2) },
+			"periodic crops": func(tape *Tape, a, _ *Tensor) *Tensor { return tape.CropPeriodic(a, 2, 9, 11, 1) },
 			"batches":        func(tape *Tape, a, b *Tensor) *Tensor { return tape.SliceBatch(tape.ConcatenateBatches(a, b), 1, 2) },
 			"channels": func(tape *Tape, a, b *Tensor) *Tensor {
 				return tape.SliceChannels(tape.ConcatenateChannels(a, b), 2, 2*channelCount-3)

@@ -56,6 +56,8 @@ func (o *Optimizer) AddMuon(rate float32, parameters ...*Parameter) {
 
 // ApplyStep updates the trainable parameters, with every rate multiplied by rateFactor, and clears their gradients.
 func (o *Optimizer) ApplyStep(rateFactor float32) {
+	scratch := scratchArenas.Get().(*arena)
+	defer scratchArenas.Put(scratch)
 	o.StepCount++
 	correction := float32(math.Sqrt(1 - math.Pow(float64(o.squareMomentum), float64(o.StepCount))))
 	for _, entry := range o.entries {
@@ -67,9 +69,8 @@ func (o *Optimizer) ApplyStep(rateFactor float32) {
 			constants := kernel.Constants{1 - o.momentum, 1 - o.squareMomentum, rate * correction, minSquaredGradient}
 			kernel.ApplyFlat(kernel.Adam, constants, values, entry.means, entry.squares, gradients)
 		} else {
-			CombineValues(entry.means, entry.means, o.momentum, gradients, 1-o.momentum)
-			CombineValues(gradients, entry.means, o.momentum, gradients, 1-o.momentum)
-			entry.orthogonalizer.addOrthogonalized(values, gradients, -rate)
+			kernel.ApplyFlat(kernel.Nesterov, kernel.Constants{o.momentum, 1 - o.momentum}, entry.means, gradients)
+			entry.orthogonalizer.addOrthogonalized(scratch, values, gradients, -rate)
 		}
 		clear(gradients)
 	}

@@ -16,8 +16,13 @@ const (
 
 // orthogonalizer holds the products for matrices of one shape. It is immutable.
 type orthogonalizer struct {
-	rowCount, columnCount   int
-	gram, square, transform *kernel.Product
+	rowCount, columnCount int
+	// The products take the matrix padded with zeros to paddedRowCount rows of size columns.
+	paddedRowCount, size    int
+	gram, square, transform *kernel.MatrixProduct
+	identity                []float32
+	// transposed, if not nil, does the work for a wide matrix. The result is the same, and its G is smaller.
+	transposed *orthogonalizer
 }
 
 var (
@@ -26,67 +31,84 @@ var (
 )
 
 func getOrthogonalizer(rowCount, columnCount int) *orthogonalizer {
-	key, size := [2]int{rowCount, columnCount}, roundUpToLanes(columnCount)
+	key := [2]int{rowCount, columnCount}
 	cached, isCached := orthogonalizers.Load(key)
 	if !isCached {
-		cached, _ = orthogonalizers.LoadOrStore(key, &orthogonalizer{
-			rowCount: rowCount, columnCount: columnCount, gram: newMatrixProduct(size, rowCount, size, true),
-			square: newMatrixProduct(size, size, size, false), transform: newMatrixProduct(rowCount, size, size, false),
-		})
+		cached, _ = orthogonalizers.LoadOrStore(key, newOrthogonalizer(rowCount, columnCount))
 	}
 	return cached.(*orthogonalizer)
 }
 
-// addOrthogonalized adds scale times the orthogonalized matrix, whose RMS is near 1, to result.
-func (o *orthogonalizer) addOrthogonalized(result, matrix []float32, scale float32) {
-	scratch := scratchArenas.Get().(*arena)
-	defer scratchArenas.Put(scratch)
-	scratch.restorePosition(arenaPosition{})
-	size := roundUpToLanes(o.columnCount)
-	if size == o.columnCount {
-		o.transform.Accumulate(result, matrix, o.computeTransform(scratch, matrix, scale))
-		return
+func newOrthogonalizer(rowCount, columnCount int) *orthogonalizer {
+	o := &orthogonalizer{
+		rowCount: rowCount, columnCount: columnCount,
+		paddedRowCount: roundUp(rowCount, kernel.MatrixAlignment), size: roundUpToLanes(columnCount),
 	}
-	extent := kernel.Extent{BlockCount: 1, RowCount: o.rowCount, ColumnCount: o.columnCount}
-	padded, update := scratch.allocateZeros(o.rowCount*size), scratch.allocateZeros(o.rowCount*size)
-	copyOperand(extent, viewRows(padded, size), viewRows(matrix, o.columnCount))
-	o.transform.Accumulate(update, padded, o.computeTransform(scratch, padded, scale))
-	addOperand(extent, viewRows(result, o.columnCount), viewRows(update, size), 1)
+	if rowCount < columnCount && (rowCount|columnCount)%kernel.LaneCount == 0 {
+		o.transposed = newOrthogonalizer(columnCount, rowCount)
+		return o
+	}
+	newProduct := func(rowCount, termCount int, isLeftTransposed bool) *kernel.MatrixProduct {
+		return kernel.NewMatrixProduct(kernel.MatrixShape{
+			RowCount: rowCount, TermCount: termCount, ColumnCount: o.size, IsLeftTransposed: isLeftTransposed, BatchSize: 1,
+		})
+	}
+	o.gram, o.square = newProduct(o.size, o.paddedRowCount, true), newProduct(o.size, o.size, false)
+	o.transform, o.identity = newProduct(o.paddedRowCount, o.size, false), NewFloats(o.size*o.size)
+	for i := range o.size {
+		o.identity[i*o.size+i] = 1
+	}
+	return o
+}
+
+// addOrthogonalized adds scale times the orthogonalized matrix, whose RMS is near 1, to result.
+func (o *orthogonalizer) addOrthogonalized(scratch *arena, result, matrix []float32, scale float32) {
+	defer scratch.restorePosition(scratch.arenaPosition)
+	switch length := o.paddedRowCount * o.size; {
+	case o.transposed != nil:
+		update := scratch.allocateZeros(length)
+		o.transposed.addOrthogonalized(scratch, update, scratch.transposeMatrix(matrix, o.columnCount), scale)
+		AddScaledValues(result, scratch.transposeMatrix(update, o.rowCount), 1)
+	case length == len(matrix):
+		o.transform.Accumulate(result, matrix, o.computeTransform(scratch, matrix, scale))
+	default:
+		extent := kernel.Extent{BlockCount: 1, RowCount: o.rowCount, ColumnCount: o.columnCount}
+		padded, update := scratch.allocateZeros(length), scratch.allocateValues(length)
+		copyOperand(extent, viewRows(padded, o.size), viewRows(matrix, o.columnCount))
+		o.transform.Compute(update, padded, o.computeTransform(scratch, padded, scale))
+		addOperand(extent, viewRows(result, o.columnCount), viewRows(update, o.size), 1)
+	}
 }
 
 // computeTransform returns the square matrix that orthogonalizes and scales matrix. It iterates on G alone, which is much
 // smaller than a 3×3 kernel's X: with Q = a + b·G + c·G², the next G is Q·G·Q, and the transform is the product of all Q.
 func (o *orthogonalizer) computeTransform(scratch *arena, matrix []float32, scale float32) []float32 {
-	size := roundUpToLanes(o.columnCount)
-	zeros, gram := scratch.allocateZeros(size), scratch.allocateValues(size*size)
-	multiplyMatrices := func(left, right []float32) []float32 {
-		result := scratch.allocateValues(size * size)
-		o.square.Compute(result, zeros, left, right)
-		return result
-	}
-	o.gram.Compute(gram, zeros, matrix, matrix)
+	length := len(o.identity)
+	buffer := scratch.allocateValues(4 * length)
+	gram, factor, transform, spare := buffer[:length], buffer[length:][:length], buffer[2*length:][:length], buffer[3*length:]
+	o.gram.Compute(gram, matrix, matrix)
 	squaredNorm := float32(1e-24) // Keeps a matrix of zeros finite.
-	for i := range size {
-		squaredNorm += gram[i*size+i]
+	for i := 0; i < length; i += o.size + 1 {
+		squaredNorm += gram[i]
 	}
-	CombineValues(gram, gram, 1/squaredNorm, gram, 0)
-
-	var transform []float32
+	scaleValues(gram, gram, 1/squaredNorm)
 	for iteration := range newtonSchulzIterationCount {
-		factor := multiplyMatrices(gram, gram)
-		CombineValues(factor, factor, newtonSchulzC, gram, newtonSchulzB)
-		for i := range size {
-			factor[i*size+i] += newtonSchulzA
+		isLast, factorScale := iteration == newtonSchulzIterationCount-1, float32(1)
+		if isLast {
+			factorScale = scale * float32(math.Sqrt(float64(max(o.rowCount, o.columnCount))/float64(squaredNorm)))
 		}
-		if iteration < newtonSchulzIterationCount-1 {
-			gram = multiplyMatrices(multiplyMatrices(factor, gram), factor)
+		o.square.Compute(factor, gram, gram)
+		coefficients := kernel.Constants{factorScale * newtonSchulzA, factorScale * newtonSchulzB, factorScale * newtonSchulzC}
+		kernel.ApplyFlat(kernel.CombineFour, coefficients, factor, o.identity, gram, factor, gram)
+		if !isLast {
+			o.square.Compute(spare, factor, gram)
+			o.square.Compute(gram, spare, factor)
 		}
 		if iteration > 0 {
-			factor = multiplyMatrices(transform, factor)
+			o.square.Compute(spare, transform, factor)
+			factor, spare = spare, factor
 		}
-		transform = factor
+		transform, factor = factor, transform
 	}
-	scale *= float32(math.Sqrt(float64(max(o.rowCount, o.columnCount)) / float64(squaredNorm)))
-	CombineValues(transform, transform, scale, transform, 0)
 	return transform
 }

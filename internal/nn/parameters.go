@@ -96,16 +96,28 @@ func (l Layer) WithModulation(name string) Layer {
 
 // ApplyLayer convolves x with the effective kernel and bias of layer.
 func (t *Tape) ApplyLayer(x *Tensor, layer Layer, stride int) *Tensor {
-	weights, biases := t.ResolveLayer(layer)
-	return t.Convolve(x, weights, biases, stride)
+	return t.ApplyActivatedLayer(x, layer, stride, 1)
 }
 
-// ResolveLayer returns the effective kernel and bias of layer.
-func (t *Tape) ResolveLayer(layer Layer) (weights, biases *Tensor) {
-	scale := float32(math.Sqrt(2 / float64(layer.Kernel.CountPixels())))
+// ApplyActivatedLayer is ApplyLayer followed by ApplyLeakyReLU, with a slope from 0 to 1.
+func (t *Tape) ApplyActivatedLayer(x *Tensor, layer Layer, stride int, slope float32) *Tensor {
+	weights, biases := t.resolveLayer(layer, 1)
+	return t.applyConvolution(x, weights, biases, stride, slope, 0)
+}
+
+// ApplyResidualLayer returns a positive scale times the sum of x and ApplyActivatedLayer with a stride of 1.
+func (t *Tape) ApplyResidualLayer(x *Tensor, layer Layer, slope, scale float32) *Tensor {
+	checkShape("x", x.Shape, x.WithChannels(layer.Kernel.ChannelCount))
+	weights, biases := t.resolveLayer(layer, scale)
+	return t.applyConvolution(x, weights, biases, 1, slope, scale)
+}
+
+// resolveLayer returns factor times the effective kernel and bias of layer.
+func (t *Tape) resolveLayer(layer Layer, factor float32) (weights, biases *Tensor) {
+	scale := factor * float32(math.Sqrt(2/float64(layer.Kernel.CountPixels())))
 	if layer.Gain == nil {
-		return t.ApplyAffine(&layer.Kernel.Tensor, scale, 0), t.ApplyAffine(&layer.Bias.Tensor, biasScale, 0)
+		return t.ApplyAffine(&layer.Kernel.Tensor, scale, 0), t.ApplyAffine(&layer.Bias.Tensor, factor*biasScale, 0)
 	}
 	weights = t.ScaleChannels(&layer.Kernel.Tensor, t.ApplyAffine(&layer.Gain.Tensor, gainScale*scale, scale))
-	return weights, t.Combine(&layer.Bias.Tensor, biasScale, &layer.Shift.Tensor, shiftScale)
+	return weights, t.Combine(&layer.Bias.Tensor, factor*biasScale, &layer.Shift.Tensor, factor*shiftScale)
 }

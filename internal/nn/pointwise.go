@@ -90,13 +90,12 @@ func (t *Tape) ApplyGate(x *Tensor) *Tensor {
 	kernel.Apply(kernel.Gate, getPixelExtent(output.Shape), kernel.GateConstants,
 		viewRows(output.Values, half), viewRows(x.Values, 2*half), viewRows(x.Values[half:], 2*half))
 	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, backpropagate: func(t *Tape, call *operation) {
-		term := Tensor{Values: call.inputs[0].Values}
-		t.prepareGradients(&term)
+		term := t.newGradientTerm(call.inputs[0])
 		values, gradients, half := term.Values, term.gradients, call.output.ChannelCount
 		kernel.Apply(kernel.GateBackward, getPixelExtent(call.output.Shape), kernel.GateConstants,
 			viewRows(gradients, 2*half), viewRows(gradients[half:], 2*half), viewRows(call.output.gradients, half),
 			viewRows(values, 2*half), viewRows(values[half:], 2*half))
-		t.moveGradients(call.inputs[0], &term, 1)
+		t.moveGradients(call.inputs[0], term, 1)
 	}})
 }
 

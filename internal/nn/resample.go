@@ -1,10 +1,6 @@
 package nn
 
-import (
-	"math"
-
-	"github.com/sketchmix/sketchmix/internal/nn/kernel"
-)
+import "github.com/sketchmix/sketchmix/internal/nn/kernel"
 
 // viewPhase returns the pixels of values whose coordinates modulo factor are (phase/factor, phase%factor), with one
 // block per row of the batch.
@@ -123,46 +119,4 @@ func (t *Tape) MoveDepthToSpace(x *Tensor, factor int) *Tensor {
 			addOperand(extent, coarse, fine, 1)
 		}
 	}})
-}
-
-// NewGaussianTaps returns a Gaussian filter that is truncated at 2.5 sigma and sums to 1.
-func NewGaussianTaps(sigma float64) []float32 {
-	radius := int(math.Ceil(2.5 * sigma))
-	taps, sum := make([]float32, 2*radius+1), float32(0)
-	for i := range taps {
-		taps[i] = float32(math.Exp(-float64((i-radius)*(i-radius)) / (2 * sigma * sigma)))
-		sum += taps[i]
-	}
-	CombineValues(taps, taps, 1/sum, taps, 0)
-	return taps
-}
-
-// Blur filters each channel along both axes, with zeros beyond the border. taps[i] weighs the pixel at the offset
-// i - (len(taps)-1)/2.
-func (t *Tape) Blur(x *Tensor, taps []float32) *Tensor {
-	output := t.NewInput(x.Shape)
-	t.sumTaps(output.Values, true, x.Values, x.Shape, taps, 1)
-	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, saved: taps, backpropagate: func(t *Tape, call *operation) {
-		isUnset := t.prepareGradients(call.inputs[0])
-		t.sumTaps(call.inputs[0].gradients, isUnset, call.output.gradients, call.output.Shape, call.saved, -1)
-	}})
-}
-
-// sumTaps adds the filtered source to result, or overwrites it if isUnset. A direction of -1 mirrors the taps.
-func (t *Tape) sumTaps(result []float32, isUnset bool, source []float32, shape Shape, taps []float32, direction int) {
-	defer t.restorePosition(t.arenaPosition)
-	margin := len(taps) / 2
-	padded, paddedShape := t.padImages(source, shape, margin, false), shape.addMargin(margin)
-	rowsShape := Shape{shape.BatchSize, shape.Height, paddedShape.Width, shape.ChannelCount}
-	rows := t.allocateValues(rowsShape.CountValues())
-	vertical := weightedSum{extent: getImageExtent(rowsShape), result: viewImages(rows, rowsShape, 0, 0), isUnset: true}
-	for i, tap := range taps {
-		vertical.addTerm(viewImages(padded, paddedShape, margin+direction*(i-(len(taps)-1)/2), 0), tap)
-	}
-	vertical.flushTerms()
-	horizontal := weightedSum{extent: getImageExtent(shape), result: viewImages(result, shape, 0, 0), isUnset: isUnset}
-	for i, tap := range taps {
-		horizontal.addTerm(viewImages(rows, rowsShape, 0, margin+direction*(i-(len(taps)-1)/2)), tap)
-	}
-	horizontal.flushTerms()
 }

@@ -8,6 +8,11 @@ func viewImages(values []float32, shape Shape, top, left int) kernel.Operand {
 	return kernel.Operand{Values: values[shape.GetOffset(0, top, left):], BlockStride: shape.Height * rowStride, RowStride: rowStride}
 }
 
+// viewImage is viewImages from the image imageIndex on.
+func viewImage(values []float32, shape Shape, imageIndex, top, left int) kernel.Operand {
+	return viewImages(values, shape, imageIndex*shape.Height+top, left)
+}
+
 func getImageExtent(shape Shape) kernel.Extent {
 	return kernel.Extent{BlockCount: shape.BatchSize, RowCount: shape.Height, ColumnCount: shape.Width * shape.ChannelCount}
 }

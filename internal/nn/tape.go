@@ -1,10 +1,6 @@
 package nn
 
-import (
-	"slices"
-
-	"github.com/sketchmix/sketchmix/internal/nn/kernel"
-)
+import "slices"
 
 // arenaChunkSize is 1 MiB of floats, which holds a whole step of the smallest networks.
 const arenaChunkSize = 1 << 18
@@ -48,6 +44,7 @@ type operation struct {
 	inputs        [3]*Tensor
 	scalars       [2]float32
 	integers      [3]int
+	seed          uint64
 	saved         []float32
 	convolution   *convolutionPlan
 	custom        func()
@@ -58,9 +55,9 @@ type operation struct {
 type Tape struct {
 	// FLOPCount is the number of floating-point operations in the convolutions so far, without those on padded channels.
 	FLOPCount int64
-	// AllowsBFloat16 lets convolutions round their operands to 8 significant bits on processors where that is faster. Sums
-	// and stored values stay float32. Set it for training, but not for results that must be equal on every machine.
-	AllowsBFloat16 bool
+	// AllowsApproximation lets convolutions use Winograd's algorithm, or round their operands to bfloat16 where that is faster.
+	// Sums and stored values stay float32. Set it for training, but not for results that must be equal on every machine.
+	AllowsApproximation bool
 
 	arena
 	tensors       []*Tensor
@@ -135,12 +132,19 @@ func (t *Tape) prepareGradients(x *Tensor) bool {
 	return true
 }
 
+// newGradientTerm returns a tensor like x whose gradients the caller sets, and then moves to x.
+func (t *Tape) newGradientTerm(x *Tensor) *Tensor {
+	term := t.WrapValues(x.Shape, x.Values)
+	t.prepareGradients(term)
+	return term
+}
+
 // addGradients adds scale*values to the gradients of x.
 func (t *Tape) addGradients(x *Tensor, values []float32, scale float32) {
 	switch {
 	case x == nil || !x.needsGradients:
 	case t.prepareGradients(x):
-		kernel.ApplyFlat(kernel.Scale, kernel.Constants{scale}, x.gradients, values)
+		scaleValues(x.gradients, values, scale)
 	default:
 		AddScaledValues(x.gradients, values, scale)
 	}
@@ -153,7 +157,7 @@ func (t *Tape) moveGradients(x, source *Tensor, scale float32) {
 		return
 	}
 	if x.gradients, source.gradients = source.gradients, nil; scale != 1 {
-		kernel.ApplyFlat(kernel.Scale, kernel.Constants{scale}, x.gradients, x.gradients)
+		scaleValues(x.gradients, x.gradients, scale)
 	}
 }
 

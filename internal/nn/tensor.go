@@ -4,7 +4,7 @@
 // differentiate it. One training step is:
 //
 //	tape.Reset()
-//	output := tape.ApplyLayer(tape.ApplyLeakyReLU(tape.ApplyLayer(input, first, 2), 0.2), second, 1)
+//	output := tape.ApplyLayer(tape.ApplyActivatedLayer(input, first, 2, 0.2), second, 1)
 //	tape.AddSquaredError(output, target, 1)
 //	tape.Backpropagate()
 //	optimizer.ApplyStep(1)
@@ -66,9 +66,9 @@ func NewFloats(count int) []float32 {
 	return make([]float32, max(count, 128))[:count]
 }
 
-func roundUpToLanes(count int) int {
-	return (count + kernel.LaneCount - 1) / kernel.LaneCount * kernel.LaneCount
-}
+func roundUp(count, multiple int) int { return (count + multiple - 1) / multiple * multiple }
+
+func roundUpToLanes(count int) int { return roundUp(count, kernel.LaneCount) }
 
 func checkShape(name string, actual, expected Shape) {
 	if actual != expected {

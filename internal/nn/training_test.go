@@ -9,25 +9,87 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestBFloat16StaysWithinOnePercentOfFloat32(t *testing.T) {
+// requireEqualNetworks compares the outputs of two networks, and the gradients of inputs under a squared error.
+func requireEqualNetworks(t *testing.T, tolerance float64, expected, actual func(*Tape) *Tensor, inputs ...*Tensor) {
+	t.Helper()
+	computeResults := func(tape *Tape, network func(*Tape) *Tensor) [][]float32 {
+		output := network(tape)
+		tape.AddSquaredError(output, nil, 1)
+		tape.Backpropagate()
+		results := [][]float32{output.Values}
+		for _, input := range inputs {
+			results = append(results, slices.Clone(input.gradients))
+			clear(input.gradients)
+		}
+		return results
+	}
+	results := computeResults(new(Tape), expected)
+	for _, allowsApproximation := range []bool{false, true} {
+		tape := &Tape{AllowsApproximation: allowsApproximation}
+		copy(tape.allocateValues(arenaChunkSize), slices.Repeat([]float32{float32(math.NaN())}, arenaChunkSize))
+		tape.Reset()
+		for i, difference := range computeResults(tape, actual) {
+			AddScaledValues(difference, results[i], -1)
+			relativeError := math.Sqrt(float64(ComputeDotProduct(difference, difference) / ComputeDotProduct(results[i], results[i])))
+			require.Less(t, relativeError, tolerance, "result %d for the input %v", i, inputs[0].Shape)
+		}
+	}
+}
+
+func TestApproximateConvolutionStaysWithinOnePercentOfExact(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 8))
 	for range 100 {
 		x, weights, biases, stride := newRandomConvolution(random)
-		computeResults := func(tape *Tape) [][]float32 {
-			clear(x.gradients)
-			clear(weights.gradients)
-			output := tape.Convolve(x, weights, biases, stride)
-			tape.AddSquaredError(output, nil, 1)
-			tape.Backpropagate()
-			return [][]float32{output.Values, slices.Clone(x.gradients), slices.Clone(weights.gradients)}
-		}
-		expected := computeResults(new(Tape))
-		for i, difference := range computeResults(&Tape{AllowsBFloat16: true}) {
-			AddScaledValues(difference, expected[i], -1)
-			relativeError := ComputeDotProduct(difference, difference) / ComputeDotProduct(expected[i], expected[i])
-			require.Less(t, math.Sqrt(float64(relativeError)), 0.01, "result %d of %v, %v, stride %d", i, x.Shape, weights.Shape, stride)
-		}
+		network := func(tape *Tape) *Tensor { return tape.Convolve(x, weights, biases, stride) }
+		requireEqualNetworks(t, 0.01, network, network, x, weights)
 	}
+}
+
+func TestFusedAndWinogradLayersEqualSeparateOperations(t *testing.T) {
+	random := rand.New(rand.NewPCG(17, 18))
+	for range 12 {
+		x := newRandomTensor(random, Shape{1 + random.IntN(3), 8 + random.IntN(9), 8 + random.IntN(9), 16 * (1 + random.IntN(3))})
+		width, isShared := 16*(1+random.IntN(2)), random.IntN(2) == 0
+		first, second := NewLayer("first", 3, x.ChannelCount, width), NewLayer("second", 3, width, width).WithModulation("second")
+		inputs := []*Tensor{x, &first.Kernel.Tensor, &first.Bias.Tensor, &second.Kernel.Tensor, &second.Gain.Tensor, &second.Shift.Tensor}
+		for _, input := range inputs {
+			FillNormal(input.Values, 1, random)
+		}
+		// A second use gives the residual layer's input gradients before that layer adds to them.
+		addSkip := func(tape *Tape, output, hidden *Tensor) *Tensor {
+			if isShared {
+				return tape.Combine(output, 1, hidden, 1)
+			}
+			return output
+		}
+		requireEqualNetworks(t, 5e-3, func(tape *Tape) *Tensor {
+			hidden := tape.ApplyLeakyReLU(tape.ApplyLayer(x, first, 1), 0.2)
+			return addSkip(tape, tape.Combine(hidden, 0.7, tape.ApplyLeakyReLU(tape.ApplyLayer(hidden, second, 1), 0.2), 0.7), hidden)
+		}, func(tape *Tape) *Tensor {
+			hidden := tape.ApplyActivatedLayer(x, first, 1, 0.2)
+			return addSkip(tape, tape.ApplyResidualLayer(hidden, second, 0.2, 0.7), hidden)
+		}, inputs...)
+	}
+}
+
+func TestFilterBankEqualsSeparateOperations(t *testing.T) {
+	random := rand.New(rand.NewPCG(19, 20))
+	for range 10 {
+		x := newRandomTensor(random, Shape{1 + random.IntN(3), 2 + 2*random.IntN(5), 4 + 4*random.IntN(5), 1})
+		weights, biases := newRandomTensor(random, Shape{5, 5, 1, 16}), newRandomTensor(random, Shape{1, 1, 1, 16})
+		requireEqualNetworks(t, 1e-5, func(tape *Tape) *Tensor {
+			return tape.AveragePool(tape.ApplyLeakyReLU(tape.Convolve(x, weights, biases, 1), 0), 2)
+		}, func(tape *Tape) *Tensor { return tape.PoolFilterResponses(x, NewFilterBank(weights, biases)) }, x)
+	}
+}
+
+func TestOrthogonalizationOfWideMatrixEqualsThatWithZeroRows(t *testing.T) {
+	square := newRandomTensor(rand.New(rand.NewPCG(21, 22)), Shape{1, 1, 32, 32}).Values
+	wide, expected, actual := square[:16*32], make([]float32, 32*32), make([]float32, 32*32)
+	clear(square[len(wide):])
+	getOrthogonalizer(32, 32).addOrthogonalized(new(arena), expected, square, 1)
+	getOrthogonalizer(16, 32).addOrthogonalized(new(arena), actual[:len(wide)], wide, 1)
+	require.InDeltaSlice(t, expected, actual, 1e-3)
 }
 
 func TestLossesMatchDefinitions(t *testing.T) {
@@ -63,7 +125,7 @@ func TestOrthogonalizationEqualizesColumnNorms(t *testing.T) {
 			matrix[i] *= 10
 		}
 		result, squares := make([]float32, len(matrix)), make([]float32, columnCount)
-		getOrthogonalizer(144, columnCount).addOrthogonalized(result, matrix, 1)
+		getOrthogonalizer(144, columnCount).addOrthogonalized(new(arena), result, matrix, 1)
 		addChannelProducts(squares, result, result)
 		for _, sum := range squares {
 			require.InDelta(t, 1, math.Sqrt(float64(sum)/144), 0.35)
@@ -79,7 +141,7 @@ func TestTrainingFitsBlurWithoutGrowingTheTape(t *testing.T) {
 	optimizer := NewOptimizer(0.8, 0.99)
 	optimizer.AddMuon(0.03, first.Kernel)
 	optimizer.AddAdam(0.03, first.Bias, second.Kernel, second.Bias)
-	tape, taps := Tape{AllowsBFloat16: true}, NewGaussianTaps(0.4)
+	tape, taps := Tape{AllowsApproximation: true}, NewGaussianTaps(0.4)
 	computeGradients := func() float32 {
 		tape.Reset()
 		input := tape.NewInput(Shape{2, 8, 8, 1})

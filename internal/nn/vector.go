@@ -2,12 +2,13 @@ package nn
 
 import "github.com/sketchmix/sketchmix/internal/nn/kernel"
 
-// partialSumCount is the number of floats in which sums accumulate. 16 vectors hide the latency of a sum through memory.
-const partialSumCount = 16 * kernel.LaneCount
-
 // CombineValues sets result to leftScale*left + rightScale*right. result may be one of the inputs.
 func CombineValues(result, left []float32, leftScale float32, right []float32, rightScale float32) {
 	kernel.ApplyFlat(kernel.Combine, kernel.Constants{leftScale, rightScale}, result, left, right)
+}
+
+func scaleValues(result, values []float32, scale float32) {
+	kernel.ApplyFlat(kernel.Scale, kernel.Constants{scale}, result, values)
 }
 
 // AddScaledValues adds scale*values to result. It does nothing if result is nil.
@@ -23,40 +24,13 @@ func ComputeDotProduct(left, right []float32) float32 {
 }
 
 // AddChannelSums adds every pixel of values, which has len(sums) channels, to sums. It does nothing if sums is nil.
-func AddChannelSums(sums, values []float32) { addChannelProducts(sums, values, nil) }
-
-// addChannelProducts adds left[i]*right[i] to sums[i%len(sums)]. A nil right stands for ones.
-func addChannelProducts(sums, left, right []float32) {
-	if len(sums) == 0 {
-		return
-	}
-	width := len(sums)
-	for 2*width <= partialSumCount && 8*width <= len(left) {
-		width *= 2
-	}
-	if width == len(sums) {
-		addRowProducts(sums, left, right)
-		return
-	}
-	var buffer [partialSumCount]float32
-	addRowProducts(buffer[:width], left, right)
-	for ; width > max(len(sums), 4*kernel.LaneCount); width /= 2 {
-		AddScaledValues(buffer[:width/2], buffer[width/2:], 1)
-	}
-	addRowProducts(sums, buffer[:width], nil)
+func AddChannelSums(sums, values []float32) {
+	kernel.ApplySummed(kernel.Add, kernel.Constants{}, sums, values)
 }
 
-// addRowProducts is addChannelProducts with one accumulator per sum. The last row may be incomplete.
-func addRowProducts(sums, left, right []float32) {
-	extent := kernel.Extent{BlockCount: 1, RowCount: len(left) / len(sums), ColumnCount: len(sums)}
-	result, rest := viewRows(sums, 0), extent.RowCount*len(sums)
-	if right == nil {
-		addOperand(extent, result, viewRows(left, len(sums)), 1)
-		AddScaledValues(sums[:len(left)-rest], left[rest:], 1)
-		return
-	}
-	kernel.Apply(kernel.AddProduct, extent, kernel.Constants{}, result, viewRows(left, len(sums)), viewRows(right, len(sums)))
-	kernel.ApplyFlat(kernel.AddProduct, kernel.Constants{}, sums[:len(left)-rest], left[rest:], right[rest:])
+// addChannelProducts adds left[i]*right[i] to sums[i%len(sums)].
+func addChannelProducts(sums, left, right []float32) {
+	kernel.ApplySummed(kernel.AddProduct, kernel.Constants{}, sums, left, right)
 }
 
 func viewRows(values []float32, rowStride int) kernel.Operand {

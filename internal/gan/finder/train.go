@@ -36,7 +36,7 @@ func Train(ctx context.Context, start *Finder, stepCount int, sampleExample func
 		}
 		network.AddToOptimizer(optimizer, adaptationRate, adaptationRate)
 	}
-	tape := nn.Tape{AllowsBFloat16: true}
+	tape := nn.Tape{AllowsApproximation: true}
 	for step := range stepCount {
 		tape.Reset()
 		inputs := tape.NewInput(nn.NewShape(batchSize, Size, Size, featureCount))

@@ -114,5 +114,5 @@ func (c *Critic) ComputeLogits(tape *nn.Tape, sketches, photos *nn.Tensor) *nn.T
 	strokes := tape.ApplyLayer(sketches, c.sketch, 2)
 	features := tape.ApplyLeakyReLUInPlace(tape.Combine(strokes, 2, tape.ApplyLayer(photos, c.condition, 2), 0.5), leakySlope)
 	features = applyActivated(tape, features, c.down, 2)
-	return tape.ApplyLayer(tape.Combine(features, 0.7, applyActivated(tape, features, c.block, 1), 0.7), c.logit, 1)
+	return tape.ApplyLayer(tape.ApplyResidualLayer(features, c.block, leakySlope, 0.7), c.logit, 1)
 }

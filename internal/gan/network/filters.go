@@ -19,9 +19,9 @@ const (
 // SketchFilters is the sketch side of the discriminator's distance branch. Its weights are fixed and public.
 type SketchFilters struct {
 	kernel, biases *nn.Tensor
-	// isTone is 1 for the tone channels and 0 for the others.
-	isTone   *nn.Tensor
-	toneTaps []float32
+	bank           *nn.FilterBank
+	// blurTaps average the tone channels, and leave the others unchanged.
+	blurTaps []float32
 }
 
 // gaborWaves are the frequencies in cycles per pixel, and the phases, of the contrast filters: three rings of four
@@ -36,13 +36,16 @@ var gaborWaves = [EmbeddingSize - ToneChannelCount]struct{ x, y, phase float64 }
 // NewSketchFilters returns filters whose tone channels are averaged over toneWindow×toneWindow positions, an odd number.
 func NewSketchFilters(toneWindow int) *SketchFilters {
 	newConstant := func(shape nn.Shape) *nn.Tensor { return nn.NewConstant(shape, nn.NewFloats(shape.CountValues())) }
-	vectorShape := nn.NewShape(1, 1, 1, EmbeddingSize)
 	f := &SketchFilters{
 		kernel: newConstant(nn.NewShape(filterSize, filterSize, 1, EmbeddingSize)),
-		biases: newConstant(vectorShape), isTone: newConstant(vectorShape),
+		biases: newConstant(nn.NewShape(1, 1, 1, EmbeddingSize)), blurTaps: nn.NewFloats(toneWindow * EmbeddingSize),
 	}
-	for range toneWindow {
-		f.toneTaps = append(f.toneTaps, 1/float32(toneWindow))
+	for i := range f.blurTaps {
+		if i%EmbeddingSize < ToneChannelCount {
+			f.blurTaps[i] = 1 / float32(toneWindow)
+		} else if i/EmbeddingSize == toneWindow/2 {
+			f.blurTaps[i] = 1
+		}
 	}
 	setFilter := func(channel int, taps []float32, scale float32) {
 		for i, tap := range taps {
@@ -54,7 +57,7 @@ func NewSketchFilters(toneWindow int) *SketchFilters {
 	point, pointSum := sampleFilter(func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / 0.4) })
 	for channel := range ToneChannelCount {
 		setFilter(channel, point, toneGain/pointSum)
-		f.biases.Values[channel], f.isTone.Values[channel] = -0.3*toneGain*float32(channel), 1
+		f.biases.Values[channel] = -0.3 * toneGain * float32(channel)
 	}
 	computeWindow := func(x, y float64) float64 { return math.Exp(-(x*x + y*y) / 3) }
 	window, windowSum := sampleFilter(computeWindow)
@@ -65,6 +68,7 @@ func NewSketchFilters(toneWindow int) *SketchFilters {
 		nn.AddScaledValues(taps, window, -sum/windowSum)
 		setFilter(ToneChannelCount+index, taps, float32(contrastGain/math.Sqrt(float64(nn.ComputeDotProduct(taps, taps)))))
 	}
+	f.bank = nn.NewFilterBank(f.kernel, f.biases)
 	return f
 }
 
@@ -83,7 +87,5 @@ func (f *SketchFilters) ComputeResponses(tape *nn.Tape, sketches *nn.Tensor) *nn
 
 // EmbedSketches returns one embedding per 2×2 pixels. The tone channels are blurred, so that none is a small copy of the sketch.
 func (f *SketchFilters) EmbedSketches(tape *nn.Tape, sketches *nn.Tensor) *nn.Tensor {
-	pooled := tape.AveragePool(f.ComputeResponses(tape, sketches), 2)
-	change := tape.Combine(tape.Blur(pooled, f.toneTaps), 1, pooled, -1)
-	return tape.Combine(pooled, 1, tape.ScaleChannels(change, f.isTone), 1)
+	return tape.BlurChannels(tape.PoolFilterResponses(sketches, f.bank), f.blurTaps)
 }

@@ -70,68 +70,8 @@ func (g *Generator) Generate(tape *nn.Tape, photos *nn.Tensor, random *rand.Rand
 // injectNoise returns the full-size ink for the output layer's result.
 func (g *Generator) injectNoise(tape *nn.Tape, output *nn.Tensor, random *rand.Rand) *nn.Tensor {
 	const outputScale = 0.45 // Maps activations of unit scale to the range of ink.
-	ink := tape.NewInput(nn.NewShape(output.BatchSize, 2*output.Height, 2*output.Width, 1))
-	noise := g.cropPlanes(tape, ink.Shape, random)
-	pixelCount, width := len(ink.Values), ink.Width
-	// getGains returns the ink and the gains of the pixel in the given row of the batch.
-	getGains := func(values []float32, row, x int) *[1 + planeCount]float32 {
-		return (*[1 + planeCount]float32)(values[(row>>1)*width*8+(row&1)*8+(x>>1)*16+(x&1)*4:])
-	}
-	getRows := func(values []float32, row int) (first, second, third []float32) {
-		values = values[row*width:]
-		return values[:width], values[pixelCount:][:width], values[2*pixelCount:][:width]
-	}
-	for row := range pixelCount / width {
-		first, second, third := getRows(noise.Values, row)
-		values := ink.Values[row*width:][:width]
-		for x := range values {
-			gains := getGains(output.Values, row, x)
-			values[x] = outputScale * (gains[0] + gains[1]*first[x] + gains[2]*second[x] + gains[3]*third[x])
-		}
-	}
-	return tape.RecordCustom(ink, func() {
-		inkGradients, outputGradients, noiseGradients := tape.GetGradients(ink), tape.GetGradients(output), tape.GetGradients(noise)
-		for row := range pixelCount / width {
-			first, second, third := getRows(noise.Values, row)
-			firstGradients, secondGradients, thirdGradients := getRows(noiseGradients, row)
-			for x, gradient := range inkGradients[row*width:][:width] {
-				gradient *= outputScale
-				gains, sums := getGains(output.Values, row, x), getGains(outputGradients, row, x)
-				sums[0], sums[1], sums[2], sums[3] = gradient, gradient*first[x], gradient*second[x], gradient*third[x]
-				firstGradients[x], secondGradients[x], thirdGradients[x] = gradient*gains[1], gradient*gains[2], gradient*gains[3]
-			}
-		}
-	}, output, noise)
-}
-
-// cropPlanes returns a random crop of each plane for each image of shape, ordered by plane and then by image.
-func (g *Generator) cropPlanes(tape *nn.Tape, shape nn.Shape, random *rand.Rand) *nn.Tensor {
-	size, crops := g.Planes.Width, tape.NewInput(nn.NewShape(planeCount*shape.BatchSize, shape.Height, shape.Width, 1))
-	seed := random.Uint64()
-	visitRuns := func(cropValues, planeValues []float32, visit func(crop, plane []float32)) {
-		var offsets rand.PCG
-		offsets.Seed(seed, seed)
-		for index := range crops.BatchSize {
-			top, left := int(offsets.Uint64()%uint64(size)), int(offsets.Uint64()%uint64(size))
-			for y := range shape.Height {
-				crop := cropValues[crops.GetOffset(index, y, 0):][:shape.Width]
-				row := planeValues[g.Planes.GetOffset(index/shape.BatchSize, (top+y)%size, 0):][:size]
-				for start := left; len(crop) > 0; start = 0 {
-					length := min(len(crop), size-start)
-					visit(crop[:length], row[start:][:length])
-					crop = crop[length:]
-				}
-			}
-		}
-	}
-	visitRuns(crops.Values, g.Planes.Values, func(crop, plane []float32) { copy(crop, plane) })
-	return tape.RecordCustom(crops, func() {
-		visitRuns(tape.GetGradients(crops), tape.GetGradients(&g.Planes.Tensor), func(crop, plane []float32) {
-			for i, gradient := range crop {
-				plane[i] += gradient
-			}
-		})
-	}, &g.Planes.Tensor)
+	noise := tape.CropPeriodic(&g.Planes.Tensor, output.BatchSize, 2*output.Height, 2*output.Width, random.Uint64())
+	return tape.MixNoise(output, noise, outputScale)
 }
 
 // Draw returns the sketch of one square prepared photo. It is safe for concurrent use.

@@ -40,7 +40,7 @@ func ConvertInk(values []float32, sketch []uint8) {
 }
 
 func applyActivated(tape *nn.Tape, x *nn.Tensor, layer nn.Layer, stride int) *nn.Tensor {
-	return tape.ApplyLeakyReLUInPlace(tape.ApplyLayer(x, layer, stride), leakySlope)
+	return tape.ApplyActivatedLayer(x, layer, stride, leakySlope)
 }
 
 func listWeights(layers ...nn.Layer) (parameters nn.Parameters) {

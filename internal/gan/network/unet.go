@@ -73,7 +73,7 @@ func (u *unet) computeFeatures(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
 			remaining = remaining[1:]
 		}
 		for range levels[index].BlockCount {
-			features = tape.Combine(features, residualScale, applyActivated(tape, features, remaining[0], 1), residualScale)
+			features = tape.ApplyResidualLayer(features, remaining[0], leakySlope, residualScale)
 			remaining = remaining[1:]
 		}
 	}

@@ -127,7 +127,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.tape.AllowsBFloat16 = true
+	r.tape.AllowsApproximation = true
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	switch {
 	case options.Previous != nil && options.Previous.size == pairs.Size:

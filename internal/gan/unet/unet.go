@@ -77,11 +77,11 @@ func (n *Network) Apply(tape *nn.Tape, blocks *nn.Tensor) *nn.Tensor {
 func (n *Network) applyLevels(tape *nn.Tape, skip *nn.Tensor, levels []level) *nn.Tensor {
 	hidden := tape.ApplyLeakyReLU(skip, Slope)
 	if len(levels) == 0 {
-		return tape.ApplyLeakyReLUInPlace(tape.ApplyLayer(hidden, n.middle, 1), Slope)
+		return tape.ApplyActivatedLayer(hidden, n.middle, 1, Slope)
 	}
 	coarse := n.applyLevels(tape, tape.ApplyLayer(hidden, levels[0].down, 2), levels[1:])
 	hidden = tape.ApplyLeakyReLUInPlace(tape.AddUpsampled(skip, tape.ApplyLayer(coarse, levels[0].up, 1), 0.7), Slope)
-	return tape.ApplyLeakyReLUInPlace(tape.ApplyLayer(hidden, levels[0].merge, 1), Slope)
+	return tape.ApplyActivatedLayer(hidden, levels[0].merge, 1, Slope)
 }
 
 // ComputeRateFactor returns the learning rate's schedule: a short warm-up, and a linear decay over the last two thirds.

@@ -11,10 +11,46 @@ type productArguments struct {
 	right          unsafe.Pointer
 	rows           unsafe.Pointer
 	terms          unsafe.Pointer
+	slope          unsafe.Pointer
 	initialMask    int
 	rowOffsetBytes int
 	tileCount      int
 	termCount      int
+}
+
+type matrixArguments struct {
+	result           unsafe.Pointer
+	left             unsafe.Pointer
+	right            unsafe.Pointer
+	panels           unsafe.Pointer
+	resultRowBytes   int
+	leftRowBytes     int
+	leftTermBytes    int
+	rightTermBytes   int
+	panelCount       int
+	largeTileCount   int
+	smallTileCount   int
+	termGroupCount   int
+	accumulates      int
+	panelOffsetBytes int
+	tileCount        int
+	tileLeft         int
+	panelRight       int
+}
+
+type transformArguments struct {
+	spectra     unsafe.Pointer
+	pixels      unsafe.Pointer
+	offsets     unsafe.Pointer
+	factors     unsafe.Pointer
+	zeros       unsafe.Pointer
+	scratch     unsafe.Pointer
+	biases      unsafe.Pointer
+	addends     unsafe.Pointer
+	constants   unsafe.Pointer
+	planeBytes  int
+	tileCount   int
+	vectorCount int
 }
 
 type elementwiseArguments struct {
@@ -22,7 +58,7 @@ type elementwiseArguments struct {
 	constants   unsafe.Pointer
 	blockCount  int
 	rowCount    int
-	vectorCount int
+	columnCount int
 	zero        int
 }
 
@@ -40,3 +76,47 @@ type conversionArguments struct {
 	constants   unsafe.Pointer
 	vectorCount int
 }
+
+type blurArguments struct {
+	result      unsafe.Pointer
+	source      unsafe.Pointer
+	taps        unsafe.Pointer
+	rowOffsets  unsafe.Pointer
+	zeros       unsafe.Pointer
+	rowCount    int
+	vectorCount int
+	pixelBytes  int
+	rowBytes    int
+	stepCount   int
+	lookahead   int
+	accumulates int
+	zero        int
+}
+
+type filterBankArguments struct {
+	image            unsafe.Pointer
+	responses        unsafe.Pointer
+	weights          unsafe.Pointer
+	biases           unsafe.Pointer
+	pooled           unsafe.Pointer
+	imageRowBytes    int
+	responseRowBytes int
+	tileCount        int
+	zero             int
+}
+
+type noiseArguments struct {
+	image          unsafe.Pointer
+	blocks         unsafe.Pointer
+	noise          unsafe.Pointer
+	blockGradients unsafe.Pointer
+	noiseGradients unsafe.Pointer
+	constants      unsafe.Pointer
+	planeBytes     int
+	blockRowBytes  int
+	blockRowCount  int
+	vectorCount    int
+	zero           int
+}
+
+var transformFactors = [8]float32{2, 4, 8, 0.25, 0.16666667, -0.16666667, 0.083333336, 0.041666668}

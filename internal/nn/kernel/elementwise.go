@@ -11,21 +11,25 @@ type Function int
 
 // The element-wise functions.
 const (
-	Copy              Function = iota // a = b
-	Combine                           // a = k0*b + k1*c + k2
-	Scale                             // a = k0*b
-	CombineFour                       // a = k0*b + k1*c + k2*d + k3*e
-	Multiply                          // a = b*c
-	AddProduct                        // a += b*c
-	LeakyReLU                         // a = max(b, k0*b)
-	LeakyReLUBackward                 // a = b where c > 0, and k0*b elsewhere
-	Gate                              // a = b*s(c), where s(c) = 1/2 + c/(2*sqrt(1+c*c)); it takes GateConstants
-	GateBackward                      // a = c*s(e) and b = c*d*s'(e); it takes GateConstants
-	Clamp                             // a = min(max(b, k0), k1)
-	ClampBackward                     // a += b, unless (d-c)*b > 0
-	Adam                              // b += k0*(d-b), c += k1*(d*d+k3-c), and then a -= k2*b/sqrt(c)
-	PackAdjacent                      // a = the pair of b's columns 2i and 2i+1, so b has twice as many columns
-	PackOperands                      // a = the pair of b and c; it takes PackConstants
+	Copy               Function = iota // a = b
+	Clear                              // a = 0
+	Combine                            // a = k0*b + k1*c + k2
+	Scale                              // a = k0*b
+	CombineFour                        // a = k0*b + k1*c + k2*d + k3*e
+	Multiply                           // a = b*c
+	AddProduct                         // a += b*c
+	LeakyReLU                          // a = max(b, k0*b)
+	LeakyReLUBackward                  // a = b where c > 0, and k0*b elsewhere
+	ActivationBackward                 // b = c where d > k1*e, and k0*c elsewhere; then a += b
+	Add                                // a += b
+	Nesterov                           // a = k0*a + k1*b, and then b = k0*a + k1*b
+	Gate                               // a = b*s(c), where s(c) = 1/2 + c/(2*sqrt(1+c*c)); it takes GateConstants
+	GateBackward                       // a = c*s(e) and b = c*d*s'(e); it takes GateConstants
+	Clamp                              // a = min(max(b, k0), k1)
+	ClampBackward                      // a += b, unless (d-c)*b > 0
+	Adam                               // b += k0*(d-b), c += k1*(d*d+k3-c), and then a -= k2*b/sqrt(c)
+	PackAdjacent                       // a = the pair of b's columns 2i and 2i+1, so b has twice as many columns
+	PackOperands                       // a = the pair of b and c; it takes PackConstants
 	functionCount
 )
 
@@ -34,6 +38,7 @@ const maxOperandCount = 5
 var operandCounts = [functionCount]int{
 	Copy: 2, Combine: 3, Multiply: 3, AddProduct: 3, LeakyReLU: 2, LeakyReLUBackward: 3, Gate: 3, GateBackward: 5,
 	Scale: 2, CombineFour: 5, Clamp: 2, ClampBackward: 4, Adam: 4, PackAdjacent: 2, PackOperands: 3,
+	Clear: 1, ActivationBackward: 5, Add: 2, Nesterov: 2,
 }
 
 // Constants are the scalar arguments of a Function.
@@ -61,7 +66,7 @@ type operandCursor struct {
 // ApplyFlat applies function to operands that are at least as long as the first.
 func ApplyFlat(function Function, constants Constants, operands ...[]float32) {
 	count := len(operands[0])
-	if count > 0 && count%LaneCount == 0 && function.hasAssembly() { // The common case needs none of Apply's arithmetic.
+	if count > 0 && function.hasAssembly() { // The common case needs none of Apply's arithmetic.
 		checkLength("operands", len(operands), operandCounts[function])
 		var cursors [maxOperandCount]operandCursor
 		for i, values := range operands {
@@ -70,7 +75,7 @@ func ApplyFlat(function Function, constants Constants, operands ...[]float32) {
 		}
 		callRoutine(active.elementwise[function], unsafe.Pointer(&elementwiseArguments{
 			operands: unsafe.Pointer(&cursors), constants: unsafe.Pointer(&constants),
-			blockCount: 1, rowCount: 1, vectorCount: active.countVectors(count),
+			blockCount: 1, rowCount: 1, columnCount: count,
 		}))
 		return
 	}
@@ -81,7 +86,7 @@ func ApplyFlat(function Function, constants Constants, operands ...[]float32) {
 	Apply(function, Extent{1, 1, len(operands[0])}, constants, views[:len(operands)]...)
 }
 
-// Apply applies function to every element of extent. Columns beyond the last whole vector are computed one at a time.
+// Apply applies function to every element of extent.
 func Apply(function Function, extent Extent, constants Constants, operands ...Operand) {
 	if extent.BlockCount <= 0 || extent.RowCount <= 0 || extent.ColumnCount <= 0 {
 		return
@@ -98,22 +103,19 @@ func Apply(function Function, extent Extent, constants Constants, operands ...Op
 		cursors[i].pointer, cursors[i].rowStrideBytes = getPointer(operand.Values), operand.RowStride*floatBytes
 		cursors[i].blockGapBytes = (operand.BlockStride - extent.RowCount*operand.RowStride) * floatBytes
 	}
-	firstColumn := 0
-	if function.hasAssembly() && extent.ColumnCount >= active.laneCount {
-		vectorCount := active.countVectors(extent.ColumnCount)
-		firstColumn = vectorCount * active.laneCount
+	if function.hasAssembly() {
 		callRoutine(active.elementwise[function], unsafe.Pointer(&elementwiseArguments{
 			operands: unsafe.Pointer(&cursors), constants: unsafe.Pointer(&constants),
-			blockCount: extent.BlockCount, rowCount: extent.RowCount, vectorCount: vectorCount,
+			blockCount: extent.BlockCount, rowCount: extent.RowCount, columnCount: extent.ColumnCount,
 		}))
+		return
 	}
-	for column := firstColumn; column < extent.ColumnCount; column++ {
-		for block := range extent.BlockCount {
-			for i := range operands {
-				cursors[i].pointer = getPointer(operands[i].Values[block*operands[i].BlockStride+column*function.getColumnStride(i):])
-			}
-			applyToColumn(function, extent.RowCount, &constants, &cursors)
+	for index := range extent.BlockCount * extent.RowCount {
+		var rows [maxOperandCount][]float32
+		for i, operand := range operands {
+			rows[i] = operand.Values[index/extent.RowCount*operand.BlockStride+index%extent.RowCount*operand.RowStride:]
 		}
+		applyToRow(function, &constants, rows[0][:extent.ColumnCount], rows[1], rows[2], rows[3], rows[4])
 	}
 }
 
@@ -126,77 +128,64 @@ func (f Function) getColumnStride(operandIndex int) int {
 	return 1
 }
 
-func (c operandCursor) getElement(row int) *float32 {
-	return (*float32)(unsafe.Add(c.pointer, row*c.rowStrideBytes))
-}
-
-// applyToColumn is the Go reference. The linear functions have their own loops because tensors with few channels use them.
-func applyToColumn(function Function, rowCount int, k *Constants, cursors *[maxOperandCount]operandCursor) {
-	a, b, c := cursors[0], cursors[1], cursors[2]
-	switch function {
-	case Copy:
-		for row := range rowCount {
-			*a.getElement(row) = *b.getElement(row)
-		}
-	case Combine:
-		for row := range rowCount {
-			*a.getElement(row) = k[2] + k[0]**b.getElement(row) + k[1]**c.getElement(row)
-		}
-	case Scale:
-		for row := range rowCount {
-			*a.getElement(row) = k[0] * *b.getElement(row)
-		}
-	case CombineFour:
-		for row := range rowCount {
-			sum := k[0]**b.getElement(row) + k[1]**c.getElement(row)
-			*a.getElement(row) = sum + k[2]**cursors[3].getElement(row) + k[3]**cursors[4].getElement(row)
-		}
-	default:
-		for row := range rowCount {
-			var elements [maxOperandCount]*float32
-			for i := range operandCounts[function] {
-				elements[i] = cursors[i].getElement(row)
+// applyToRow is the Go reference.
+func applyToRow(function Function, k *Constants, a, b, c, d, e []float32) {
+	for i := range a {
+		switch function {
+		case Copy:
+			a[i] = b[i]
+		case Clear:
+			a[i] = 0
+		case Combine:
+			a[i] = k[2] + k[0]*b[i] + k[1]*c[i]
+		case Scale:
+			a[i] = k[0] * b[i]
+		case CombineFour:
+			a[i] = k[0]*b[i] + k[1]*c[i] + k[2]*d[i] + k[3]*e[i]
+		case Multiply:
+			a[i] = b[i] * c[i]
+		case AddProduct:
+			a[i] += b[i] * c[i]
+		case LeakyReLU:
+			a[i] = max(b[i], k[0]*b[i])
+		case LeakyReLUBackward:
+			a[i] = scaleUnlessPositive(b[i], k[0], c[i])
+		case ActivationBackward:
+			b[i] = scaleUnlessPositive(c[i], k[0], d[i]-float32(k[1]*e[i]))
+			a[i] += b[i]
+		case Add:
+			a[i] += b[i]
+		case Nesterov:
+			a[i] = k[0]*a[i] + k[1]*b[i]
+			b[i] = k[0]*a[i] + k[1]*b[i]
+		case Gate:
+			a[i] = b[i] * (0.5 + 0.5*c[i]/computeSquareRoot(1+c[i]*c[i]))
+		case GateBackward:
+			root := computeSquareRoot(1 + e[i]*e[i])
+			a[i], b[i] = c[i]*(0.5+0.5*e[i]/root), c[i]*d[i]*0.5/(root*root*root)
+		case Clamp:
+			a[i] = min(max(b[i], k[0]), k[1])
+		case ClampBackward:
+			if (d[i]-c[i])*b[i] <= 0 {
+				a[i] += b[i]
 			}
-			applyToElement(function, k, elements[0], elements[1], elements[2], elements[3], elements[4])
+		case PackAdjacent:
+			a[i] = packPair(b[2*i], b[2*i+1])
+		case PackOperands:
+			a[i] = packPair(b[i], c[i])
+		case Adam:
+			b[i] += k[0] * (d[i] - b[i])
+			c[i] += k[1] * (d[i]*d[i] + k[3] - c[i])
+			a[i] -= k[2] * b[i] / computeSquareRoot(c[i])
 		}
 	}
 }
 
-func applyToElement(function Function, k *Constants, a, b, c, d, e *float32) {
-	switch function {
-	case Multiply:
-		*a = *b * *c
-	case AddProduct:
-		*a += *b * *c
-	case LeakyReLU:
-		*a = max(*b, k[0]**b)
-	case LeakyReLUBackward:
-		if *c > 0 {
-			*a = *b
-		} else {
-			*a = k[0] * *b
-		}
-	case Gate:
-		*a = *b * (0.5 + 0.5**c/computeSquareRoot(1+*c**c))
-	case GateBackward:
-		root := computeSquareRoot(1 + *e**e)
-		*a = *c * (0.5 + 0.5**e/root)
-		*b = *c * *d * 0.5 / (root * root * root)
-	case Clamp:
-		*a = min(max(*b, k[0]), k[1])
-	case ClampBackward:
-		if (*d-*c)**b <= 0 {
-			*a += *b
-		}
-	case PackAdjacent:
-		*a = packPair(*b, unsafe.Slice(b, 2)[1])
-	case PackOperands:
-		*a = packPair(*b, *c)
-	case Adam:
-		*b += k[0] * (*d - *b)
-		*c += k[1] * (*d**d + k[3] - *c)
-		*a -= k[2] * *b / computeSquareRoot(*c)
+func scaleUnlessPositive(value, factor, condition float32) float32 {
+	if condition > 0 {
+		return value
 	}
+	return factor * value
 }
 
 func computeSquareRoot(value float32) float32 { return float32(math.Sqrt(float64(value))) }

@@ -1,5 +1,5 @@
-// Package kernel holds the vectorized inner loops of the package nn: one indirect matrix product, a transposition and a few
-// element-wise functions.
+// Package kernel holds the vectorized inner loops of the package nn: an indirect and a dense matrix product, Winograd's
+// transforms, a transposition, image filters and element-wise functions.
 //
 // Each has a plain Go reference, and assembly for AVX-512, AVX2 and NEON that is selected at start-up. The assembly comes
 // from the module in ./generator. It has no bounds checks, so every exported function checks its operands first.
@@ -9,6 +9,7 @@ package kernel
 
 import (
 	"fmt"
+	"math"
 	"math/bits"
 	"unsafe"
 )
@@ -23,13 +24,18 @@ type routine int
 
 // instructionSet lists the routines of one instruction set.
 type instructionSet struct {
-	name                          string
-	laneCount                     int
-	tileRowCount                  int
-	products                      []routine // Entry i computes i+1 registers of columns.
-	pairProducts                  []routine // The same for pairs of bfloat16 values, or nil.
-	transpose, convertBytes, peak routine
-	elementwise                   [functionCount]routine
+	name                           string
+	laneCount                      int
+	tileRowCount                   int
+	products                       []routine // Entry i computes i+1 registers of columns.
+	pairProducts                   []routine // The same for pairs of bfloat16 values, or nil.
+	matrixProducts                 []routine // Entry i computes LaneCount<<i columns.
+	transpose, convertBytes, peak  routine
+	filterBank, filterBankBackward routine
+	addNoise, addNoiseBackward     routine                      // Only in a set with fewer than LaneCount lanes.
+	blurs                          [maxBlurTapCount + 1]routine // By tap count.
+	transforms                     [transformCount]routine
+	elementwise                    [functionCount]routine
 }
 
 // countVectors returns floatCount / s.laneCount, without the latency of a division.
@@ -37,10 +43,35 @@ func (s *instructionSet) countVectors(floatCount int) int {
 	return floatCount >> bits.TrailingZeros(uint(s.laneCount))
 }
 
+var supportedInstructionSets = getSupportedInstructionSets()
+
 // active is the fastest supported instruction set, or nil for the Go reference. Only tests change it.
 var active = append(getSupportedInstructionSets(), nil)[0]
 
 func getPointer[T any](values []T) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(values)) }
+
+// zeros stands for the pixels beyond an image's border. It holds a row of the largest model's embeddings.
+var zeros = make([]float32, 128*LaneCount)
+
+// alignFloats returns values from its first cache line on, which drops fewer than LaneCount floats.
+func alignFloats(values []float32) []float32 {
+	return values[-uintptr(getPointer(values))/floatBytes%LaneCount:]
+}
+
+// convertOffset returns an offset of floats in bytes.
+func convertOffset(offset int) uint32 {
+	if offset < 0 || offset > math.MaxInt32/floatBytes {
+		panic(fmt.Sprintf("kernel: offset %d is out of range", offset))
+	}
+	return uint32(offset * floatBytes)
+}
+
+func convertFlag(isSet bool) int {
+	if isSet {
+		return 1
+	}
+	return 0
+}
 
 func checkLength(name string, length, minLength int) {
 	if length < minLength {
@@ -48,6 +79,7 @@ func checkLength(name string, length, minLength int) {
 	}
 }
 
+//go:noinline
 func panicOnLength(name string, length, minLength int) {
 	panic(fmt.Sprintf("kernel: %s has length %d, expected at least %d", name, length, minLength))
 }

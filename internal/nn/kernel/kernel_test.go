@@ -81,7 +81,7 @@ func TestProductMatchesReference(t *testing.T) {
 			ApplyFlat(PackAdjacent, Constants{}, operands[:512], slices.Clone(operands))
 		}
 		product, result := NewProduct(rows, terms, columnCount).WithPairs(hasPairs), newRandomValues(random, len(rows)*(columnCount+3))
-		product.Compute(result, newRandomValues(random, columnCount), operands, operands[256:])
+		product.Compute(result, newRandomValues(random, columnCount), operands, operands[256:], []float32{1, 0.2}[random.IntN(2)])
 		product.Accumulate(result, operands[256:], operands)
 		return result
 	})
@@ -117,4 +117,91 @@ func TestConvertBytesMatchesReference(t *testing.T) {
 		ConvertBytes(result, source, 0.5, -3)
 		return result
 	})
+}
+
+func TestMatrixProductMatchesReference(t *testing.T) {
+	compareWithReference(t, func(random *rand.Rand) []float32 {
+		const stride = 2600
+		product := NewMatrixProduct(MatrixShape{
+			RowCount: MatrixAlignment * (1 + random.IntN(10)), TermCount: MatrixAlignment * (1 + random.IntN(10)),
+			ColumnCount: LaneCount * (1 + random.IntN(4)), IsLeftTransposed: random.IntN(2) == 0,
+			BatchSize: 1 + random.IntN(3), ResultStride: stride, LeftStride: random.IntN(stride), RightStride: random.IntN(stride),
+		})
+		result, left, right := newRandomValues(random, 3*stride), newRandomValues(random, 3*stride), newRandomValues(random, 3*stride)
+		product.Compute(result, left, right)
+		product.Accumulate(result, right, left)
+		return result
+	})
+}
+
+func TestTransformsMatchReference(t *testing.T) {
+	for transform := range transformCount {
+		compareWithReference(t, func(random *rand.Rand) []float32 {
+			side, tileCount, channelCount := transform.GetSide(), 1+random.IntN(3), LaneCount*(1+random.IntN(3))
+			offsets, stride := random.Perm(tileCount*side*side), tileCount*channelCount+random.IntN(3)
+			for i := range offsets {
+				offsets[i] = (offsets[i] - 3) * channelCount
+			}
+			tiling := NewTiling(offsets, side, channelCount)
+			pixels, spectra := newRandomValues(random, len(offsets)*channelCount), newRandomValues(random, SpectrumLength*stride)
+			if transform < OutputTransform {
+				tiling.ComputeSpectra(transform, spectra, stride, pixels)
+				return spectra
+			}
+			epilogue := Epilogue{Slope: 0.2, AddendScale: 0.7}
+			if random.IntN(2) == 0 {
+				epilogue.Biases, epilogue.Addends = newRandomValues(random, channelCount), newRandomValues(random, len(pixels))
+			}
+			tiling.ComputePixels(transform, pixels, spectra, stride, epilogue)
+			return pixels
+		})
+	}
+}
+
+func TestBlurMatchesReference(t *testing.T) {
+	compareWithReference(t, func(random *rand.Rand) []float32 {
+		tapCount, channelCount := 2+random.IntN(maxBlurTapCount-1), LaneCount*(1+random.IntN(2))
+		taps := newRandomValues(random, tapCount*channelCount)
+		blur := Blur{1 + random.IntN(8), tapCount + random.IntN(4), channelCount, taps, random.IntN(tapCount)}
+		result := newRandomValues(random, 64*channelCount)
+		blur.Apply(result, newRandomValues(random, len(result)), random.IntN(2) == 0)
+		return result
+	})
+}
+
+func TestFilterBankMatchesReference(t *testing.T) {
+	compareWithReference(t, func(random *rand.Rand) []float32 {
+		const stride = 21
+		image := Operand{Values: newRandomValues(random, 6*stride), RowStride: stride}
+		responses := Operand{Values: newRandomValues(random, 6*stride*LaneCount), RowStride: stride * LaneCount}
+		weights, pooled := newRandomValues(random, FilterSize*FilterSize*LaneCount), newRandomValues(random, 8*LaneCount)
+		width := FilterTileWidth * (1 + random.IntN(4))
+		ApplyFilterBank(pooled, responses, image, weights, newRandomValues(random, LaneCount), width)
+		SumFilterResponses(image, responses, weights, width)
+		return slices.Concat(pooled, responses.Values, image.Values)
+	})
+}
+
+func TestNoiseMixMatchesReference(t *testing.T) {
+	compareWithReference(t, func(random *rand.Rand) []float32 {
+		const length = 600
+		mix := NoiseMix{newRandomValues(random, length), newRandomValues(random, length), 1 + random.IntN(3), 4 + 4*random.IntN(3), 0.4}
+		results := newRandomValues(random, 3*length)
+		mix.ComputeImage(results)
+		mix.ComputeGradients(results[length:], results[2*length:], newRandomValues(random, length))
+		return results
+	})
+}
+
+func TestApplySummedEqualsSumsPerChannel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		sums, values := newRandomValues(random, 1+random.IntN(1+random.IntN(80))), newRandomValues(random, random.IntN(900))
+		expected := slices.Clone(sums)
+		for i, value := range values {
+			expected[i%len(sums)] += value * value
+		}
+		ApplySummed(AddProduct, Constants{}, sums, values, values)
+		require.InDeltaSlice(t, expected, sums, 1e-2)
+	}
 }

@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"fmt"
-	"math"
 	"unsafe"
 )
 
@@ -59,10 +58,7 @@ func NewProduct(rows []Row, terms []Term, columnCount int) *Product {
 }
 
 func newOffsetPair(left, other int) offsetPair {
-	if min(left, other) < 0 || max(left, other) > math.MaxInt32/floatBytes {
-		panic(fmt.Sprintf("kernel: offset %d or %d is out of range", left, other))
-	}
-	return offsetPair{uint32(left * floatBytes), uint32(other * floatBytes)}
+	return offsetPair{convertOffset(left), convertOffset(other)}
 }
 
 // WithPairs returns p for operands whose elements are pairs of bfloat16 values, if hasPairs is set. A term is then the dot
@@ -73,24 +69,27 @@ func (p *Product) WithPairs(hasPairs bool) *Product {
 	return &changed
 }
 
-// Compute overwrites result with the product plus biases, which has one value per column.
-func (p *Product) Compute(result, biases, left, right []float32) {
+// Compute overwrites result with max(v, slope*v), where v is the product plus biases. Those have one value per column, or are nil.
+func (p *Product) Compute(result, biases, left, right []float32, slope float32) {
+	if biases == nil {
+		biases = zeros
+	}
 	checkLength("biases", len(biases), p.columnCount)
-	p.run(result, biases, 0, left, right)
+	p.run(result, biases, 0, left, right, slope)
 }
 
 // Accumulate adds the product to result.
 func (p *Product) Accumulate(result, left, right []float32) {
-	p.run(result, result, -1, left, right)
+	p.run(result, result, -1, left, right, 1)
 }
 
 // run starts each sum from initial, at the row's offset in the result masked with initialMask.
-func (p *Product) run(result, initial []float32, initialMask int, left, right []float32) {
+func (p *Product) run(result, initial []float32, initialMask int, left, right []float32, slope float32) {
 	checkLength("result", len(result), p.resultLength)
 	checkLength("left", len(left), p.leftLength)
 	checkLength("right", len(right), p.rightLength)
 	if active == nil || p.hasPairs && !HasBFloat16() {
-		p.runReference(result, initial, initialMask, left, right)
+		p.runReference(result, initial, initialMask, left, right, slope)
 		return
 	}
 	routines, blockSize := active.products, len(p.terms)
@@ -101,6 +100,10 @@ func (p *Product) run(result, initial []float32, initialMask int, left, right []
 		blockSize = termBlockSize
 	}
 	for firstTerm := 0; firstTerm < len(p.terms); firstTerm += blockSize {
+		var finalSlope *float32
+		if slope != 1 && firstTerm+blockSize >= len(p.terms) {
+			finalSlope = &slope
+		}
 		for column := 0; column < p.columnCount; {
 			width := active.countVectors(p.columnCount - column)
 			if width == len(routines)+1 { // Two medium tiles are faster than the widest and the narrowest.
@@ -109,7 +112,7 @@ func (p *Product) run(result, initial []float32, initialMask int, left, right []
 			width = min(width, len(routines))
 			callRoutine(routines[width-1], unsafe.Pointer(&productArguments{
 				result: getPointer(result[column:]), initial: getPointer(initial[column:]), initialMask: initialMask,
-				left: getPointer(left), right: getPointer(right[column:]),
+				left: getPointer(left), right: getPointer(right[column:]), slope: unsafe.Pointer(finalSlope),
 				rows: getPointer(p.rows), tileCount: (p.rowCount + active.tileRowCount - 1) / active.tileRowCount,
 				terms: getPointer(p.terms[firstTerm:]), termCount: min(blockSize, len(p.terms)-firstTerm),
 			}))
@@ -119,7 +122,7 @@ func (p *Product) run(result, initial []float32, initialMask int, left, right []
 	}
 }
 
-func (p *Product) runReference(result, initial []float32, initialMask int, left, right []float32) {
+func (p *Product) runReference(result, initial []float32, initialMask int, left, right []float32, slope float32) {
 	for _, row := range p.rows[:p.rowCount] {
 		sums := result[row.other/floatBytes:][:p.columnCount]
 		copy(sums, initial[int(row.other/floatBytes)&initialMask:])
@@ -132,6 +135,9 @@ func (p *Product) runReference(result, initial []float32, initialMask int, left,
 					sums[column] += factor * value
 				}
 			}
+		}
+		for column, sum := range sums {
+			sums[column] = max(sum, slope*sum)
 		}
 	}
 }

@@ -5,55 +5,87 @@ package kernel
 import "unsafe"
 
 var instructionSetAVX512 = instructionSet{
-	name:         "AVX512",
-	laneCount:    16,
-	tileRowCount: 8,
-	transpose:    0,
-	convertBytes: 1,
-	peak:         2,
-	products:     []routine{3, 4, 5},
-	pairProducts: []routine{6, 7, 8},
+	name:               "AVX512",
+	laneCount:          16,
+	tileRowCount:       8,
+	transpose:          0,
+	convertBytes:       1,
+	peak:               2,
+	filterBank:         3,
+	filterBankBackward: 4,
+	blurs:              [maxBlurTapCount + 1]routine{2: 5, 3: 6, 4: 7, 5: 8},
+	transforms: [transformCount]routine{
+		InputTransform:          9,
+		TileTransform:           10,
+		WeightTransform:         11,
+		OutputTransform:         12,
+		WeightGradientTransform: 13,
+	},
+	matrixProducts: []routine{14, 15},
+	products:       []routine{16, 17, 18},
+	pairProducts:   []routine{19, 20, 21},
 	elementwise: [functionCount]routine{
-		Copy:              9,
-		Combine:           10,
-		Scale:             11,
-		CombineFour:       12,
-		Multiply:          13,
-		AddProduct:        14,
-		LeakyReLU:         15,
-		LeakyReLUBackward: 16,
-		Gate:              17,
-		GateBackward:      18,
-		Clamp:             19,
-		ClampBackward:     20,
-		Adam:              21,
-		PackAdjacent:      22,
-		PackOperands:      23,
+		Copy:               22,
+		Clear:              23,
+		Combine:            24,
+		Scale:              25,
+		CombineFour:        26,
+		Multiply:           27,
+		AddProduct:         28,
+		LeakyReLU:          29,
+		LeakyReLUBackward:  30,
+		ActivationBackward: 31,
+		Add:                32,
+		Nesterov:           33,
+		Gate:               34,
+		GateBackward:       35,
+		Clamp:              36,
+		ClampBackward:      37,
+		Adam:               38,
+		PackAdjacent:       39,
+		PackOperands:       40,
 	},
 }
 
 var instructionSetAVX2 = instructionSet{
-	name:         "AVX2",
-	laneCount:    8,
-	tileRowCount: 6,
-	transpose:    24,
-	convertBytes: 25,
-	peak:         26,
-	products:     []routine{27, 28},
+	name:               "AVX2",
+	laneCount:          8,
+	tileRowCount:       6,
+	transpose:          41,
+	convertBytes:       42,
+	peak:               43,
+	filterBank:         44,
+	filterBankBackward: 45,
+	addNoise:           46,
+	addNoiseBackward:   47,
+	blurs:              [maxBlurTapCount + 1]routine{2: 48, 3: 49, 4: 50, 5: 51},
+	transforms: [transformCount]routine{
+		InputTransform:          52,
+		TileTransform:           53,
+		WeightTransform:         54,
+		OutputTransform:         55,
+		WeightGradientTransform: 56,
+	},
+	matrixProducts: []routine{57},
+	products:       []routine{58, 59},
 	elementwise: [functionCount]routine{
-		Copy:              29,
-		Combine:           30,
-		Scale:             31,
-		CombineFour:       32,
-		Multiply:          33,
-		AddProduct:        34,
-		LeakyReLU:         35,
-		LeakyReLUBackward: 36,
-		Gate:              37,
-		GateBackward:      38,
-		Clamp:             39,
-		ClampBackward:     40,
-		Adam:              41,
+		Copy:               60,
+		Clear:              61,
+		Combine:            62,
+		Scale:              63,
+		CombineFour:        64,
+		Multiply:           65,
+		AddProduct:         66,
+		LeakyReLU:          67,
+		LeakyReLUBackward:  68,
+		ActivationBackward: 69,
+		Add:                70,
+		Nesterov:           71,
+		Gate:               72,
+		GateBackward:       73,
+		Clamp:              74,
+		ClampBackward:      75,
+		Adam:               76,
 	},
 }
 
@@ -66,82 +98,152 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 2:
 		peakAVX512(arguments)
 	case 3:
-		product1AVX512(arguments)
+		filterBankAVX512(arguments)
 	case 4:
-		product2AVX512(arguments)
+		filterBankBackwardAVX512(arguments)
 	case 5:
-		product3AVX512(arguments)
+		blur2AVX512(arguments)
 	case 6:
-		pairProduct1AVX512(arguments)
+		blur3AVX512(arguments)
 	case 7:
-		pairProduct2AVX512(arguments)
+		blur4AVX512(arguments)
 	case 8:
-		pairProduct3AVX512(arguments)
+		blur5AVX512(arguments)
 	case 9:
-		applyCopyAVX512(arguments)
+		applyInputTransformAVX512(arguments)
 	case 10:
-		applyCombineAVX512(arguments)
+		applyTileTransformAVX512(arguments)
 	case 11:
-		applyScaleAVX512(arguments)
+		applyWeightTransformAVX512(arguments)
 	case 12:
-		applyCombineFourAVX512(arguments)
+		applyOutputTransformAVX512(arguments)
 	case 13:
-		applyMultiplyAVX512(arguments)
+		applyWeightGradientTransformAVX512(arguments)
 	case 14:
-		applyAddProductAVX512(arguments)
+		matrixProduct1AVX512(arguments)
 	case 15:
-		applyLeakyReLUAVX512(arguments)
+		matrixProduct2AVX512(arguments)
 	case 16:
-		applyLeakyReLUBackwardAVX512(arguments)
+		product1AVX512(arguments)
 	case 17:
-		applyGateAVX512(arguments)
+		product2AVX512(arguments)
 	case 18:
-		applyGateBackwardAVX512(arguments)
+		product3AVX512(arguments)
 	case 19:
-		applyClampAVX512(arguments)
+		pairProduct1AVX512(arguments)
 	case 20:
-		applyClampBackwardAVX512(arguments)
+		pairProduct2AVX512(arguments)
 	case 21:
-		applyAdamAVX512(arguments)
+		pairProduct3AVX512(arguments)
 	case 22:
-		applyPackAdjacentAVX512(arguments)
+		applyCopyAVX512(arguments)
 	case 23:
-		applyPackOperandsAVX512(arguments)
+		applyClearAVX512(arguments)
 	case 24:
-		transposeAVX2(arguments)
+		applyCombineAVX512(arguments)
 	case 25:
-		convertBytesAVX2(arguments)
+		applyScaleAVX512(arguments)
 	case 26:
-		peakAVX2(arguments)
+		applyCombineFourAVX512(arguments)
 	case 27:
-		product1AVX2(arguments)
+		applyMultiplyAVX512(arguments)
 	case 28:
-		product2AVX2(arguments)
+		applyAddProductAVX512(arguments)
 	case 29:
-		applyCopyAVX2(arguments)
+		applyLeakyReLUAVX512(arguments)
 	case 30:
-		applyCombineAVX2(arguments)
+		applyLeakyReLUBackwardAVX512(arguments)
 	case 31:
-		applyScaleAVX2(arguments)
+		applyActivationBackwardAVX512(arguments)
 	case 32:
-		applyCombineFourAVX2(arguments)
+		applyAddAVX512(arguments)
 	case 33:
-		applyMultiplyAVX2(arguments)
+		applyNesterovAVX512(arguments)
 	case 34:
-		applyAddProductAVX2(arguments)
+		applyGateAVX512(arguments)
 	case 35:
-		applyLeakyReLUAVX2(arguments)
+		applyGateBackwardAVX512(arguments)
 	case 36:
-		applyLeakyReLUBackwardAVX2(arguments)
+		applyClampAVX512(arguments)
 	case 37:
-		applyGateAVX2(arguments)
+		applyClampBackwardAVX512(arguments)
 	case 38:
-		applyGateBackwardAVX2(arguments)
+		applyAdamAVX512(arguments)
 	case 39:
-		applyClampAVX2(arguments)
+		applyPackAdjacentAVX512(arguments)
 	case 40:
-		applyClampBackwardAVX2(arguments)
+		applyPackOperandsAVX512(arguments)
 	case 41:
+		transposeAVX2(arguments)
+	case 42:
+		convertBytesAVX2(arguments)
+	case 43:
+		peakAVX2(arguments)
+	case 44:
+		filterBankAVX2(arguments)
+	case 45:
+		filterBankBackwardAVX2(arguments)
+	case 46:
+		addNoiseAVX2(arguments)
+	case 47:
+		addNoiseBackwardAVX2(arguments)
+	case 48:
+		blur2AVX2(arguments)
+	case 49:
+		blur3AVX2(arguments)
+	case 50:
+		blur4AVX2(arguments)
+	case 51:
+		blur5AVX2(arguments)
+	case 52:
+		applyInputTransformAVX2(arguments)
+	case 53:
+		applyTileTransformAVX2(arguments)
+	case 54:
+		applyWeightTransformAVX2(arguments)
+	case 55:
+		applyOutputTransformAVX2(arguments)
+	case 56:
+		applyWeightGradientTransformAVX2(arguments)
+	case 57:
+		matrixProduct2AVX2(arguments)
+	case 58:
+		product1AVX2(arguments)
+	case 59:
+		product2AVX2(arguments)
+	case 60:
+		applyCopyAVX2(arguments)
+	case 61:
+		applyClearAVX2(arguments)
+	case 62:
+		applyCombineAVX2(arguments)
+	case 63:
+		applyScaleAVX2(arguments)
+	case 64:
+		applyCombineFourAVX2(arguments)
+	case 65:
+		applyMultiplyAVX2(arguments)
+	case 66:
+		applyAddProductAVX2(arguments)
+	case 67:
+		applyLeakyReLUAVX2(arguments)
+	case 68:
+		applyLeakyReLUBackwardAVX2(arguments)
+	case 69:
+		applyActivationBackwardAVX2(arguments)
+	case 70:
+		applyAddAVX2(arguments)
+	case 71:
+		applyNesterovAVX2(arguments)
+	case 72:
+		applyGateAVX2(arguments)
+	case 73:
+		applyGateBackwardAVX2(arguments)
+	case 74:
+		applyClampAVX2(arguments)
+	case 75:
+		applyClampBackwardAVX2(arguments)
+	case 76:
 		applyAdamAVX2(arguments)
 	}
 }
@@ -154,6 +256,45 @@ func convertBytesAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func peakAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func filterBankAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func filterBankBackwardAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func blur2AVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func blur3AVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func blur4AVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func blur5AVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyInputTransformAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyTileTransformAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyWeightTransformAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyOutputTransformAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyWeightGradientTransformAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func matrixProduct1AVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func matrixProduct2AVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func product1AVX512(arguments unsafe.Pointer)
@@ -177,6 +318,9 @@ func pairProduct3AVX512(arguments unsafe.Pointer)
 func applyCopyAVX512(arguments unsafe.Pointer)
 
 //go:noescape
+func applyClearAVX512(arguments unsafe.Pointer)
+
+//go:noescape
 func applyCombineAVX512(arguments unsafe.Pointer)
 
 //go:noescape
@@ -196,6 +340,15 @@ func applyLeakyReLUAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func applyLeakyReLUBackwardAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyActivationBackwardAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyAddAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyNesterovAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func applyGateAVX512(arguments unsafe.Pointer)
@@ -228,6 +381,48 @@ func convertBytesAVX2(arguments unsafe.Pointer)
 func peakAVX2(arguments unsafe.Pointer)
 
 //go:noescape
+func filterBankAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func filterBankBackwardAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func addNoiseAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func addNoiseBackwardAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func blur2AVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func blur3AVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func blur4AVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func blur5AVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyInputTransformAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyTileTransformAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyWeightTransformAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyOutputTransformAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyWeightGradientTransformAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func matrixProduct2AVX2(arguments unsafe.Pointer)
+
+//go:noescape
 func product1AVX2(arguments unsafe.Pointer)
 
 //go:noescape
@@ -235,6 +430,9 @@ func product2AVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func applyCopyAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyClearAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func applyCombineAVX2(arguments unsafe.Pointer)
@@ -256,6 +454,15 @@ func applyLeakyReLUAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func applyLeakyReLUBackwardAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyActivationBackwardAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyAddAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyNesterovAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func applyGateAVX2(arguments unsafe.Pointer)

@@ -5,27 +5,44 @@ package kernel
 import "unsafe"
 
 var instructionSetNEON = instructionSet{
-	name:         "NEON",
-	laneCount:    4,
-	tileRowCount: 6,
-	transpose:    0,
-	convertBytes: 1,
-	peak:         2,
-	products:     []routine{3, 4, 5, 6},
+	name:               "NEON",
+	laneCount:          4,
+	tileRowCount:       6,
+	transpose:          0,
+	convertBytes:       1,
+	peak:               2,
+	filterBank:         3,
+	filterBankBackward: 4,
+	addNoise:           5,
+	addNoiseBackward:   6,
+	blurs:              [maxBlurTapCount + 1]routine{2: 7, 3: 8, 4: 9, 5: 10},
+	transforms: [transformCount]routine{
+		InputTransform:          11,
+		TileTransform:           12,
+		WeightTransform:         13,
+		OutputTransform:         14,
+		WeightGradientTransform: 15,
+	},
+	matrixProducts: []routine{16},
+	products:       []routine{17, 18, 19, 20},
 	elementwise: [functionCount]routine{
-		Copy:              7,
-		Combine:           8,
-		Scale:             9,
-		CombineFour:       10,
-		Multiply:          11,
-		AddProduct:        12,
-		LeakyReLU:         13,
-		LeakyReLUBackward: 14,
-		Gate:              15,
-		GateBackward:      16,
-		Clamp:             17,
-		ClampBackward:     18,
-		Adam:              19,
+		Copy:               21,
+		Clear:              22,
+		Combine:            23,
+		Scale:              24,
+		CombineFour:        25,
+		Multiply:           26,
+		AddProduct:         27,
+		LeakyReLU:          28,
+		LeakyReLUBackward:  29,
+		ActivationBackward: 30,
+		Add:                31,
+		Nesterov:           32,
+		Gate:               33,
+		GateBackward:       34,
+		Clamp:              35,
+		ClampBackward:      36,
+		Adam:               37,
 	},
 }
 
@@ -38,38 +55,74 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 2:
 		peakNEON(arguments)
 	case 3:
-		product1NEON(arguments)
+		filterBankNEON(arguments)
 	case 4:
-		product2NEON(arguments)
+		filterBankBackwardNEON(arguments)
 	case 5:
-		product3NEON(arguments)
+		addNoiseNEON(arguments)
 	case 6:
-		product4NEON(arguments)
+		addNoiseBackwardNEON(arguments)
 	case 7:
-		applyCopyNEON(arguments)
+		blur2NEON(arguments)
 	case 8:
-		applyCombineNEON(arguments)
+		blur3NEON(arguments)
 	case 9:
-		applyScaleNEON(arguments)
+		blur4NEON(arguments)
 	case 10:
-		applyCombineFourNEON(arguments)
+		blur5NEON(arguments)
 	case 11:
-		applyMultiplyNEON(arguments)
+		applyInputTransformNEON(arguments)
 	case 12:
-		applyAddProductNEON(arguments)
+		applyTileTransformNEON(arguments)
 	case 13:
-		applyLeakyReLUNEON(arguments)
+		applyWeightTransformNEON(arguments)
 	case 14:
-		applyLeakyReLUBackwardNEON(arguments)
+		applyOutputTransformNEON(arguments)
 	case 15:
-		applyGateNEON(arguments)
+		applyWeightGradientTransformNEON(arguments)
 	case 16:
-		applyGateBackwardNEON(arguments)
+		matrixProduct4NEON(arguments)
 	case 17:
-		applyClampNEON(arguments)
+		product1NEON(arguments)
 	case 18:
-		applyClampBackwardNEON(arguments)
+		product2NEON(arguments)
 	case 19:
+		product3NEON(arguments)
+	case 20:
+		product4NEON(arguments)
+	case 21:
+		applyCopyNEON(arguments)
+	case 22:
+		applyClearNEON(arguments)
+	case 23:
+		applyCombineNEON(arguments)
+	case 24:
+		applyScaleNEON(arguments)
+	case 25:
+		applyCombineFourNEON(arguments)
+	case 26:
+		applyMultiplyNEON(arguments)
+	case 27:
+		applyAddProductNEON(arguments)
+	case 28:
+		applyLeakyReLUNEON(arguments)
+	case 29:
+		applyLeakyReLUBackwardNEON(arguments)
+	case 30:
+		applyActivationBackwardNEON(arguments)
+	case 31:
+		applyAddNEON(arguments)
+	case 32:
+		applyNesterovNEON(arguments)
+	case 33:
+		applyGateNEON(arguments)
+	case 34:
+		applyGateBackwardNEON(arguments)
+	case 35:
+		applyClampNEON(arguments)
+	case 36:
+		applyClampBackwardNEON(arguments)
+	case 37:
 		applyAdamNEON(arguments)
 	}
 }
@@ -82,6 +135,48 @@ func convertBytesNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func peakNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func filterBankNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func filterBankBackwardNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func addNoiseNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func addNoiseBackwardNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func blur2NEON(arguments unsafe.Pointer)
+
+//go:noescape
+func blur3NEON(arguments unsafe.Pointer)
+
+//go:noescape
+func blur4NEON(arguments unsafe.Pointer)
+
+//go:noescape
+func blur5NEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyInputTransformNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyTileTransformNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyWeightTransformNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyOutputTransformNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyWeightGradientTransformNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func matrixProduct4NEON(arguments unsafe.Pointer)
 
 //go:noescape
 func product1NEON(arguments unsafe.Pointer)
@@ -97,6 +192,9 @@ func product4NEON(arguments unsafe.Pointer)
 
 //go:noescape
 func applyCopyNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyClearNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func applyCombineNEON(arguments unsafe.Pointer)
@@ -118,6 +216,15 @@ func applyLeakyReLUNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func applyLeakyReLUBackwardNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyActivationBackwardNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyAddNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyNesterovNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func applyGateNEON(arguments unsafe.Pointer)

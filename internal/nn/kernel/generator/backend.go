@@ -44,17 +44,26 @@ type backend interface {
 
 	loadInteger(destination register, source address)
 	loadUint32(destination register, source address)
+	// loadOffset loads an int32, and replaces a negative one with fallback.
+	loadOffset(destination register, source address, fallback register)
+	loadInt32(destination register, source address)
 	addInteger(destination register, source address)
+	subtractInteger(destination register, source address)
 	storeInteger(destination address, source register)
+	moveRegister(destination, source register)
 	andRegister(destination, source register)
 	addRegister(destination, source register)
 	addImmediate(destination register, value int)
 	defineLabel(label string)
 	emitJump(label string)
 	jumpIfLess(value register, limit int, label string)
+	jumpIfAtLeast(value register, limit int, label string)
 	decrementAndJumpIfNonzero(counter register, label string)
 
 	emitLoad(destination vector, source address)
+	// loadLanes loads the first laneCount lanes, a power of two, and zeroes the others.
+	loadLanes(destination vector, source address, laneCount int)
+	storeLanes(destination address, source vector, laneCount int)
 	// loadBytes converts one unsigned byte per lane.
 	loadBytes(destination vector, source address)
 	emitBroadcast(destination vector, source address)
@@ -75,4 +84,11 @@ type backend interface {
 	emitDeinterleave(left, right vector)
 	// prepareShuffles loads the constants of deinterleave.
 	prepareShuffles()
+}
+
+// narrowBackend is a backend with at most 8 lanes.
+type narrowBackend interface {
+	backend
+	// emitInterleave is the inverse of emitDeinterleave.
+	emitInterleave(left, right vector)
 }

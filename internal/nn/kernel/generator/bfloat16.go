@@ -57,17 +57,19 @@ var bfloat16Kernels = []elementwiseKernel{
 	{"PackAdjacent", 2, 0, func(e element) {
 		x, source := e.backend.(avx512), getMemory(e.operands[1])
 		source.Scale = 2
-		x.VMOVUPS(source, x.getVector(e.x))
-		x.VMOVUPS(source.Offset(e.getVectorBytes()), x.getVector(e.y))
+		emit, lanes := x.selectMove(e.x, min(2*e.laneCount, x.getTarget().laneCount))
+		if emit(source, lanes); e.laneCount == x.getTarget().laneCount {
+			x.VMOVUPS(source.Offset(e.getVectorBytes()), x.getVector(e.y))
+		}
 		x.emitWithRegisters(convertTwoVectors, e.x, e.y, e.x)
 		e.emitStore(e.operands[0], e.x)
 	}},
 	{"PackOperands", 3, 2, func(e element) {
 		const firstAndSecondOrThird = 0xea // A truth table of VPTERNLOGD.
 		x := e.backend.(avx512)
-		low, high := x.getVector(e.x), x.getVector(e.y)
-		x.VPADDD(getMemory(e.operands[1]), x.getVector(e.constants[0]), low)
-		x.VPADDD(getMemory(e.operands[2]), x.getVector(e.constants[0]), high)
+		low, high := x.getVector(e.readOperand(e.x, 1)), x.getVector(e.readOperand(e.y, 2))
+		x.VPADDD(low, x.getVector(e.constants[0]), low)
+		x.VPADDD(high, x.getVector(e.constants[0]), high)
 		x.VPSRLD(operand.U8(16), low, low)
 		x.VPTERNLOGD(operand.U8(firstAndSecondOrThird), low, x.getVector(e.constants[1]), high)
 		e.emitStore(e.operands[0], e.y)

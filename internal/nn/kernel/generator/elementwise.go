@@ -1,11 +1,13 @@
 package main
 
+import "slices"
+
 const operandBytes = 24 // Size of kernel.operandCursor: a pointer, a row stride and a block gap.
 
 var elementwiseArguments = argumentsType{
 	name:     "elementwiseArguments",
 	pointers: []string{"operands", "constants"},
-	integers: []string{"blockCount", "rowCount", "vectorCount", "zero"},
+	integers: []string{"blockCount", "rowCount", "columnCount", "zero"},
 }
 
 // element holds the addresses and registers of one vector of an element-wise routine.
@@ -14,6 +16,11 @@ type element struct {
 	operands   []address
 	constants  []vector
 	w, x, y, z vector // Scratch registers.
+	laneCount  int    // Less than a register has at the end of a row.
+}
+
+func (e element) emitStore(destination address, source vector) {
+	e.storeLanes(destination, source, e.laneCount)
 }
 
 // elementwiseKernel defines the kernel.Function of the same name.
@@ -25,7 +32,7 @@ type elementwiseKernel struct {
 
 // readOperand loads an operand into destination, and returns destination.
 func (e element) readOperand(destination vector, operandIndex int) vector {
-	e.emitLoad(destination, e.operands[operandIndex])
+	e.loadLanes(destination, e.operands[operandIndex], e.laneCount)
 	return destination
 }
 
@@ -41,6 +48,10 @@ func (e element) computeSigmoid(operandIndex int) {
 
 var elementwiseKernels = []elementwiseKernel{
 	{"Copy", 2, 0, func(e element) { e.emitStore(e.operands[0], e.readOperand(e.x, 1)) }},
+	{"Clear", 1, 0, func(e element) {
+		e.setZero(e.x)
+		e.emitStore(e.operands[0], e.x)
+	}},
 	{"Combine", 3, 3, func(e element) {
 		e.emitMove(e.y, e.constants[2])
 		e.multiplyAdd(e.y, e.readOperand(e.x, 1), e.constants[0])
@@ -67,13 +78,32 @@ var elementwiseKernels = []elementwiseKernel{
 		e.emitStore(e.operands[0], e.w)
 	}},
 	{"LeakyReLU", 2, 1, func(e element) {
-		e.emitOperation(multiply, e.y, e.readOperand(e.x, 1), e.constants[0])
-		e.emitOperation(maximum, e.y, e.y, e.x)
-		e.emitStore(e.operands[0], e.y)
+		e.applyLeakyReLU(e.readOperand(e.x, 1), e.constants[0], e.y)
+		e.emitStore(e.operands[0], e.x)
 	}},
 	{"LeakyReLUBackward", 3, 1, func(e element) {
 		e.scaleWhereNotPositive(e.readOperand(e.x, 1), e.constants[0], e.readOperand(e.y, 2))
 		e.emitStore(e.operands[0], e.x)
+	}},
+	{"ActivationBackward", 5, 2, func(e element) {
+		e.emitOperation(multiply, e.z, e.readOperand(e.z, 4), e.constants[1])
+		e.emitOperation(subtract, e.y, e.readOperand(e.y, 3), e.z)
+		e.scaleWhereNotPositive(e.readOperand(e.x, 2), e.constants[0], e.y)
+		e.emitStore(e.operands[1], e.x)
+		e.emitOperation(add, e.x, e.x, e.readOperand(e.w, 0))
+		e.emitStore(e.operands[0], e.x)
+	}},
+	{"Add", 2, 0, func(e element) {
+		e.emitOperation(add, e.x, e.readOperand(e.x, 0), e.readOperand(e.y, 1))
+		e.emitStore(e.operands[0], e.x)
+	}},
+	{"Nesterov", 2, 2, func(e element) {
+		e.emitOperation(multiply, e.x, e.readOperand(e.x, 1), e.constants[1])
+		e.emitMove(e.y, e.x)
+		e.multiplyAdd(e.y, e.readOperand(e.w, 0), e.constants[0])
+		e.emitStore(e.operands[0], e.y)
+		e.multiplyAdd(e.x, e.y, e.constants[0])
+		e.emitStore(e.operands[1], e.x)
 	}},
 	{"Gate", 3, 2, func(e element) {
 		e.computeSigmoid(2)
@@ -122,14 +152,11 @@ var elementwiseKernels = []elementwiseKernel{
 	}},
 }
 
-// emitElementwise emits the loops over blocks, rows and the vectors of a row.
+// emitElementwise emits the loops over blocks, rows and the vectors of a row. A row ends with steps of 4 lanes and of 1.
 func emitElementwise(r *routine, kernel elementwiseKernel) {
-	e := element{routine: r, constants: r.allocateVectors(kernel.constantCount)}
+	offset, table, remaining := r.allocateRegister(), r.loadArgument("operands"), r.allocateRegister()
+	e := element{routine: r, constants: r.loadConstants(offset, "constants", kernel.constantCount)}
 	e.w, e.x, e.y, e.z = r.allocateVector(), r.allocateVector(), r.allocateVector(), r.allocateVector()
-	offset, table := r.loadArgument("constants"), r.loadArgument("operands")
-	for i, constant := range e.constants {
-		r.emitBroadcast(constant, address{base: offset, displacement: 4 * i})
-	}
 	for i := range kernel.operandCount {
 		e.operands = append(e.operands, address{base: r.allocateRegister(), index: offset})
 		r.loadInteger(e.operands[i].base, address{base: table, displacement: i * operandBytes})
@@ -142,10 +169,20 @@ func emitElementwise(r *routine, kernel elementwiseKernel) {
 	r.emitLoop("blockCount", func() {
 		r.emitLoop("rowCount", func() {
 			r.loadInteger(offset, r.getArgument("zero"))
-			r.emitLoop("vectorCount", func() {
-				kernel.emit(e)
-				r.addImmediate(offset, r.getVectorBytes())
-			})
+			r.loadInteger(remaining, r.getArgument("columnCount"))
+			rowEnd := r.createLabel()
+			for _, e.laneCount = range slices.Compact([]int{r.getTarget().laneCount, 4, 1}) {
+				r.emitIfAtLeast(remaining, e.laneCount, func() {
+					start := r.createLabel()
+					r.defineLabel(start)
+					kernel.emit(e)
+					r.addImmediate(offset, 4*e.laneCount)
+					r.addImmediate(remaining, -e.laneCount)
+					r.jumpIfAtLeast(remaining, e.laneCount, start)
+					r.jumpIfLess(remaining, 1, rowEnd)
+				})
+			}
+			r.defineLabel(rowEnd)
 			advanceOperands(8)
 		})
 		advanceOperands(16)

@@ -70,7 +70,10 @@ func printAvo(context *build.Context) ([]byte, error) {
 
 func declareArguments() []byte {
 	source := []byte("package kernel\n\nimport \"unsafe\"\n")
-	for _, arguments := range []argumentsType{productArguments, elementwiseArguments, transposeArguments, conversionArguments} {
+	for _, arguments := range []argumentsType{
+		productArguments, matrixArguments, transformArguments, elementwiseArguments, transposeArguments, conversionArguments,
+		blurArguments, filterBankArguments, noiseArguments,
+	} {
 		source = fmt.Appendf(source, "\ntype %s struct {\n", arguments.name)
 		for _, name := range arguments.pointers {
 			source = fmt.Appendf(source, "%s unsafe.Pointer\n", name)
@@ -80,7 +83,7 @@ func declareArguments() []byte {
 		}
 		source = append(source, "}\n"...)
 	}
-	return source
+	return fmt.Appendf(source, "\nvar transformFactors = %#v\n", transformFactors)
 }
 
 // emitArchitecture emits the routines of each backend. It returns Go source with their declarations, an instructionSet
@@ -96,11 +99,35 @@ func emitArchitecture(backends ...backend) []byte {
 			emitter.endRoutine()
 			return len(names) - 1
 		}
+		defineField := func(name string, arguments argumentsType, emit func(*routine)) {
+			source = fmt.Appendf(source, "%s: %d,\n", name, define(name, arguments, emit))
+		}
 		source = fmt.Appendf(source, "\nvar instructionSet%s = instructionSet{\nname: %[1]q,\nlaneCount: %d,\ntileRowCount: %d,\n",
 			target.name, target.laneCount, target.tileRowCount)
-		source = fmt.Appendf(source, "transpose: %d,\n", define("transpose", transposeArguments, emitTranspose))
-		source = fmt.Appendf(source, "convertBytes: %d,\n", define("convertBytes", conversionArguments, emitConvertBytes))
-		source = fmt.Appendf(source, "peak: %d,\n", define("peak", productArguments, emitPeak))
+		defineField("transpose", transposeArguments, emitTranspose)
+		defineField("convertBytes", conversionArguments, emitConvertBytes)
+		defineField("peak", productArguments, emitPeak)
+		defineField("filterBank", filterBankArguments, emitFilterBank)
+		defineField("filterBankBackward", filterBankArguments, emitFilterBankBackward)
+		if _, isNarrow := emitter.(narrowBackend); isNarrow {
+			defineField("addNoise", noiseArguments, emitAddNoise)
+			defineField("addNoiseBackward", noiseArguments, emitAddNoiseBackward)
+		}
+		source = append(source, "blurs: [maxBlurTapCount + 1]routine{"...)
+		for tapCount := 2; tapCount <= maxBlurTapCount; tapCount++ {
+			emit := func(r *routine) { emitBlur(r, tapCount) }
+			source = fmt.Appendf(source, "%d: %d,", tapCount, define(fmt.Sprint("blur", tapCount), blurArguments, emit))
+		}
+		source = append(source, "},\ntransforms: [transformCount]routine{\n"...)
+		for _, transform := range tileTransforms {
+			source = fmt.Appendf(source, "%s: %d,\n", transform.name, define("apply"+transform.name, transformArguments, transform.emitRoutine))
+		}
+		source = append(source, "},\nmatrixProducts: []routine{"...)
+		for width := columnGroupSize / target.laneCount; width <= target.maxTileWidth; width *= 2 {
+			emit := func(r *routine) { emitMatrixProduct(r, width) }
+			source = fmt.Appendf(source, "%d,", define(fmt.Sprint("matrixProduct", width), matrixArguments, emit))
+		}
+		source = append(source, "},\n"...)
 		defineProducts := func(name string, accumulate accumulateFunction) {
 			source = fmt.Appendf(source, "%ss: []routine{", name)
 			for width := 1; width <= target.maxTileWidth; width++ {

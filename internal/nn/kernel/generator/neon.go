@@ -76,9 +76,28 @@ func (n *neon) loadUint32(destination register, source address) {
 	n.emitLine("MOVWU %s, R%d", n.resolveAddress(source), destination)
 }
 
+func (n *neon) loadInt32(destination register, source address) {
+	n.emitLine("MOVW %s, R%d", n.resolveAddress(source), destination)
+}
+
+func (n *neon) loadOffset(destination register, source address, fallback register) {
+	n.loadInt32(destination, source)
+	n.emitLine("CMP $0, R%d", destination)
+	n.emitLine("CSEL LT, R%d, R%d, R%[2]d", fallback, destination)
+}
+
 func (n *neon) addInteger(destination register, source address) {
 	n.emitLine("MOVD %s, %s", n.resolveAddress(source), neonScratchRegister)
 	n.emitLine("ADD %s, R%d", neonScratchRegister, destination)
+}
+
+func (n *neon) subtractInteger(destination register, source address) {
+	n.emitLine("MOVD %s, %s", n.resolveAddress(source), neonScratchRegister)
+	n.emitLine("SUB %s, R%d", neonScratchRegister, destination)
+}
+
+func (n *neon) moveRegister(destination, source register) {
+	n.emitLine("MOVD R%d, R%d", source, destination)
 }
 
 func (n *neon) storeInteger(destination address, source register) {
@@ -110,6 +129,11 @@ func (n *neon) jumpIfLess(value register, limit int, label string) {
 	n.emitLine("BLT %s", label)
 }
 
+func (n *neon) jumpIfAtLeast(value register, limit int, label string) {
+	n.emitLine("CMP $%d, R%d", limit, value)
+	n.emitLine("BGE %s", label)
+}
+
 func (n *neon) decrementAndJumpIfNonzero(counter register, label string) {
 	n.emitLine("SUBS $1, R%d", counter)
 	n.emitLine("BNE %s", label)
@@ -117,6 +141,16 @@ func (n *neon) decrementAndJumpIfNonzero(counter register, label string) {
 
 func (n *neon) emitLoad(destination vector, source address) {
 	n.emitLine("FMOVQ %s, F%d", n.resolveAddress(source), destination)
+}
+
+var neonMovesByLaneCount = map[int]string{1: "FMOVS", 4: "FMOVQ"}
+
+func (n *neon) loadLanes(destination vector, source address, laneCount int) {
+	n.emitLine("%s %s, F%d", neonMovesByLaneCount[laneCount], n.resolveAddress(source), destination)
+}
+
+func (n *neon) storeLanes(destination address, source vector, laneCount int) {
+	n.emitLine("%s F%d, %s", neonMovesByLaneCount[laneCount], source, n.resolveAddress(destination))
 }
 
 func (n *neon) loadBytes(destination vector, source address) {
@@ -177,6 +211,12 @@ func (n *neon) scaleWhereNotPositive(value, factor, condition vector) {
 func (n *neon) emitDeinterleave(left, right vector) {
 	n.emitLine("VUZP1 V%d.S4, V%d.S4, V%d.S4", right, left, neonScratchVector)
 	n.emitLine("VUZP2 V%d.S4, V%d.S4, V%[1]d.S4", right, left)
+	n.emitMove(left, neonScratchVector)
+}
+
+func (n *neon) emitInterleave(left, right vector) {
+	n.emitLine("VZIP1 V%d.S4, V%d.S4, V%d.S4", right, left, neonScratchVector)
+	n.emitLine("VZIP2 V%d.S4, V%d.S4, V%[1]d.S4", right, left)
 	n.emitMove(left, neonScratchVector)
 }
 

@@ -4,7 +4,7 @@ const offsetPairBytes = 8 // Size of kernel.offsetPair.
 
 var productArguments = argumentsType{
 	name:     "productArguments",
-	pointers: []string{"result", "initial", "left", "right", "rows", "terms"},
+	pointers: []string{"result", "initial", "left", "right", "rows", "terms", "slope"},
 	integers: []string{"initialMask", "rowOffsetBytes", "tileCount", "termCount"},
 }
 
@@ -54,48 +54,45 @@ func emitProduct(r *routine, width int, accumulate accumulateFunction) {
 		}
 	}
 
-	tileLoop, termLoop, lastTerm, termsEnd, end := r.createLabel(), r.createLabel(), r.createLabel(), r.createLabel(), r.createLabel()
-	r.defineLabel(tileLoop)
-	r.loadInteger(counter, r.getArgument("initialMask"))
-	visitResults("initial", true, r.emitLoad)
-	for i, left := range lefts {
-		r.loadUint32(left, address{base: table, displacement: i * offsetPairBytes})
-		r.addInteger(left, r.getArgument("left"))
-	}
-	if width == 1 {
-		r.setZeros(odd)
-	}
-
-	r.loadInteger(table, r.getArgument("terms"))
-	r.loadInteger(counter, r.getArgument("termCount"))
-	r.defineLabel(termLoop)
-	r.jumpIfLess(counter, 2, lastTerm)
-	emitTerm(even, 0)
-	emitTerm(odd, 1)
-	r.addImmediate(table, 2*offsetPairBytes)
-	r.addImmediate(counter, -2)
-	r.emitJump(termLoop)
-	r.defineLabel(lastTerm)
-	r.jumpIfLess(counter, 1, termsEnd)
-	emitTerm(even, 0)
-	r.defineLabel(termsEnd)
-
-	if width == 1 {
-		for i := range even {
-			r.emitOperation(add, even[i], even[i], odd[i])
+	r.emitCountdown(counter, "tileCount", func() {
+		r.loadInteger(counter, r.getArgument("initialMask"))
+		visitResults("initial", true, r.emitLoad)
+		for i, left := range lefts {
+			r.loadUint32(left, address{base: table, displacement: i * offsetPairBytes})
+			r.addInteger(left, r.getArgument("left"))
 		}
-	}
-	visitResults("result", false, func(accumulator vector, destination address) { r.emitStore(destination, accumulator) })
-	addToArgument := func(name string, value int) {
-		r.loadInteger(counter, r.getArgument(name))
-		r.addImmediate(counter, value)
-		r.storeInteger(r.getArgument(name), counter)
-	}
-	addToArgument("rowOffsetBytes", rowCount*offsetPairBytes)
-	addToArgument("tileCount", -1)
-	r.jumpIfLess(counter, 1, end)
-	r.emitJump(tileLoop)
-	r.defineLabel(end)
+		if width == 1 {
+			r.setZeros(odd)
+		}
+
+		r.loadInteger(table, r.getArgument("terms"))
+		r.loadInteger(counter, r.getArgument("termCount"))
+		r.emitIfAtLeast(counter, 2, func() {
+			start := r.createLabel()
+			r.defineLabel(start)
+			emitTerm(even, 0)
+			emitTerm(odd, 1)
+			r.addImmediate(table, 2*offsetPairBytes)
+			r.addImmediate(counter, -2)
+			r.jumpIfAtLeast(counter, 2, start)
+		})
+		r.emitIfAtLeast(counter, 1, func() { emitTerm(even, 0) })
+
+		if width == 1 {
+			for i := range even {
+				r.emitOperation(add, even[i], even[i], odd[i])
+			}
+		}
+		r.loadInteger(first, r.getArgument("slope"))
+		r.emitIfAtLeast(first, 1, func() { // The pointer is not nil.
+			r.emitBroadcast(rights[0], address{base: first})
+			for _, accumulator := range even {
+				r.applyLeakyReLU(accumulator, rights[0], scratch)
+			}
+		})
+		visitResults("result", false, func(accumulator vector, destination address) { r.emitStore(destination, accumulator) })
+		r.addToArgument(counter, "rowOffsetBytes", rowCount*offsetPairBytes)
+	})
 }
 
 // emitPeak emits termCount iterations of 12 independent multiply-adds on registers, which measure the processor's limit.

@@ -52,6 +52,10 @@ func (r *routine) allocateVectors(count int) []vector {
 	return allocated
 }
 
+func (r *routine) releaseVectors(vectors ...vector) {
+	r.freeVectors = append(r.freeVectors, vectors...)
+}
+
 func (r *routine) setZeros(vectors []vector) {
 	for _, zeroed := range vectors {
 		r.setZero(zeroed)
@@ -91,6 +95,58 @@ func (r *routine) emitLoopWith(counter register, countName string, emitBody func
 	r.defineLabel(label)
 	emitBody()
 	r.decrementAndJumpIfNonzero(counter, label)
+}
+
+// emitRepeated emits a loop with a constant iteration count. The routine has an argument "zero".
+func (r *routine) emitRepeated(counter register, count int, emitBody func()) {
+	label := r.createLabel()
+	r.loadInteger(counter, r.getArgument("zero"))
+	r.defineLabel(label)
+	emitBody()
+	r.addImmediate(counter, 1)
+	r.jumpIfLess(counter, count, label)
+}
+
+// emitCountdown emits a loop that decrements the argument countName, which may be 0. The body may overwrite scratch.
+func (r *routine) emitCountdown(scratch register, countName string, emitBody func()) {
+	start := r.createLabel()
+	r.defineLabel(start)
+	r.loadInteger(scratch, r.getArgument(countName))
+	r.emitIfAtLeast(scratch, 1, func() {
+		r.addImmediate(scratch, -1)
+		r.storeInteger(r.getArgument(countName), scratch)
+		emitBody()
+		r.emitJump(start)
+	})
+}
+
+func (r *routine) emitIfAtLeast(value register, limit int, emitBody func()) {
+	end := r.createLabel()
+	r.jumpIfLess(value, limit, end)
+	emitBody()
+	r.defineLabel(end)
+}
+
+func (r *routine) addToArgument(scratch register, name string, value int) {
+	r.loadInteger(scratch, r.getArgument(name))
+	r.addImmediate(scratch, value)
+	r.storeInteger(r.getArgument(name), scratch)
+}
+
+// loadConstants broadcasts the first count floats of the argument name. It overwrites scratch.
+func (r *routine) loadConstants(scratch register, name string, count int) []vector {
+	constants := r.allocateVectors(count)
+	r.loadInteger(scratch, r.getArgument(name))
+	for i, constant := range constants {
+		r.emitBroadcast(constant, address{base: scratch, displacement: 4 * i})
+	}
+	return constants
+}
+
+// applyLeakyReLU sets value to max(value, slope*value). It overwrites scratch.
+func (r *routine) applyLeakyReLU(value, slope, scratch vector) {
+	r.emitOperation(multiply, scratch, value, slope)
+	r.emitOperation(maximum, value, scratch, value)
 }
 
 func (r *routine) getVectorBytes() int { return 4 * r.getTarget().laneCount }

@@ -56,8 +56,26 @@ func (x x86) loadUint32(destination register, source address) {
 	x.MOVL(getMemory(source), x86Registers[destination].(reg.GP).As32())
 }
 
+func (x x86) loadInt32(destination register, source address) {
+	x.MOVLQSX(getMemory(source), x86Registers[destination])
+}
+
+func (x x86) loadOffset(destination register, source address, fallback register) {
+	x.loadInt32(destination, source)
+	x.TESTQ(x86Registers[destination], x86Registers[destination])
+	x.CMOVQLT(x86Registers[fallback], x86Registers[destination])
+}
+
 func (x x86) addInteger(destination register, source address) {
 	x.ADDQ(getMemory(source), x86Registers[destination])
+}
+
+func (x x86) subtractInteger(destination register, source address) {
+	x.SUBQ(getMemory(source), x86Registers[destination])
+}
+
+func (x x86) moveRegister(destination, source register) {
+	x.MOVQ(x86Registers[source], x86Registers[destination])
 }
 
 func (x x86) storeInteger(destination address, source register) {
@@ -85,6 +103,11 @@ func (x x86) jumpIfLess(value register, limit int, label string) {
 	x.JL(operand.LabelRef(label))
 }
 
+func (x x86) jumpIfAtLeast(value register, limit int, label string) {
+	x.CMPQ(x86Registers[value], operand.I32(limit))
+	x.JGE(operand.LabelRef(label))
+}
+
 func (x x86) decrementAndJumpIfNonzero(counter register, label string) {
 	x.DECQ(x86Registers[counter])
 	x.JNZ(operand.LabelRef(label))
@@ -92,6 +115,25 @@ func (x x86) decrementAndJumpIfNonzero(counter register, label string) {
 
 func (x x86) emitLoad(destination vector, source address) {
 	x.VMOVUPS(getMemory(source), x.getVector(destination))
+}
+
+// selectMove returns the instruction and the register that move laneCount lanes of index.
+func (x x86) selectMove(index vector, laneCount int) (func(...operand.Op), reg.Register) {
+	emit, isScalar := map[int]func(...operand.Op){1: x.VMOVSS, 2: x.VMOVSD}[laneCount]
+	if !isScalar {
+		emit = x.VMOVUPS
+	}
+	return emit, reg.Vector.Lookup(reg.Index(index), map[int]reg.Spec{4: reg.S128, 8: reg.S256, 16: reg.S512}[max(laneCount, 4)])
+}
+
+func (x x86) loadLanes(destination vector, source address, laneCount int) {
+	emit, lanes := x.selectMove(destination, laneCount)
+	emit(getMemory(source), lanes)
+}
+
+func (x x86) storeLanes(destination address, source vector, laneCount int) {
+	emit, lanes := x.selectMove(source, laneCount)
+	emit(lanes, getMemory(destination))
 }
 
 func (x x86) loadBytes(destination vector, source address) {
@@ -228,4 +270,13 @@ func (x avx2) emitDeinterleave(left, right vector) {
 	x.VSHUFPS(operand.U8(selectOddLanes), x.getVector(right), x.getVector(left), x.getVector(right))
 	x.VPERMPD(operand.U8(orderQuarters0213), reg.Y15, x.getVector(left))
 	x.VPERMPD(operand.U8(orderQuarters0213), x.getVector(right), x.getVector(right))
+}
+
+func (x avx2) emitInterleave(left, right vector) {
+	const selectLowHalves, selectHighHalves = 0x20, 0x31
+	checkScratchIsFree(left, right)
+	x.VUNPCKLPS(x.getVector(right), x.getVector(left), reg.Y15)
+	x.VUNPCKHPS(x.getVector(right), x.getVector(left), x.getVector(right))
+	x.VPERM2F128(operand.U8(selectLowHalves), x.getVector(right), reg.Y15, x.getVector(left))
+	x.VPERM2F128(operand.U8(selectHighHalves), x.getVector(right), reg.Y15, x.getVector(right))
 }
