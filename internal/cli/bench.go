@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/hugepages"
 	"github.com/sketchmix/sketchmix/internal/lab/bench"
 )
 
@@ -45,6 +46,9 @@ with weights for --weight-retention (see "sketchmix admin settings").`,
 			return err
 		}
 		debug.SetGCPercent(300) // A collection delays the clients, which counts as latency.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go hugepages.AdviseHeap(ctx)
 		report, err := bench.Run(ctx, config)
 		if err != nil {
 			return err

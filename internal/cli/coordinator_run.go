@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/hugepages"
 	"github.com/sketchmix/sketchmix/internal/retired"
 )
 
@@ -45,7 +47,10 @@ On SIGTERM or SIGINT it transfers its leadership and exits.`,
 		if *proxyURL == "" {
 			dial = nil // A server's HTTPS_PROXY is meant for the Internet, and replication must not depend on it.
 		}
-		return coordinator.Run(command.Context(), coordinator.Config{
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		go hugepages.AdviseHeap(ctx)
+		return coordinator.Run(ctx, coordinator.Config{
 			Home: getHome(command), Models: gan.ListDefinitions(), RetiredModels: retired.ListModelNames(),
 			Dial: dial, Logger: newLogger(command),
 			Release: getBuildVersion(), ShouldTuneHeap: true,
