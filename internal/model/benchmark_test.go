@@ -46,6 +46,7 @@ func BenchmarkCodec(b *testing.B) {
 			_, round.Residual, err = layout.ComputeUpdate(round)
 			require.NoError(b, err)
 		})
+		b.Logf("%s: a delta has %d bytes, and the residual %d", regime.name, len(payloads[0]), len(round.Residual))
 		runBenchmark("level-1-average", cohortSize, func(cohort [][]byte) {
 			_, err := layout.AverageDeltas(0, cohort, apiv1.MaxBudgetBytes)
 			require.NoError(b, err)

@@ -1,11 +1,16 @@
 package model
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
 
 // bitReader reads bit fields from the least significant bit. Bits past the end read as zero; see isOverrun.
 type bitReader struct {
 	data     []byte
 	position int // in bits
+	planeCoding
 }
 
 // peekWord returns at least 57 bits, starting at position.
@@ -52,6 +57,7 @@ type bitWriter struct {
 	data         []byte
 	pending      uint64
 	pendingCount uint // below 64
+	planeCoding
 }
 
 // writeBits appends value, which must be below 1 << bitCount. bitCount is at most 64.
@@ -67,12 +73,15 @@ func (w *bitWriter) writeBits(value uint64, bitCount int) {
 
 // writeBitmap appends the first bitCount bits of source. The rest of the last word must be zero.
 func (w *bitWriter) writeBitmap(source []uint64, bitCount int) {
-	data, pending, shift := w.data, w.pending, w.pendingCount&63
-	for _, word := range source[:bitCount/64] {
-		data = binary.LittleEndian.AppendUint64(data, pending|word<<shift)
-		pending = word >> 1 >> (63 - shift)
+	start, pending, shift := len(w.data), w.pending, int(w.pendingCount&63)
+	w.data = slices.Grow(w.data, bitCount/64*8)[:start+bitCount/64*8]
+	target, carryMask := w.data[start:], uint64(1)<<shift-1
+	for i, word := range source[:bitCount/64] {
+		word = bits.RotateLeft64(word, shift)
+		binary.LittleEndian.PutUint64(target[8*i:8*i+8:8*i+8], pending|word&^carryMask)
+		pending = word & carryMask
 	}
-	w.data, w.pending = data, pending
+	w.pending = pending
 	if bitCount%64 != 0 {
 		w.writeBits(source[bitCount/64], bitCount%64)
 	}

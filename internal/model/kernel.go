@@ -18,7 +18,8 @@ type levelKernels[Level levelType] struct {
 	addScaled      func(target []int32, levels []Level, step int32)
 }
 
-// narrowKernels process levels as bytes, four times as many per instruction.
+// narrowKernels process levels as bytes, four times as many per instruction. They may overwrite the elements that follow a
+// slice of bytes in its levelBuffer.
 type narrowKernels struct {
 	levelKernels[int8]
 	// narrowLevels copies source to target, and reports whether no magnitude is above math.MaxInt8.
@@ -28,11 +29,11 @@ type narrowKernels struct {
 // kernelSet holds all kernels of one instruction set.
 type kernelSet struct {
 	levelKernels[int32]
-	divideRounded func(target, source []int32, by divisor)
-	copyShifted   func(target []uint64, source []byte, shift uint)
-	encodeGaps    func(code *gapCode, plane []uint64)
-	decodeGaps    func(code *gapCode, plane *bitmap, bitCount int) bool
-	// narrow is nil unless the instruction set can compress and expand bytes.
+	divisionKernels
+	copyShifted func(target []uint64, source []byte, shift uint)
+	encodeGaps  func(code *gapCode, plane []uint64)
+	decodeGaps  func(code *gapCode, plane *bitmap, bitCount int) bool
+	// narrow is nil in the plain set, where bytes are no faster.
 	narrow *narrowKernels
 }
 
@@ -44,7 +45,7 @@ func newPlainLevelKernels[Level levelType]() levelKernels[Level] {
 }
 
 var plainKernels = kernelSet{
-	newPlainLevelKernels[int32](), divideRoundedPlain, copyShiftedPlain, encodeGapsPlain, decodeGapsPlain, nil,
+	newPlainLevelKernels[int32](), plainDivisionKernels, copyShiftedPlain, encodeGapsPlain, decodeGapsPlain, nil,
 }
 
 // kernels is the fastest of the sets that this CPU supports.
@@ -131,36 +132,6 @@ func sumSquaresPlain[Level levelType](values []Level) (sum uint64) {
 func addScaledPlain[Level levelType](target []int32, levels []Level, step int32) {
 	for i, level := range levels[:len(target)] {
 		target[i] = max(-maxMagnitude, min(target[i]+int32(level)*step, maxMagnitude))
-	}
-}
-
-// rounding says how values are rounded to levels. The value at index i of a block is divided by count * step, and its
-// magnitude is rounded down after adding the fraction (firstDither + i * ditherIncrement) mod 2^32 / 2^32.
-type rounding struct {
-	count, firstDither, ditherIncrement uint32
-}
-
-var roundToNearest = rounding{count: 1, firstDither: 1 << 31}
-
-// divisor divides by multiplication, exactly for every numerator below 2^31.
-type divisor struct {
-	value, multiplier, shift, firstDither, ditherIncrement uint32
-}
-
-func (r rounding) newDivisor(step int32) divisor {
-	value := r.count * uint32(step)
-	shift := 31 + uint32(bits.Len32(value-1))
-	return divisor{value, uint32((1<<shift + uint64(value) - 1) / uint64(value)), shift, r.firstDither, r.ditherIncrement}
-}
-
-// divideRoundedPlain sets target to the levels of source. Each magnitude plus the divisor must be at most 2^31.
-func divideRoundedPlain(target, source []int32, by divisor) {
-	dither := by.firstDither
-	for i, value := range source[:len(target)] {
-		sign := value >> 31
-		numerator := uint64((value^sign)-sign) + uint64(dither)*uint64(by.value)>>32
-		target[i] = (int32(numerator*uint64(by.multiplier)>>(by.shift&63)) ^ sign) - sign
-		dither += by.ditherIncrement
 	}
 }
 

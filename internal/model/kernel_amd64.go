@@ -1,40 +1,97 @@
 package model
 
-import "golang.org/x/sys/cpu"
+import (
+	"math"
 
-// For each byte, setBitIndices lists the indices of its set bits. setBitRanks has 8 plus the rank of each set bit, and 0
-// for a clear one. With VPERMD they replace the compress and expand instructions that AVX2 lacks.
-var setBitIndices, setBitRanks [256][8]uint8
+	"golang.org/x/sys/cpu"
+)
+
+// These tables replace the compress and expand instructions that AVX2 lacks. For each byte, setBitIndices lists the indices
+// of its set bits. For VPERMD, setBitRanks has 8 plus the rank of each set bit, and 0 for a clear one. For VPSHUFB,
+// expansionShuffles has the rank, and 0x80 for a clear bit. The last row exists because VPSHUFB loads 16 bytes.
+var setBitIndices, setBitRanks, expansionShuffles [256 + 1][8]uint8
 
 func init() {
-	for pattern := range setBitIndices {
+	for pattern := range 256 {
 		var rank uint8
 		for index := range uint8(8) {
-			if pattern>>index&1 != 0 {
-				setBitIndices[pattern][rank], setBitRanks[pattern][index] = index, 8+rank
+			if expansionShuffles[pattern][index] = 0x80; pattern>>index&1 != 0 {
+				setBitIndices[pattern][rank], setBitRanks[pattern][index], expansionShuffles[pattern][index] = index, 8+rank, rank
 				rank++
 			}
 		}
 	}
-	if cpu.X86.HasAVX2 && cpu.X86.HasBMI2 {
-		wide := levelKernels[int32]{
-			compactNonzeroAVX2, expandNonzeroAVX2, splitSignsAVX2, mergeSignsAVX2,
-			shiftOutBitsAVX2, shiftInBitsAVX2, sumSquaresAVX2, addScaledAVX2,
-		}
-		addKernels(kernelSet{wide, divideRoundedAVX2, copyShiftedAVX2, newGapEncoder(measureGapsAVX2), decodeGapsBMI2, nil})
+	if !cpu.X86.HasAVX2 || !cpu.X86.HasBMI2 {
+		return
 	}
-	if cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2 {
-		wide := levelKernels[int32]{
-			compactNonzeroAVX512, expandNonzeroAVX512, splitSignsAVX512, mergeSignsAVX512,
-			shiftOutBitsAVX512, shiftInBitsAVX512, sumSquaresAVX512, addScaledAVX512,
-		}
-		narrow := &narrowKernels{levelKernels[int8]{
-			compactNonzeroNarrow, expandNonzeroNarrow, splitSignsNarrow, mergeSignsNarrow,
-			shiftOutBitsNarrow, shiftInBitsNarrow, sumSquaresNarrow, addScaledNarrow,
-		}, narrowLevelsAVX512}
-		encodeGaps := newGapEncoder(measureGapsAVX512)
-		addKernels(kernelSet{wide, divideRoundedAVX512, copyShiftedAVX512, encodeGaps, decodeGapsBMI2, narrow})
+	wide := levelKernels[int32]{
+		compactNonzeroAVX2, expandNonzeroAVX2, splitSignsAVX2, mergeSignsAVX2,
+		shiftOutBitsAVX2, shiftInBitsAVX2, sumSquaresAVX2, addScaledAVX2,
 	}
+	narrow := &narrowKernels{levelKernels[int8]{
+		compactNonzeroNarrowAVX2, expandNonzeroNarrowAVX2, splitSignsNarrowAVX2, mergeSignsNarrowAVX2,
+		shiftOutBitsNarrowAVX2, shiftInBitsNarrowAVX2, sumSquaresNarrowAVX2, addScaledNarrowAVX2,
+	}, narrowLevelsAVX2}
+	division := addPlainTails(divisionKernels{divideRoundedAVX2, fitLevelsAVX2, divideErrorsAVX2})
+	addKernels(kernelSet{wide, division, copyShiftedAVX2, newGapEncoder(measureGapsAVX2), decodeGapsBMI2, narrow})
+	if !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VL || !cpu.X86.HasAVX512VBMI2 {
+		return
+	}
+	// Only checkpoints and heads have blocks that need the other wide kernels.
+	wide.sumSquares, wide.addScaled = sumSquaresAVX512, addScaledAVX512
+	narrow = &narrowKernels{levelKernels[int8]{
+		compactNonzeroNarrow, expandNonzeroNarrow, splitSignsNarrow, mergeSignsNarrow,
+		shiftOutBitsNarrow, shiftInBitsNarrow, sumSquaresNarrow, addScaledNarrow,
+	}, narrowLevelsAVX512}
+	division = addPlainTails(divisionKernels{divideRoundedAVX512, fitLevelsAVX512, divideErrorsAVX512})
+	addKernels(kernelSet{wide, division, copyShiftedAVX512, newGapEncoder(measureGapsAVX512), decodeGapsBMI2, narrow})
+}
+
+// addPlainTails completes kernels that take only a positive multiple of 16 values.
+func addPlainTails(vector divisionKernels) divisionKernels {
+	skipDithers := func(by divisor, count int) divisor {
+		by.firstDither += uint32(count) * by.ditherIncrement
+		return by
+	}
+	return divisionKernels{
+		divideRounded: func(levels, values []int32, by divisor) {
+			count := len(levels) &^ 15
+			if count > 0 {
+				vector.divideRounded(levels[:count], values[:count], by)
+			}
+			divideRoundedPlain(levels[count:], values[count:], skipDithers(by, count))
+		},
+		fitLevels: func(levels, values []int32, nearest divisor) (levelSquareSum, product uint64) {
+			count := len(levels) &^ 15
+			if count > 0 {
+				levelSquareSum, product = vector.fitLevels(levels[:count], values[:count], nearest)
+			}
+			tailSquareSum, tailProduct := fitLevelsPlain(levels[count:], values[count:], nearest)
+			return levelSquareSum + tailSquareSum, product + tailProduct
+		},
+		divideErrors: func(levels, values []int32, nearest divisor, decodingStep int32, by divisor) {
+			count := len(levels) &^ 15
+			if count > 0 {
+				vector.divideErrors(levels[:count], values[:count], nearest, decodingStep, by)
+			}
+			divideErrorsPlain(levels[count:], values[count:], nearest, decodingStep, skipDithers(by, count))
+		},
+	}
+}
+
+func addScaledNarrowAVX2(target []int32, levels []int8, step int32) {
+	count := len(target) &^ 63
+	addScaledVectorsAVX2(target, levels, step)
+	addScaledPlain(target[count:], levels[count:], step)
+}
+
+func narrowLevelsAVX2(target []int8, source []int32) bool {
+	for i := len(target) &^ 63; i < len(target); i++ {
+		if target[i] = int8(source[i]); source[i] < -math.MaxInt8 || source[i] > math.MaxInt8 {
+			return false
+		}
+	}
+	return narrowVectorsAVX2(target, source)
 }
 
 func addKernels(faster kernelSet) {
@@ -68,15 +125,11 @@ func newGapEncoder(measureGaps func(gaps *gapBuffer, plane []uint64) int) func(*
 func decodeDenseGapsBMI2(code *gapCode, plane *bitmap, bitCount int, slotBases uint64) bool
 func measureGapsAVX512(gaps *gapBuffer, plane []uint64) int
 func packGapsBMI2(code *gapCode, gaps *gapBuffer, gapCount int) bool
-func compactNonzeroAVX512(target *levelBuffer[int32], plane *bitmap, source []int32, decrement int32) int
-func expandNonzeroAVX512(target []int32, plane *bitmap, source []int32, increment int32)
-func splitSignsAVX512(values []int32, signs *bitmap) uint64
-func mergeSignsAVX512(values []int32, signs *bitmap)
-func shiftOutBitsAVX512(values []int32, plane *bitmap)
-func shiftInBitsAVX512(values []int32, plane *bitmap)
 func sumSquaresAVX512(values []int32) uint64
 func addScaledAVX512(target, levels []int32, step int32)
-func divideRoundedAVX512(target, source []int32, by divisor)
+func divideRoundedAVX512(levels, values []int32, by divisor)
+func fitLevelsAVX512(levels, values []int32, nearest divisor) (levelSquareSum, product uint64)
+func divideErrorsAVX512(levels, values []int32, nearest divisor, decodingStep int32, by divisor)
 func copyShiftedAVX512(target []uint64, source []byte, shift uint)
 func narrowLevelsAVX512(target []int8, source []int32) bool
 
@@ -98,5 +151,17 @@ func shiftOutBitsAVX2(values []int32, plane *bitmap)
 func shiftInBitsAVX2(values []int32, plane *bitmap)
 func sumSquaresAVX2(values []int32) uint64
 func addScaledAVX2(target, levels []int32, step int32)
-func divideRoundedAVX2(target, source []int32, by divisor)
+func divideRoundedAVX2(levels, values []int32, by divisor)
+func fitLevelsAVX2(levels, values []int32, nearest divisor) (levelSquareSum, product uint64)
+func divideErrorsAVX2(levels, values []int32, nearest divisor, decodingStep int32, by divisor)
 func copyShiftedAVX2(target []uint64, source []byte, shift uint)
+
+func compactNonzeroNarrowAVX2(target *levelBuffer[int8], plane *bitmap, source []int8, decrement int8) int
+func expandNonzeroNarrowAVX2(target []int8, plane *bitmap, source []int8, increment int8)
+func splitSignsNarrowAVX2(values []int8, signs *bitmap) uint64
+func mergeSignsNarrowAVX2(values []int8, signs *bitmap)
+func shiftOutBitsNarrowAVX2(values []int8, plane *bitmap)
+func shiftInBitsNarrowAVX2(values []int8, plane *bitmap)
+func sumSquaresNarrowAVX2(values []int8) uint64
+func addScaledVectorsAVX2(target []int32, levels []int8, step int32)
+func narrowVectorsAVX2(target []int8, source []int32) bool

@@ -242,49 +242,6 @@ TEXT ·addScaledAVX2(SB), NOSPLIT, $0-52
 	VZEROUPPER
 	RET
 
-// Y8 is the divisor, Y10 the multiplier and Y11 the shift. Y6 holds the dithers and Y7 their increment.
-// Y2 computes the even lanes and Y3 the odd lanes, in 64 bits.
-// Callers process the next block of a vector soon, so its load from memory overlaps with this arithmetic.
-#define DIVIDE(LOAD, STORE) \
-	PREFETCHT1 (4*const_blockSize)(SI)(AX*4) \
-	LOAD((SI)(AX*4), Y1) \
-	VPABSD   Y1, Y0      \
-	VPSRLQ   $32, Y6, Y3 \
-	VPMULUDQ Y8, Y6, Y2  \
-	VPMULUDQ Y8, Y3, Y3  \
-	VPADDD   Y7, Y6, Y6  \
-	VPSRLQ   $32, Y2, Y2 \
-	VPADDD   Y0, Y2, Y2  \
-	VPADDD   Y0, Y3, Y3  \
-	VPSRLQ   $32, Y3, Y3 \
-	VPMULUDQ Y10, Y2, Y2 \
-	VPMULUDQ Y10, Y3, Y3 \
-	VPSRLVQ  Y11, Y2, Y2 \
-	VPSRLVQ  Y11, Y3, Y3 \
-	VPSLLQ   $32, Y3, Y3 \
-	VPOR     Y3, Y2, Y2  \
-	VPSIGND  Y1, Y2, Y2  \
-	STORE(Y2, (DI)(AX*4))
-
-TEXT ·divideRoundedAVX2(SB), NOSPLIT, $0-68
-	MOVQ         target_base+0(FP), DI
-	MOVQ         target_len+8(FP), CX
-	MOVQ         source_base+24(FP), SI
-	BROADCAST(by_value+48(FP), Y8)
-	BROADCAST(by_multiplier+52(FP), Y10)
-	MOVL         by_shift+56(FP), DX
-	VMOVQ        DX, X0
-	VPBROADCASTQ X0, Y11
-	BROADCAST(by_firstDither+60(FP), Y6)
-	BROADCAST(by_ditherIncrement+64(FP), Y7)
-	VPMOVZXBD    ·setBitIndices+2040(SB), Y0
-	VPMULLD      Y7, Y0, Y0
-	VPADDD       Y0, Y6, Y6
-	VPSLLD       $3, Y7, Y7
-	FOR_EACH_VECTOR(DIVIDE)
-	VZEROUPPER
-	RET
-
 // A value here is half of a word. X1 is the shift, and X2 is 8 less the shift.
 #define COPY_SHIFTED(LOAD, STORE) \
 	LOAD((SI)(AX*4), Y0)  \

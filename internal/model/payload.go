@@ -10,7 +10,9 @@ import (
 
 const (
 	formatVersion = 1
-	stepCodeBits  = 9
+	// residualFormatVersion marks a residual with residualCoding.
+	residualFormatVersion = 2
+	stepCodeBits          = 9
 	// maxStepCode is the code of MaxDeltaNorm.
 	maxStepCode = 384
 )
@@ -106,6 +108,8 @@ const (
 	deltaPayload
 	// updatePayload has values below maxMagnitude. Rounding can carry it over a norm bound.
 	updatePayload
+	// residualPayload has the limits of updatePayload, and may have residualFormatVersion.
+	residualPayload
 )
 
 // payloadDecoder decodes and validates one payload, block by block.
@@ -125,8 +129,11 @@ func refuseMalformed(format string, arguments ...any) *apiv1.Refusal {
 
 func (s *tensorSet) readHeader(payload []byte, kind payloadKind) (payloadDecoder, *apiv1.Refusal) {
 	decoder := payloadDecoder{reader: bitReader{data: payload, position: 16}, kind: kind}
+	if kind == residualPayload && len(payload) > 0 && payload[0] == residualFormatVersion {
+		decoder.reader.planeCoding = residualCoding
+	}
 	switch {
-	case len(payload) > 0 && payload[0] != formatVersion:
+	case len(payload) > 0 && payload[0] != formatVersion && decoder.reader.planeCoding != residualCoding:
 		return decoder, refuseMalformed("the payload has format version %d, and this build reads version %d",
 			payload[0], formatVersion)
 	case len(payload) > 1 && payload[1] != s.shapeTag:
@@ -164,7 +171,7 @@ func (d *payloadDecoder) addBlock(coder *blockCoder, tensor tensorRange, step in
 	if start == 0 {
 		d.squareSum = 0
 	}
-	if d.kind == updatePayload && summary.magnitudeBound*int64(step) >= maxMagnitude {
+	if d.kind >= updatePayload && summary.magnitudeBound*int64(step) >= maxMagnitude {
 		return refuseMalformed("tensor %q has levels of up to %d at step %d, which could overflow a weight",
 			tensor.GetName(), summary.magnitudeBound, step)
 	}

@@ -25,6 +25,13 @@ func findRiceBits(bitCount, rareCount int) int {
 	return bits.Len(uint(6 * (2*bitCount - rareCount) / (25 * rareCount)))
 }
 
+// planeCoding selects the planes that are raw bitmaps. The zero value is that of every payload that leaves a node.
+type planeCoding struct{ maxRawRiceBits int }
+
+// residualCoding also leaves the planes raw in which over 11% of the bits are rare. A residual is then up to a fifth larger,
+// and spares a node most of an update's gap codes.
+var residualCoding = planeCoding{maxRawRiceBits: 2}
+
 // writePlane appends a plane of bitCount bits, of which setCount are set. It overwrites plane.
 func (c *gapCode) writePlane(writer *bitWriter, plane *bitmap, bitCount, setCount int) {
 	writer.writeBits(uint64(setCount), bits.Len(uint(bitCount)))
@@ -33,7 +40,7 @@ func (c *gapCode) writePlane(writer *bitWriter, plane *bitmap, bitCount, setCoun
 		return
 	}
 	riceBits := findRiceBits(bitCount, rareCount)
-	if riceBits == 0 {
+	if riceBits <= writer.maxRawRiceBits {
 		writer.writeBitmap(plane[:], bitCount)
 		return
 	}
@@ -54,7 +61,7 @@ func (c *gapCode) readPlane(reader *bitReader, plane *bitmap, bitCount int) (int
 	}
 	words := plane[:countWords(bitCount)]
 	rareCount := min(setCount, bitCount-setCount)
-	if rareCount > 0 && findRiceBits(bitCount, rareCount) == 0 {
+	if rareCount > 0 && findRiceBits(bitCount, rareCount) <= reader.maxRawRiceBits {
 		reader.readBitmap(plane, bitCount)
 		actualCount := 0
 		for _, word := range words {

@@ -123,25 +123,21 @@ func findNearestStepCode(step uint64) int {
 	return code
 }
 
-// appendAndFit appends the blocks of values, rounded to nearest, and measures their levels in the same pass. It derives
-// the inner product from three squared norms, which have a vector kernel.
+// appendAndFit appends the blocks of values, rounded to nearest, and measures their levels in the same pass.
 func appendAndFit(data []byte, values []int32, squareSum uint64, stepCode int) ([]byte, stepFit) {
-	fit, step := stepFit{roundingCode: stepCode, valueSquareSum: squareSum}, decodeStep(stepCode)
+	fit := stepFit{roundingCode: stepCode, valueSquareSum: squareSum}
 	if stepCode == 0 {
 		return data, fit
 	}
 	coder := blockCoderPool.Get().(*blockCoder)
 	defer blockCoderPool.Put(coder)
-	writer, by, errorSquareSum := bitWriter{data: data}, roundToNearest.newDivisor(step), uint64(0)
+	writer, nearest := bitWriter{data: data}, roundToNearest.newDivisor(decodeStep(stepCode))
 	for block := range slices.Chunk(values, blockSize) {
-		levels, remainders := coder.front[:len(block)], coder.back[:copy(coder.back[:], block)]
-		kernels.divideRounded(levels, block, by)
-		kernels.addScaled(remainders, levels, -step)
-		fit.levelSquareSum += kernels.sumSquares(levels)
-		errorSquareSum += kernels.sumSquares(remainders)
+		levels := coder.front[:len(block)]
+		levelSquareSum, product := kernels.fitLevels(levels, block, nearest)
+		fit.levelSquareSum, fit.product = fit.levelSquareSum+levelSquareSum, fit.product+product
 		coder.writeBlock(&writer, levels)
 	}
-	fit.product = (squareSum + fit.levelSquareSum*uint64(step)*uint64(step) - errorSquareSum) / uint64(2*step)
 	return writer.data, fit
 }
 

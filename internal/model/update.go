@@ -118,7 +118,7 @@ func (r Round) newDither(count int) rounding {
 func (s *tensorSet) computeMean(vector []int32, round Round) (squareSums []uint64, refusal *apiv1.Refusal) {
 	residual, deltas := payloadDecoder{stepCodes: make([]int, len(s.tensors))}, make([]payloadDecoder, len(round.Payloads))
 	if round.Residual != nil {
-		residual, refusal = s.readHeader(round.Residual, updatePayload)
+		residual, refusal = s.readHeader(round.Residual, residualPayload)
 	}
 	for i := 0; i < len(deltas) && refusal == nil; i++ {
 		deltas[i], refusal = s.readHeader(round.Payloads[i], deltaPayload)
@@ -166,13 +166,21 @@ func (s *tensorSet) encodeResidual(vector []int32, fits []stepFit, dither roundi
 	buffer, coder := payloadBufferPool.Get().(*[]byte), blockCoderPool.Get().(*blockCoder)
 	defer payloadBufferPool.Put(buffer)
 	defer blockCoderPool.Put(coder)
-	*buffer = s.appendHeader((*buffer)[:0], stepCodes)
+	writer := bitWriter{data: s.appendHeader((*buffer)[:0], stepCodes), planeCoding: residualCoding}
+	writer.data[0] = residualFormatVersion
 	for i, tensor := range s.tensors {
+		if stepCodes[i] == 0 {
+			continue
+		}
+		// A tensor that the update omits has the decoding step 0.
+		nearest, by := roundToNearest.newDivisor(max(decodeStep(fits[i].roundingCode), 1)), dither.newDivisor(decodeStep(stepCodes[i]))
 		for block := range slices.Chunk(tensor.sliceValues(vector), blockSize) {
-			fits[i].subtractLevels(coder, block)
-			*buffer = appendTensor(*buffer, block, dither, stepCodes[i])
+			levels := coder.front[:len(block)]
+			kernels.divideErrors(levels, block, nearest, decodeStep(fits[i].decodingCode), by)
+			coder.writeBlock(&writer, levels)
 		}
 	}
+	*buffer = writer.data
 	return bytes.Clone(*buffer)
 }
 
