@@ -38,3 +38,14 @@ func RunIndexes(count, workerCount int, work func(index int) error) error {
 	}
 	return nil
 }
+
+// RunRanges is RunIndexes for brief calls, of which a core takes rangeSize at a time.
+func RunRanges(count, rangeSize int, work func(index int) error) error {
+	rangeCount := (count + rangeSize - 1) / rangeSize
+	return RunIndexes(rangeCount, rangeCount, func(rangeIndex int) (err error) {
+		for index := rangeIndex * rangeSize; index < min((rangeIndex+1)*rangeSize, count) && err == nil; index++ {
+			err = work(index)
+		}
+		return err
+	})
+}

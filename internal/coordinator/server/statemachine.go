@@ -7,9 +7,13 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
+
+// commandsPerWorker take about 100 µs to decode.
+const commandsPerWorker = 128
 
 var errNotLoaded = errors.New("the node has not loaded its state")
 
@@ -42,11 +46,12 @@ func (m *StateMachine) Load(store kv.Reader) error {
 // Apply implements replica.StateMachine. Each result is a state.Result.
 func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() error) ([]any, error) {
 	commands := make([]*statepb.Command, len(encoded))
-	for index, data := range encoded {
-		var err error
-		if commands[index], err = state.DecodeCommand(data); err != nil {
-			return nil, fmt.Errorf("decode a command of the log: %w", err)
-		}
+	err := parallel.RunRanges(len(encoded), commandsPerWorker, func(index int) (err error) {
+		commands[index], err = state.DecodeCommand(encoded[index])
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("decode a command of the log: %w", err)
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

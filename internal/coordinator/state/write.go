@@ -57,7 +57,7 @@ func (m *Machine) writeDirtyRecords(set func(key, value []byte)) error {
 	mixes, studios := m.dirtyMixes, m.dirtyStudios
 	m.dirtyMixes, m.dirtyStudios = nil, nil
 	keys, values := make([]key, len(mixes)+len(studios)), make([][]byte, len(mixes)+len(studios))
-	err := parallel.RunIndexes(len(keys), len(keys)/recordsPerWorker, func(index int) (err error) {
+	err := parallel.RunRanges(len(keys), recordsPerWorker, func(index int) (err error) {
 		if index >= len(mixes) {
 			dirty := studios[index-len(mixes)]
 			dirty.isDirty, keys[index] = false, dirty.recordKey

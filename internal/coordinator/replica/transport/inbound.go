@@ -34,7 +34,7 @@ func (t *Transport) acceptConnections(ctx context.Context) {
 		slots <- struct{}{}
 		t.goroutines.Go(func() {
 			defer func() { <-slots }()
-			connection := newPeerConnection(ctx, tls.Server(plain, t.config.ServerTLS))
+			connection := newPeerConnection(ctx, plain, tls.Server, t.config.ServerTLS)
 			defer connection.closeConnection()
 			reader := bufio.NewReaderSize(connection, bufferBytes)
 			name, err := t.admitConnection(ctx, connection, reader)

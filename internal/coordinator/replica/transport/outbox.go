@@ -120,7 +120,7 @@ func drainOutbox(queue *outbox, connection *peerConnection, encoder *sharing.Enc
 	}()
 	done := make(chan struct{})
 	defer close(done)
-	go queue.countSegments(connection.tls.NetConn(), done)
+	go queue.countSegments(connection.plain, done)
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	writer := bufio.NewWriterSize(connection, bufferBytes)

@@ -114,7 +114,7 @@ func (t *Transport) receiveSnapshot(
 
 // copyStream returns when the connection ends, which the sender brings about once it has the result.
 func (t *inboundTransfer) copyStream(connection *peerConnection, reader io.Reader) error {
-	buffer := make([]byte, bufferBytes)
+	buffer := make([]byte, socketCallBytes)
 	for {
 		count, err := reader.Read(buffer)
 		if count > 0 {

@@ -6,6 +6,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/sharing"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 const (
@@ -28,8 +30,11 @@ const (
 	connectTimeout    = 2 * time.Second
 	keepaliveInterval = 500 * time.Millisecond
 	// idleTimeout ends a message connection on which nothing arrives.
-	idleTimeout     = 3 * time.Second
-	bufferBytes     = 64 << 10
+	idleTimeout = 3 * time.Second
+	// bufferBytes is one TLS record, so that larger entries bypass the buffers above TLS.
+	bufferBytes = 16 << 10
+	// socketCallBytes of records take one system call, and stay in the processor's cache meanwhile.
+	socketCallBytes = 128 << 10
 	maxInboundCount = 256
 )
 
@@ -145,41 +150,59 @@ func (t *Transport) SendMessage(message protocol.Message) {
 
 // peerConnection is a TLS connection on which each read and write must make progress within timeout.
 type peerConnection struct {
-	tls     *tls.Conn
+	socket *rpc.Socket
+	// plain lies below TLS.
+	plain   net.Conn
 	timeout time.Duration
 	// stopWatching ends the watch that closes the connection with its context.
 	stopWatching func() bool
 }
 
-func newPeerConnection(ctx context.Context, connection *tls.Conn) *peerConnection {
+// bufferedConnection lets one system call read many TLS records.
+type bufferedConnection struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (c bufferedConnection) Read(data []byte) (int, error) { return c.reader.Read(data) }
+
+// newPeerConnection secures plain with secure, which is tls.Client or tls.Server.
+func newPeerConnection(
+	ctx context.Context, plain net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
+) *peerConnection {
 	return &peerConnection{
-		tls: connection, timeout: idleTimeout,
-		stopWatching: context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() }),
+		socket: rpc.NewSocket(bufferedConnection{plain, bufio.NewReaderSize(plain, socketCallBytes)}, secure, config),
+		plain:  plain, timeout: idleTimeout, stopWatching: context.AfterFunc(ctx, func() { _ = plain.Close() }),
 	}
 }
 
 func (c *peerConnection) Read(data []byte) (int, error) {
-	if err := c.tls.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
+	if err := c.plain.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
 		return 0, err
 	}
-	return c.tls.Read(data)
+	return c.socket.Read(data)
 }
 
 // Write has no deadline. The goroutine that reads closes the connection when the peer falls silent.
-func (c *peerConnection) Write(data []byte) (int, error) { return c.tls.Write(data) }
+func (c *peerConnection) Write(data []byte) (writtenBytes int, err error) {
+	for count := 0; writtenBytes < len(data) && err == nil; writtenBytes += count {
+		count, err = c.socket.Write(data[writtenBytes:min(writtenBytes+socketCallBytes, len(data))])
+	}
+	return writtenBytes, err
+}
 
 // closeConnection skips the TLS close notification, which could block.
 func (c *peerConnection) closeConnection() {
 	c.stopWatching()
-	_ = c.tls.NetConn().Close()
+	_ = c.plain.Close()
 }
 
 // authenticatePeer completes the handshake and returns the name in the peer's certificate.
 func (t *Transport) authenticatePeer(ctx context.Context, connection *peerConnection) (string, error) {
-	if err := connection.tls.HandshakeContext(ctx); err != nil {
+	if err := connection.socket.GetTLS().HandshakeContext(ctx); err != nil {
 		return "", err
 	}
-	state := connection.tls.ConnectionState()
+	state := connection.socket.GetTLS().ConnectionState()
 	if len(state.PeerCertificates) == 0 {
 		return "", errors.New("the peer presented no certificate")
 	}
@@ -193,7 +216,7 @@ func (t *Transport) connectToPeer(ctx context.Context, peer protocol.Peer) (*pee
 	if err != nil {
 		return nil, err
 	}
-	connection := newPeerConnection(ctx, tls.Client(plain, t.config.GetClientTLS(peer.Name)))
+	connection := newPeerConnection(ctx, plain, tls.Client, t.config.GetClientTLS(peer.Name))
 	name, err := t.authenticatePeer(connectCtx, connection)
 	if err == nil && name != peer.Name {
 		err = fmt.Errorf("the node at %s is %q, expected %q", peer.PeerAddress, name, peer.Name)
