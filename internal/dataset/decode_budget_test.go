@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,9 +16,11 @@ func TestLargeImageWaitsForMemoryBeforeItIsDecoded(t *testing.T) {
 	const usedBytes = decodeBudgetBytes - width*height*decodeBytesPerPixel + 1
 	require.NoError(t, decodeBudget.Acquire(t.Context(), usedBytes))
 	defer decodeBudget.Release(usedBytes)
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
 	header := encodePNGHeader(t, width, height)
-	_, err := decodeImage(ctx, io.NewSectionReader(bytes.NewReader(header), 0, int64(len(header))), reduction{size: 16})
-	require.ErrorIs(t, err, context.DeadlineExceeded)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := decodeImage(ctx, io.NewSectionReader(bytes.NewReader(header), 0, int64(len(header))), reduction{size: 16})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
 }
