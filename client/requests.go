@@ -112,12 +112,12 @@ func sendSignal(signal chan<- struct{}) {
 
 // Skip asks to be left out of a round's expected members.
 func (c *Client) Skip(ctx context.Context, mix uint64, round uint32) error {
-	return c.SkipRounds(ctx, mix, round, 1)
+	return c.SkipRounds(ctx, &apiv1.Skip{Mix: mix, Round: round})
 }
 
-// SkipRounds is Skip for roundCount rounds from round. Each of them still expects the studio if it needs it.
-func (c *Client) SkipRounds(ctx context.Context, mix uint64, round, roundCount uint32) error {
-	return c.submitRequest(ctx, request{skip: &apiv1.Skip{Mix: mix, Round: round, RoundCount: roundCount}})
+// SkipRounds is Skip for several rounds. Each of them still expects the studio if it needs it.
+func (c *Client) SkipRounds(ctx context.Context, skip *apiv1.Skip) error {
+	return c.submitRequest(ctx, request{skip: skip})
 }
 
 // submitRequest sends a request in the session and waits for its final reply.

@@ -447,7 +447,10 @@ type Skip struct {
 	Mix       uint64                 `protobuf:"varint,2,opt,name=mix,proto3" json:"mix,omitempty"`
 	Round     uint32                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	// From feature level 2, a granted skip covers this many rounds, until the member delivers. 0 means 1.
-	RoundCount    uint32 `protobuf:"varint,4,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	RoundCount uint32 `protobuf:"varint,4,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// What one round adds to the studio's backlog. If it is not 0, the request is a standing one: it is accepted even if the
+	// quorum needs the member, and outlasts its deliveries. Each round then expects the least loaded of those that have asked.
+	RoundCostUs   uint32 `protobuf:"varint,5,opt,name=round_cost_us,json=roundCostUs,proto3" json:"round_cost_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,6 +509,13 @@ func (x *Skip) GetRound() uint32 {
 func (x *Skip) GetRoundCount() uint32 {
 	if x != nil {
 		return x.RoundCount
+	}
+	return 0
+}
+
+func (x *Skip) GetRoundCostUs() uint32 {
+	if x != nil {
+		return x.RoundCostUs
 	}
 	return 0
 }
@@ -2278,14 +2288,15 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.sketchmix.v1.DeltaHeaderR\x06header\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"n\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\x92\x01\n" +
 	"\x04Skip\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x10\n" +
 	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x1f\n" +
 	"\vround_count\x18\x04 \x01(\rR\n" +
-	"roundCount\"\x8a\x02\n" +
+	"roundCount\x12\"\n" +
+	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\x8a\x02\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.sketchmix.v1.ReplyR\areplies\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.sketchmix.v1.MixEventR\x06events\x12'\n" +

@@ -186,6 +186,7 @@ func (m *Skip) CloneVT() *Skip {
 	r.Mix = m.Mix
 	r.Round = m.Round
 	r.RoundCount = m.RoundCount
+	r.RoundCostUs = m.RoundCostUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -932,6 +933,11 @@ func (m *Skip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoundCostUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundCostUs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RoundCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundCount))
@@ -1951,6 +1957,9 @@ func (m *Skip) SizeVT() (n int) {
 	}
 	if m.RoundCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundCount))
+	}
+	if m.RoundCostUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundCostUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3368,6 +3377,25 @@ func (m *Skip) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoundCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundCostUs", wireType)
+			}
+			m.RoundCostUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundCostUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6457,6 +6485,25 @@ func (m *Skip) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoundCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundCostUs", wireType)
+			}
+			m.RoundCostUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundCostUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

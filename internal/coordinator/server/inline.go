@@ -56,7 +56,9 @@ func (s *session) submitBatch(message *apiv1.SessionRequest) error {
 	}
 	for _, skip := range message.GetSkips() {
 		if request := (&inlineRequest{id: skip.GetRequestId(), mix: skip.GetMix()}); s.admitRequest(request) {
-			copied := &apiv1.Skip{Mix: skip.GetMix(), Round: skip.GetRound(), RoundCount: skip.GetRoundCount()}
+			copied := &apiv1.Skip{
+				Mix: skip.GetMix(), Round: skip.GetRound(), RoundCount: skip.GetRoundCount(), RoundCostUs: skip.GetRoundCostUs(),
+			}
 			request.encodeAndPropose(&statepb.Command{Operation: &statepb.Command_Skip{Skip: copied}})
 		}
 	}

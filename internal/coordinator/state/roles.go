@@ -80,6 +80,7 @@ func (t *transaction) assignRoles(mix *mixEntry) {
 		if role == roleExpected && (member.Role != roleExpected || hasReturned) {
 			mix.Slots[index].ExpectedSinceMs = t.globals.NowMs
 		}
+		t.trackSkipping(mix, index, role == roleSkipped)
 		t.setMemberStatus(mix, index, role, !isQuorumReachable && mix.isParticipant(index) && !mix.canContribute(index))
 	}
 	t.setWaiting(mix, !isQuorumReachable)
@@ -106,25 +107,6 @@ func (t *transaction) chooseRole(mix *mixEntry, index int, isQuorumReachable boo
 		return roleOptional
 	default:
 		return roleExpected
-	}
-}
-
-// revokeSkips recalls skipped members, the least loaded first, until the others form a quorum.
-func (t *transaction) revokeSkips(mix *mixEntry) {
-	isSkipping := func(index int) bool { return mix.Slots[index].HasAskedToSkip && !mix.hasDelivered(index) }
-	for mix.countMembers(func(index int) bool { return mix.canContribute(index) && !isSkipping(index) }) < mix.Status.Quorum {
-		recalled := -1
-		for index, member := range mix.studios {
-			if mix.canContribute(index) && isSkipping(index) &&
-				(recalled < 0 || member.Studio.BacklogMs < mix.studios[recalled].Studio.BacklogMs) {
-				recalled = index
-			}
-		}
-		if recalled < 0 {
-			return
-		}
-		mix.Slots[recalled].HasAskedToSkip = false
-		t.markDirty(mix)
 	}
 }
 

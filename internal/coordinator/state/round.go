@@ -172,7 +172,7 @@ func (t *transaction) openNextRound(mix *mixEntry) {
 	status.Phase = mix.layout.FindPhase(status.Version)
 	status.IsCatchUp = isPlanComplete || mix.Spec.IsSealed() && mix.layout.IsPerMember(status.Phase)
 	for index := range mix.MemberRecords {
-		mix.Slots[index].HasAskedToSkip = mix.continuesSkip(index)
+		mix.renewSkip(index)
 	}
 	t.markChanged(mix)
 }

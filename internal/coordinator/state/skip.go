@@ -1,18 +1,84 @@
 package state
 
 import (
+	"math"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-// minSkipBacklogMs is the backlog from which an agent asks to skip.
-const minSkipBacklogMs = 250
+// journal/link-bytes.md compares these rules with their alternatives.
+const (
+	// minSkipBacklogMs is the backlog from which an agent asks to skip.
+	minSkipBacklogMs = 250
+	// recallCostMs is the round trip in which a recalled member requests the versions that it has missed.
+	recallCostMs = 200
+)
 
-// continuesSkip reports whether a granted skip covers the round that has just opened. A studio that still has a backlog would
-// only ask again, and would meanwhile download all the versions that it has missed.
-func (mix *mixEntry) continuesSkip(index int) bool {
-	untilRound := mix.MemberRecords[index].SkipsUntilRound
-	return untilRound > 0 && mix.isDispensable(index) &&
-		(uint64(mix.Status.Round) < untilRound || mix.studios[index].Studio.BacklogMs >= minSkipBacklogMs)
+// renewSkip applies a member's request to the round that has just opened. The request outlasts its rounds while the studio has a
+// backlog. That studio would only ask again, and would meanwhile download all the versions that it has missed.
+func (mix *mixEntry) renewSkip(index int) {
+	record := mix.MemberRecords[index]
+	hasBacklog := record.RoundCostUs > 0 && mix.studios[index].Studio.BacklogMs >= minSkipBacklogMs
+	if uint64(mix.Status.Round) >= record.SkipsUntilRound && !hasBacklog {
+		record.RoundCostUs, record.SkippingSinceVersion = 0, nil
+	} else {
+		mix.Slots[index].HasAskedToSkip = mix.isDispensable(index)
+	}
+}
+
+func (mix *mixEntry) estimateRemainingMs(index int) uint64 {
+	_, roundCount := mix.layout.CountAveragedRounds()
+	return uint64(mix.getMemberRecord(index).GetRoundCostUs()) * uint64(roundCount-min(roundCount, mix.Status.Version)) / 1000
+}
+
+// estimateLoadMs returns the member's backlog if it trains the remaining rounds. One that is skipping must first download its
+// missed versions, so the quorum does not alternate between members with similar loads.
+func (mix *mixEntry) estimateLoadMs(index int) uint64 {
+	loadMs, record := uint64(mix.studios[index].Studio.BacklogMs), mix.getMemberRecord(index)
+	if record == nil || record.SkippingSinceVersion == nil {
+		return loadMs
+	}
+	missedCount := min(mix.Status.Version-*record.SkippingSinceVersion, MaxTailLength)
+	return loadMs + mix.estimateRemainingMs(index) + uint64(record.RoundCostUs)*uint64(missedCount)/1000 + recallCostMs
+}
+
+// trackSkipping corrects a studio's backlog until its next report, so that many mixes do not all recall the same studio.
+func (t *transaction) trackSkipping(mix *mixEntry, index int, isSkipping bool) {
+	record, member := mix.getMemberRecord(index), mix.studios[index]
+	if record.GetRoundCostUs() == 0 || isSkipping == (record.SkippingSinceVersion != nil) {
+		return
+	}
+	backlogMs, remainingMs := uint64(member.Studio.BacklogMs), mix.estimateRemainingMs(index)
+	if isSkipping {
+		record.SkippingSinceVersion, backlogMs = new(mix.Status.Version), backlogMs-min(backlogMs, remainingMs)
+	} else {
+		record.SkippingSinceVersion, backlogMs = nil, min(backlogMs+remainingMs, math.MaxUint32)
+	}
+	member.Studio.BacklogMs = uint32(backlogMs)
+	t.markStudioDirty(member)
+	t.markDirty(mix)
+}
+
+// revokeSkips recalls skipped members, the least loaded first, until the others form a quorum without a late member.
+func (t *transaction) revokeSkips(mix *mixEntry) {
+	isSkipping := func(index int) bool { return mix.Slots[index].HasAskedToSkip && !mix.hasDelivered(index) }
+	count := mix.countMembers(func(index int) bool {
+		return mix.canContribute(index) && !isSkipping(index) && !mix.isLate(index)
+	})
+	for ; count < mix.Status.Quorum; count++ {
+		recalled := -1
+		for index := range mix.studios {
+			if mix.canContribute(index) && isSkipping(index) &&
+				(recalled < 0 || mix.estimateLoadMs(index) < mix.estimateLoadMs(recalled)) {
+				recalled = index
+			}
+		}
+		if recalled < 0 {
+			return
+		}
+		mix.Slots[recalled].HasAskedToSkip = false
+		t.markDirty(mix)
+	}
 }
 
 func (t *transaction) grantSkip(caller *studio, skip *apiv1.Skip) error {
@@ -20,19 +86,27 @@ func (t *transaction) grantSkip(caller *studio, skip *apiv1.Skip) error {
 	if err != nil {
 		return err
 	}
-	if err := mix.checkOpenRound(skip.Round, index); err != nil {
+	record, round := mix.getMemberRecord(index), skip.Round
+	isStanding := record != nil && skip.RoundCostUs > 0
+	if isStanding {
+		round = max(round, mix.Status.Round)
+	}
+	if err := mix.checkOpenRound(round, index); err != nil {
 		return err
 	}
-	if mix.Slots[index].HasAskedToSkip || mix.hasDelivered(index) {
-		return nil
-	}
-	if reason := t.findSkipDenialReason(mix, index); reason != "" {
+	switch reason := t.findSkipDenialReason(mix, index); {
+	case mix.Slots[index].HasAskedToSkip || mix.hasDelivered(index):
+		if !isStanding {
+			return nil
+		}
+	case reason == "":
+		mix.Slots[index].HasAskedToSkip = true
+	case !isStanding:
 		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_SKIP_DENIED, "studio %q cannot skip round %d of mix %d: %s",
 			caller.Studio.Id, skip.Round, skip.Mix, reason)
 	}
-	mix.Slots[index].HasAskedToSkip = true
-	if record := mix.getMemberRecord(index); record != nil {
-		record.SkipsUntilRound = uint64(skip.Round) + uint64(skip.RoundCount)
+	if record != nil {
+		record.SkipsUntilRound, record.RoundCostUs = uint64(skip.Round)+uint64(skip.RoundCount), skip.RoundCostUs
 	}
 	t.markDirty(mix)
 	t.advanceMix(mix)
@@ -54,8 +128,9 @@ func (t *transaction) findSkipDenialReason(mix *mixEntry, index int) string {
 			return false
 		}
 		isCommitted := mix.hasDelivered(other) || mix.Slots[other].ClaimExpiryMs > t.globals.NowMs
-		isLessLoaded := mix.studios[other].Studio.BacklogMs <= mix.studios[index].Studio.BacklogMs || mix.isLate(index)
-		return isCommitted || !mix.Slots[other].HasAskedToSkip && !mix.isLate(other) && isLessLoaded
+		isLessLoaded := mix.estimateLoadMs(other) <= mix.estimateLoadMs(index) || mix.isLate(index)
+		canBeExpected := !mix.Slots[other].HasAskedToSkip || mix.getMemberRecord(other).GetRoundCostUs() > 0
+		return isCommitted || canBeExpected && !mix.isLate(other) && isLessLoaded
 	})
 	if remainingCount < status.Quorum {
 		return "the members with a backlog no longer than its own do not form a quorum"

@@ -102,9 +102,10 @@ func (t *transaction) computeAbsenceExpiry(mix *mixEntry, index int) uint64 {
 // resetAbsence follows a delivery to this mix.
 func (t *transaction) resetAbsence(mix *mixEntry, index int) {
 	if record := mix.getMemberRecord(index); record != nil {
-		head := record.Head
-		record.Reset()
-		record.Head = head
+		record.AbsentMs, record.AwaitedSinceMs, record.LateCount, record.OptionalUntilRound, record.IsOverdue = 0, nil, 0, 0, false
+		if record.RoundCostUs == 0 {
+			record.SkipsUntilRound = 0
+		}
 		setField(t, mix, &mix.Status.Members[index].PauseReason, "")
 	}
 }

@@ -219,9 +219,9 @@ func (d *dispatcher) fillStatus(status *apiv1.AgentStatus) {
 	}
 }
 
-// CountSkipRounds returns how many rounds a request to skip job should cover.
-func (d *dispatcher) CountSkipRounds(job *scheduler.Job) uint32 {
+// BuildSkip returns the request to skip job, which is for round.
+func (d *dispatcher) BuildSkip(job *scheduler.Job, round uint32) *apiv1.Skip {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.scheduler.CountSkipRounds(job, time.Now())
+	return d.scheduler.BuildSkip(job, round, time.Now())
 }

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
@@ -16,13 +14,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-const (
-	// maxPayloadBytes keeps a delta with its TLS and HTTP/2 framing under the largest budget.
-	maxPayloadBytes = apiv1.MaxBudgetBytes - 4000
-	// skipEventTimeout is how long a granted skip holds without an event that confirms it. The grant and its revocation
-	// can be merged into one event that looks like the original request for a delta.
-	skipEventTimeout = time.Second
-)
+// maxPayloadBytes keeps a delta with its TLS and HTTP/2 framing under the largest budget.
+const maxPayloadBytes = apiv1.MaxBudgetBytes - 4000
 
 // deliverPayload computes the delta or the final head that key identifies, unless it is stored, and uploads it to every round
 // that asks for it. It computes it again if pairs that shaped it have been deleted.
@@ -47,8 +40,8 @@ func (m *liveMix) deliverPayload(ctx context.Context, key workKey, job *schedule
 	}
 }
 
-// requestSkip asks, once per round, to skip it if the studio is overloaded. Meanwhile job uses only idle slots, so a denied
-// request costs no round trip. A skip that holds cancels ctx.
+// requestSkip asks to skip rounds if the studio is overloaded. Until the reply, job uses only idle slots, so a round that needs the
+// studio loses no round trip. A skip that holds cancels ctx.
 func (m *liveMix) requestSkip(ctx context.Context, job *scheduler.Job) {
 	if !m.runner.compute.ShouldSkip(job) {
 		return
@@ -56,17 +49,16 @@ func (m *liveMix) requestSkip(ctx context.Context, job *scheduler.Job) {
 	m.runner.mutex.Lock()
 	defer m.runner.mutex.Unlock()
 	round := m.getStatus().GetRound()
-	if ctx.Err() != nil || round == m.skipRound || m.getMember().GetRole() != apiv1.MemberRole_MEMBER_ROLE_EXPECTED {
+	if ctx.Err() != nil || round <= m.skipRound {
 		return
 	}
-	m.skipRound = round
-	roundCount := m.runner.compute.CountSkipRounds(job)
+	skip := m.runner.compute.BuildSkip(job, round)
+	m.skipRound = round + skip.GetRoundCount() - 1
 	m.runner.compute.SetSpeculative(job, true)
 	m.runner.group.StartGoroutine(func() {
 		// The event that confirms the skip may cancel ctx before the reply arrives, so the call uses the mix's context.
-		if m.runner.client.SkipRounds(m.ctx, m.spec.GetNumber(), round, roundCount) == nil {
+		if m.runner.client.SkipRounds(m.ctx, skip) == nil {
 			m.runner.compute.RecordGrantedSkip()
-			_ = clock.Sleep(ctx, skipEventTimeout)
 		}
 		if ctx.Err() == nil {
 			m.runner.compute.SetSpeculative(job, false)

@@ -65,7 +65,7 @@ func (m Membership) countWeights(phase uint32) (weightCount int) {
 	return weightCount
 }
 
-// Forecast is the work that a mix will ask of the studio after its open round, and that no other member can do.
+// Forecast is the work that a mix will ask of the studio after its open round, if its role stays the same.
 type Forecast []futureJobs
 
 type futureJobs struct {
@@ -80,12 +80,13 @@ func (m Membership) BuildForecast(status *apiv1.MixStatus) (forecast Forecast) {
 		return nil
 	}
 	var phaseEnd uint32
+	isSkipping := status.GetMembers()[m.MemberIndex].GetRole() == apiv1.MemberRole_MEMBER_ROLE_SKIPPED
 	for _, phase := range m.Layout.GetManifest().GetPhases() {
 		firstVersion := max(phaseEnd, status.GetVersion()+1)
 		if phaseEnd += phase.GetRoundCount(); firstVersion >= phaseEnd {
 			continue
 		}
-		if job := m.NewRoundJob(status, firstVersion); !job.IsSkippable {
+		if job := m.NewRoundJob(status, firstVersion); !job.IsSkippable || !isSkipping {
 			forecast = append(forecast, futureJobs{job, int(phaseEnd - firstVersion)})
 		}
 	}

@@ -2,7 +2,10 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 // journal/scheduling.md compares these values with their alternatives, on the model in internal/lab/sim/policymodel.
@@ -104,8 +107,13 @@ func (s *Scheduler) getLargeDeltaLimit(job *Job) int {
 	return getLargeUploadLimit(job) + min(computingCount, s.slotCounts[job.Pool])
 }
 
-// CountSkipRounds returns how many rounds, from that of job, one skip request covers: those that can pass before the backlog has
-// ended. With a request per round, each round would wait for that request. See journal/studio-agent.md.
-func (s *Scheduler) CountSkipRounds(job *Job, now time.Time) uint32 {
-	return uint32(max(1, min(job.LaterRoundCount, int(s.estimatePoolBacklog(job.Pool, now)/roundLatency))))
+// BuildSkip returns a standing request to skip from round, which is that of job. It covers the rounds that can pass before the
+// backlog has ended. With a request per round, each round would wait for that request. See journal/link-bytes.md.
+func (s *Scheduler) BuildSkip(job *Job, round uint32, now time.Time) *apiv1.Skip {
+	computeTime := s.EstimateCompute(job) / time.Duration(max(1, s.slotCounts[job.Pool]))
+	cost := max(computeTime, s.estimates.estimateUpload(job.EstimatedDeltaBytes), time.Microsecond)
+	return &apiv1.Skip{
+		Mix: job.Mix, Round: round, RoundCostUs: uint32(min(cost.Microseconds(), math.MaxUint32)),
+		RoundCount: uint32(max(1, min(job.LaterRoundCount, int(s.estimatePoolBacklog(job.Pool, now)/roundLatency)))),
+	}
 }

@@ -87,7 +87,7 @@ func TestUrgentRoundPreemptsGeneratorWhoseEstimateOmitsTheWait(t *testing.T) {
 	require.Equal(t, 2*time.Second, scheduler.EstimateCompute(&Job{Kind: KindGenerator, PartnerCount: 1}))
 }
 
-func TestForecastCountsOnlyWorkThatNoOtherMemberCanDo(t *testing.T) {
+func TestForecastOmitsSkippedRounds(t *testing.T) {
 	definition, err := loadmodel.NewModel(125_000)
 	require.NoError(t, err)
 	layout, err := model.NewLayout(definition)
@@ -103,7 +103,9 @@ func TestForecastCountsOnlyWorkThatNoOtherMemberCanDo(t *testing.T) {
 		scheduler.SetForecast(1, membership.BuildForecast(status))
 		require.InDelta(t, expectedSeconds, scheduler.EstimateBacklog(startTime).Seconds(), 0.001)
 	}
-	requireBacklog(1) // Each delta takes 1 s, and the other two members can deliver all but the row.
+	requireBacklog(9) // Each delta takes 1 s.
+	status.Members[1].Role = apiv1.MemberRole_MEMBER_ROLE_SKIPPED
+	requireBacklog(1) // The other two members can deliver all but the row.
 	status.Members[2].DropReason = "left"
 	requireBacklog(9)
 	require.False(t, scheduler.ShouldSkip(&Job{Kind: KindRound, Mix: 1, IsSkippable: true}, startTime))

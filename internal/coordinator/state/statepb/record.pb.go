@@ -588,8 +588,12 @@ type MemberRecord struct {
 	Head      *HeadRecord `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
 	// The member has asked to skip the rounds below this one.
 	SkipsUntilRound uint64 `protobuf:"varint,7,opt,name=skips_until_round,json=skipsUntilRound,proto3" json:"skips_until_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the member's standing skip request, or 0.
+	RoundCostUs uint32 `protobuf:"varint,8,opt,name=round_cost_us,json=roundCostUs,proto3" json:"round_cost_us,omitempty"`
+	// With a standing request: the version since which the member has had the role SKIPPED.
+	SkippingSinceVersion *uint32 `protobuf:"varint,9,opt,name=skipping_since_version,json=skippingSinceVersion,proto3,oneof" json:"skipping_since_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MemberRecord) Reset() {
@@ -667,6 +671,20 @@ func (x *MemberRecord) GetHead() *HeadRecord {
 func (x *MemberRecord) GetSkipsUntilRound() uint64 {
 	if x != nil {
 		return x.SkipsUntilRound
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetRoundCostUs() uint32 {
+	if x != nil {
+		return x.RoundCostUs
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetSkippingSinceVersion() uint32 {
+	if x != nil && x.SkippingSinceVersion != nil {
+		return *x.SkippingSinceVersion
 	}
 	return 0
 }
@@ -993,7 +1011,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\frecent_norms\x18\f \x03(\x04R\vrecentNorms\x12,\n" +
 	"\x05usage\x18\r \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usageB\f\n" +
 	"\n" +
-	"_quorum_ms\"\xbf\x02\n" +
+	"_quorum_ms\"\xb9\x03\n" +
 	"\fMemberRecord\x12\x1b\n" +
 	"\tabsent_ms\x18\x01 \x01(\x04R\babsentMs\x12-\n" +
 	"\x10awaited_since_ms\x18\x02 \x01(\x04H\x00R\x0eawaitedSinceMs\x88\x01\x01\x12\x1d\n" +
@@ -1003,8 +1021,11 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
 	"is_overdue\x18\x05 \x01(\bR\tisOverdue\x122\n" +
 	"\x04head\x18\x06 \x01(\v2\x1e.sketchmix.state.v1.HeadRecordR\x04head\x12*\n" +
-	"\x11skips_until_round\x18\a \x01(\x04R\x0fskipsUntilRoundB\x13\n" +
-	"\x11_awaited_since_ms\"p\n" +
+	"\x11skips_until_round\x18\a \x01(\x04R\x0fskipsUntilRound\x12\"\n" +
+	"\rround_cost_us\x18\b \x01(\rR\vroundCostUs\x129\n" +
+	"\x16skipping_since_version\x18\t \x01(\rH\x01R\x14skippingSinceVersion\x88\x01\x01B\x13\n" +
+	"\x11_awaited_since_msB\x19\n" +
+	"\x17_skipping_since_version\"p\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0epending_digest\x18\x01 \x01(\fR\rpendingDigest\x12\x18\n" +

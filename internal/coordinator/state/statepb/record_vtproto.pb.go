@@ -207,9 +207,14 @@ func (m *MemberRecord) CloneVT() *MemberRecord {
 	r.IsOverdue = m.IsOverdue
 	r.Head = m.Head.CloneVT()
 	r.SkipsUntilRound = m.SkipsUntilRound
+	r.RoundCostUs = m.RoundCostUs
 	if rhs := m.AwaitedSinceMs; rhs != nil {
 		tmpVal := *rhs
 		r.AwaitedSinceMs = &tmpVal
+	}
+	if rhs := m.SkippingSinceVersion; rhs != nil {
+		tmpVal := *rhs
+		r.SkippingSinceVersion = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -836,6 +841,16 @@ func (m *MemberRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippingSinceVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SkippingSinceVersion))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RoundCostUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundCostUs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SkipsUntilRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipsUntilRound))
 		i--
@@ -1339,6 +1354,12 @@ func (m *MemberRecord) SizeVT() (n int) {
 	}
 	if m.SkipsUntilRound != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipsUntilRound))
+	}
+	if m.RoundCostUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundCostUs))
+	}
+	if m.SkippingSinceVersion != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SkippingSinceVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3015,6 +3036,45 @@ func (m *MemberRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundCostUs", wireType)
+			}
+			m.RoundCostUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundCostUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippingSinceVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkippingSinceVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5137,6 +5197,45 @@ func (m *MemberRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundCostUs", wireType)
+			}
+			m.RoundCostUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundCostUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippingSinceVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkippingSinceVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

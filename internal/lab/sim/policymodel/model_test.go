@@ -25,7 +25,12 @@ const (
 	multiplexDelay     = 300 * time.Millisecond
 	messageBytes       = 80
 	eventBytes         = 200
+	receiptBytes       = 180
+	maxDownloadCount   = 4
 	tensorLength       = 16
+	// mergedUpdateRatio is the size of a merged update, in deltas.
+	mergedUpdateRatio = 3
+	skipped           = apiv1.MemberRole_MEMBER_ROLE_SKIPPED
 )
 
 // workload is a sealed plan with its costs.

@@ -32,6 +32,7 @@ func measureScenario(t testing.TB, config scenario.GeneratorConfig, plan workloa
 		{RoundCount: int(plan.roundCount), TaskCPUSeconds: plan.roundCPUSeconds, DeltaBytes: sizeBytes, UpdateBytes: sizeBytes},
 	}
 	required.Head = bound.Head{MissedRoundCPUSeconds: plan.missedRoundCPUSeconds, SizeBytes: float64(plan.deltaBytes[1])}
+	required.MergedUpdateBytes = mergedUpdateRatio * sizeBytes
 	durations := runScenario(t, description, plan)
 	return durations[(len(durations)-1)/2], durations[len(durations)-1-len(durations)/100], bound.ComputeLowerBound(required)
 }

@@ -6,6 +6,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -23,15 +24,17 @@ type studio struct {
 	uplink, downlink link
 	mixes            map[uint64]*liveMix
 	requestTimes     map[string]time.Time
-	isDownloading    bool
+	downloadCount    int
 }
 
 type liveMix struct {
 	scheduler.Membership
-	status *apiv1.MixStatus
+	// sentStatus is the coordinator's latest, and status the latest that has arrived.
+	sentStatus, status *apiv1.MixStatus
+	isDownloading      bool
 	// heldVersion is the last version whose weights have arrived. onWeights runs once that is the status's version.
-	heldVersion, inlineVersion uint32
-	onWeights                  func()
+	heldVersion uint32
+	onWeights   func()
 	// job is the work on top of jobVersion, or nil.
 	job        *scheduler.Job
 	jobVersion uint32
@@ -82,49 +85,71 @@ func (s *studio) receiveEvent(snapshot *apiv1.Mix) {
 		mix = &liveMix{Membership: scheduler.Membership{Spec: spec, Layout: s.layout, MemberIndex: spec.FindMember(s.ID)}}
 		s.mixes[spec.GetNumber()] = mix
 	}
-	inlineBytes := 0
-	for ; mix.inlineVersion < snapshot.GetStatus().GetVersion() && s.deltaBytes[0] <= apiv1.MaxInlineBytes; mix.inlineVersion++ {
-		inlineBytes += s.getVersionBytes(mix, mix.inlineVersion)
+	previous, status := mix.sentStatus, snapshot.GetStatus()
+	mix.sentStatus = status
+	previousRole, role := mix.getRole(previous), mix.getRole(status)
+	if previous.GetRound() == status.GetRound() && (role == previousRole || role == apiv1.MemberRole_MEMBER_ROLE_DELIVERED) &&
+		previous.GetState() == status.GetState() || previousRole == skipped && role == skipped {
+		return
 	}
-	inlineVersion := mix.inlineVersion
-	s.scheduleEvent(s.computeArrival(&s.downlink, s.DownlinkKbps, eventBytes+inlineBytes), func() {
-		mix.status, mix.heldVersion = snapshot.GetStatus(), max(mix.heldVersion, inlineVersion)
+	isInline := s.deltaBytes[0] <= apiv1.MaxInlineBytes && previousRole != skipped && role != skipped
+	sizeBytes := eventBytes
+	if isInline {
+		sizeBytes += s.countVersionBytes(mix, previous.GetVersion(), status.GetVersion())
+	}
+	s.scheduleEvent(s.computeArrival(&s.downlink, s.DownlinkKbps, sizeBytes), func() {
+		if mix.status = status; isInline && mix.heldVersion == previous.GetVersion() {
+			mix.heldVersion = status.GetVersion()
+		}
 		s.reconcileMix(mix)
 		s.startDownload()
 	})
 }
 
-func (s *studio) getVersionBytes(mix *liveMix, baseVersion uint32) int {
-	phase := s.layout.FindPhase(baseVersion)
-	if s.layout.IsPerMember(phase) && mix.MemberIndex > 0 {
-		return 0
+func (m *liveMix) getRole(status *apiv1.MixStatus) apiv1.MemberRole {
+	if status == nil {
+		return apiv1.MemberRole_MEMBER_ROLE_UNSPECIFIED
 	}
-	return s.deltaBytes[phase]
+	return status.GetMembers()[m.MemberIndex].GetRole()
 }
 
-// startDownload fetches the large versions one at a time, in the client's order.
+// countVersionBytes returns the size of the versions after heldVersion, up to lastVersion.
+func (s *studio) countVersionBytes(mix *liveMix, heldVersion, lastVersion uint32) int {
+	sizeBytes := int(min(lastVersion, s.roundCount)-min(heldVersion, s.roundCount)) * s.deltaBytes[0]
+	if sizeBytes = min(sizeBytes, state.MaxTailLength*s.deltaBytes[0]); lastVersion >= s.roundCount {
+		sizeBytes = min(sizeBytes, mergedUpdateRatio*s.deltaBytes[0])
+	}
+	if mix.MemberIndex == 0 && heldVersion <= s.roundCount && lastVersion > s.roundCount {
+		sizeBytes += (len(mix.Spec.GetRequest().GetCohort()) - 1) * s.deltaBytes[1]
+	}
+	return sizeBytes + int(min(lastVersion-heldVersion, state.MaxTailLength))*receiptBytes
+}
+
+// startDownload fetches missing versions in the client's order.
 func (s *studio) startDownload() {
 	var next *liveMix
 	for _, mix := range s.mixes {
-		if mix.heldVersion < mix.status.GetVersion() && !mix.status.GetState().IsFinal() &&
-			(next == nil || isDownloadedBefore(mix, next)) {
+		if mix.heldVersion < mix.status.GetVersion() && !mix.status.GetState().IsFinal() && !mix.isDownloading &&
+			mix.getRole(mix.status) != skipped && (next == nil || s.isDownloadedBefore(mix, next)) {
 			next = mix
 		}
 	}
-	if next == nil || s.isDownloading {
+	if next == nil || s.downloadCount == maxDownloadCount {
 		return
 	}
-	s.isDownloading = true
-	s.computeArrival(&s.downlink, s.DownlinkKbps, s.getVersionBytes(next, next.heldVersion))
-	s.scheduleEvent(s.downlink.idleTime, func() {
-		s.isDownloading = false
-		next.heldVersion++
-		s.reconcileMix(next)
-		s.startDownload()
+	lastVersion := next.status.GetVersion()
+	next.isDownloading, s.downloadCount = true, s.downloadCount+1
+	s.scheduleEvent(s.computeArrival(&s.uplink, s.UplinkKbps, messageBytes), func() {
+		sizeBytes := messageBytes + s.countVersionBytes(next, next.heldVersion, lastVersion)
+		s.scheduleEvent(s.computeArrival(&s.downlink, s.DownlinkKbps, sizeBytes), func() {
+			next.isDownloading, s.downloadCount, next.heldVersion = false, s.downloadCount-1, lastVersion
+			s.reconcileMix(next)
+			s.startDownload()
+		})
 	})
 }
 
-func isDownloadedBefore(first, second *liveMix) bool {
+func (s *studio) isDownloadedBefore(first, second *liveMix) bool {
 	if (first.onWeights == nil) != (second.onWeights == nil) {
 		return first.onWeights != nil
 	}
@@ -158,11 +183,12 @@ func (s *studio) reconcileMix(mix *liveMix) {
 		cpuSeconds = float64(job.PartnerCount) * s.partnerCPUSeconds
 	}
 	mix.job, mix.jobVersion, mix.remainingDuration = job, status.GetVersion(), clock.ConvertSeconds(cpuSeconds*s.ComputeSlowdown)
-	if role == apiv1.MemberRole_MEMBER_ROLE_EXPECTED && mix.skipRound != status.GetRound() && s.scheduler.ShouldSkip(job, s.now) {
-		mix.skipRound = status.GetRound()
+	if status.GetRound() > mix.skipRound && s.scheduler.ShouldSkip(job, s.now) {
+		skip := s.scheduler.BuildSkip(job, status.GetRound(), s.now)
+		mix.skipRound = skip.GetRound() + skip.GetRoundCount() - 1
 		s.scheduler.SetSpeculative(job, true)
-		skip := &statepb.Command_Skip{Skip: &apiv1.Skip{Mix: job.Mix, Round: status.GetRound()}}
-		s.sendCommand(&statepb.Command{Operation: skip}, 0, func(isGranted bool) { s.scheduler.SetSpeculative(job, isGranted) })
+		command := &statepb.Command{Operation: &statepb.Command_Skip{Skip: skip}}
+		s.sendCommand(command, 0, func(bool) { s.scheduler.SetSpeculative(job, false) })
 	}
 	mix.onWeights = func() { s.scheduler.QueueCompute(job, s.now) }
 	mix.checkWeights()
