@@ -1670,11 +1670,13 @@ func (*GetSharingRequest) Descriptor() ([]byte, []int) {
 
 // GetSharingResponse is the caller's consent.
 type GetSharingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sharing       *Sharing               `protobuf:"bytes,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sharing  *Sharing               `protobuf:"bytes,1,opt,name=sharing,proto3" json:"sharing,omitempty"`
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// See Studio.instance_conflict_unix_ms.
+	InstanceConflictUnixMs int64 `protobuf:"varint,3,opt,name=instance_conflict_unix_ms,json=instanceConflictUnixMs,proto3" json:"instance_conflict_unix_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetSharingResponse) Reset() {
@@ -1717,6 +1719,13 @@ func (x *GetSharingResponse) GetSharing() *Sharing {
 func (x *GetSharingResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *GetSharingResponse) GetInstanceConflictUnixMs() int64 {
+	if x != nil {
+		return x.InstanceConflictUnixMs
 	}
 	return 0
 }
@@ -2372,10 +2381,11 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12\x1d\n" +
 	"\n" +
 	"compute_ms\x18\x04 \x01(\x04R\tcomputeMs\"\x13\n" +
-	"\x11GetSharingRequest\"a\n" +
+	"\x11GetSharingRequest\"\x9c\x01\n" +
 	"\x12GetSharingResponse\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x80\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x129\n" +
+	"\x19instance_conflict_unix_ms\x18\x03 \x01(\x03R\x16instanceConflictUnixMs\"\x80\x01\n" +
 	"\x11SetSharingRequest\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12(\n" +
 	"\rbase_revision\x18\x02 \x01(\x04H\x00R\fbaseRevision\x88\x01\x01B\x10\n" +

@@ -97,6 +97,10 @@ func (s PathSet) FindContaining(filePath string) (groups [][]int) {
 	return groups
 }
 
+func (s PathSet) findContainingPair(pair filePair) [][]int {
+	return append(s.FindContaining(pair[photoSide].path), s.FindContaining(pair[sketchSide].path)...)
+}
+
 // applyDefinitions moves each pair to the definition with the longest line that contains it.
 func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 	if len(definitions) == 0 {
@@ -112,7 +116,7 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 	set, isMatched := NewPathSet(lines), make([]bool, len(lines))
 	for _, source := range l.Styles {
 		source.pairs = slices.DeleteFunc(source.pairs, func(pair filePair) bool {
-			groups := append(set.FindContaining(pair[photoSide].path), set.FindContaining(pair[sketchSide].path)...)
+			groups := set.findContainingPair(pair)
 			if len(groups) == 0 {
 				return false
 			}

@@ -23,6 +23,8 @@ const (
 type fileStatus struct {
 	isDirectory, isRegular           bool
 	sizeBytes, modifiedNs, changedNs int64
+	// hasOtherLinks is set for a regular file with more than one hard link.
+	hasOtherLinks bool
 }
 
 // imageFile is a file with an image extension.

@@ -21,28 +21,49 @@ func (l *Listing) ListDefinitions() Definitions {
 	return definitions
 }
 
-// addMissingDefinitions appends each of previous whose file is gone, because its pairs would otherwise take the sharing of the
-// enclosing style. It omits the lines that have moved to another definition, as by renaming the file.
+// addMissingDefinitions keeps the lines of previous that no file lists any more, because their pairs would otherwise take the
+// sharing of the enclosing style. A definition whose file is gone stays as it was. The lines that were removed from a file form a
+// new, and therefore private, style.
 func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleRoot, previous Definitions) []definition {
 	var lines []string
-	hasFile := map[string]bool{}
+	linesByName := map[string][]string{}
 	for _, entry := range definitions {
-		lines, hasFile[foldName(entry.name)] = append(lines, entry.prefixes...), true
+		lines, linesByName[foldName(entry.name)] = append(lines, entry.prefixes...), entry.prefixes
+	}
+	listed := NewPathSet(lines)
+	hasDirectory := func(name string) bool {
+		return slices.ContainsFunc(roots, func(root styleRoot) bool { return foldName(root.name) == foldName(name) })
 	}
 	for _, name := range slices.Sorted(maps.Keys(previous)) {
-		if hasFile[foldName(name)] {
+		unlisted := slices.DeleteFunc(slices.Clone(previous[name]), listed.hasPath)
+		if remaining := linesByName[foldName(name)]; remaining != nil && len(unlisted) > 0 {
+			unlisted = l.selectEffectiveLines(unlisted, NewPathSet(remaining))
+			for number := 1; previous[name] != nil || linesByName[name] != nil || hasDirectory(name); number++ {
+				name = fmt.Sprint("unlisted-", number)
+			}
+		}
+		if len(unlisted) == 0 {
 			continue
 		}
-		missing := definition{
-			name: name, path: path.Join(StylesDirectory, name+definitionExtension),
-			prefixes: slices.DeleteFunc(slices.Clone(previous[name]), NewPathSet(lines).hasPath),
-			isValid:  !slices.ContainsFunc(roots, func(root styleRoot) bool { return foldName(root.name) == foldName(name) }),
-		}
-		if len(missing.prefixes) > 0 {
-			definitions = append(definitions, missing)
-			l.Problems = append(l.Problems, Problem{missing.path, fmt.Sprintf(
-				"the file is missing, and its definition stays in force; restore it, or run `sketchmix studio style remove %s`", name)})
-		}
+		missing := definition{name, path.Join(StylesDirectory, name+definitionExtension), unlisted, !hasDirectory(name)}
+		definitions, linesByName[name] = append(definitions, missing), unlisted
+		l.Problems = append(l.Problems, Problem{missing.path, fmt.Sprintf("no file lists %q any more, so it is kept in the style %s; "+
+			"list it again, or release it with `sketchmix studio style remove %[2]s`", unlisted[0], name)})
 	}
 	return definitions
+}
+
+// selectEffectiveLines returns the lines that contain a pair that remaining does not contain.
+func (l *Listing) selectEffectiveLines(lines []string, remaining PathSet) (selected []string) {
+	set, isSelected := NewPathSet(lines), make([]bool, len(lines))
+	for _, style := range l.Styles {
+		for _, pair := range style.pairs {
+			for _, index := range slices.Concat(set.findContainingPair(pair)...) {
+				if !isSelected[index] && len(remaining.findContainingPair(pair)) == 0 {
+					selected, isSelected[index] = append(selected, lines[index]), true
+				}
+			}
+		}
+	}
+	return selected
 }

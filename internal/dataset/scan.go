@@ -24,6 +24,8 @@ type Listing struct {
 	Styles []*Style
 	// Problems lists the entries of the styles directory that give no style.
 	Problems []Problem
+	// IsWatched is set if the scan's Watcher reports every change of an image.
+	IsWatched bool
 	// visited holds the resolved directories of all images.
 	visited           map[string]string
 	directoryStatuses directoryStatuses
@@ -54,18 +56,19 @@ type styleRoot struct {
 
 // Scan lists the image files of every style in directory without decoding them.
 func Scan(ctx context.Context, directory string) (*Listing, error) {
-	return ScanWithDefinitions(ctx, directory, nil)
+	return ScanWithDefinitions(ctx, directory, nil, nil)
 }
 
-// ScanWithDefinitions is Scan, except that each of previous stays in force if its file is missing.
-func ScanWithDefinitions(ctx context.Context, directory string, previous Definitions) (*Listing, error) {
+// ScanWithDefinitions is Scan, except that the lines of previous stay in force if no file lists them. watcher, if not nil, reports
+// the later changes of what the scan has read.
+func ScanWithDefinitions(ctx context.Context, directory string, previous Definitions, watcher *Watcher) (*Listing, error) {
 	images := newWalker(directory)
+	images.watcher = watcher
 	listing := &Listing{directoryStatuses: images.directoryStatuses}
 	roots, definitions, err := listing.findStyles(directory)
 	if err != nil {
 		return nil, err
 	}
-	definitions = listing.addMissingDefinitions(definitions, roots, previous)
 	for _, root := range roots {
 		for _, subdirectory := range root.subdirectories {
 			images.reserveTree(path.Join(root.path, subdirectory))
@@ -83,8 +86,9 @@ func ScanWithDefinitions(ctx context.Context, directory string, previous Definit
 			listing.Problems, images.files, images.problems = append(listing.Problems, newProblem(root.path, err)), nil, nil
 		}
 	}
+	definitions = listing.addMissingDefinitions(definitions, roots, previous)
 	listing.applyDefinitions(directory, definitions)
-	listing.visited, listing.definitions = images.visited, definitions
+	listing.visited, listing.definitions, listing.IsWatched = images.visited, definitions, !images.hasUnwatchedFile
 	slices.SortFunc(listing.Styles, func(left, right *Style) int { return strings.Compare(left.Name, right.Name) })
 	return listing, nil
 }
@@ -188,16 +192,17 @@ func (l *Listing) HasChangedDirectory() bool {
 
 // HasChangedFile reports whether a pair's file has changed since the scan. It returns false once ctx has ended.
 func (l *Listing) HasChangedFile(ctx context.Context) bool {
-	for _, style := range l.Styles {
-		for index := 0; index < len(style.pairs) && ctx.Err() == nil; index++ {
+	errChanged := errors.New("a file has changed")
+	return slices.ContainsFunc(l.Styles, func(style *Style) bool {
+		return errors.Is(runOnAllCores(ctx, len(style.pairs), func(_ context.Context, index int) error {
 			for _, file := range style.pairs[index] {
 				if current, _ := readFileStatus(filepath.Join(style.directory, file.path)); current != file.status {
-					return true
+					return errChanged
 				}
 			}
-		}
-	}
-	return false
+			return nil
+		}), errChanged)
+	})
 }
 
 func (l *Listing) listKeys() map[versionKey]bool {

@@ -14,5 +14,6 @@ func readFileStatus(path string) (fileStatus, error) {
 	return fileStatus{
 		isDirectory: status.Mode&unix.S_IFMT == unix.S_IFDIR, isRegular: status.Mode&unix.S_IFMT == unix.S_IFREG,
 		sizeBytes: status.Size, modifiedNs: status.Mtim.Nano(), changedNs: status.Ctim.Nano(),
+		hasOtherLinks: status.Mode&unix.S_IFMT == unix.S_IFREG && status.Nlink > 1,
 	}, nil
 }

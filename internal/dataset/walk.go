@@ -39,6 +39,9 @@ type walker struct {
 	reserved map[string]string
 	// pendingLinks holds the symbolic links to directories that walkTree has yet to follow.
 	pendingLinks []string
+	// watcher may be nil. hasUnwatchedFile is set if an image can change without its notice.
+	watcher          *Watcher
+	hasUnwatchedFile bool
 }
 
 // directoryStatuses is by path. The status of a directory that cannot be read is the zero value.
@@ -124,6 +127,7 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 		return fmt.Errorf("same directory as %q; remove the link", first)
 	}
 	w.visited[resolved] = directory
+	w.hasUnwatchedFile = !w.watcher.addDirectory(resolved) || w.hasUnwatchedFile
 	w.directoryStatuses.recordStatus(resolved)
 	entries, err := os.ReadDir(resolved)
 	if err != nil {
@@ -141,6 +145,7 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 			w.pendingLinks = append(w.pendingLinks, file.path)
 		} else if failure == nil && ctx.Err() == nil {
 			failure = w.addEntry(ctx, file)
+			w.hasUnwatchedFile = w.hasUnwatchedFile || entry.Type() == fs.ModeSymlink || file.status.hasOtherLinks
 		}
 		if failure != nil {
 			w.problems = append(w.problems, newProblem(file.path, failure))

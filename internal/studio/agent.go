@@ -131,8 +131,8 @@ func (a *Agent) openMixes() (err error) {
 	a.detector = events.NewDetector(a.studio)
 	a.mixes, err = mixes.Open(mixes.Config{
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring,
-		RetiredModels: retired.ListModelNames(),
-		Group:         a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
+		RetiredModels: retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
+		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
 		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange,
 	})
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,6 +57,8 @@ type Config struct {
 
 	// fileSystem holds the store. Tests replace it with one that drops unsynced writes.
 	fileSystem vfs.FS
+	// conflictCheckInterval is that of mixes.Config. Tests shorten it.
+	conflictCheckInterval time.Duration
 }
 
 // Model is a built-in model.
@@ -65,6 +68,7 @@ func (c *Config) applyDefaults(joinedDataDirectory string) error {
 	c.DataDirectory = cmp.Or(c.DataDirectory, joinedDataDirectory)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
+	c.conflictCheckInterval = cmp.Or(c.conflictCheckInterval, mixes.DefaultConflictCheckInterval)
 	if c.Observer == nil {
 		c.Observer = client.NopObserver{}
 	}

@@ -177,3 +177,21 @@ func TestDesignerCannotActAsATrainer(t *testing.T) {
 		connect.NewRequest(&apiv1.AcquireTaskRequest{Model: externalModelName, ImageSize: testImageSize}))
 	require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
 }
+
+func TestTrainerThatLeavesItsHeadUntrainedPausesTheMix(t *testing.T) {
+	requester, member := startExternalMix(t)
+	defer attachExternalTrainers(requester)()
+	member.trainer.rowValue = 0
+	detachTrainer := attachExternalTrainers(member)
+	mix := requester.waitForMix("coats", "pauses or ends", func(mix *apiv1.LocalMix) bool {
+		status := mix.GetMix().GetStatus()
+		return status.GetState().IsFinal() || strings.Contains(status.GetMembers()[1].GetPauseReason(), "its training fails")
+	})
+	problem := member.getStatus().GetProblem()
+	detachTrainer()
+	require.False(t, mix.GetMix().GetStatus().GetState().IsFinal())
+	require.Contains(t, problem, "initial values")
+	member.trainer.rowValue = 2
+	defer attachExternalTrainers(member)()
+	requester.requireFinalState("coats", stateComplete)
+}

@@ -109,14 +109,14 @@ func TestWarmStartsAreUsedOnlyWithAllTheirStylesAndEndWithTheirMix(t *testing.T)
 	})
 }
 
-func TestUntrainedHeadIsReported(t *testing.T) {
-	_, studios := enrollStudios(t, 2)
+func TestMemberWithAnUntrainedHeadIsMissingFromTheMix(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
 	studios[1].trainer.rowValue = 0
 	startAgents(studios...)
-	studios[0].createMix("coats", "b")
-	mix := studios[0].requireFinalState("coats", stateComplete)
-	require.False(t, mix.GetGenerator().GetIsConverged())
-	require.Contains(t, mix.GetExplanation(), "for b, its trainer left its head untrained")
+	studios[0].createMix("coats", "b", "c")
+	mix := studios[0].requireFinalState("coats", apiv1.MixState_MIX_STATE_PARTIAL)
+	require.Contains(t, mix.GetMix().GetStatus().GetMembers()[1].GetDropReason(), "untrained")
+	studios[0].requireGenerator("coats", "a", "c")
 }
 
 func TestLongMixHasAPreviewBeforeItsRoundsEnd(t *testing.T) {

@@ -126,11 +126,15 @@ func TestClonedAgentIsFencedUntilTheOriginalStops(t *testing.T) {
 	const mixCount = 4
 	_, studios := enrollStudios(t, 2)
 	requester, original := studios[0], studios[1]
+	original.config.conflictCheckInterval = 500 * time.Millisecond
 	startAgents(studios...)
 	clone := newTestStudio(t, copyDirectory(t, original.config.Home), 7, original.config.Models[0].Definition)
 	clone.startAgent()
 	coordinatortest.WaitUntil(t, "the clone reports the conflict", func() bool {
 		return strings.Contains(clone.getStatus().GetProblem(), "another agent")
+	})
+	coordinatortest.WaitUntil(t, "the original reports the conflict", func() bool {
+		return strings.Contains(original.getStatus().GetProblem(), "another agent tries")
 	})
 	for i := range mixCount {
 		requester.createMix(fmt.Sprint("mix-", i), "b")

@@ -15,7 +15,7 @@ const (
 	reasonVetoed          = "its owner vetoed the mix"
 	reasonModelDisabled   = "its owner disabled the model"
 	reasonUnsealed        = "it sends the head of a built-in model only sealed to the requester"
-	reasonInvalidHead     = "the requester cannot decrypt or decode its head"
+	reasonInvalidHead     = "its head is untrained, or the requester cannot decrypt or decode it"
 	reasonModelNotEnabled = "the model is not enabled there; see `sketchmix studio model enable`"
 	reasonModelDiffers    = "its model differs from the coordinator's; it needs the consortium's release of sketchmix"
 	reasonKeyMissing      = "it lacks the key with which it requested the mix; restore a backup or request the mix again"

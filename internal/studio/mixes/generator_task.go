@@ -1,7 +1,6 @@
 package mixes
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,7 +94,7 @@ func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorS
 			row = inputs.rows[memberIndex]
 		}
 		if i > 0 && len(row) > 0 && slices.Equal(row, inputs.initialRow) {
-			style.QualityProblem = "its trainer left its head untrained"
+			err = errors.New("it is untrained")
 		}
 		if err == nil {
 			styles, rows = append(styles, style), append(rows, row)
@@ -174,10 +173,7 @@ func (r *Runner) describeResult(info *apiv1.GeneratorInfo, result *compute.Resul
 	info.IsConverged = result.Output.GetGenerator().GetIsConverged()
 	for i, trained := range result.Output.GetGenerator().GetStyles() {
 		style := info.GetStyles()[i]
-		style.HeldOutError, style.QualityProblem = trained.GetHeldOutError(), cmp.Or(
-			style.GetQualityProblem(),
-			trained.GetQualityProblem(),
-		)
+		style.HeldOutError, style.QualityProblem = trained.GetHeldOutError(), trained.GetQualityProblem()
 		info.IsConverged = info.GetIsConverged() && style.GetQualityProblem() == ""
 		if style.GetStudio() == r.studio {
 			style.Revision = result.Revisions[style.GetStyle()]

@@ -1,9 +1,12 @@
 package mixes
 
 import (
+	"context"
 	"math/rand/v2"
 	"path/filepath"
+	"time"
 
+	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 )
 
@@ -11,6 +14,12 @@ const (
 	instancesFormatVersion = 1
 	// maxInstanceCount is the limit of client.Config.Instances.
 	maxInstanceCount = 8
+	// DefaultConflictCheckInterval is several times a fenced agent's delay between two attempts, and exceeds the time for which
+	// an agent that is no successor waits for a stopped predecessor.
+	DefaultConflictCheckInterval = 15 * time.Second
+
+	conflictProblem = "another agent tries to act as this studio, from a copy or a backup of its home, and takes over whenever " +
+		"this one is offline; stop it, or ask the administrator for a new invitation and join again"
 )
 
 // instancesFile lists the agent processes that have run in one home, newest first. It is outside the identity directory, so
@@ -18,23 +27,47 @@ const (
 type instancesFile struct {
 	FormatVersion int      `json:"format_version"`
 	Instances     []uint64 `json:"instances"`
-	// Location is the path of the home. A copy at another path is no successor either. The host name is left out, because that
-	// of a laptop or a container changes.
+	// Location is the result of identifyDirectory, so that a copy of the home is no successor either.
 	Location string `json:"location"`
 }
 
 // RegisterInstance durably records a new agent process in home, and returns the value of client.Config.Instances.
 func RegisterInstance(home string) ([]uint64, error) {
-	absoluteHome, err := filepath.Abs(home)
+	location, err := identifyDirectory(home)
 	if err != nil {
 		return nil, err
 	}
 	path := filepath.Join(home, "instances.json")
-	next := instancesFile{FormatVersion: instancesFormatVersion, Instances: []uint64{rand.Uint64() | 1}, Location: absoluteHome}
+	next := instancesFile{FormatVersion: instancesFormatVersion, Instances: []uint64{rand.Uint64() | 1}, Location: location}
 	// Without a readable file, the agent only waits until the coordinator finds its predecessor offline.
 	if previous := (instancesFile{}); jsonfile.ReadFile(path, instancesFormatVersion, &previous) == nil &&
 		previous.Location == next.Location {
 		next.Instances = append(next.Instances, previous.Instances[:min(len(previous.Instances), maxInstanceCount-1)]...)
 	}
 	return next.Instances, jsonfile.WriteFile(path, next)
+}
+
+// runConflictLoop tells the owner of the acting agent that the coordinator keeps refusing another one. It compares no clocks.
+func (r *Runner) runConflictLoop(ctx context.Context) error {
+	var conflictUnixMs int64
+	for isFirstCheck := true; clock.Sleep(ctx, r.config.ConflictCheckInterval) == nil; {
+		if !r.GetSessionStatus().IsConnected {
+			continue
+		}
+		response, err := r.client.GetSharing(ctx)
+		if err != nil {
+			continue
+		}
+		hasConflict := !isFirstCheck && response.GetInstanceConflictUnixMs() > conflictUnixMs
+		isFirstCheck, conflictUnixMs = false, response.GetInstanceConflictUnixMs()
+		r.mutex.Lock()
+		if hasConflict && r.conflictProblem == "" {
+			r.logger.Error(conflictProblem)
+		}
+		if r.conflictProblem = ""; hasConflict {
+			r.conflictProblem = conflictProblem
+		}
+		r.mutex.Unlock()
+	}
+	return nil
 }

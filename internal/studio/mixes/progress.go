@@ -1,6 +1,7 @@
 package mixes
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
@@ -21,7 +22,8 @@ func (r *Runner) GetSessionStatus() SessionStatus {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return SessionStatus{
-		IsConnected: r.isConnected, HasSynchronized: r.hasSynchronized, Problem: r.sessionProblem, LiveMixCount: len(r.liveMixes),
+		IsConnected: r.isConnected, HasSynchronized: r.hasSynchronized, LiveMixCount: len(r.liveMixes),
+		Problem: cmp.Or(r.sessionProblem, r.conflictProblem),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -27,6 +28,8 @@ type Config struct {
 	Home, Studio string
 	// RetiredModels can no longer be trained.
 	RetiredModels []string
+	// ConflictCheckInterval is DefaultConflictCheckInterval, except in a test.
+	ConflictCheckInterval time.Duration
 	// NewCodec is the function NewCodec, except in a load test.
 	NewCodec func(plan *model.Layout) Codec
 	// OnChange, if set, receives each change of a record. previous is nil for a new mix. It must not block or call the runner.
@@ -70,8 +73,8 @@ type Runner struct {
 	// progressWriteCount is the store's write count after the latest record that is new, has ended or has a newer version.
 	progressWriteCount uint64
 	// hasSynchronized stays set once isConnected has been.
-	isConnected, hasSynchronized bool
-	sessionProblem               string
+	isConnected, hasSynchronized    bool
+	sessionProblem, conflictProblem string
 }
 
 // Open restores the stored mixes. None of them works before Run.
@@ -95,6 +98,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	r.group.StartLoop(r.runScrubLoop)
 	r.group.StartLoop(r.runStateLoop)
 	r.group.StartLoop(r.runPauseLoop)
+	r.group.StartLoop(r.runConflictLoop)
 	r.ReconcileMixes()
 	return r.runSessionLoop(ctx)
 }

@@ -2,8 +2,10 @@ package styles
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,9 +57,9 @@ func TestUploadCheckSeesADeletionBeforeThePeriodicScan(t *testing.T) {
 			f.writePairs("styles/anna", pairCount)
 			f.restartLibrary()
 			sources := f.FindBase(smallModel, "anna").Sources
-			require.NoError(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources))
+			require.NoError(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources, false))
 			require.NoError(t, os.RemoveAll(filepath.Join(f.directory, deletedPath)))
-			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources), ErrInvalidSources, deletedPath)
+			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources, false), ErrInvalidSources, deletedPath)
 		})
 	}
 }
@@ -153,4 +155,59 @@ func TestOneTimeTrainingIsAwaitedWhileAMixNeedsItAsAParent(t *testing.T) {
 		synctest.Wait()
 		require.False(t, isAwaited())
 	})
+}
+
+func TestRemovedLineOfADefinitionStaysPrivateUntilItsStyleIsRemoved(t *testing.T) {
+	for _, usesCommand := range []bool{true, false} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.defineClientStyle()
+			const remainingLine = "client/000000.png"
+			if usesCommand {
+				require.NoError(t, f.DefineStyle(t.Context(), "client", []string{remainingLine}))
+			} else {
+				require.NoError(t, os.WriteFile(filepath.Join(f.directory, "styles/client.txt"), []byte(remainingLine), 0o600))
+			}
+			for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+				observeChange()
+				require.Equal(t, pairCount, f.countPairs(dataset.DefaultStyle))
+				require.Equal(t, pairCount, f.countPairs("unlisted-1"))
+				require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, "studio style remove unlisted-1")
+			}
+			require.NoError(t, f.RemoveStyle(t.Context(), "unlisted-1"))
+			f.restartLibrary()
+			require.Equal(t, 2*pairCount, f.countPairs(dataset.DefaultStyle))
+		})
+	}
+}
+
+func TestCorrectedOrWidenedLineLeavesNoStyle(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.defineClientStyle()
+		for _, side := range []string{"photos", "sketches"} {
+			require.NoError(t, os.Mkdir(filepath.Join(f.directory, side, "clients"), 0o700))
+			f.renameFile(side+"/client", side+"/clients/first")
+		}
+		for _, line := range []string{"clients/first", "clients"} {
+			require.NoError(t, f.DefineStyle(t.Context(), "client", []string{line}))
+			require.Len(t, f.ListStyles(), 2)
+		}
+	})
+}
+
+func TestOverwrittenFileIsSeenBeforeTheNextCheckIsDue(t *testing.T) {
+	for _, isLink := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			path := filepath.Join(f.directory, "sketches/000003.png")
+			if isLink { // No notification reports a change of the link's target.
+				target := filepath.Join(t.TempDir(), "sketch.png")
+				require.NoError(t, errors.Join(os.Rename(path, target), os.Symlink(target, path)))
+			}
+			f.restartLibrary()
+			sources := f.FindBase(smallModel, "").Sources
+			f.nextDirectoryCheckTime, f.nextFileCheckTime = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
+			require.NoError(t, os.WriteFile(path, []byte("other content"), 0o600))
+			isHead := isLink || runtime.GOOS != "linux"
+			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources, isHead), ErrInvalidSources)
+		})
+	}
 }

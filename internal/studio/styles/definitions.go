@@ -54,7 +54,7 @@ func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := directory.scanWithDefinitions(ctx, previous)
+	snapshot, err := directory.scanWithDefinitions(ctx, previous, l.watcher)
 	if err != nil {
 		return nil, err
 	}

@@ -47,13 +47,16 @@ type Config struct {
 
 // Library is safe for concurrent use.
 type Library struct {
-	config                     Config
-	cache                      *dataset.Cache
-	scanTrigger, changeTrigger chan struct{}
-	startedScanCount           atomic.Uint64
+	config                                  Config
+	cache                                   *dataset.Cache
+	watcher                                 *dataset.Watcher
+	scanTrigger, changeTrigger              chan struct{}
+	startedScanCount, startedFullCheckCount atomic.Uint64
 
 	// definitionMutex orders the scans and the changes of definitions.
 	definitionMutex sync.Mutex
+	// fullCheckMutex is held during checkUnwatchedFiles, which must not delay the uploads of deltas.
+	fullCheckMutex sync.Mutex
 	// changeCheckMutex makes concurrent uploads share one check for changes, and guards the two times.
 	changeCheckMutex                          sync.Mutex
 	nextDirectoryCheckTime, nextFileCheckTime time.Time
@@ -98,11 +101,17 @@ func Open(config Config) (*Library, error) {
 	for name, stored := range histories {
 		library.getStyle(name).history = stored
 	}
+	if _, isDirectory := config.Data.(DirectorySource); isDirectory && err == nil {
+		library.watcher = dataset.NewWatcher()
+	}
 	return library, err
 }
 
-// Close closes the image cache. The group must have stopped.
-func (l *Library) Close() { l.cache.Close() }
+// Close closes the image cache and the watcher. The group must have stopped.
+func (l *Library) Close() {
+	l.cache.Close()
+	l.watcher.Close()
+}
 
 // Run follows the data set until ctx ends.
 func (l *Library) Run(ctx context.Context) error {

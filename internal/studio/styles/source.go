@@ -41,11 +41,13 @@ type DirectorySource string
 
 // ScanStyles implements DataSource.
 func (d DirectorySource) ScanStyles(ctx context.Context) (*Snapshot, error) {
-	return d.scanWithDefinitions(ctx, nil)
+	return d.scanWithDefinitions(ctx, nil, nil)
 }
 
-func (d DirectorySource) scanWithDefinitions(ctx context.Context, previous dataset.Definitions) (*Snapshot, error) {
-	listing, err := dataset.ScanWithDefinitions(ctx, string(d), previous)
+func (d DirectorySource) scanWithDefinitions(
+	ctx context.Context, previous dataset.Definitions, watcher *dataset.Watcher,
+) (*Snapshot, error) {
+	listing, err := dataset.ScanWithDefinitions(ctx, string(d), previous, watcher)
 	if err != nil {
 		return nil, err
 	}

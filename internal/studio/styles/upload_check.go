@@ -5,6 +5,7 @@ import (
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
 const (
@@ -16,8 +17,12 @@ const (
 	uploadCheckInterval = 100 * time.Millisecond
 )
 
-// CheckSourcesOnDisk is CheckSources, but it also sees the changes since the latest periodic scan.
-func (l *Library) CheckSourcesOnDisk(ctx context.Context, styleName string, sources []*apiv1.PairSource) error {
+// CheckSourcesOnDisk is CheckSources, but it also sees the changes since the latest periodic scan. Where the system
+// does not report changes, the checks are limited to a share of the time, except that of a head, which holds the style.
+func (l *Library) CheckSourcesOnDisk(ctx context.Context, styleName string, sources []*apiv1.PairSource, isHead bool) error {
+	if isHead {
+		l.checkUnwatchedFiles()
+	}
 	if err := l.waitForCurrentScan(ctx); err != nil {
 		return err
 	}
@@ -55,21 +60,40 @@ func (l *Library) RunWhileValid(
 	return upload(ctx)
 }
 
+// getListing returns nil unless the latest scan has read a directory.
+func (l *Library) getListing() *dataset.Listing {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.snapshot == nil {
+		return nil
+	}
+	return l.snapshot.listing
+}
+
+// checkUnwatchedFiles returns after a check of all files that began during the call. Concurrent calls share one.
+func (l *Library) checkUnwatchedFiles() {
+	earlierCount := l.startedFullCheckCount.Load()
+	l.fullCheckMutex.Lock()
+	defer l.fullCheckMutex.Unlock()
+	listing := l.getListing()
+	if listing != nil && !listing.IsWatched && l.startedFullCheckCount.CompareAndSwap(earlierCount, earlierCount+1) &&
+		(listing.HasChangedDirectory() || listing.HasChangedFile(l.config.Group.GetContext())) {
+		l.requireNewScan()
+	}
+}
+
 // waitForCurrentScan returns after a new scan if a file has changed since the latest one, and otherwise at once.
 func (l *Library) waitForCurrentScan(ctx context.Context) error {
 	l.changeCheckMutex.Lock()
-	l.mutex.Lock()
-	snapshot := l.snapshot
-	l.mutex.Unlock()
+	listing := l.getListing()
 	hasChangedFile := func() bool {
 		// Other uploads rely on this check, so it does not end with ctx.
 		checkCtx, cancel := context.WithTimeout(l.config.Group.GetContext(), fileCheckTimeout)
 		defer cancel()
-		return snapshot.listing.HasChangedFile(checkCtx)
+		return listing.HasChangedFile(checkCtx)
 	}
-	if snapshot != nil && snapshot.listing != nil &&
-		(runCheckIfDue(&l.nextDirectoryCheckTime, snapshot.listing.HasChangedDirectory) ||
-			runCheckIfDue(&l.nextFileCheckTime, hasChangedFile)) {
+	if listing != nil && (l.watcher.DrainEvents() || runCheckIfDue(&l.nextDirectoryCheckTime, listing.HasChangedDirectory) ||
+		(!listing.IsWatched && runCheckIfDue(&l.nextFileCheckTime, hasChangedFile))) {
 		l.requireNewScan()
 	}
 	l.changeCheckMutex.Unlock()

@@ -1,0 +1,25 @@
+package mixes
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyARestartInTheSameDirectoryIsASuccessor(t *testing.T) {
+	home := filepath.Join(t.TempDir(), "home")
+	require.NoError(t, os.Mkdir(home, 0o700))
+	first, err := RegisterInstance(home)
+	require.NoError(t, err)
+	restarted, err := RegisterInstance(home)
+	require.NoError(t, err)
+	require.Equal(t, first, restarted[1:])
+
+	require.NoError(t, os.Rename(home, home+".original"))
+	require.NoError(t, os.CopyFS(home, os.DirFS(home+".original")))
+	cloned, err := RegisterInstance(home)
+	require.NoError(t, err)
+	require.Len(t, cloned, 1)
+}
