@@ -2,6 +2,7 @@ package gan
 
 import (
 	"math/rand/v2"
+	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/nn"
@@ -78,17 +79,23 @@ func (s *sampleSet) selectCrop(index, cropSize int, random *rand.Rand) (top, lef
 	return top, left
 }
 
+// copyCrop gathers the bytes first, because one conversion per row would cost more than the copy.
 func (s *sampleSet) copyCrop(crops *nn.Tensor, image int, pixels []uint8, top, left int, convert func([]float32, []uint8)) {
-	channelCount, first, end := crops.ChannelCount, max(-left, 0), min(crops.Width, s.size-left)
+	buffer := cropBuffers.Get().(*[]uint8)
+	defer cropBuffers.Put(buffer)
+	crop, channelCount, first, end := (*buffer)[:0], crops.ChannelCount, max(-left, 0), min(crops.Width, s.size-left)
 	for y := range crops.Height {
 		row := pixels[min(max(top+y, 0), s.size-1)*s.size*channelCount:][:s.size*channelCount]
-		values := crops.Values[crops.GetOffset(image, y, 0):]
-		convert(values[first*channelCount:], row[(left+first)*channelCount:(left+end)*channelCount])
-		for x := range first {
-			convert(values[x*channelCount:], row[:channelCount])
+		for range first {
+			crop = append(crop, row[:channelCount]...)
 		}
-		for x := end; x < crops.Width; x++ {
-			convert(values[x*channelCount:], row[len(row)-channelCount:])
+		crop = append(crop, row[(left+first)*channelCount:(left+end)*channelCount]...)
+		for range crops.Width - end {
+			crop = append(crop, row[len(row)-channelCount:]...)
 		}
 	}
+	convert(crops.Values[crops.GetOffset(image, 0, 0):], crop)
+	*buffer = crop
 }
+
+var cropBuffers = sync.Pool{New: func() any { return new([]uint8) }}

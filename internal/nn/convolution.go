@@ -27,16 +27,23 @@ func (t *Tape) applyConvolution(x, weights, biases *Tensor, stride int, slope, r
 	if residualScale != 0 {
 		epilogue.Addends, epilogue.AddendScale = x.Values, residualScale
 	}
+	var padded []float32 // The weight gradient reuses it.
 	if plan.winograd != nil {
 		t.computeWinogradOutputs(plan.winograd, output.Values, x.Values, weights.Values, epilogue)
 	} else {
-		t.computeOutputs(plan, output.Values, x.Values, weights.Values, epilogue)
+		position := t.arenaPosition
+		padded = t.padImages(x.Values, plan.input, plan.getMargin(), plan.packsInputChannels())
+		t.computeOutputs(plan, output.Values, padded, weights.Values, epilogue)
+		if plan.packsInputChannels() || t.isInference || !weights.needsGradients {
+			t.restorePosition(position)
+			padded = nil
+		}
 	}
 	flopCount := 2 * output.CountPixels() * plan.getFanIn() * outputCount
 	t.FLOPCount += int64(flopCount)
 	t.recordOperation(operation{
 		output: output, inputs: [3]*Tensor{x, weights, biases}, convolution: plan, integers: [3]int{flopCount},
-		scalars: [2]float32{slope, residualScale}, backpropagate: backpropagateConvolution,
+		scalars: [2]float32{slope, residualScale}, saved: padded, backpropagate: backpropagateConvolution,
 	})
 	if output.ChannelCount != outputCount {
 		return t.SliceChannels(output, 0, outputCount)
@@ -44,10 +51,9 @@ func (t *Tape) applyConvolution(x, weights, biases *Tensor, stride int, slope, r
 	return output
 }
 
-func (t *Tape) computeOutputs(plan *convolutionPlan, outputs, inputs, weights []float32, epilogue kernel.Epilogue) {
+func (t *Tape) computeOutputs(plan *convolutionPlan, outputs, padded, weights []float32, epilogue kernel.Epilogue) {
 	defer t.restorePosition(t.arenaPosition)
-	isPacked := plan.packsInputChannels()
-	left, right := t.padImages(inputs, plan.input, plan.getMargin(), isPacked), t.packRows(weights, plan.outputCount, isPacked)
+	left, right := padded, t.packRows(weights, plan.outputCount, plan.packsInputChannels())
 	if plan.packsKernelRows() {
 		rowLength, offset := len(weights)/plan.size, plan.size/2
 		left, right = t.packShifted(left, plan.input.addMargin(plan.getMargin()).GetOffset(0, offset, 0)), t.packShifted(weights, offset*rowLength)
@@ -161,7 +167,7 @@ func backpropagateConvolution(t *Tape, call *operation) {
 		return
 	}
 	if weights.needsGradients {
-		t.addWeightGradients(plan, weights, x.Values, gradients)
+		t.addWeightGradients(plan, weights, x.Values, call.saved, gradients)
 	}
 	if x.needsGradients {
 		t.addInputGradients(plan, x, weights.Values, gradients)
@@ -185,10 +191,14 @@ func (t *Tape) backpropagateActivation(call *operation) []float32 {
 	return gradients
 }
 
-func (t *Tape) addWeightGradients(plan *convolutionPlan, weights *Tensor, inputs, outputGradients []float32) {
+// addWeightGradients pads inputs if padded is nil.
+func (t *Tape) addWeightGradients(plan *convolutionPlan, weights *Tensor, inputs, padded, outputGradients []float32) {
 	isUnset := t.prepareGradients(weights)
 	defer t.restorePosition(t.arenaPosition)
-	product, padded := plan.getWeightGradient(), t.padImages(inputs, plan.input, plan.getMargin(), false)
+	product := plan.getWeightGradient()
+	if padded == nil {
+		padded = t.padImages(inputs, plan.input, plan.getMargin(), false)
+	}
 	if plan.packsPixels() {
 		padded, outputGradients = t.packShifted(padded, plan.secondHalfOffset), t.packShifted(outputGradients, len(outputGradients)/2)
 	}

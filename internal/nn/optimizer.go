@@ -65,6 +65,9 @@ func (o *Optimizer) ApplyStep(rateFactor float32) {
 			continue
 		}
 		values, gradients, rate := entry.parameter.Values, entry.parameter.gradients, rateFactor*entry.rate
+		if scratch.restorePosition(arenaPosition{}); gradients == nil {
+			gradients = scratch.allocateZeros(len(values))
+		}
 		if entry.orthogonalizer == nil {
 			constants := kernel.Constants{1 - o.momentum, 1 - o.squareMomentum, rate * correction, minSquaredGradient}
 			kernel.ApplyFlat(kernel.Adam, constants, values, entry.means, entry.squares, gradients)
@@ -72,6 +75,6 @@ func (o *Optimizer) ApplyStep(rateFactor float32) {
 			kernel.ApplyFlat(kernel.Nesterov, kernel.Constants{o.momentum, 1 - o.momentum}, entry.means, gradients)
 			entry.orthogonalizer.addOrthogonalized(scratch, values, gradients, -rate)
 		}
-		clear(gradients)
+		entry.parameter.gradients = nil
 	}
 }

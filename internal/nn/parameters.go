@@ -14,10 +14,8 @@ type Parameter struct {
 
 // NewParameter returns a trainable parameter of zeros.
 func NewParameter(name string, shape Shape) *Parameter {
-	count := shape.CountValues()
-	storage := NewFloats(2 * roundUpToLanes(count))
-	values, gradients := storage[:count:count], storage[roundUpToLanes(count):][:count]
-	return &Parameter{Name: name, Tensor: Tensor{Shape: shape, Values: values, gradients: gradients, needsGradients: true}}
+	values := NewFloats(shape.CountValues())
+	return &Parameter{Name: name, Tensor: Tensor{Shape: shape, Values: values, needsGradients: true, isParameter: true}}
 }
 
 // FillNormal sets values to normal samples with mean 0.

@@ -40,7 +40,7 @@ func (t *Tape) Multiply(left, right *Tensor) *Tensor {
 func (t *Tape) ScaleChannels(x, gains *Tensor) *Tensor {
 	checkShape("gains", gains.Shape, Shape{1, 1, 1, x.ChannelCount})
 	output := t.NewInput(x.Shape)
-	applyPerChannel(kernel.Multiply, x.Shape, output.Values, x.Values, gains.Values)
+	kernel.ApplyPerChannel(kernel.Multiply, output.Values, x.Values, gains.Values)
 	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x, gains}, backpropagate: func(t *Tape, call *operation) {
 		x, gains := call.inputs[0], call.inputs[1]
 		if x.needsGradients {
@@ -48,15 +48,10 @@ func (t *Tape) ScaleChannels(x, gains *Tensor) *Tensor {
 			if t.prepareGradients(x) {
 				function = kernel.Multiply
 			}
-			applyPerChannel(function, x.Shape, x.gradients, call.output.gradients, gains.Values)
+			kernel.ApplyPerChannel(function, x.gradients, call.output.gradients, gains.Values)
 		}
 		addChannelProducts(t.GetGradients(gains), call.output.gradients, x.Values)
 	}})
-}
-
-func applyPerChannel(function kernel.Function, shape Shape, result, values, factors []float32) {
-	kernel.Apply(function, getPixelExtent(shape), kernel.Constants{},
-		viewRows(result, shape.ChannelCount), viewRows(values, shape.ChannelCount), viewRows(factors, 0))
 }
 
 // ApplyLeakyReLU returns x where it is positive and slope*x elsewhere. slope is at most 1; -1 gives the absolute value.

@@ -122,6 +122,13 @@ func (t *Tape) prepareGradients(x *Tensor) bool {
 	if x.gradients != nil {
 		return false
 	}
+	if x.isParameter {
+		if x.gradientBuffer == nil {
+			x.gradientBuffer = NewFloats(len(x.Values))
+		}
+		x.gradients = x.gradientBuffer
+		return true
+	}
 	for i, free := range slices.Backward(t.freeGradients) {
 		if len(free) == len(x.Values) {
 			x.gradients, t.freeGradients = free, slices.Delete(t.freeGradients, i, i+1)
@@ -152,7 +159,7 @@ func (t *Tape) addGradients(x *Tensor, values []float32, scale float32) {
 
 // moveGradients is addGradients for the last use of source's gradients, whose buffer x may take over.
 func (t *Tape) moveGradients(x, source *Tensor, scale float32) {
-	if !x.needsGradients || x.gradients != nil {
+	if !x.needsGradients || x.gradients != nil || x.isParameter {
 		t.addGradients(x, source.gradients, scale)
 		return
 	}

@@ -53,6 +53,9 @@ type Tensor struct {
 
 	needsGradients bool
 	gradients      []float32 // Nil until something contributes to them.
+	// A parameter's gradients outlive a tape's Reset, so it has its own buffer for them once it is trained.
+	isParameter    bool
+	gradientBuffer []float32
 }
 
 // NewConstant returns a tensor that shares values and receives no gradients. It belongs to no tape.
@@ -62,8 +65,8 @@ func NewConstant(shape Shape, values []float32) *Tensor {
 
 // NewFloats returns zeros that start at a cache line, where vector loads are fastest.
 func NewFloats(count int) []float32 {
-	// Go's size classes from 512 bytes upwards are multiples of 64 bytes.
-	return make([]float32, max(count, 128))[:count]
+	// The size class of a multiple of 64 bytes is such a multiple too.
+	return make([]float32, roundUpToLanes(count))[:count:count]
 }
 
 func roundUp(count, multiple int) int { return (count + multiple - 1) / multiple * multiple }

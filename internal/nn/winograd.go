@@ -102,7 +102,7 @@ func newTileBlock(g convolutionGeometry, corners [][3]int, weightStride int) til
 // computeSpectra returns one unused matrix, followed by the spectra. Each product can then replace the previous one's
 // operand, which is still in the L1 cache.
 func (t *Tape) computeSpectra(tiling *kernel.Tiling, transform kernel.Transform, stride int, pixels []float32) []float32 {
-	buffer := t.allocateValues((1 + kernel.SpectrumLength) * stride)
+	buffer := t.allocateValues(stride + kernel.CountSpectraValues(stride))
 	tiling.ComputeSpectra(transform, buffer[stride:], stride, pixels)
 	return buffer
 }
@@ -136,7 +136,7 @@ func (t *Tape) addWinogradGradients(plan *winogradPlan, x, weights *Tensor, outp
 	}
 	var sums []float32
 	if weights.needsGradients {
-		sums = t.allocateValues(kernel.SpectrumLength * plan.weightStride)
+		sums = t.allocateValues(kernel.CountSpectraValues(plan.weightStride))
 	}
 	position := t.arenaPosition
 	for index, block := range plan.blocks {

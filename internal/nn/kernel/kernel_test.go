@@ -143,10 +143,10 @@ func TestTransformsMatchReference(t *testing.T) {
 				offsets[i] = (offsets[i] - 3) * channelCount
 			}
 			tiling := NewTiling(offsets, side, channelCount)
-			pixels, spectra := newRandomValues(random, len(offsets)*channelCount), newRandomValues(random, SpectrumLength*stride)
+			pixels, spectra := newRandomValues(random, len(offsets)*channelCount), newRandomValues(random, CountSpectraValues(stride))
 			if transform < OutputTransform {
 				tiling.ComputeSpectra(transform, spectra, stride, pixels)
-				return spectra
+				return spectra[:SpectrumLength*stride]
 			}
 			epilogue := Epilogue{Slope: 0.2, AddendScale: 0.7}
 			if random.IntN(2) == 0 {

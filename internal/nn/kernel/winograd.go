@@ -65,6 +65,9 @@ func NewTiling(offsets []int, side, channelCount int) *Tiling {
 	return t
 }
 
+// CountSpectraValues returns the length of a buffer for spectra whose matrices are stride apart. The transforms overwrite its end.
+func CountSpectraValues(stride int) int { return SpectrumLength * (stride + LaneCount) }
+
 // Epilogue turns a transformed value v into max(v+bias, Slope*(v+bias)) + AddendScale*addend. Nil slices stand for zeros.
 // WeightGradientTransform ignores Biases and Slope.
 type Epilogue struct {
@@ -90,7 +93,7 @@ func (t *Tiling) applyTransform(transform Transform, spectra []float32, stride i
 		epilogue.Biases = zeros
 	}
 	checkLength("a matrix of spectra", stride, t.tileCount*t.channelCount)
-	checkLength("spectra", len(spectra), SpectrumLength*stride)
+	checkLength("spectra", len(spectra), CountSpectraValues(stride))
 	checkLength("pixels", len(pixels), t.pixelsLength)
 	checkLength("biases", len(epilogue.Biases), t.channelCount)
 	if epilogue.Addends != nil {
@@ -102,10 +105,9 @@ func (t *Tiling) applyTransform(transform Transform, spectra []float32, stride i
 		}
 		return
 	}
-	var scratch [(SpectrumLength + 1) * LaneCount]float32
 	callRoutine(active.transforms[transform], unsafe.Pointer(&transformArguments{
 		spectra: getPointer(spectra), pixels: getPointer(pixels), offsets: getPointer(t.offsets), zeros: getPointer(zeros),
-		factors: unsafe.Pointer(&transformFactors), scratch: getPointer(alignFloats(scratch[:])),
+		factors: unsafe.Pointer(&transformFactors), scratch: getPointer(spectra[SpectrumLength*stride:]),
 		biases: getPointer(epilogue.Biases), addends: getPointer(epilogue.Addends),
 		constants:  unsafe.Pointer(&Constants{epilogue.Slope, epilogue.AddendScale}),
 		planeBytes: stride * floatBytes, tileCount: t.tileCount, vectorCount: active.countVectors(t.channelCount),
