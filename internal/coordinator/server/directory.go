@@ -8,9 +8,13 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/model"
 )
+
+// mixesPerWorker take about 100 µs to publish.
+const mixesPerWorker = 16
 
 func newReloadError() error { return newUnavailableError("the node has reloaded its state") }
 
@@ -119,14 +123,17 @@ func (d *directory) publishChanges(machine *state.Machine, store kv.Reader, chan
 			studio.cancelCalls(newUnavailableError("the cluster has raised its feature level"))
 		}
 	}
-	for _, mix := range changes.Mixes {
-		live, err := d.updateMix(machine, mix)
-		if err != nil {
+	lives := make([]*liveMix, len(changes.Mixes))
+	for index, mix := range changes.Mixes {
+		var err error
+		if lives[index], err = d.updateMix(machine, mix); err != nil {
 			return err
 		}
-		live.publishStatus(machine, store, mix)
 	}
-	return nil
+	return parallel.RunRanges(len(lives), mixesPerWorker, func(index int) error {
+		lives[index].publishStatus(machine, store, changes.Mixes[index])
+		return nil
+	})
 }
 
 func (d *directory) newLiveMix(machine *state.Machine, mix *apiv1.Mix) (*liveMix, error) {

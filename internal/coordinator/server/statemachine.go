@@ -60,21 +60,27 @@ func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() err
 		return nil, err
 	}
 	// An event may precede the commit, because any read that it causes waits for the mutex.
-	committed := make(chan error, 1)
-	go func() { committed <- commit() }()
-	if err := errors.Join(m.directory.publishChanges(m.machine, batch, changes), <-committed); err != nil {
+	boxed := make([]any, len(results))
+	steps := []func() error{
+		func() error { return m.directory.publishChanges(m.machine, batch, changes) },
+		commit,
+		func() error {
+			for index, result := range results {
+				boxed[index] = result
+				if header := getFreedSlot(commands[index]); header != nil && result.Refusal == nil {
+					// A studio that enrolled in this batch may be missing, and has no offer on this node.
+					if sender := m.directory.getStudio(commands[index].GetStudio()); sender != nil {
+						sender.wakeOffers(header.GetMix(), nil)
+					}
+				}
+			}
+			return nil
+		},
+	}
+	if err := parallel.RunIndexes(len(steps), len(steps), func(index int) error { return steps[index]() }); err != nil {
 		return nil, err
 	}
 	m.hashes.addHashes(changes.StateHashes)
-	boxed := make([]any, len(results))
-	for i, result := range results {
-		boxed[i] = result
-		if command := commands[i]; result.Refusal == nil {
-			if header := getFreedSlot(command); header != nil {
-				m.directory.getStudio(command.GetStudio()).wakeOffers(header.GetMix(), nil)
-			}
-		}
-	}
 	return boxed, nil
 }
 

@@ -14,10 +14,18 @@ const hashPeriodTicks = 32
 
 // addToStateHash is commutative, so the hash does not depend on when a batch stores its versions.
 func (t *transaction) addToStateHash(encoded []byte) {
+	t.addDigestToStateHash(computeShortDigest(encoded))
+}
+
+func (t *transaction) addDigestToStateHash(digest uint64) {
 	if t.hasLevel2() {
-		digest := sha256.Sum256(encoded)
-		t.globals.DigestSum += binary.BigEndian.Uint64(digest[:])
+		t.globals.DigestSum += digest
 	}
+}
+
+func computeShortDigest(encoded []byte) uint64 {
+	digest := sha256.Sum256(encoded)
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // advanceStateHash hashes the globals, which include the previous hash. Two nodes that differ once differ forever.

@@ -2,12 +2,15 @@ package state
 
 import (
 	"bytes"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 )
 
 const (
 	sweepIntervalMs = 200
 	// maxSweepCount bounds the work of one tick.
-	maxSweepCount = 125
+	// At level 2 it is 3,000 mixes a second, more than end at the highest rate of uploads.
+	maxSweepCount, maxLevel1SweepCount = 750, 125
 )
 
 // sweepExpiredMixes deletes the weights, and later the records, of mixes whose retention period has passed.
@@ -43,12 +46,21 @@ func (t *transaction) sweepQueue(prefix byte, retentionMs uint64, expire func(mi
 	if t.globals.NowMs <= retentionMs {
 		return
 	}
-	for _, queueKey := range t.readKeys(newKey(prefix), newKey(prefix, t.globals.NowMs-retentionMs), maxSweepCount) {
-		mix, _, err := t.findMix(t.batch, "", parseLastNumber(queueKey))
-		if t.recordError(err); err != nil {
-			return
-		}
-		expire(mix, queueKey)
+	limit := maxLevel1SweepCount
+	if t.hasLevel2() {
+		limit = maxSweepCount
+	}
+	queueKeys := t.readKeys(newKey(prefix), newKey(prefix, t.globals.NowMs-retentionMs), limit)
+	mixes := make([]*mixEntry, len(queueKeys))
+	err := parallel.RunRanges(len(mixes), recordsPerWorker, func(index int) (err error) {
+		mixes[index], _, err = t.findMix(t.batch, "", parseLastNumber(queueKeys[index]))
+		return err
+	})
+	if t.recordError(err); err != nil {
+		return
+	}
+	for index, queueKey := range queueKeys {
+		expire(mixes[index], queueKey)
 		t.batch.Delete(queueKey)
 	}
 }

@@ -24,6 +24,7 @@ type pendingVersion struct {
 	// memberIndices name the deltas that the version includes. They stay in the store until storeVersion.
 	memberIndices                  []int
 	encodedReceipt, encodedVersion []byte
+	receiptDigest                  uint64
 	// norms are those of the deltas of an averaged round at feature level 2, and residual is what its update leaves.
 	norms    []uint64
 	residual []byte
@@ -119,6 +120,7 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 	if p.encodedReceipt, err = receipt.MarshalVT(); err != nil {
 		return err
 	}
+	p.receiptDigest = computeShortDigest(p.encodedReceipt)
 	if p.encodedVersion, err = p.version.MarshalVT(); err != nil || receipt.Version-mix.CheckpointVersion <= MaxTailLength {
 		return err
 	}
@@ -194,7 +196,7 @@ func (t *transaction) storeVersion(pending *pendingVersion) {
 	t.deleteDeltas(mix, receipt)
 	t.batch.Set(mix.getReceiptKey(receipt.Round), pending.encodedReceipt)
 	t.batch.Set(mix.getVersionKey(receipt.Version), pending.encodedVersion)
-	t.addToStateHash(pending.encodedReceipt)
+	t.addDigestToStateHash(pending.receiptDigest)
 	if pending.residual != nil {
 		t.batch.Set(mix.getResidualKey(), pending.residual)
 	} else if pending.norms != nil {

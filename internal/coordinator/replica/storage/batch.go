@@ -3,9 +3,17 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+)
+
+// Each of these amounts takes about 100 µs to commit, several times the cost of waking another core.
+const (
+	commandsPerWorker      = 64
+	checksumBytesPerWorker = 512 << 10
 )
 
 // commandEnd is where a command ends in the data of a log entry.
@@ -18,6 +26,8 @@ type commandEnd struct {
 type commandSuffix struct {
 	commandEnd
 	value []byte
+	// checksum is set by computeChecksums.
+	checksum uint32
 }
 
 // storeBatch implements kv.Batch.
@@ -26,8 +36,11 @@ type storeBatch struct {
 	commands    [][]byte
 	commandEnds []commandEnd
 	writeBuffer
-	// suffixes take effect after the writeBuffer.
-	suffixes      map[string]commandSuffix
+	// The suffixes that suffixIndexes names by key take effect after the writeBuffer. hasSuffixes is by partition.
+	suffixes      []commandSuffix
+	suffixIndexes map[string]int
+	hasSuffixes   [partitionCount]bool
+	suffixBytes   int
 	deferredWrite kv.DeferredWrite
 	shouldPurge   bool
 	// err is the first error of a write. It fails the commit.
@@ -42,8 +55,8 @@ func (b *storeBatch) addCommands(entry protocol.Position, batch protocol.Batch) 
 }
 
 func (b *storeBatch) Get(key []byte) ([]byte, error) {
-	if suffix, isInserted := b.suffixes[string(key)]; isInserted {
-		return suffix.value, nil
+	if index, isInserted := b.findSuffix(key); isInserted {
+		return b.suffixes[index].value, nil
 	}
 	if value, isWritten := b.findWrite(key); isWritten {
 		return value, nil
@@ -54,9 +67,9 @@ func (b *storeBatch) Get(key []byte) ([]byte, error) {
 func (b *storeBatch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	writes := map[string][]byte{}
 	b.copyRange(writes, lower, upper)
-	for key, suffix := range b.suffixes {
+	for key, index := range b.suffixIndexes {
 		if isInRange(key, lower, upper) {
-			writes[key] = suffix.value
+			writes[key] = b.suffixes[index].value
 		}
 	}
 	return mergeScan(writes, func(visit func(key, value []byte) bool) error { return b.store.Scan(lower, upper, visit) }, visit)
@@ -73,7 +86,7 @@ func (b *storeBatch) checkSizes(key, value []byte) bool {
 
 func (b *storeBatch) Set(key, value []byte) {
 	if b.checkSizes(key, value) {
-		delete(b.suffixes, string(key))
+		b.removeSuffix(key)
 		b.addWrite(string(key), value)
 	}
 }
@@ -83,18 +96,39 @@ func (b *storeBatch) InsertFromCommand(key, value []byte, commandIndex int) {
 		b.Set(key, bytes.Clone(value))
 	} else if b.checkSizes(key, value) {
 		if b.suffixes == nil {
-			b.suffixes = make(map[string]commandSuffix, len(b.commands))
+			b.suffixes, b.suffixIndexes = make([]commandSuffix, 0, len(b.commands)), make(map[string]int, len(b.commands))
 		}
-		b.suffixes[string(key)] = commandSuffix{commandEnd: b.commandEnds[commandIndex], value: value}
+		b.suffixIndexes[string(key)], b.hasSuffixes[findPartition(key)] = len(b.suffixes), true
+		b.suffixes = append(b.suffixes, commandSuffix{commandEnd: b.commandEnds[commandIndex], value: value})
+		b.suffixBytes += len(value)
 	}
+}
+
+func (b *storeBatch) findSuffix(key []byte) (index int, isInserted bool) {
+	if b.hasSuffixes[findPartition(key)] {
+		index, isInserted = b.suffixIndexes[string(key)]
+	}
+	return index, isInserted
+}
+
+func (b *storeBatch) removeSuffix(key []byte) (wasInserted bool) {
+	if _, wasInserted = b.findSuffix(key); wasInserted {
+		delete(b.suffixIndexes, string(key))
+	}
+	return wasInserted
+}
+
+func (b *storeBatch) computeChecksums() {
+	_ = parallel.RunRanges(len(b.suffixes), 1+len(b.suffixes)/(1+b.suffixBytes/checksumBytesPerWorker), func(index int) error {
+		b.suffixes[index].checksum = crc32.Checksum(b.suffixes[index].value, crcTable)
+		return nil
+	})
 }
 
 func (b *storeBatch) SetDeferred(write kv.DeferredWrite) { b.deferredWrite = write }
 
 func (b *storeBatch) Delete(key []byte) {
-	if _, isInserted := b.suffixes[string(key)]; isInserted {
-		delete(b.suffixes, string(key))
-	} else {
+	if !b.removeSuffix(key) {
 		b.addWrite(string(key), nil)
 	}
 }

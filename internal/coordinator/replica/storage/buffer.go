@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,8 +12,13 @@ import (
 // writeBuffer holds the latest write of each user key. A nil value is a deletion. Reads may be concurrent.
 type writeBuffer struct {
 	// partitions is by a key's first byte. A write costs less than in a tree, and a scan reads only its own partitions.
-	partitions [partitionCount]map[string][]byte
-	sizeBytes  int
+	// Writes to different partitions may be concurrent.
+	partitions [partitionCount]struct {
+		writes    map[string][]byte
+		sizeBytes int
+		// The padding gives each partition its own cache line.
+		_ [48]byte
+	}
 }
 
 const (
@@ -29,27 +35,34 @@ func findPartition[Key string | []byte](key Key) int {
 }
 
 func (b *writeBuffer) findWrite(key []byte) (value []byte, isWritten bool) {
-	value, isWritten = b.partitions[findPartition(key)][string(key)]
+	value, isWritten = b.partitions[findPartition(key)].writes[string(key)]
 	return value, isWritten
 }
 
 func (b *writeBuffer) addWrite(key string, value []byte) {
 	partition := &b.partitions[findPartition(key)]
-	if *partition == nil {
-		*partition = map[string][]byte{}
+	if partition.writes == nil {
+		partition.writes = map[string][]byte{}
 	}
-	previous, isReplaced := (*partition)[key]
+	previous, isReplaced := partition.writes[key]
 	if !isReplaced {
-		b.sizeBytes += len(key) + writeOverheadBytes
+		partition.sizeBytes += len(key) + writeOverheadBytes
 	}
-	(*partition)[key] = value
-	b.sizeBytes += len(value) - len(previous)
+	partition.writes[key] = value
+	partition.sizeBytes += len(value) - len(previous)
+}
+
+func (b *writeBuffer) countBytes() (sizeBytes int) {
+	for index := range b.partitions {
+		sizeBytes += b.partitions[index].sizeBytes
+	}
+	return sizeBytes
 }
 
 // visitWrites is an iterator over the writes, in no particular order.
 func (b *writeBuffer) visitWrites(visit func(key string, value []byte) bool) {
 	for _, partition := range &b.partitions {
-		for key, value := range partition {
+		for key, value := range partition.writes {
 			if !visit(key, value) {
 				return
 			}
@@ -73,12 +86,26 @@ func isInRange(key string, lower, upper []byte) bool {
 func (b *writeBuffer) copyRange(target map[string][]byte, lower, upper []byte) {
 	start, end := findPartitionRange(lower, upper)
 	for _, partition := range b.partitions[start:end] {
-		for key, value := range partition {
+		for key, value := range partition.writes {
 			if isInRange(key, lower, upper) {
 				target[key] = value
 			}
 		}
 	}
+}
+
+type bufferedWrite struct {
+	key   string
+	value []byte
+}
+
+// sortWrites returns the writes by key. In that order, consecutive seeks read the same blocks.
+func (b *writeBuffer) sortWrites() (sorted []bufferedWrite) {
+	for key, value := range b.visitWrites {
+		sorted = append(sorted, bufferedWrite{key, value})
+	}
+	slices.SortFunc(sorted, func(left, right bufferedWrite) int { return strings.Compare(left.key, right.key) })
+	return sorted
 }
 
 // encodeWrites adds the writes to a batch for db. A deletion states the size of the value, without which Pebble would not
@@ -89,10 +116,10 @@ func (b *writeBuffer) encodeWrites(db *pebble.DB, batch *pebble.Batch) error {
 		return err
 	}
 	var userKey []byte
-	for key, value := range b.visitWrites {
-		switch userKey = append(append(userKey[:0], userKeyPrefix), key...); {
-		case value != nil:
-			err = batch.Set(userKey, value, nil)
+	for _, next := range b.sortWrites() {
+		switch userKey = append(append(userKey[:0], userKeyPrefix), next.key...); {
+		case next.value != nil:
+			err = batch.Set(userKey, next.value, nil)
 		case iterator.SeekPrefixGE(userKey):
 			_, sizeBytes := locateValue(iterator)
 			err = batch.DeleteSized(userKey, uint32(sizeBytes), nil)

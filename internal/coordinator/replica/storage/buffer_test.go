@@ -59,7 +59,7 @@ func TestBufferedStoreMatchesMap(t *testing.T) {
 			},
 			"drain": func(t *rapid.T) {
 				require.NoError(t, tested.drainBuffer())
-				require.Zero(t, tested.active.sizeBytes+tested.draining.sizeBytes)
+				require.Zero(t, tested.active.countBytes()+tested.draining.countBytes())
 				stored, _ := readCheckpoint(tested.db)
 				require.Equal(t, checkpoint, stored)
 			},

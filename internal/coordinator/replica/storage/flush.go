@@ -74,7 +74,7 @@ func (s *store) drainBuffer() error {
 // drainFullBuffer is drainBuffer if the buffer has reached maxBufferBytes.
 func (s *store) drainFullBuffer() error {
 	s.bufferMutex.RLock()
-	isFull := s.active.sizeBytes >= maxBufferBytes
+	isFull := s.active.countBytes() >= maxBufferBytes
 	s.bufferMutex.RUnlock()
 	if isFull {
 		return s.drainBuffer()
@@ -107,7 +107,7 @@ func (s *store) drainBufferLocked() error {
 	if checkpoint == nil {
 		return s.drainErr
 	}
-	batch := s.db.NewBatchWithSize(writes.sizeBytes + len(logValues) + 4<<10)
+	batch := s.db.NewBatchWithSize(writes.countBytes() + len(logValues) + 4<<10)
 	s.drainErr = errors.Join(writes.encodeWrites(s.db, batch),
 		batch.Set([]byte(logValuesKey), logValues, nil), writeCheckpoint(batch, *checkpoint))
 	if s.drainErr == nil {

@@ -83,8 +83,8 @@ func (d *Disk) applyInMemory(afterIndex, lastIndex uint64) (map[string][]byte, e
 	for key, value := range batch.visitWrites {
 		writes[string(buildUserKey([]byte(key)))] = value
 	}
-	for key, suffix := range batch.suffixes {
-		writes[string(buildUserKey([]byte(key)))] = suffix.value
+	for key, index := range batch.suffixIndexes {
+		writes[string(buildUserKey([]byte(key)))] = batch.suffixes[index].value
 	}
 	return writes, err
 }

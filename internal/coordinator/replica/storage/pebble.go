@@ -28,8 +28,9 @@ const (
 	firstLevelFileBytes = 16 << 20
 	// Pebble subtracts its memtables and the batch that it is flushing from the block cache.
 	blockCacheBytes = 80 << 20
-	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it.
-	separatedValueBytes = 2 << 10
+	// separatedValueBytes is the size from which a value goes to a blob file, where compactions do not rewrite it. It is
+	// above a mix's record, so that a scan of mixes reads no blob file.
+	separatedValueBytes = 900
 	// maxBlobReferenceDepth is high because every flush spans all mixes. Beyond it, a compaction rewrites live values.
 	maxBlobReferenceDepth = 4096
 )

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
@@ -66,7 +66,7 @@ func openStore(options Options, path string, shouldCreate bool) (*store, error) 
 			return nil, err
 		}
 	}
-	options.FS = blobVerifyingFS{optionalSyncFS{options.FS}}
+	options.FS = blobVerifyingFS{bufferingFS{optionalSyncFS{options.FS}}}
 	directory, err := options.FS.OpenDir(path)
 	if err != nil {
 		return nil, fmt.Errorf("open the state store %s: %w", path, markMissingData(err))
@@ -180,21 +180,47 @@ func (s *store) Scan(lower, upper []byte, visit func(key, value []byte) bool) er
 }
 
 // commitBatch makes the writes of batch visible, together with the checkpoint that they lead to.
-func (s *store) commitBatch(batch *storeBatch, checkpoint protocol.Checkpoint) (err error) {
+func (s *store) commitBatch(batch *storeBatch, checkpoint protocol.Checkpoint) error {
 	if batch.deferredWrite != nil {
 		s.deferredWrite = batch.deferredWrite
 	}
+	batch.computeChecksums()
 	s.bufferMutex.Lock()
 	defer s.bufferMutex.Unlock()
-	for key, value := range batch.visitWrites {
-		if wasInLog := s.logValues.removeValue(key); value != nil || !wasInLog {
-			s.active.addWrite(key, value)
+	s.checkpoint = &checkpoint
+	// The partitions that have values in the log share its index. Each other one is independent.
+	var logPartitions, otherPartitions []int
+	for index := range batch.partitions {
+		switch {
+		case len(batch.partitions[index].writes) == 0:
+		case s.logValues.isPartitionUsed[index] || batch.hasSuffixes[index]:
+			logPartitions = append(logPartitions, index)
+		default:
+			otherPartitions = append(otherPartitions, index)
 		}
 	}
-	for key, suffix := range batch.suffixes {
-		err = errors.Join(err, s.insertSuffixLocked(key, suffix))
+	return parallel.RunIndexes(1+len(otherPartitions), len(batch.commands)/commandsPerWorker, func(taskIndex int) error {
+		if taskIndex == 0 {
+			return s.commitLogValuesLocked(batch, logPartitions)
+		}
+		for key, value := range batch.partitions[otherPartitions[taskIndex-1]].writes {
+			s.active.addWrite(key, value)
+		}
+		return nil
+	})
+}
+
+func (s *store) commitLogValuesLocked(batch *storeBatch, partitions []int) (err error) {
+	for _, index := range partitions {
+		for key, value := range batch.partitions[index].writes {
+			if wasInLog := s.logValues.removeValue(key); value != nil || !wasInLog {
+				s.active.addWrite(key, value)
+			}
+		}
 	}
-	s.checkpoint = &checkpoint
+	for key, index := range batch.suffixIndexes {
+		err = errors.Join(err, s.insertSuffixLocked(key, batch.suffixes[index]))
+	}
 	return err
 }
 
@@ -204,7 +230,7 @@ func (s *store) insertSuffixLocked(key string, suffix commandSuffix) error {
 	if segment, offset, isPresent := s.log.locateEntryData(suffix.entry); isPresent {
 		err = s.logValues.addValue(key, logValue{
 			segment: segment, offset: uint64(offset) + uint64(suffix.offset-len(suffix.value)),
-			sizeBytes: uint32(len(suffix.value)), checksum: crc32.Checksum(suffix.value, crcTable),
+			sizeBytes: uint32(len(suffix.value)), checksum: suffix.checksum,
 		})
 	}
 	if err != nil {
