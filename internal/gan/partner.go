@@ -82,9 +82,10 @@ func (w *workspace) fitGenerator(
 	if !w.HasNoFakes {
 		goal.criticWeightFactor = frozenCriticWeightFactor
 	}
+	cache := targetCaches.Get().(*targetCache)
+	defer targetCaches.Put(cache)
 	return w.runSteps(ctx, 0, stepCount, func(step int) {
-		goal.photos = samples.sampleBatch(w.tape, w.GeneratorBatchSize, w.CropSize, w.random).photos
-		goal.targets = discriminator.EmbedPhotos(w.tape, goal.photos)
+		goal.photos, goal.targets = cache.loadBatch(w, samples, discriminator, step)
 		w.runGeneratorStep(trainer, goal, computeRateFactor(step, stepCount))
 	})
 }
