@@ -35,6 +35,7 @@ func (m *liveMix) deliverPreviewHead(ctx context.Context) error {
 	defer m.runner.compute.RemoveJob(job)
 	head, err := m.computePayload(ctx, workKey{kind: workHead, phase: headPhase}, job, true)
 	if err == nil {
+		m.runner.compute.SetSpeculative(job, true)
 		_, err = m.uploadPayload(ctx, job, head, true)
 	}
 	if err != nil {
@@ -52,8 +53,7 @@ func (m *liveMix) trainPreviewGenerator(ctx context.Context) error {
 		return err
 	}
 	inputs.isPreview = true
-	// The lowest priority keeps a preview from delaying any mix.
-	generator, _, err := m.runner.trainGenerator(ctx, scheduler.KindRecovery, inputs, nil)
+	generator, _, err := m.runner.trainGenerator(ctx, scheduler.KindPreview, inputs, nil)
 	if err == nil {
 		m.setPreview(ctx, generator, 0)
 	}

@@ -12,7 +12,7 @@ type account struct {
 }
 
 func (j *Job) getAccount() account {
-	if j.isPreparation() || j.Kind == KindRecovery {
+	if j.isPreparation() || j.Kind == KindRecovery || j.Kind == KindPreview {
 		return account{kind: j.Kind}
 	}
 	return account{requester: j.Requester, kind: KindRound}
@@ -97,7 +97,7 @@ func (s *Scheduler) selectFirst(isEligible func(*Job) bool) (first *Job) {
 		}
 		s.candidates = append(s.candidates, job)
 		used := job.getResource()
-		if !job.isSpeculative && (leastServed == nil || s.usage.getUsage(used, job) < s.usage.getUsage(used, leastServed)) {
+		if !job.isOptional() && (leastServed == nil || s.usage.getUsage(used, job) < s.usage.getUsage(used, leastServed)) {
 			leastServed = job
 		}
 	}

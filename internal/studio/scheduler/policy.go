@@ -51,7 +51,7 @@ func (s *Scheduler) compareJobs(first, second *Job) int {
 }
 
 // getRank puts an import first, because the mixes of a style with changed files wait for it. Fair shares take precedence over
-// ranks, so only a speculative job and a one-time training that no mix waits for can be postponed without a bound.
+// ranks, so only an optional job and a one-time training that no mix waits for can be postponed without a bound.
 func getRank(job *Job) int {
 	switch {
 	case job.Kind == KindImport:
@@ -64,6 +64,8 @@ func getRank(job *Job) int {
 		return 4
 	case job.isSpeculative:
 		return 5
+	case job.Kind == KindPreview:
+		return 6
 	default:
 		return 1
 	}

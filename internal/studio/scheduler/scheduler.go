@@ -32,6 +32,8 @@ const (
 	KindImport
 	// KindHead trains the head of a member that has missed rounds. Any other head is a KindRound.
 	KindHead
+	// KindPreview trains an intermediate generator. No mix depends on it, so it gets only idle slots.
+	KindPreview
 )
 
 type stage int
@@ -90,6 +92,9 @@ func (j *Job) countUnits() int { return max(1, j.PartnerCount, j.MissedRoundCoun
 // isPreparation reports whether the job belongs to no mix.
 func (j *Job) isPreparation() bool { return j.Kind == KindPretrain || j.Kind == KindImport }
 
+// isOptional reports whether the job may wait without a bound. It has no fair share.
+func (j *Job) isOptional() bool { return j.isSpeculative || j.Kind == KindPreview }
+
 // isLarge reports whether the job's upload occupies the uplink for long enough to need ordering.
 func (j *Job) isLarge() bool { return j.uploadBytes > apiv1.MaxInlineBytes }
 
@@ -142,7 +147,8 @@ func (s *Scheduler) QueueCompute(job *Job, now time.Time) {
 	s.setStage(job, stageComputeQueued, now)
 }
 
-// SetSpeculative marks a job whose skip request is unanswered. It gets only a slot and an uplink that no live mix needs.
+// SetSpeculative marks a preview head, or a job whose skip request is unanswered. It gets only a slot and an uplink that no
+// live mix needs.
 func (s *Scheduler) SetSpeculative(job *Job, isSpeculative bool) { job.isSpeculative = isSpeculative }
 
 // Preempt moves a computing job back to the queue if a more urgent job waits for its slot or the slot has been removed, and
@@ -237,7 +243,7 @@ func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duratio
 		switch {
 		case job.stage == stageComputeQueued && s.slotCounts[job.Pool] == 0:
 			continue
-		case job.Pool != pool || job.isBorrowed || job.isPreparation():
+		case job.Pool != pool || job.isBorrowed || job.isPreparation() || job.Kind == KindPreview:
 		case job.stage == stageComputeQueued:
 			computeTime += max(0, s.EstimateCompute(job)-job.heldDuration)
 		case job.stage == stageComputing:

@@ -49,7 +49,7 @@ func (s *Scheduler) startNextUpload(now time.Time) *Job {
 		case job.stage != stageUploadQueued:
 			return false
 		case job.isSpeculative:
-			return len(largeUploads) == 0 && smallBytes+job.uploadBytes <= speculativeWindowBytes
+			return len(largeUploads) == 0 && (smallBytes == 0 || smallBytes+job.uploadBytes <= speculativeWindowBytes)
 		case job.isLarge():
 			return len(largeUploads) < getLargeUploadLimit(job) || canInterleave(job)
 		default:
