@@ -242,8 +242,10 @@ type StyleProfile struct {
 	Revision uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The coordinator sets it from the studio's consent.
 	RequiresApproval bool `protobuf:"varint,4,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The image size in pixels of the built-in model that suits the style's files, or 0 if that is unknown.
+	ImageSize     uint32 `protobuf:"varint,5,opt,name=image_size,json=imageSize,proto3" json:"image_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StyleProfile) Reset() {
@@ -302,6 +304,13 @@ func (x *StyleProfile) GetRequiresApproval() bool {
 		return x.RequiresApproval
 	}
 	return false
+}
+
+func (x *StyleProfile) GetImageSize() uint32 {
+	if x != nil {
+		return x.ImageSize
+	}
+	return 0
 }
 
 // Studio is a member of the consortium.
@@ -551,12 +560,14 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
-	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\"\x8f\x01\n" +
+	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\"\xae\x01\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12+\n" +
-	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\"\xaf\x03\n" +
+	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\x12\x1d\n" +
+	"\n" +
+	"image_size\x18\x05 \x01(\rR\timageSize\"\xaf\x03\n" +
 	"\x06Studio\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +

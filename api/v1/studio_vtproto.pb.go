@@ -112,6 +112,7 @@ func (m *StyleProfile) CloneVT() *StyleProfile {
 	r.Description = m.Description
 	r.Revision = m.Revision
 	r.RequiresApproval = m.RequiresApproval
+	r.ImageSize = m.ImageSize
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -408,6 +409,11 @@ func (m *StyleProfile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ImageSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImageSize))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RequiresApproval {
 		i--
@@ -719,6 +725,9 @@ func (m *StyleProfile) SizeVT() (n int) {
 	}
 	if m.RequiresApproval {
 		n += 2
+	}
+	if m.ImageSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImageSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1412,6 +1421,25 @@ func (m *StyleProfile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresApproval = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImageSize", wireType)
+			}
+			m.ImageSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImageSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2558,6 +2586,25 @@ func (m *StyleProfile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RequiresApproval = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImageSize", wireType)
+			}
+			m.ImageSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImageSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,24 @@ func TestMixThatEndsEarlyShowsWhatItHasDisclosed(t *testing.T) {
 			}
 			require.Equal(t, apiv1.Disclosure_DISCLOSURE_STYLE, member.requireFinalState("1", finalState).GetDisclosure())
 			require.Equal(t, apiv1.Disclosure_DISCLOSURE_DELTAS, requester.requireFinalState("coats", finalState).GetDisclosure())
+		})
+	}
+}
+
+func TestExplanationNamesWhomARunningMixWaitsFor(t *testing.T) {
+	t.Parallel()
+	for blockedVersion, expected := range map[uint32]string{
+		1:                  "Round 2 waits for the training at b",
+		averagedRoundCount: "The shared rounds are done. It waits for the finished style of b",
+	} {
+		t.Run(expected, func(t *testing.T) {
+			_, studios := enrollStudios(t, 2)
+			studios[1].blockRounds(blockedVersion)
+			startAgents(studios...)
+			studios[0].createMix("coats", "b")
+			studios[0].waitForMix("coats", "names b", func(mix *apiv1.LocalMix) bool {
+				return strings.HasPrefix(mix.GetExplanation(), expected)
+			})
 		})
 	}
 }

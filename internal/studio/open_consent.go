@@ -8,8 +8,9 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 		profile.Models = append(profile.Models, enabled.GetManifest().GetName())
 	}
 	for _, style := range a.compute.Styles.ListStyles() {
-		profile.Styles = append(profile.Styles,
-			&apiv1.StyleProfile{Style: style.Name, Revision: a.compute.Styles.GetRevision(style.Name)})
+		profile.Styles = append(profile.Styles, &apiv1.StyleProfile{
+			Style: style.Name, Revision: a.compute.Styles.GetRevision(style.Name), ImageSize: uint32(style.ImageSize),
+		})
 	}
 	return profile
 }

@@ -2,9 +2,11 @@ package studio
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -145,5 +147,27 @@ func testRestoreIntoARejoinedHome(t *testing.T, isDeleted bool) {
 	callAgent(studio, studio.api.GetMix, &apiv1.MixSelector{Mix: "archived"})
 	if studio.requireBlend("archived", blend); !isDeleted {
 		studio.requireBlend("rejoined", blend)
+	}
+}
+
+func TestDefaultModelSuitsTheFilesOfEveryMember(t *testing.T) {
+	large := newTestModel(t, "large", time.Hour)
+	_, studios := enrollStudios(t, 3, newTestModel(t, testModelName, time.Hour), large)
+	for index, imageSize := range []int{2 * testImageSize, 2 * testImageSize, testImageSize} {
+		config := &studios[index].config
+		config.Models = append(config.Models, config.Models[0])
+		config.Models[1].Definition, config.Models[1].ImageSize, config.PreparedModels = large, 2*testImageSize, nil
+		var err error
+		config.Data, err = simdata.ParseDrawnData(fmt.Sprint("1:0:64:", imageSize))
+		require.NoError(t, err)
+	}
+	startAgents(studios...)
+	requester := studios[0]
+	coordinatortest.WaitUntil(t, "c has published its style", func() bool {
+		styles := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[1].GetProfile().GetStyles()
+		return len(styles) > 0 && styles[0].GetRevision() != 0
+	})
+	for partner, expected := range map[string]string{"b": "large", "c": testModelName} {
+		require.Equal(t, expected, requester.createMix("with-"+partner, partner).GetMix().GetSpec().GetRequest().GetModel())
 	}
 }

@@ -45,8 +45,9 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 		if err = cmp.Or(err, checkLength("a style's description", len(style.Description), maxDescriptionBytes)); style.Style != "" {
 			err = cmp.Or(err, apiv1.CheckStyleName(style.Style))
 		}
-		profile.Styles = append(profile.Styles,
-			&apiv1.StyleProfile{Style: style.Style, Description: sanitizeText(style.Description), Revision: style.Revision})
+		profile.Styles = append(profile.Styles, &apiv1.StyleProfile{
+			Style: style.Style, Description: sanitizeText(style.Description), Revision: style.Revision, ImageSize: style.ImageSize,
+		})
 	}
 	if err != nil {
 		return err

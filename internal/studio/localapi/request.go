@@ -46,7 +46,33 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	if plan.Model, err = s.selectModel(ctx, request.GetModel(), plan.GetWeights()); err != nil {
 		return nil, err
 	}
+	if request.GetModel() == "" {
+		if plan.Model, err = s.limitModel(ctx, request.GetId(), plan); err != nil {
+			return nil, err
+		}
+	}
 	return plan, s.addNotice(plan)
+}
+
+// limitModel returns the largest model, up to that of plan, for which every partner's files have enough pixels. A larger one would
+// learn a blurred style, after a further one-time training. A repeated request keeps its model.
+func (s *Server) limitModel(ctx context.Context, id string, plan *apiv1.MixPlan) (string, error) {
+	number, findErr := s.store.FindMix(id)
+	if existing, err := s.store.GetMix(number); existing != nil || findErr != nil || err != nil {
+		return existing.GetMix().GetSpec().GetRequest().GetModel(), cmp.Or(findErr, err)
+	}
+	if s.catalog.profiles.Load() == nil {
+		s.refreshCatalog(ctx)
+	}
+	name := plan.GetModel()
+	for _, entry := range plan.GetWeights() {
+		for _, style := range s.catalog.listStyles(entry.GetStudio()) {
+			if style.GetStyle() == entry.GetStyle() {
+				name = s.compute.Styles.LimitModel(name, int(style.GetImageSize()))
+			}
+		}
+	}
+	return name, nil
 }
 
 // selectModel also checks that each of the studio's styles among weights can train the model.

@@ -70,6 +70,7 @@ type Server struct {
 	photos     *lru.Cache[drawing.PhotoKey, *dataset.Photo]
 	groups     *lru.Cache[uint64, []styleGroup]
 	timings    *lru.Cache[uint64, string]
+	statuses   *lru.Cache[statusKey, *apiv1.MixStatus]
 	// bodyBudget bounds the bytes of large requests, and generatorSlots the generators that are in memory outside the cache.
 	bodyBudget, generatorSlots *semaphore.Weighted
 }
@@ -87,6 +88,7 @@ func Listen(config Config) (_ *Server, err error) {
 		photos:     lru.NewCache[drawing.PhotoKey, *dataset.Photo](photoCacheBytes),
 		groups:     lru.NewCache[uint64, []styleGroup](maxCachedRevisionCount),
 		timings:    lru.NewCache[uint64, string](maxCachedTimingCount),
+		statuses:   lru.NewCache[statusKey, *apiv1.MixStatus](maxCachedTimingCount),
 		bodyBudget: semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
 	if server.accounts, err = account.Open(config.Home); err != nil {

@@ -142,6 +142,7 @@ func (s *agentService) GetMix(ctx context.Context, request *selectorRequest) (*l
 	if mixes.HasSucceeded(record.GetMix().GetStatus()) {
 		s.refreshCatalog(ctx)
 	}
+	s.refreshRoles(ctx, record.GetMix())
 	view := s.buildView(getCaller(ctx), record)
 	view.Timing = s.describeTiming(ctx, record.GetMix())
 	return connect.NewResponse(view), nil

@@ -13,6 +13,32 @@ import (
 // maxCachedTimingCount is above the number of mixes that a studio's pages show at once.
 const maxCachedTimingCount = 256
 
+// statusKey identifies a running mix's round during one second, for which the page's polls share a call.
+type statusKey struct {
+	mix   uint64
+	round uint32
+	unixS int64
+}
+
+// refreshRoles marks the members that have delivered in the open round, of which the coordinator sends no event.
+func (s *Server) refreshRoles(ctx context.Context, mix *apiv1.Mix) {
+	status, number := mix.GetStatus(), mix.GetSpec().GetNumber()
+	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() || !s.mixes.GetSessionStatus().IsConnected {
+		return
+	}
+	current, _ := s.statuses.LoadValue(statusKey{number, status.GetRound(), time.Now().Unix()}, func() (*apiv1.MixStatus, int, error) {
+		ctx, cancel := context.WithTimeout(ctx, viewTimeout)
+		defer cancel()
+		fetched, _ := s.client.GetMix(ctx, number) // The recorded roles stay.
+		return fetched.GetStatus(), 1, nil
+	})
+	if current.GetRound() == status.GetRound() && len(current.GetMembers()) == len(status.GetMembers()) {
+		for index, member := range current.GetMembers() {
+			status.Members[index].Role = member.GetRole()
+		}
+	}
+}
+
 // describeTiming says where an ended mix's time went, which only the coordinator records. It returns "" if that is unknown.
 func (s *Server) describeTiming(ctx context.Context, mix *apiv1.Mix) string {
 	if !mix.GetStatus().GetState().IsFinal() || mixes.IsLocal(mix.GetSpec()) || !s.mixes.GetSessionStatus().IsConnected {

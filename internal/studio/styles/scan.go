@@ -31,6 +31,8 @@ type revision struct {
 	index       *dataset.Index
 	// defaultModel is the model at whose image size index was made.
 	defaultModel string
+	// imageSize is Status.ImageSize.
+	imageSize int
 	// isIntact is the set of this style's revisions whose pairs are all in this one.
 	isIntact map[uint64]bool
 	// indexesBySize holds the imports for external trainers.
@@ -160,7 +162,7 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	extended := previous.addRevision(next.index.Entries)
 	next.number, next.isIntact = computeRevision(dataset.ListIDs(next.index.Entries)), extended.listIntactRevisions()
 	next.defaultModel, next.indexesBySize = selected.GetName(), map[int]*dataset.Index{options.Size: next.index}
-	next.importTime = time.Now()
+	next.importTime, next.imageSize = time.Now(), SelectModelBySize(l.config.Models, next.snapshot).ImageSize
 	if extended == previous {
 		return previous, nil
 	}
@@ -178,6 +180,21 @@ func (l *Library) selectDefaultModel(snapshot StyleSnapshot) training.Model {
 		return l.findModel(l.config.PreparedModels[0])
 	}
 	return SelectModelBySize(l.config.Models, snapshot)
+}
+
+// LimitModel returns the default model name, or the largest smaller one that does not exceed maxImageSize. It leaves a default
+// that the owner has chosen.
+func (l *Library) LimitModel(name string, maxImageSize int) string {
+	limited := training.Model{}
+	for _, candidate := range l.config.Models {
+		if candidate.ImageSize <= maxImageSize && candidate.ImageSize > limited.ImageSize {
+			limited = candidate
+		}
+	}
+	if len(l.config.PreparedModels) > 0 || limited.ImageSize == 0 || limited.ImageSize >= l.findModel(name).ImageSize {
+		return name
+	}
+	return limited.GetName()
 }
 
 // SelectModelBySize returns the model whose image size suits a style's files.

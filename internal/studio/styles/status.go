@@ -19,6 +19,8 @@ type Status struct {
 	Revision uint64
 	// DefaultModel is empty until the first import has ended.
 	DefaultModel string
+	// ImageSize is that of the largest model for which the files have enough pixels. It is 0 while DefaultModel is empty.
+	ImageSize int
 	// Problem says why the style cannot train.
 	Problem  string
 	Progress Progress
@@ -60,7 +62,7 @@ func (l *Library) describeStyle(target *style) Status {
 	status := Status{Name: target.name, Problem: l.findDataProblem(target), Progress: target.importing.progress}
 	if imported := target.revision; imported != nil {
 		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries), imported.index.DistinctSketchCount
-		status.DefaultModel = imported.defaultModel
+		status.DefaultModel, status.ImageSize = imported.defaultModel, imported.imageSize
 		if base := l.findBase(imported.defaultModel, target.name); base != nil {
 			status.Revision = base.GetRevision()
 			for _, warning := range base.Result.GetWarnings() {
