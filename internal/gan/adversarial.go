@@ -66,11 +66,34 @@ func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFacto
 		w.measureDistance(residuals, wideTaps, 2*(1-localWeight))
 	}
 	if weight := min(o.criticWeightFactor*o.variance, maxCriticWeight); weight > 0 {
-		tape.AddSoftplusLoss(o.critic.ComputeLogits(tape, w.addInstanceNoise(sketches), o.photos), -1, weight)
+		judged := w.addInstanceNoise(w.protectBlankPaper(sketches, o.targets))
+		tape.AddSoftplusLoss(o.critic.ComputeLogits(tape, judged, o.photos), -1, weight)
 	}
 	tape.Backpropagate()
 	t.optimizer.applyStep(rateFactor)
 	return w.detachTensor(sketches), w.detachTensor(embeddings)
+}
+
+// protectBlankPaper returns sketches, except that in a color model no gradient adds ink where targets has none. A frozen critic
+// of a dense style rewards texture everywhere, and would fill the blank parts of a garment with gray.
+func (w *workspace) protectBlankPaper(sketches, targets *nn.Tensor) *nn.Tensor {
+	const fullGradientTone = 0.3 // 15% ink. 0.15 and 0.4 score alike.
+	if !w.isColor() {
+		return sketches
+	}
+	judged := w.detachTensor(sketches)
+	return w.tape.RecordCustom(judged, func() {
+		sums, gradients, width := w.tape.GetGradients(sketches), w.tape.GetGradients(judged), sketches.Width
+		for row := range len(sums) / width {
+			tones := targets.Values[row/2*targets.Width*network.EmbeddingSize:]
+			for x, gradient := range gradients[row*width:][:width] {
+				if tone := tones[x/2*network.EmbeddingSize]; tone < fullGradientTone && gradient < 0 {
+					gradient *= tone * (1 / fullGradientTone)
+				}
+				sums[row*width+x] += gradient
+			}
+		}
+	}, sketches)
 }
 
 // compensateTargets amplifies the channels of targets in which the generator falls short on average. A loss per patch favors

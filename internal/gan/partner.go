@@ -33,6 +33,7 @@ func (t *trainer) learnPartnerStyle(
 	}
 	trunk.SetTrainable(false)
 	head.SetTrainable(false)
+	isTeacherPoor, patternContrast := extractVerdictInputs(discriminator)
 
 	generator, stepCount, rate := w.newGenerator(), w.GeneratorStepCount, float32(generatorRate)
 	isWarm := w.loadWarmStart(generator, style.GetWarmStart(), samples, discriminator)
@@ -53,7 +54,8 @@ func (t *trainer) learnPartnerStyle(
 		generator, values = w.newGenerator(), nil
 	}
 	measured := w.measurePartnerFit(generator, samples, discriminator)
-	result.HeldOutError, result.QualityProblem = measured.Error, measured.describePartnerProblem()
+	measured.PatternLoss = w.measurePatternLoss(generator, samples, patternContrast)
+	result.HeldOutError, result.QualityProblem = measured.Error, measured.describePartnerProblem(isTeacherPoor)
 	var err error
 	if isWarm {
 		result.WarmStart = style.GetWarmStart() // Training against frozen critics must not accumulate from mix to mix.

@@ -51,6 +51,7 @@ func (c *Config) Pretrain(
 			return nil, err
 		}
 	}
+	p.PatternContrast = p.measurePatternContrast(nil, p.samples)
 	encoded, err := p.encodeBase()
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
@@ -16,6 +17,8 @@ type fit struct {
 	Bias float64 `json:"bias"`
 	// TargetRMS is near 0 for the targets of blank paper.
 	TargetRMS float64 `json:"target_rms"`
+	// PatternLoss is the result of measurePatternLoss.
+	PatternLoss float64 `json:"pattern_loss,omitempty"`
 }
 
 const (
@@ -27,6 +30,10 @@ const (
 	maxTeacherError = 0.7
 	// Trained teachers measure up to 0.3, and the speckle of untrained ones 0.55 or more.
 	maxBias = 0.45
+	// Good styles measure up to 0.36, and those whose stripes are missing 0.55 or more.
+	maxPatternLoss = 0.45
+	// poorTeacherLogVariance is far above any trained value.
+	poorTeacherLogVariance = 16
 )
 
 // measureFit draws the first count photos of samples. sigma is the blur's deviation in embedding positions.
@@ -64,7 +71,59 @@ func (w *workspace) measureFit(style drawer, samples *sampleSet, count int, sigm
 // measureTeacherFit compares a teacher with real sketches, at a scale at which a freehand line counts as in the right position.
 func (w *workspace) measureTeacherFit(style drawer, reals *sampleSet, count int) fit {
 	sigma := max(1, float64(w.ImageSize)/32)
-	return w.measureFit(style, reals, count, sigma, func(b batch) *nn.Tensor { return w.filters.EmbedSketches(w.tape, b.sketches) })
+	embed := func(b batch) *nn.Tensor { return w.filters.EmbedSketches(w.tape, b.sketches) }
+	result := w.measureFit(style, reals, count, sigma, embed)
+	result.PatternLoss = w.measurePatternLoss(style, reals, w.measurePatternContrast(nil, reals))
+	return result
+}
+
+// measurePatternLoss returns the share of expectedContrast that style lacks.
+func (w *workspace) measurePatternLoss(style drawer, samples *sampleSet, expectedContrast float64) float64 {
+	const photoContrast = 0.08 // Prints and folds cause about this much, so less is no pattern of the style.
+	if !w.isColor() || !(expectedContrast > photoContrast/2) {
+		return 0
+	}
+	return (expectedContrast - w.measurePatternContrast(style, samples)) / (expectedContrast + photoContrast)
+}
+
+// measurePatternContrast returns the RMS of the ink inside the garments at periods of about 10 to 30 pixels, in the sketches of
+// style or, if that is nil, of samples. The embeddings span 5 pixels, and cannot tell such stripes from a fine texture.
+func (w *workspace) measurePatternContrast(style drawer, samples *sampleSet) float64 {
+	const maxSampleCount, fineSigma, coarseSigma = 8, 2, 6
+	const outlineShare = 0.08 // of the image's side, which covers the widest pens
+	energy, area := float32(0), float32(1e-9)
+	for index := 0; w.isColor() && index < min(samples.getCount(), maxSampleCount); index++ {
+		photo, sketch := samples.getPhoto(index), samples.getSketch(index)
+		if style != nil {
+			sketch = style.Draw(photo, uint64(index))
+		}
+		interior := plane.DecodeBytes(photo, w.ImageSize)[0].SelectAbove(0.5).Erode(outlineShare * float32(w.ImageSize))
+		ink := plane.DecodeBytes(sketch, w.ImageSize)[0].MultiplyValues(interior)
+		blurInterior := func(sigma float64) plane.Plane {
+			return ink.Blur(sigma).CombineValues(interior.Blur(sigma), func(sum, weight float32) float32 { return sum / (weight + 1e-6) })
+		}
+		band := blurInterior(fineSigma).CombineValues(blurInterior(coarseSigma), func(fine, coarse float32) float32 { return fine - coarse })
+		energy, area = energy+band.MultiplyValues(band).MultiplyValues(interior).ComputeMean(), area+interior.ComputeMean()
+	}
+	return math.Sqrt(float64(energy / area))
+}
+
+// encodeVerdictInputs stores in a head's variance what the requester's verdict needs and only this studio can measure: whether the
+// teacher is poor, or else the pattern contrast of a color model, whose generators do not use the variance.
+func (t *trainer) encodeVerdictInputs(discriminator *network.Discriminator) {
+	if t.base.Fit.describeTeacherProblem() != "" {
+		discriminator.LogVariance.Values[0] = poorTeacherLogVariance
+	} else if t.config.isColor() {
+		discriminator.LogVariance.Values[0] = float32(t.base.PatternContrast)
+	}
+}
+
+// extractVerdictInputs inverts encodeVerdictInputs, and gives the head of a poor teacher the typical variance.
+func extractVerdictInputs(discriminator *network.Discriminator) (isTeacherPoor bool, patternContrast float64) {
+	if isTeacherPoor = discriminator.LogVariance.Values[0] > poorTeacherLogVariance/2; isTeacherPoor {
+		discriminator.LogVariance.Values[0] = 0
+	}
+	return isTeacherPoor, float64(discriminator.LogVariance.Values[0])
 }
 
 // measurePartnerFit compares a generator with a partner's discriminator, on photos that the generator did not train on.
@@ -83,17 +142,27 @@ func (f fit) describeTeacherProblem() string {
 			"check that each drawing shows the garment of its photo", f.Error, maxTeacherError)
 	case f.Bias > maxBias:
 		return fmt.Sprintf("its strokes are unlike those of the style's drawings (difference %.2f, limit %.2f)", f.Bias, maxBias)
+	case f.PatternLoss > maxPatternLoss:
+		return f.describePatternLoss()
 	}
 	return ""
 }
 
 // describePartnerProblem returns the quality verdict of a partner's style, which is empty for a good one.
-func (f fit) describePartnerProblem() string {
+func (f fit) describePartnerProblem(isTeacherPoor bool) string {
 	switch {
+	case isTeacherPoor:
+		return "the partner's own training on its drawings was poor; its owner can see why"
 	case f.TargetRMS < minTargetRMS:
 		return "the partner's training result describes blank paper"
 	case f.Error > maxPartnerError:
 		return fmt.Sprintf("its sketches do not match the partner's training result (error %.2f, limit %.2f)", f.Error, maxPartnerError)
+	case f.PatternLoss > maxPatternLoss:
+		return f.describePatternLoss()
 	}
 	return ""
+}
+
+func (f fit) describePatternLoss() string {
+	return fmt.Sprintf("its sketches lack the style's wide stripes or patterns (loss %.2f, limit %.2f)", f.PatternLoss, maxPatternLoss)
 }

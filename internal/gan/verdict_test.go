@@ -1,0 +1,71 @@
+package gan
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/nn"
+)
+
+// stripeDrawer fills the garment with horizontal stripes whose period in pixels is its value.
+type stripeDrawer int
+
+func (stripeDrawer) ListParameters() nn.Parameters { return nil }
+
+func (period stripeDrawer) Draw(prepared []uint8, _ uint64) []uint8 {
+	const size = 128
+	sketch := make([]uint8, size*size)
+	for index := range sketch {
+		if index/size%int(period) < int(period)/2 {
+			sketch[index] = prepared[index*len(prepared)/len(sketch)] / 2
+		}
+	}
+	return sketch
+}
+
+// createStripedTrainer returns a trainer of a color model whose teacher has drawn stripes with a period of 16 pixels.
+func createStripedTrainer(t *testing.T) (*trainer, *workspace) {
+	config := getShortConfig("sketch128-v2")
+	config.SampleCount, config.TeacherStepCount, config.GeneratorStepCount = minPairCount, 2, 2
+	config.HeadStepCount, config.LiveStepCount, config.RoundStepCount, config.RoundCount = 60, 1, 60, 2
+	striped, w := createTrainer(t, config, renderPairs(config, 0, minPairCount)).(*trainer), config.acquireWorkspace(1, 1)
+	t.Cleanup(w.releaseTape)
+	samples := striped.base.samples
+	for index := range samples.getCount() {
+		copy(samples.getSketch(index), stripeDrawer(16).Draw(samples.getPhoto(index), 0))
+	}
+	striped.base.Fit, striped.base.PatternContrast = fit{TargetRMS: 1}, w.measurePatternContrast(nil, samples)
+	return striped, w
+}
+
+func TestVerdictReportsMissingWideStripes(t *testing.T) {
+	striped, w := createStripedTrainer(t)
+	require.Empty(t, w.measureTeacherFit(stripeDrawer(16), striped.base.samples, 4).describeTeacherProblem())
+	require.Greater(t, w.measureTeacherFit(stripeDrawer(4), striped.base.samples, 4).PatternLoss, maxPatternLoss)
+	striped.config.GeneratorStepCount = 60
+	_, result := trainGenerator(t, striped, trainPartner(t, striped.config, striped))
+	require.Contains(t, result.GetStyles()[1].GetQualityProblem(), "wide stripes")
+}
+
+func TestRequesterLearnsThatAPartnersTeacherIsPoor(t *testing.T) {
+	config := getShortConfig(DefaultModelName)
+	partner := createTrainer(t, config, renderPairs(config, 0, 32)).(*trainer)
+	partner.base.Fit.Error = 1
+	_, result := trainGenerator(t, partner, trainPartner(t, config, partner))
+	require.Contains(t, result.GetStyles()[1].GetQualityProblem(), "the partner's own training")
+}
+
+func TestCriticAddsNoInkWhereTheTargetIsBlank(t *testing.T) {
+	w := getShortConfig("sketch128-v2").acquireWorkspace(1, 1)
+	defer w.releaseTape()
+	w.tape.Reset()
+	ink, targets := nn.NewParameter("ink", nn.NewShape(1, 2, 4, 1)), w.tape.NewInput(nn.NewShape(1, 1, 2, network.EmbeddingSize))
+	targets.Values[0], targets.Values[network.EmbeddingSize] = 0, 1
+	judged := w.protectBlankPaper(&ink.Tensor, targets)
+	copy(w.tape.GetGradients(judged), slices.Repeat([]float32{-1, 1}, 4))
+	w.tape.Backpropagate()
+	require.Equal(t, slices.Repeat([]float32{0, 1, -1, 1}, 2), w.tape.GetGradients(&ink.Tensor))
+}
