@@ -28,7 +28,7 @@ type SessionRequest struct {
 	Hello   *Hello    `protobuf:"bytes,1,opt,name=hello,proto3" json:"hello,omitempty"`
 	Uploads []*Upload `protobuf:"bytes,2,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Skips   []*Skip   `protobuf:"bytes,3,rep,name=skips,proto3" json:"skips,omitempty"`
-	// Queued compute and uplink work; present when it has changed.
+	// Queued compute and uplink work, without later rounds that may be skipped; present when it has changed.
 	BacklogMs     *uint32 `protobuf:"varint,4,opt,name=backlog_ms,json=backlogMs,proto3,oneof" json:"backlog_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

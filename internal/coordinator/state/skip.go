@@ -1,62 +1,75 @@
 package state
 
 import (
-	"math"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 // journal/link-bytes.md compares these rules with their alternatives.
 const (
-	// minSkipBacklogMs is the backlog from which an agent asks to skip.
-	minSkipBacklogMs = 250
-	// recallCostMs is the round trip in which a recalled member requests the versions that it has missed.
-	recallCostMs = 200
+	// minSkipLoadUs is the backlog from which an agent asks to skip.
+	minSkipLoadUs = 250_000
+	// recallCostUs is the round trip in which a recalled member requests the versions that it has missed.
+	recallCostUs = 200_000
+	// A member that has missed rounds is recalled only if it is less loaded by a margin. Without one, the noise of the estimates
+	// makes members alternate, and each then downloads every update.
+	marginPercentPerRound = 15
+	maxMarginPercent      = 50
 )
 
 // renewSkip applies a member's request to the round that has just opened. The request outlasts its rounds while the studio has a
 // backlog. That studio would only ask again, and would meanwhile download all the versions that it has missed.
 func (mix *mixEntry) renewSkip(index int) {
 	record := mix.MemberRecords[index]
-	hasBacklog := record.RoundCostUs > 0 && mix.studios[index].Studio.BacklogMs >= minSkipBacklogMs
-	if uint64(mix.Status.Round) >= record.SkipsUntilRound && !hasBacklog {
+	isExpired := uint64(mix.Status.Round) >= record.SkipsUntilRound
+	if isExpired && (record.RoundCostUs == 0 || mix.studios[index].estimateLoadUs() < minSkipLoadUs) {
 		record.RoundCostUs, record.SkippingSinceVersion = 0, nil
 	} else {
 		mix.Slots[index].HasAskedToSkip = mix.isDispensable(index)
 	}
 }
 
-func (mix *mixEntry) estimateRemainingMs(index int) uint64 {
+func (mix *mixEntry) estimateRemainingUs(record *statepb.MemberRecord) uint64 {
 	_, roundCount := mix.layout.CountAveragedRounds()
-	return uint64(mix.getMemberRecord(index).GetRoundCostUs()) * uint64(roundCount-min(roundCount, mix.Status.Version)) / 1000
+	return uint64(record.RoundCostUs) * uint64(roundCount-min(roundCount, mix.Status.Version))
 }
 
-// estimateLoadMs returns the member's backlog if it trains the remaining rounds. One that is skipping must first download its
+// estimateLoadUs adds to the studio's reported backlog the later rounds that it trains despite a standing request. Reports omit
+// those: they arrive a second late, and all mixes would meanwhile recall the same studio.
+func (s *studio) estimateLoadUs() uint64 {
+	loadUs := 1000 * uint64(s.Studio.BacklogMs)
+	for _, mix := range s.liveMixes {
+		if mix.Status.State != apiv1.MixState_MIX_STATE_RUNNING {
+			continue
+		}
+		if record := mix.getMemberRecord(slices.Index(mix.studios, s)); record != nil && record.SkippingSinceVersion == nil {
+			loadUs += mix.estimateRemainingUs(record)
+		}
+	}
+	return loadUs
+}
+
+// estimateLoadUs returns the member's load if it trains the remaining rounds. One that is skipping must first download its
 // missed versions, so the quorum does not alternate between members with similar loads.
-func (mix *mixEntry) estimateLoadMs(index int) uint64 {
-	loadMs, record := uint64(mix.studios[index].Studio.BacklogMs), mix.getMemberRecord(index)
+func (mix *mixEntry) estimateLoadUs(index int) uint64 {
+	loadUs, record := mix.studios[index].estimateLoadUs(), mix.getMemberRecord(index)
 	if record == nil || record.SkippingSinceVersion == nil {
-		return loadMs
+		return loadUs
 	}
-	missedCount := min(mix.Status.Version-*record.SkippingSinceVersion, MaxTailLength)
-	return loadMs + mix.estimateRemainingMs(index) + uint64(record.RoundCostUs)*uint64(missedCount)/1000 + recallCostMs
+	missedCount := uint64(min(mix.Status.Version-*record.SkippingSinceVersion, MaxTailLength))
+	loadUs += mix.estimateRemainingUs(record) + uint64(record.RoundCostUs)*missedCount + recallCostUs
+	return loadUs + loadUs/100*min(missedCount*marginPercentPerRound, maxMarginPercent)
 }
 
-// trackSkipping corrects a studio's backlog until its next report, so that many mixes do not all recall the same studio.
 func (t *transaction) trackSkipping(mix *mixEntry, index int, isSkipping bool) {
-	record, member := mix.getMemberRecord(index), mix.studios[index]
-	if record.GetRoundCostUs() == 0 || isSkipping == (record.SkippingSinceVersion != nil) {
-		return
+	if record := mix.getMemberRecord(index); record.GetRoundCostUs() > 0 && isSkipping != (record.SkippingSinceVersion != nil) {
+		if record.SkippingSinceVersion = nil; isSkipping {
+			record.SkippingSinceVersion = new(mix.Status.Version)
+		}
+		t.markDirty(mix)
 	}
-	backlogMs, remainingMs := uint64(member.Studio.BacklogMs), mix.estimateRemainingMs(index)
-	if isSkipping {
-		record.SkippingSinceVersion, backlogMs = new(mix.Status.Version), backlogMs-min(backlogMs, remainingMs)
-	} else {
-		record.SkippingSinceVersion, backlogMs = nil, min(backlogMs+remainingMs, math.MaxUint32)
-	}
-	member.Studio.BacklogMs = uint32(backlogMs)
-	t.markStudioDirty(member)
-	t.markDirty(mix)
 }
 
 // revokeSkips recalls skipped members, the least loaded first, until the others form a quorum without a late member.
@@ -69,7 +82,7 @@ func (t *transaction) revokeSkips(mix *mixEntry) {
 		recalled := -1
 		for index := range mix.studios {
 			if mix.canContribute(index) && isSkipping(index) &&
-				(recalled < 0 || mix.estimateLoadMs(index) < mix.estimateLoadMs(recalled)) {
+				(recalled < 0 || mix.estimateLoadUs(index) < mix.estimateLoadUs(recalled)) {
 				recalled = index
 			}
 		}
@@ -128,7 +141,7 @@ func (t *transaction) findSkipDenialReason(mix *mixEntry, index int) string {
 			return false
 		}
 		isCommitted := mix.hasDelivered(other) || mix.Slots[other].ClaimExpiryMs > t.globals.NowMs
-		isLessLoaded := mix.estimateLoadMs(other) <= mix.estimateLoadMs(index) || mix.isLate(index)
+		isLessLoaded := mix.estimateLoadUs(other) <= mix.estimateLoadUs(index) || mix.isLate(index)
 		canBeExpected := !mix.Slots[other].HasAskedToSkip || mix.getMemberRecord(other).GetRoundCostUs() > 0
 		return isCommitted || canBeExpected && !mix.isLate(other) && isLessLoaded
 	})

@@ -108,7 +108,8 @@ func (s *Scheduler) SetForecast(mix uint64, forecast Forecast) {
 // futureClass groups the future jobs that count alike in the backlog.
 type futureClass struct {
 	costClass
-	pool string
+	pool        string
+	isSkippable bool
 }
 
 // futureTotals sums the future jobs of a class.
@@ -116,7 +117,7 @@ type futureTotals struct{ unitCount, uploadBytes int }
 
 func (s *Scheduler) addForecast(forecast Forecast, sign int) {
 	for _, entry := range forecast {
-		class := futureClass{getCostClass(entry.job), entry.job.Pool}
+		class := futureClass{getCostClass(entry.job), entry.job.Pool, entry.job.IsSkippable}
 		totals := s.futureTotals[class]
 		totals.unitCount += sign * entry.count * entry.job.countUnits()
 		totals.uploadBytes += sign * entry.count * entry.job.EstimatedDeltaBytes

@@ -95,7 +95,7 @@ func (s *Scheduler) ShouldSkip(job *Job, now time.Time) bool {
 	s.addForecast(s.forecasts[job.Mix], -1)
 	defer s.addForecast(s.forecasts[job.Mix], 1)
 	duration := max(s.EstimateCompute(job), s.estimates.estimateUpload(job.EstimatedDeltaBytes))
-	return s.estimatePoolBacklog(job.Pool, now) > max(minOverloadBacklog, overloadFactor*duration)
+	return s.estimatePoolBacklog(job.Pool, true, now) > max(minOverloadBacklog, overloadFactor*duration)
 }
 
 func getLargeUploadLimit(job *Job) int {
@@ -116,6 +116,6 @@ func (s *Scheduler) BuildSkip(job *Job, round uint32, now time.Time) *apiv1.Skip
 	cost := max(computeTime, s.estimates.estimateUpload(job.EstimatedDeltaBytes), time.Microsecond)
 	return &apiv1.Skip{
 		Mix: job.Mix, Round: round, RoundCostUs: uint32(min(cost.Microseconds(), math.MaxUint32)),
-		RoundCount: uint32(max(1, min(job.LaterRoundCount, int(s.estimatePoolBacklog(job.Pool, now)/roundLatency)))),
+		RoundCount: uint32(max(1, min(job.LaterRoundCount, int(s.estimatePoolBacklog(job.Pool, true, now)/roundLatency)))),
 	}
 }

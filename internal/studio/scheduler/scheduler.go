@@ -227,16 +227,16 @@ func (s *Scheduler) Dispatch(now time.Time) (computeJobs, uploadJobs []*Job) {
 }
 
 // EstimateBacklog returns the time that the slots or the uplink, whichever is busier, need for the scheduled jobs
-// and the forecasts.
+// and the forecasts. It omits the later rounds that may be skipped, which the coordinator assigns and counts.
 func (s *Scheduler) EstimateBacklog(now time.Time) (backlog time.Duration) {
 	for pool := range s.slotCounts {
-		backlog = max(backlog, s.estimatePoolBacklog(pool, now))
+		backlog = max(backlog, s.estimatePoolBacklog(pool, false, now))
 	}
 	return backlog
 }
 
 // estimatePoolBacklog is EstimateBacklog for the slots of one pool. It omits the jobs that no slot can run.
-func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duration {
+func (s *Scheduler) estimatePoolBacklog(pool string, includesSkippable bool, now time.Time) time.Duration {
 	var computeTime time.Duration
 	uploadBytes := 0
 	for _, job := range s.jobs {
@@ -252,6 +252,9 @@ func (s *Scheduler) estimatePoolBacklog(pool string, now time.Time) time.Duratio
 		uploadBytes += job.uploadBytes
 	}
 	for class, totals := range s.futureTotals {
+		if class.isSkippable && !includesSkippable {
+			continue
+		}
 		if class.pool == pool {
 			computeTime += time.Duration(totals.unitCount) * s.estimates.estimateUnit(class.costClass)
 		}

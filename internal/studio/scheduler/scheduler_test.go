@@ -103,7 +103,8 @@ func TestForecastOmitsSkippedRounds(t *testing.T) {
 		scheduler.SetForecast(1, membership.BuildForecast(status))
 		require.InDelta(t, expectedSeconds, scheduler.EstimateBacklog(startTime).Seconds(), 0.001)
 	}
-	requireBacklog(9) // Each delta takes 1 s.
+	requireBacklog(1) // Each delta takes 1 s.
+	require.InDelta(t, 9, scheduler.estimatePoolBacklog("", true, startTime).Seconds(), 0.001)
 	status.Members[1].Role = apiv1.MemberRole_MEMBER_ROLE_SKIPPED
 	requireBacklog(1) // The other two members can deliver all but the row.
 	status.Members[2].DropReason = "left"
