@@ -3,6 +3,7 @@ package gan
 import (
 	"math"
 
+	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
@@ -38,17 +39,40 @@ func newStrokeAligner(prepared []uint8, size int) *strokeAligner {
 	return aligner
 }
 
-// drawStyle returns the one of candidateCount sketches that is most similar to the sketches so far.
+// drawVariants returns one sketch of photo per seed.
+func drawVariants(style drawer, photo []uint8, seeds []uint64) (sketches [][]uint8) {
+	if generator, isGenerator := style.(*network.Generator); isGenerator {
+		return generator.DrawVariants(photo, seeds...)
+	}
+	for _, seed := range seeds {
+		sketches = append(sketches, style.Draw(photo, seed))
+	}
+	return sketches
+}
+
+// drawStyle returns the one of candidateCount sketches that is most similar to the sketches so far. candidateCount is the
+// same in every call.
 func (a *strokeAligner) drawStyle(style drawer, seed uint64, candidateCount int) (best []uint8) {
+	if candidateCount == 1 {
+		return style.Draw(a.photos[0], seed)
+	}
 	if a.strokes == nil {
 		a.strokes, candidateCount = make([]float32, a.size*a.size), 1
+	}
+	var candidates [len(a.photos)][][]uint8
+	for parity := range min(len(a.photos), candidateCount) {
+		var seeds []uint64
+		for candidate := parity; candidate < candidateCount; candidate += len(a.photos) {
+			seeds = append(seeds, seed+uint64(candidate))
+		}
+		candidates[parity] = drawVariants(style, a.photos[parity], seeds)
 	}
 	var unshifted []uint8
 	var bestStrokes []float32
 	bestSimilarity := math.Inf(-1)
 	for candidate := range candidateCount {
 		parity := candidate % len(a.photos)
-		sketch := shiftImage(style.Draw(a.photos[parity], seed+uint64(candidate)), a.size, -(parity % 2), -(parity / 2))
+		sketch := shiftImage(candidates[parity][candidate/len(a.photos)], a.size, -(parity % 2), -(parity / 2))
 		if parity == 0 {
 			unshifted = sketch
 		}

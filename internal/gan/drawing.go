@@ -86,9 +86,9 @@ func (g *Generator) drawStyles(photo []uint8, seed uint64, memberCount int) *Ske
 	aligner := newStrokeAligner(prepared, config.ImageSize)
 	for index, style := range g.styles.drawers[:memberCount] {
 		sketches.inks[index] = aligner.drawStyle(style, photoSeed, config.CandidateCount)
-		if config.isColor() {
-			finder.EraseBackdrop(sketches.inks[index], prepared, config.ImageSize)
-		}
+	}
+	if config.isColor() {
+		finder.EraseBackdrop(prepared, config.ImageSize, sketches.inks[:memberCount]...)
 	}
 	if size := g.styles.config.ImageSize; size < minTransportSize {
 		sketches.guide = plane.DecodeBytes(prepared, size)[outline.DepthChannel]

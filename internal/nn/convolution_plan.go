@@ -20,8 +20,7 @@ func (g convolutionGeometry) usesBFloat16() bool {
 const minPackedReuseCount = 32
 
 func (g convolutionGeometry) packsInputChannels() bool {
-	return g.usesBFloat16() && g.input.ChannelCount%2 == 0 && g.input.Width*g.input.ChannelCount%(2*kernel.LaneCount) == 0 &&
-		g.size*g.size*g.outputCount >= minPackedReuseCount
+	return g.usesBFloat16() && g.input.ChannelCount%2 == 0 && g.size*g.size*g.outputCount >= minPackedReuseCount
 }
 
 // packsKernelRows reports whether the forward pass, for lack of channel pairs, pairs the kernel rows y and y + size/2.
@@ -30,7 +29,7 @@ func (g convolutionGeometry) packsKernelRows() bool {
 }
 
 func (g convolutionGeometry) packsOutputChannels() bool {
-	return g.usesBFloat16() && g.getOutputShape().Width*g.outputCount%(2*kernel.LaneCount) == 0 && roundUpToLanes(g.getFanIn()) >= minPackedReuseCount
+	return g.usesBFloat16() && roundUpToLanes(g.getFanIn()) >= minPackedReuseCount
 }
 
 func (g convolutionGeometry) packsPixels() bool {

@@ -16,17 +16,17 @@ func (t *Tape) AddSquaredError(x, target *Tensor, weight float32) float32 {
 // AddSoftplusLoss adds weight times the mean of log(1+exp(scale*x)) to the loss, and returns that mean. For logits, a scale
 // of -1 is the logistic loss of the label "real", and 1 that of "fake".
 func (t *Tape) AddSoftplusLoss(x *Tensor, scale, weight float32) float32 {
-	gradients, count := t.GetGradients(x), float32(len(x.Values))
-	sum, product := 0.0, 1.0 // The loss so far is sum + log(product), which saves a logarithm per value.
+	probabilities, count := t.allocateValues(len(x.Values)), float32(len(x.Values))
+	scaleValues(probabilities, x.Values, scale)
+	ComputeLogistic(probabilities, probabilities)
+	t.addGradients(x, probabilities, scale*weight/count)
+	// For a logit z with probability p, the loss is max(z, 0) - log(max(p, 1-p)). product saves a logarithm per value.
+	sum, product := 0.0, 1.0
 	for i, value := range x.Values {
 		logit := float64(scale * value)
-		denominator := 1 + math.Exp(-math.Abs(logit))
-		if sum, product = sum+max(logit, 0), product*denominator; product > 1e300 {
-			sum, product = sum+math.Log(product), 1
-		}
-		if gradients != nil {
-			gradients[i] += float32(0.5+math.Copysign(1/denominator-0.5, logit)) * scale * weight / count
+		if sum, product = sum+(logit+math.Abs(logit))/2, product*(0.5+math.Abs(float64(probabilities[i])-0.5)); product < 1e-300 {
+			sum, product = sum-math.Log(product), 1
 		}
 	}
-	return float32(sum+math.Log(product)) / count
+	return float32(sum-math.Log(product)) / count
 }

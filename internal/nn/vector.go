@@ -16,6 +16,11 @@ func AddScaledValues(result, values []float32, scale float32) {
 	CombineValues(result, result, 1, values, scale)
 }
 
+// ComputeLogistic sets result to 1/(1+exp(-values)).
+func ComputeLogistic(result, values []float32) {
+	kernel.ApplyFlat(kernel.Logistic, kernel.LogisticConstants, result, values)
+}
+
 // ComputeDotProduct returns the sum of left[i]*right[i].
 func ComputeDotProduct(left, right []float32) float32 {
 	var sum [1]float32

@@ -43,7 +43,7 @@ func TestEraseBackdropKeepsTheOutlineAndRemovesTheFrame(t *testing.T) {
 	shirt := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.8, Height: 0.8}
 	mask, expected := shirt.DrawMask(Size), plane.EncodeBytes(shirt.DrawOutline(Size, 4))
 	sketch := slices.Concat(slices.Repeat([]uint8{20}, 2*Size), expected[2*Size:])
-	EraseBackdrop(sketch, plane.EncodeBytes(mask, mask, mask, mask), Size)
+	EraseBackdrop(plane.EncodeBytes(mask, mask, mask, mask), Size, sketch)
 	require.Equal(t, expected, sketch)
 }
 

@@ -59,14 +59,16 @@ func ConvertPrepared(destination []float32, prepared []uint8) {
 	}
 }
 
-// EraseBackdrop removes the ink of sketch that cannot belong to the garment of prepared: ink far from it, and the faint frame
+// EraseBackdrop removes the ink of sketches that cannot belong to the garment of prepared: ink far from it, and the faint frame
 // that a generator's zero padding leaves along the image's border.
-func EraseBackdrop(sketch, prepared []uint8, size int) {
+func EraseBackdrop(prepared []uint8, size int, sketches ...[]uint8) {
 	for index, distance := range plane.DecodeBytes(prepared, size)[0].SelectAbove(0).ComputeDistances().Values {
 		x, y := index%size, index/size
 		borderDistance := min(x, y, size-1-x, size-1-y)
 		if distance > float32(min(size/64+borderDistance*borderDistance/4, size/6)) {
-			sketch[index] = 0
+			for _, sketch := range sketches {
+				sketch[index] = 0
+			}
 		}
 	}
 }

@@ -63,8 +63,11 @@ func (g *Generator) ResetStyle(random *rand.Rand) {
 
 // Generate returns ink from 0 to 1 for a batch of prepared photos.
 func (g *Generator) Generate(tape *nn.Tape, photos *nn.Tensor, random *rand.Rand) *nn.Tensor {
-	output := tape.ApplyLayer(g.body.computeFeatures(tape, photos), g.output, 1)
-	return tape.Clamp(g.injectNoise(tape, output, random), 0, 1)
+	return tape.Clamp(g.injectNoise(tape, g.computeOutput(tape, photos), random), 0, 1)
+}
+
+func (g *Generator) computeOutput(tape *nn.Tape, photos *nn.Tensor) *nn.Tensor {
+	return tape.ApplyLayer(g.body.computeFeatures(tape, photos), g.output, 1)
 }
 
 // injectNoise returns the full-size ink for the output layer's result.
@@ -75,13 +78,20 @@ func (g *Generator) injectNoise(tape *nn.Tape, output *nn.Tensor, random *rand.R
 }
 
 // Draw returns the sketch of one square prepared photo. It is safe for concurrent use.
-func (g *Generator) Draw(prepared []uint8, seed uint64) []uint8 {
+func (g *Generator) Draw(prepared []uint8, seed uint64) []uint8 { return g.DrawVariants(prepared, seed)[0] }
+
+// DrawVariants is Draw for each of seeds, with one pass through the U-Net.
+func (g *Generator) DrawVariants(prepared []uint8, seeds ...uint64) (sketches [][]uint8) {
 	tape := AcquireTape()
 	defer ReleaseTape(tape)
 	channelCount := g.body.architecture.ChannelCount
 	size := int(math.Sqrt(float64(len(prepared) / channelCount)))
 	photo := tape.NewInput(nn.NewShape(1, size, size, channelCount))
 	ConvertPhoto(photo.Values, prepared)
-	ink := g.Generate(tape, photo, rand.New(rand.NewPCG(seed, seed)))
-	return plane.EncodeBytes(plane.Plane{Width: size, Height: size, Values: ink.Values})
+	output := g.computeOutput(tape, photo)
+	for _, seed := range seeds {
+		ink := tape.Clamp(g.injectNoise(tape, output, rand.New(rand.NewPCG(seed, seed))), 0, 1)
+		sketches = append(sketches, plane.EncodeBytes(plane.Plane{Width: size, Height: size, Values: ink.Values}))
+	}
+	return sketches
 }

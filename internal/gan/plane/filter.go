@@ -1,27 +1,31 @@
 package plane
 
-import "math"
+import (
+	"math"
+
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
+)
 
 // Blur applies a Gaussian with standard deviation sigma in pixels, truncated at 3 sigma. Border pixels are replicated.
 func (p Plane) Blur(sigma float64) Plane {
 	radius := int(3*sigma + 0.5)
-	kernel, sum := make([]float32, radius+1), float32(-1)
-	for offset := range kernel {
-		kernel[offset] = float32(math.Exp(-0.5 * float64(offset*offset) / (sigma*sigma + 1e-12)))
-		sum += 2 * kernel[offset]
+	taps, sum := make([]float32, radius+1), float32(-1)
+	for offset := range taps {
+		taps[offset] = float32(math.Exp(-0.5 * float64(offset*offset) / (sigma*sigma + 1e-12)))
+		sum += 2 * taps[offset]
 	}
-	kernel[0] /= 2 // addScaledSum receives the center row twice.
+	taps[0] /= 2 // addScaledSum receives the center row twice.
 	result, padded := New(p.Width, p.Height), make([]float32, p.Width+2*radius)
 	row := padded[radius:][:p.Width]
 	for y := range p.Height {
 		clear(row)
-		for offset, weight := range kernel {
+		for offset, weight := range taps {
 			addScaledSum(row, p.GetRow(max(y-offset, 0)), p.GetRow(min(y+offset, p.Height-1)), weight/sum)
 		}
 		for offset := range radius {
 			padded[offset], padded[len(padded)-1-offset] = row[0], row[p.Width-1]
 		}
-		for offset, weight := range kernel {
+		for offset, weight := range taps {
 			addScaledSum(result.GetRow(y), padded[radius-offset:], padded[radius+offset:], weight/sum)
 		}
 	}
@@ -29,9 +33,21 @@ func (p Plane) Blur(sigma float64) Plane {
 }
 
 func addScaledSum(destination, first, second []float32, scale float32) {
-	first, second = first[:len(destination)], second[:len(destination)]
-	for index := range destination {
-		destination[index] += scale * (first[index] + second[index])
+	kernel.ApplyFlat(kernel.AddScaledSum, kernel.Constants{scale}, destination, first, second)
+}
+
+// ReduceNeighborhoods sets result to the kernel.Minimum or kernel.Maximum of the 3×3 pixels around each pixel of p.
+func (p Plane) ReduceNeighborhoods(function kernel.Function, result []float32) {
+	padded := make([]float32, p.Width+2)
+	columns := padded[1:][:p.Width]
+	reduceRows := func(result, first, second, third []float32) {
+		kernel.ApplyFlat(function, kernel.Constants{}, result, first, second)
+		kernel.ApplyFlat(function, kernel.Constants{}, result, result, third)
+	}
+	for y := range p.Height {
+		reduceRows(columns, p.GetRow(max(y-1, 0)), p.GetRow(y), p.GetRow(min(y+1, p.Height-1)))
+		padded[0], padded[p.Width+1] = columns[0], columns[p.Width-1]
+		reduceRows(result[y*p.Width:][:p.Width], padded, padded[1:], padded[2:])
 	}
 }
 

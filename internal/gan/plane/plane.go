@@ -5,6 +5,8 @@ package plane
 import (
 	"math"
 	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
 // Plane is a row-major image.
@@ -34,8 +36,13 @@ func DecodeBytes(pixels []uint8, size int) []Plane {
 	planes := make([]Plane, len(pixels)/(size*size))
 	for channel := range planes {
 		planes[channel] = New(size, size)
-		for index := range planes[channel].Values {
-			planes[channel].Values[index] = float32(pixels[index*len(planes)+channel]) * (1.0 / 255)
+		values := planes[channel].Values
+		if len(planes) == 1 {
+			kernel.ConvertBytes(values, pixels[:len(values)], 1.0/255, 0)
+			break
+		}
+		for index := range values {
+			values[index] = float32(pixels[index*len(planes)+channel]) * (1.0 / 255)
 		}
 	}
 	return planes
@@ -46,7 +53,7 @@ func EncodeBytes(planes ...Plane) []uint8 {
 	pixels := make([]uint8, len(planes)*len(planes[0].Values))
 	for channel, source := range planes {
 		for index, value := range source.Values {
-			pixels[index*len(planes)+channel] = uint8(255*Clamp(value, 0, 1) + 0.5)
+			pixels[index*len(planes)+channel] = uint8(min(max(int64(255*value+0.5), 0), 255))
 		}
 	}
 	return pixels

@@ -22,6 +22,10 @@ const (
 	LeakyReLUBackward                  // a = b where c > 0, and k0*b elsewhere
 	ActivationBackward                 // b = c where d > k1*e, and k0*c elsewhere; then a += b
 	Add                                // a += b
+	AddScaledSum                       // a += k0*(b+c)
+	Minimum                            // a = min(b, c)
+	Maximum                            // a = max(b, c)
+	Logistic                           // a = 1/(1+exp(-b)), within 2e-6; it takes LogisticConstants
 	Nesterov                           // a = k0*a + k1*b, and then b = k0*a + k1*b
 	Gate                               // a = b*s(c), where s(c) = 1/2 + c/(2*sqrt(1+c*c)); it takes GateConstants
 	GateBackward                       // a = c*s(e) and b = c*d*s'(e); it takes GateConstants
@@ -38,7 +42,7 @@ const maxOperandCount = 5
 var operandCounts = [functionCount]int{
 	Copy: 2, Combine: 3, Multiply: 3, AddProduct: 3, LeakyReLU: 2, LeakyReLUBackward: 3, Gate: 3, GateBackward: 5,
 	Scale: 2, CombineFour: 5, Clamp: 2, ClampBackward: 4, Adam: 4, PackAdjacent: 2, PackOperands: 3,
-	Clear: 1, ActivationBackward: 5, Add: 2, Nesterov: 2,
+	Clear: 1, ActivationBackward: 5, Add: 2, Nesterov: 2, AddScaledSum: 3, Minimum: 3, Maximum: 3, Logistic: 2,
 }
 
 // Constants are the scalar arguments of a Function.
@@ -46,6 +50,9 @@ type Constants [4]float32
 
 // GateConstants are the constants of Gate and GateBackward.
 var GateConstants = Constants{1, 0.5, 4}
+
+// LogisticConstants are the constants of Logistic.
+var LogisticConstants = Constants{1.0 / 16, -1, 1, 3}
 
 // Extent is the number of elements that Apply visits along each axis.
 type Extent struct{ BlockCount, RowCount, ColumnCount int }
@@ -155,6 +162,14 @@ func applyToRow(function Function, k *Constants, a, b, c, d, e []float32) {
 			a[i] += b[i]
 		case Add:
 			a[i] += b[i]
+		case AddScaledSum:
+			a[i] += k[0] * (b[i] + c[i])
+		case Minimum:
+			a[i] = min(b[i], c[i])
+		case Maximum:
+			a[i] = max(b[i], c[i])
+		case Logistic:
+			a[i] = float32(1 / (1 + math.Exp(float64(-b[i]))))
 		case Nesterov:
 			a[i] = k[0]*a[i] + k[1]*b[i]
 			b[i] = k[0]*a[i] + k[1]*b[i]

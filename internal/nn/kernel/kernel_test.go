@@ -46,6 +46,8 @@ func TestElementwiseFunctionsMatchReference(t *testing.T) {
 			switch function {
 			case Gate, GateBackward:
 				constants = GateConstants
+			case Logistic:
+				constants = LogisticConstants
 			case PackOperands:
 				constants = PackConstants
 			case Adam:
@@ -203,5 +205,13 @@ func TestApplySummedEqualsSumsPerChannel(t *testing.T) {
 		}
 		ApplySummed(AddProduct, Constants{}, sums, values, values)
 		require.InDeltaSlice(t, expected, sums, 1e-2)
+	}
+}
+
+func TestLogisticKeepsItsErrorBoundOverTheWholeRange(t *testing.T) {
+	for logit := -40.0; logit < 40; logit += 0.003 {
+		values := []float32{float32(logit)}
+		ApplyFlat(Logistic, LogisticConstants, values, values)
+		require.InDelta(t, 1/(1+math.Exp(-logit)), values[0], 2e-6)
 	}
 }

@@ -31,19 +31,23 @@ var instructionSetAVX512 = instructionSet{
 		Scale:              25,
 		CombineFour:        26,
 		Multiply:           27,
-		AddProduct:         28,
-		LeakyReLU:          29,
-		LeakyReLUBackward:  30,
-		ActivationBackward: 31,
-		Add:                32,
-		Nesterov:           33,
-		Gate:               34,
-		GateBackward:       35,
-		Clamp:              36,
-		ClampBackward:      37,
-		Adam:               38,
-		PackAdjacent:       39,
-		PackOperands:       40,
+		Minimum:            28,
+		Maximum:            29,
+		AddScaledSum:       30,
+		Logistic:           31,
+		AddProduct:         32,
+		LeakyReLU:          33,
+		LeakyReLUBackward:  34,
+		ActivationBackward: 35,
+		Add:                36,
+		Nesterov:           37,
+		Gate:               38,
+		GateBackward:       39,
+		Clamp:              40,
+		ClampBackward:      41,
+		Adam:               42,
+		PackAdjacent:       43,
+		PackOperands:       44,
 	},
 }
 
@@ -51,41 +55,45 @@ var instructionSetAVX2 = instructionSet{
 	name:               "AVX2",
 	laneCount:          8,
 	tileRowCount:       6,
-	transpose:          41,
-	convertBytes:       42,
-	peak:               43,
-	filterBank:         44,
-	filterBankBackward: 45,
-	addNoise:           46,
-	addNoiseBackward:   47,
-	blurs:              [maxBlurTapCount + 1]routine{2: 48, 3: 49, 4: 50, 5: 51},
+	transpose:          45,
+	convertBytes:       46,
+	peak:               47,
+	filterBank:         48,
+	filterBankBackward: 49,
+	addNoise:           50,
+	addNoiseBackward:   51,
+	blurs:              [maxBlurTapCount + 1]routine{2: 52, 3: 53, 4: 54, 5: 55},
 	transforms: [transformCount]routine{
-		InputTransform:          52,
-		TileTransform:           53,
-		WeightTransform:         54,
-		OutputTransform:         55,
-		WeightGradientTransform: 56,
+		InputTransform:          56,
+		TileTransform:           57,
+		WeightTransform:         58,
+		OutputTransform:         59,
+		WeightGradientTransform: 60,
 	},
-	matrixProducts: []routine{57},
-	products:       []routine{58, 59},
+	matrixProducts: []routine{61},
+	products:       []routine{62, 63},
 	elementwise: [functionCount]routine{
-		Copy:               60,
-		Clear:              61,
-		Combine:            62,
-		Scale:              63,
-		CombineFour:        64,
-		Multiply:           65,
-		AddProduct:         66,
-		LeakyReLU:          67,
-		LeakyReLUBackward:  68,
-		ActivationBackward: 69,
-		Add:                70,
-		Nesterov:           71,
-		Gate:               72,
-		GateBackward:       73,
-		Clamp:              74,
-		ClampBackward:      75,
-		Adam:               76,
+		Copy:               64,
+		Clear:              65,
+		Combine:            66,
+		Scale:              67,
+		CombineFour:        68,
+		Multiply:           69,
+		Minimum:            70,
+		Maximum:            71,
+		AddScaledSum:       72,
+		Logistic:           73,
+		AddProduct:         74,
+		LeakyReLU:          75,
+		LeakyReLUBackward:  76,
+		ActivationBackward: 77,
+		Add:                78,
+		Nesterov:           79,
+		Gate:               80,
+		GateBackward:       81,
+		Clamp:              82,
+		ClampBackward:      83,
+		Adam:               84,
 	},
 }
 
@@ -148,102 +156,118 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 27:
 		applyMultiplyAVX512(arguments)
 	case 28:
-		applyAddProductAVX512(arguments)
+		applyMinimumAVX512(arguments)
 	case 29:
-		applyLeakyReLUAVX512(arguments)
+		applyMaximumAVX512(arguments)
 	case 30:
-		applyLeakyReLUBackwardAVX512(arguments)
+		applyAddScaledSumAVX512(arguments)
 	case 31:
-		applyActivationBackwardAVX512(arguments)
+		applyLogisticAVX512(arguments)
 	case 32:
-		applyAddAVX512(arguments)
+		applyAddProductAVX512(arguments)
 	case 33:
-		applyNesterovAVX512(arguments)
+		applyLeakyReLUAVX512(arguments)
 	case 34:
-		applyGateAVX512(arguments)
+		applyLeakyReLUBackwardAVX512(arguments)
 	case 35:
-		applyGateBackwardAVX512(arguments)
+		applyActivationBackwardAVX512(arguments)
 	case 36:
-		applyClampAVX512(arguments)
+		applyAddAVX512(arguments)
 	case 37:
-		applyClampBackwardAVX512(arguments)
+		applyNesterovAVX512(arguments)
 	case 38:
-		applyAdamAVX512(arguments)
+		applyGateAVX512(arguments)
 	case 39:
-		applyPackAdjacentAVX512(arguments)
+		applyGateBackwardAVX512(arguments)
 	case 40:
-		applyPackOperandsAVX512(arguments)
+		applyClampAVX512(arguments)
 	case 41:
-		transposeAVX2(arguments)
+		applyClampBackwardAVX512(arguments)
 	case 42:
-		convertBytesAVX2(arguments)
+		applyAdamAVX512(arguments)
 	case 43:
-		peakAVX2(arguments)
+		applyPackAdjacentAVX512(arguments)
 	case 44:
-		filterBankAVX2(arguments)
+		applyPackOperandsAVX512(arguments)
 	case 45:
-		filterBankBackwardAVX2(arguments)
+		transposeAVX2(arguments)
 	case 46:
-		addNoiseAVX2(arguments)
+		convertBytesAVX2(arguments)
 	case 47:
-		addNoiseBackwardAVX2(arguments)
+		peakAVX2(arguments)
 	case 48:
-		blur2AVX2(arguments)
+		filterBankAVX2(arguments)
 	case 49:
-		blur3AVX2(arguments)
+		filterBankBackwardAVX2(arguments)
 	case 50:
-		blur4AVX2(arguments)
+		addNoiseAVX2(arguments)
 	case 51:
-		blur5AVX2(arguments)
+		addNoiseBackwardAVX2(arguments)
 	case 52:
-		applyInputTransformAVX2(arguments)
+		blur2AVX2(arguments)
 	case 53:
-		applyTileTransformAVX2(arguments)
+		blur3AVX2(arguments)
 	case 54:
-		applyWeightTransformAVX2(arguments)
+		blur4AVX2(arguments)
 	case 55:
-		applyOutputTransformAVX2(arguments)
+		blur5AVX2(arguments)
 	case 56:
-		applyWeightGradientTransformAVX2(arguments)
+		applyInputTransformAVX2(arguments)
 	case 57:
-		matrixProduct2AVX2(arguments)
+		applyTileTransformAVX2(arguments)
 	case 58:
-		product1AVX2(arguments)
+		applyWeightTransformAVX2(arguments)
 	case 59:
-		product2AVX2(arguments)
+		applyOutputTransformAVX2(arguments)
 	case 60:
-		applyCopyAVX2(arguments)
+		applyWeightGradientTransformAVX2(arguments)
 	case 61:
-		applyClearAVX2(arguments)
+		matrixProduct2AVX2(arguments)
 	case 62:
-		applyCombineAVX2(arguments)
+		product1AVX2(arguments)
 	case 63:
-		applyScaleAVX2(arguments)
+		product2AVX2(arguments)
 	case 64:
-		applyCombineFourAVX2(arguments)
+		applyCopyAVX2(arguments)
 	case 65:
-		applyMultiplyAVX2(arguments)
+		applyClearAVX2(arguments)
 	case 66:
-		applyAddProductAVX2(arguments)
+		applyCombineAVX2(arguments)
 	case 67:
-		applyLeakyReLUAVX2(arguments)
+		applyScaleAVX2(arguments)
 	case 68:
-		applyLeakyReLUBackwardAVX2(arguments)
+		applyCombineFourAVX2(arguments)
 	case 69:
-		applyActivationBackwardAVX2(arguments)
+		applyMultiplyAVX2(arguments)
 	case 70:
-		applyAddAVX2(arguments)
+		applyMinimumAVX2(arguments)
 	case 71:
-		applyNesterovAVX2(arguments)
+		applyMaximumAVX2(arguments)
 	case 72:
-		applyGateAVX2(arguments)
+		applyAddScaledSumAVX2(arguments)
 	case 73:
-		applyGateBackwardAVX2(arguments)
+		applyLogisticAVX2(arguments)
 	case 74:
-		applyClampAVX2(arguments)
+		applyAddProductAVX2(arguments)
 	case 75:
-		applyClampBackwardAVX2(arguments)
+		applyLeakyReLUAVX2(arguments)
 	case 76:
+		applyLeakyReLUBackwardAVX2(arguments)
+	case 77:
+		applyActivationBackwardAVX2(arguments)
+	case 78:
+		applyAddAVX2(arguments)
+	case 79:
+		applyNesterovAVX2(arguments)
+	case 80:
+		applyGateAVX2(arguments)
+	case 81:
+		applyGateBackwardAVX2(arguments)
+	case 82:
+		applyClampAVX2(arguments)
+	case 83:
+		applyClampBackwardAVX2(arguments)
+	case 84:
 		applyAdamAVX2(arguments)
 	}
 }
@@ -331,6 +355,18 @@ func applyCombineFourAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func applyMultiplyAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyMinimumAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyMaximumAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyAddScaledSumAVX512(arguments unsafe.Pointer)
+
+//go:noescape
+func applyLogisticAVX512(arguments unsafe.Pointer)
 
 //go:noescape
 func applyAddProductAVX512(arguments unsafe.Pointer)
@@ -445,6 +481,18 @@ func applyCombineFourAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func applyMultiplyAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyMinimumAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyMaximumAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyAddScaledSumAVX2(arguments unsafe.Pointer)
+
+//go:noescape
+func applyLogisticAVX2(arguments unsafe.Pointer)
 
 //go:noescape
 func applyAddProductAVX2(arguments unsafe.Pointer)

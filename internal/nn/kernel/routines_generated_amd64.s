@@ -5967,6 +5967,375 @@ label3:
 	VZEROUPPER
 	RET
 
+// func applyMinimumAVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·applyMinimumAVX512(SB), NOSPLIT, $0-8
+	MOVQ arguments+0(FP), AX
+	MOVQ (AX), CX
+	MOVQ 8(AX), BX
+	MOVQ (CX), SI
+	MOVQ 24(CX), DI
+	MOVQ 48(CX), R8
+	MOVQ 16(AX), R9
+
+label1:
+	MOVQ 24(AX), R10
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), DX
+	CMPQ DX, $+16
+	JL   label4
+
+label5:
+	VMOVUPS (DI)(BX*1), Z1
+	VMOVUPS (R8)(BX*1), Z2
+	VMINPS  Z2, Z1, Z1
+	VMOVUPS Z1, (SI)(BX*1)
+	ADDQ    $+64, BX
+	ADDQ    $-16, DX
+	CMPQ    DX, $+16
+	JGE     label5
+	CMPQ    DX, $+1
+	JL      label3
+
+label4:
+	CMPQ DX, $+4
+	JL   label6
+
+label7:
+	VMOVUPS (DI)(BX*1), X1
+	VMOVUPS (R8)(BX*1), X2
+	VMINPS  Z2, Z1, Z1
+	VMOVUPS X1, (SI)(BX*1)
+	ADDQ    $+16, BX
+	ADDQ    $-4, DX
+	CMPQ    DX, $+4
+	JGE     label7
+	CMPQ    DX, $+1
+	JL      label3
+
+label6:
+	CMPQ DX, $+1
+	JL   label8
+
+label9:
+	VMOVSS (DI)(BX*1), X1
+	VMOVSS (R8)(BX*1), X2
+	VMINPS Z2, Z1, Z1
+	VMOVSS X1, (SI)(BX*1)
+	ADDQ   $+4, BX
+	ADDQ   $-1, DX
+	CMPQ   DX, $+1
+	JGE    label9
+	CMPQ   DX, $+1
+	JL     label3
+
+label8:
+label3:
+	ADDQ 8(CX), SI
+	ADDQ 32(CX), DI
+	ADDQ 56(CX), R8
+	DECQ R10
+	JNZ  label2
+	ADDQ 16(CX), SI
+	ADDQ 40(CX), DI
+	ADDQ 64(CX), R8
+	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func applyMaximumAVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·applyMaximumAVX512(SB), NOSPLIT, $0-8
+	MOVQ arguments+0(FP), AX
+	MOVQ (AX), CX
+	MOVQ 8(AX), BX
+	MOVQ (CX), SI
+	MOVQ 24(CX), DI
+	MOVQ 48(CX), R8
+	MOVQ 16(AX), R9
+
+label1:
+	MOVQ 24(AX), R10
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), DX
+	CMPQ DX, $+16
+	JL   label4
+
+label5:
+	VMOVUPS (DI)(BX*1), Z1
+	VMOVUPS (R8)(BX*1), Z2
+	VMAXPS  Z2, Z1, Z1
+	VMOVUPS Z1, (SI)(BX*1)
+	ADDQ    $+64, BX
+	ADDQ    $-16, DX
+	CMPQ    DX, $+16
+	JGE     label5
+	CMPQ    DX, $+1
+	JL      label3
+
+label4:
+	CMPQ DX, $+4
+	JL   label6
+
+label7:
+	VMOVUPS (DI)(BX*1), X1
+	VMOVUPS (R8)(BX*1), X2
+	VMAXPS  Z2, Z1, Z1
+	VMOVUPS X1, (SI)(BX*1)
+	ADDQ    $+16, BX
+	ADDQ    $-4, DX
+	CMPQ    DX, $+4
+	JGE     label7
+	CMPQ    DX, $+1
+	JL      label3
+
+label6:
+	CMPQ DX, $+1
+	JL   label8
+
+label9:
+	VMOVSS (DI)(BX*1), X1
+	VMOVSS (R8)(BX*1), X2
+	VMAXPS Z2, Z1, Z1
+	VMOVSS X1, (SI)(BX*1)
+	ADDQ   $+4, BX
+	ADDQ   $-1, DX
+	CMPQ   DX, $+1
+	JGE    label9
+	CMPQ   DX, $+1
+	JL     label3
+
+label8:
+label3:
+	ADDQ 8(CX), SI
+	ADDQ 32(CX), DI
+	ADDQ 56(CX), R8
+	DECQ R10
+	JNZ  label2
+	ADDQ 16(CX), SI
+	ADDQ 40(CX), DI
+	ADDQ 64(CX), R8
+	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func applyAddScaledSumAVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·applyAddScaledSumAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), CX
+	MOVQ         8(AX), BX
+	VBROADCASTSS (BX), Z0
+	MOVQ         (CX), SI
+	MOVQ         24(CX), DI
+	MOVQ         48(CX), R8
+	MOVQ         16(AX), R9
+
+label1:
+	MOVQ 24(AX), R10
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), DX
+	CMPQ DX, $+16
+	JL   label4
+
+label5:
+	VMOVUPS (DI)(BX*1), Z2
+	VMOVUPS (R8)(BX*1), Z3
+	VADDPS  Z3, Z2, Z2
+	VMULPS  Z0, Z2, Z2
+	VMOVUPS (SI)(BX*1), Z3
+	VADDPS  Z3, Z2, Z2
+	VMOVUPS Z2, (SI)(BX*1)
+	ADDQ    $+64, BX
+	ADDQ    $-16, DX
+	CMPQ    DX, $+16
+	JGE     label5
+	CMPQ    DX, $+1
+	JL      label3
+
+label4:
+	CMPQ DX, $+4
+	JL   label6
+
+label7:
+	VMOVUPS (DI)(BX*1), X2
+	VMOVUPS (R8)(BX*1), X3
+	VADDPS  Z3, Z2, Z2
+	VMULPS  Z0, Z2, Z2
+	VMOVUPS (SI)(BX*1), X3
+	VADDPS  Z3, Z2, Z2
+	VMOVUPS X2, (SI)(BX*1)
+	ADDQ    $+16, BX
+	ADDQ    $-4, DX
+	CMPQ    DX, $+4
+	JGE     label7
+	CMPQ    DX, $+1
+	JL      label3
+
+label6:
+	CMPQ DX, $+1
+	JL   label8
+
+label9:
+	VMOVSS (DI)(BX*1), X2
+	VMOVSS (R8)(BX*1), X3
+	VADDPS Z3, Z2, Z2
+	VMULPS Z0, Z2, Z2
+	VMOVSS (SI)(BX*1), X3
+	VADDPS Z3, Z2, Z2
+	VMOVSS X2, (SI)(BX*1)
+	ADDQ   $+4, BX
+	ADDQ   $-1, DX
+	CMPQ   DX, $+1
+	JGE    label9
+	CMPQ   DX, $+1
+	JL     label3
+
+label8:
+label3:
+	ADDQ 8(CX), SI
+	ADDQ 32(CX), DI
+	ADDQ 56(CX), R8
+	DECQ R10
+	JNZ  label2
+	ADDQ 16(CX), SI
+	ADDQ 40(CX), DI
+	ADDQ 64(CX), R8
+	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func applyLogisticAVX512(arguments *byte)
+// Requires: AVX, AVX512F
+TEXT ·applyLogisticAVX512(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), CX
+	MOVQ         8(AX), BX
+	VBROADCASTSS (BX), Z0
+	VBROADCASTSS 4(BX), Z1
+	VBROADCASTSS 8(BX), Z2
+	VBROADCASTSS 12(BX), Z3
+	MOVQ         (CX), SI
+	MOVQ         24(CX), DI
+	MOVQ         16(AX), R8
+
+label1:
+	MOVQ 24(AX), R9
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), DX
+	CMPQ DX, $+16
+	JL   label4
+
+label5:
+	VMOVUPS     (DI)(BX*1), Z4
+	VMULPS      Z0, Z4, Z4
+	VMAXPS      Z4, Z1, Z4
+	VMINPS      Z4, Z2, Z4
+	VSUBPS      Z3, Z4, Z7
+	VMOVAPS     Z3, Z5
+	VFMADD231PS Z7, Z7, Z5
+	VADDPS      Z3, Z4, Z7
+	VMOVAPS     Z3, Z6
+	VFMADD231PS Z7, Z7, Z6
+	VDIVPS      Z6, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VADDPS      Z2, Z5, Z5
+	VDIVPS      Z5, Z2, Z5
+	VMOVUPS     Z5, (SI)(BX*1)
+	ADDQ        $+64, BX
+	ADDQ        $-16, DX
+	CMPQ        DX, $+16
+	JGE         label5
+	CMPQ        DX, $+1
+	JL          label3
+
+label4:
+	CMPQ DX, $+4
+	JL   label6
+
+label7:
+	VMOVUPS     (DI)(BX*1), X4
+	VMULPS      Z0, Z4, Z4
+	VMAXPS      Z4, Z1, Z4
+	VMINPS      Z4, Z2, Z4
+	VSUBPS      Z3, Z4, Z7
+	VMOVAPS     Z3, Z5
+	VFMADD231PS Z7, Z7, Z5
+	VADDPS      Z3, Z4, Z7
+	VMOVAPS     Z3, Z6
+	VFMADD231PS Z7, Z7, Z6
+	VDIVPS      Z6, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VADDPS      Z2, Z5, Z5
+	VDIVPS      Z5, Z2, Z5
+	VMOVUPS     X5, (SI)(BX*1)
+	ADDQ        $+16, BX
+	ADDQ        $-4, DX
+	CMPQ        DX, $+4
+	JGE         label7
+	CMPQ        DX, $+1
+	JL          label3
+
+label6:
+	CMPQ DX, $+1
+	JL   label8
+
+label9:
+	VMOVSS      (DI)(BX*1), X4
+	VMULPS      Z0, Z4, Z4
+	VMAXPS      Z4, Z1, Z4
+	VMINPS      Z4, Z2, Z4
+	VSUBPS      Z3, Z4, Z7
+	VMOVAPS     Z3, Z5
+	VFMADD231PS Z7, Z7, Z5
+	VADDPS      Z3, Z4, Z7
+	VMOVAPS     Z3, Z6
+	VFMADD231PS Z7, Z7, Z6
+	VDIVPS      Z6, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VMULPS      Z5, Z5, Z5
+	VADDPS      Z2, Z5, Z5
+	VDIVPS      Z5, Z2, Z5
+	VMOVSS      X5, (SI)(BX*1)
+	ADDQ        $+4, BX
+	ADDQ        $-1, DX
+	CMPQ        DX, $+1
+	JGE         label9
+	CMPQ        DX, $+1
+	JL          label3
+
+label8:
+label3:
+	ADDQ 8(CX), SI
+	ADDQ 32(CX), DI
+	DECQ R9
+	JNZ  label2
+	ADDQ 16(CX), SI
+	ADDQ 40(CX), DI
+	DECQ R8
+	JNZ  label1
+	VZEROUPPER
+	RET
+
 // func applyAddProductAVX512(arguments *byte)
 // Requires: AVX, AVX512F
 TEXT ·applyAddProductAVX512(SB), NOSPLIT, $0-8
@@ -11463,6 +11832,375 @@ label3:
 	ADDQ 40(CX), DI
 	ADDQ 64(CX), R8
 	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func applyMinimumAVX2(arguments *byte)
+// Requires: AVX
+TEXT ·applyMinimumAVX2(SB), NOSPLIT, $0-8
+	MOVQ arguments+0(FP), AX
+	MOVQ (AX), CX
+	MOVQ 8(AX), BX
+	MOVQ (CX), SI
+	MOVQ 24(CX), DI
+	MOVQ 48(CX), R8
+	MOVQ 16(AX), R9
+
+label1:
+	MOVQ 24(AX), R10
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), DX
+	CMPQ DX, $+8
+	JL   label4
+
+label5:
+	VMOVUPS (DI)(BX*1), Y1
+	VMOVUPS (R8)(BX*1), Y2
+	VMINPS  Y2, Y1, Y1
+	VMOVUPS Y1, (SI)(BX*1)
+	ADDQ    $+32, BX
+	ADDQ    $-8, DX
+	CMPQ    DX, $+8
+	JGE     label5
+	CMPQ    DX, $+1
+	JL      label3
+
+label4:
+	CMPQ DX, $+4
+	JL   label6
+
+label7:
+	VMOVUPS (DI)(BX*1), X1
+	VMOVUPS (R8)(BX*1), X2
+	VMINPS  Y2, Y1, Y1
+	VMOVUPS X1, (SI)(BX*1)
+	ADDQ    $+16, BX
+	ADDQ    $-4, DX
+	CMPQ    DX, $+4
+	JGE     label7
+	CMPQ    DX, $+1
+	JL      label3
+
+label6:
+	CMPQ DX, $+1
+	JL   label8
+
+label9:
+	VMOVSS (DI)(BX*1), X1
+	VMOVSS (R8)(BX*1), X2
+	VMINPS Y2, Y1, Y1
+	VMOVSS X1, (SI)(BX*1)
+	ADDQ   $+4, BX
+	ADDQ   $-1, DX
+	CMPQ   DX, $+1
+	JGE    label9
+	CMPQ   DX, $+1
+	JL     label3
+
+label8:
+label3:
+	ADDQ 8(CX), SI
+	ADDQ 32(CX), DI
+	ADDQ 56(CX), R8
+	DECQ R10
+	JNZ  label2
+	ADDQ 16(CX), SI
+	ADDQ 40(CX), DI
+	ADDQ 64(CX), R8
+	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func applyMaximumAVX2(arguments *byte)
+// Requires: AVX
+TEXT ·applyMaximumAVX2(SB), NOSPLIT, $0-8
+	MOVQ arguments+0(FP), AX
+	MOVQ (AX), CX
+	MOVQ 8(AX), BX
+	MOVQ (CX), SI
+	MOVQ 24(CX), DI
+	MOVQ 48(CX), R8
+	MOVQ 16(AX), R9
+
+label1:
+	MOVQ 24(AX), R10
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), DX
+	CMPQ DX, $+8
+	JL   label4
+
+label5:
+	VMOVUPS (DI)(BX*1), Y1
+	VMOVUPS (R8)(BX*1), Y2
+	VMAXPS  Y2, Y1, Y1
+	VMOVUPS Y1, (SI)(BX*1)
+	ADDQ    $+32, BX
+	ADDQ    $-8, DX
+	CMPQ    DX, $+8
+	JGE     label5
+	CMPQ    DX, $+1
+	JL      label3
+
+label4:
+	CMPQ DX, $+4
+	JL   label6
+
+label7:
+	VMOVUPS (DI)(BX*1), X1
+	VMOVUPS (R8)(BX*1), X2
+	VMAXPS  Y2, Y1, Y1
+	VMOVUPS X1, (SI)(BX*1)
+	ADDQ    $+16, BX
+	ADDQ    $-4, DX
+	CMPQ    DX, $+4
+	JGE     label7
+	CMPQ    DX, $+1
+	JL      label3
+
+label6:
+	CMPQ DX, $+1
+	JL   label8
+
+label9:
+	VMOVSS (DI)(BX*1), X1
+	VMOVSS (R8)(BX*1), X2
+	VMAXPS Y2, Y1, Y1
+	VMOVSS X1, (SI)(BX*1)
+	ADDQ   $+4, BX
+	ADDQ   $-1, DX
+	CMPQ   DX, $+1
+	JGE    label9
+	CMPQ   DX, $+1
+	JL     label3
+
+label8:
+label3:
+	ADDQ 8(CX), SI
+	ADDQ 32(CX), DI
+	ADDQ 56(CX), R8
+	DECQ R10
+	JNZ  label2
+	ADDQ 16(CX), SI
+	ADDQ 40(CX), DI
+	ADDQ 64(CX), R8
+	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func applyAddScaledSumAVX2(arguments *byte)
+// Requires: AVX
+TEXT ·applyAddScaledSumAVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), CX
+	MOVQ         8(AX), BX
+	VBROADCASTSS (BX), Y0
+	MOVQ         (CX), SI
+	MOVQ         24(CX), DI
+	MOVQ         48(CX), R8
+	MOVQ         16(AX), R9
+
+label1:
+	MOVQ 24(AX), R10
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), DX
+	CMPQ DX, $+8
+	JL   label4
+
+label5:
+	VMOVUPS (DI)(BX*1), Y2
+	VMOVUPS (R8)(BX*1), Y3
+	VADDPS  Y3, Y2, Y2
+	VMULPS  Y0, Y2, Y2
+	VMOVUPS (SI)(BX*1), Y3
+	VADDPS  Y3, Y2, Y2
+	VMOVUPS Y2, (SI)(BX*1)
+	ADDQ    $+32, BX
+	ADDQ    $-8, DX
+	CMPQ    DX, $+8
+	JGE     label5
+	CMPQ    DX, $+1
+	JL      label3
+
+label4:
+	CMPQ DX, $+4
+	JL   label6
+
+label7:
+	VMOVUPS (DI)(BX*1), X2
+	VMOVUPS (R8)(BX*1), X3
+	VADDPS  Y3, Y2, Y2
+	VMULPS  Y0, Y2, Y2
+	VMOVUPS (SI)(BX*1), X3
+	VADDPS  Y3, Y2, Y2
+	VMOVUPS X2, (SI)(BX*1)
+	ADDQ    $+16, BX
+	ADDQ    $-4, DX
+	CMPQ    DX, $+4
+	JGE     label7
+	CMPQ    DX, $+1
+	JL      label3
+
+label6:
+	CMPQ DX, $+1
+	JL   label8
+
+label9:
+	VMOVSS (DI)(BX*1), X2
+	VMOVSS (R8)(BX*1), X3
+	VADDPS Y3, Y2, Y2
+	VMULPS Y0, Y2, Y2
+	VMOVSS (SI)(BX*1), X3
+	VADDPS Y3, Y2, Y2
+	VMOVSS X2, (SI)(BX*1)
+	ADDQ   $+4, BX
+	ADDQ   $-1, DX
+	CMPQ   DX, $+1
+	JGE    label9
+	CMPQ   DX, $+1
+	JL     label3
+
+label8:
+label3:
+	ADDQ 8(CX), SI
+	ADDQ 32(CX), DI
+	ADDQ 56(CX), R8
+	DECQ R10
+	JNZ  label2
+	ADDQ 16(CX), SI
+	ADDQ 40(CX), DI
+	ADDQ 64(CX), R8
+	DECQ R9
+	JNZ  label1
+	VZEROUPPER
+	RET
+
+// func applyLogisticAVX2(arguments *byte)
+// Requires: AVX, FMA3
+TEXT ·applyLogisticAVX2(SB), NOSPLIT, $0-8
+	MOVQ         arguments+0(FP), AX
+	MOVQ         (AX), CX
+	MOVQ         8(AX), BX
+	VBROADCASTSS (BX), Y0
+	VBROADCASTSS 4(BX), Y1
+	VBROADCASTSS 8(BX), Y2
+	VBROADCASTSS 12(BX), Y3
+	MOVQ         (CX), SI
+	MOVQ         24(CX), DI
+	MOVQ         16(AX), R8
+
+label1:
+	MOVQ 24(AX), R9
+
+label2:
+	MOVQ 40(AX), BX
+	MOVQ 32(AX), DX
+	CMPQ DX, $+8
+	JL   label4
+
+label5:
+	VMOVUPS     (DI)(BX*1), Y4
+	VMULPS      Y0, Y4, Y4
+	VMAXPS      Y4, Y1, Y4
+	VMINPS      Y4, Y2, Y4
+	VSUBPS      Y3, Y4, Y7
+	VMOVAPS     Y3, Y5
+	VFMADD231PS Y7, Y7, Y5
+	VADDPS      Y3, Y4, Y7
+	VMOVAPS     Y3, Y6
+	VFMADD231PS Y7, Y7, Y6
+	VDIVPS      Y6, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VADDPS      Y2, Y5, Y5
+	VDIVPS      Y5, Y2, Y5
+	VMOVUPS     Y5, (SI)(BX*1)
+	ADDQ        $+32, BX
+	ADDQ        $-8, DX
+	CMPQ        DX, $+8
+	JGE         label5
+	CMPQ        DX, $+1
+	JL          label3
+
+label4:
+	CMPQ DX, $+4
+	JL   label6
+
+label7:
+	VMOVUPS     (DI)(BX*1), X4
+	VMULPS      Y0, Y4, Y4
+	VMAXPS      Y4, Y1, Y4
+	VMINPS      Y4, Y2, Y4
+	VSUBPS      Y3, Y4, Y7
+	VMOVAPS     Y3, Y5
+	VFMADD231PS Y7, Y7, Y5
+	VADDPS      Y3, Y4, Y7
+	VMOVAPS     Y3, Y6
+	VFMADD231PS Y7, Y7, Y6
+	VDIVPS      Y6, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VADDPS      Y2, Y5, Y5
+	VDIVPS      Y5, Y2, Y5
+	VMOVUPS     X5, (SI)(BX*1)
+	ADDQ        $+16, BX
+	ADDQ        $-4, DX
+	CMPQ        DX, $+4
+	JGE         label7
+	CMPQ        DX, $+1
+	JL          label3
+
+label6:
+	CMPQ DX, $+1
+	JL   label8
+
+label9:
+	VMOVSS      (DI)(BX*1), X4
+	VMULPS      Y0, Y4, Y4
+	VMAXPS      Y4, Y1, Y4
+	VMINPS      Y4, Y2, Y4
+	VSUBPS      Y3, Y4, Y7
+	VMOVAPS     Y3, Y5
+	VFMADD231PS Y7, Y7, Y5
+	VADDPS      Y3, Y4, Y7
+	VMOVAPS     Y3, Y6
+	VFMADD231PS Y7, Y7, Y6
+	VDIVPS      Y6, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VMULPS      Y5, Y5, Y5
+	VADDPS      Y2, Y5, Y5
+	VDIVPS      Y5, Y2, Y5
+	VMOVSS      X5, (SI)(BX*1)
+	ADDQ        $+4, BX
+	ADDQ        $-1, DX
+	CMPQ        DX, $+1
+	JGE         label9
+	CMPQ        DX, $+1
+	JL          label3
+
+label8:
+label3:
+	ADDQ 8(CX), SI
+	ADDQ 32(CX), DI
+	DECQ R9
+	JNZ  label2
+	ADDQ 16(CX), SI
+	ADDQ 40(CX), DI
+	DECQ R8
 	JNZ  label1
 	VZEROUPPER
 	RET

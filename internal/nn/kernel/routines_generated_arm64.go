@@ -32,17 +32,21 @@ var instructionSetNEON = instructionSet{
 		Scale:              24,
 		CombineFour:        25,
 		Multiply:           26,
-		AddProduct:         27,
-		LeakyReLU:          28,
-		LeakyReLUBackward:  29,
-		ActivationBackward: 30,
-		Add:                31,
-		Nesterov:           32,
-		Gate:               33,
-		GateBackward:       34,
-		Clamp:              35,
-		ClampBackward:      36,
-		Adam:               37,
+		Minimum:            27,
+		Maximum:            28,
+		AddScaledSum:       29,
+		Logistic:           30,
+		AddProduct:         31,
+		LeakyReLU:          32,
+		LeakyReLUBackward:  33,
+		ActivationBackward: 34,
+		Add:                35,
+		Nesterov:           36,
+		Gate:               37,
+		GateBackward:       38,
+		Clamp:              39,
+		ClampBackward:      40,
+		Adam:               41,
 	},
 }
 
@@ -103,26 +107,34 @@ func callRoutine(index routine, arguments unsafe.Pointer) {
 	case 26:
 		applyMultiplyNEON(arguments)
 	case 27:
-		applyAddProductNEON(arguments)
+		applyMinimumNEON(arguments)
 	case 28:
-		applyLeakyReLUNEON(arguments)
+		applyMaximumNEON(arguments)
 	case 29:
-		applyLeakyReLUBackwardNEON(arguments)
+		applyAddScaledSumNEON(arguments)
 	case 30:
-		applyActivationBackwardNEON(arguments)
+		applyLogisticNEON(arguments)
 	case 31:
-		applyAddNEON(arguments)
+		applyAddProductNEON(arguments)
 	case 32:
-		applyNesterovNEON(arguments)
+		applyLeakyReLUNEON(arguments)
 	case 33:
-		applyGateNEON(arguments)
+		applyLeakyReLUBackwardNEON(arguments)
 	case 34:
-		applyGateBackwardNEON(arguments)
+		applyActivationBackwardNEON(arguments)
 	case 35:
-		applyClampNEON(arguments)
+		applyAddNEON(arguments)
 	case 36:
-		applyClampBackwardNEON(arguments)
+		applyNesterovNEON(arguments)
 	case 37:
+		applyGateNEON(arguments)
+	case 38:
+		applyGateBackwardNEON(arguments)
+	case 39:
+		applyClampNEON(arguments)
+	case 40:
+		applyClampBackwardNEON(arguments)
+	case 41:
 		applyAdamNEON(arguments)
 	}
 }
@@ -207,6 +219,18 @@ func applyCombineFourNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func applyMultiplyNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyMinimumNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyMaximumNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyAddScaledSumNEON(arguments unsafe.Pointer)
+
+//go:noescape
+func applyLogisticNEON(arguments unsafe.Pointer)
 
 //go:noescape
 func applyAddProductNEON(arguments unsafe.Pointer)

@@ -7,6 +7,10 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/nn"
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
 const (
@@ -63,29 +67,48 @@ func computeTaps(outputLength int, sourceLength float64, modelSize int) []cubicT
 	return taps
 }
 
-// inkSample is a pixel's ink, with the least and the most ink around it.
-type inkSample struct{ value, minimum, maximum float32 }
-
-func (t *cubicTaps) interpolateSamples(samples []inkSample, stride int) (sum inkSample) {
-	for i, weight := range t.weights {
-		sample := samples[t.indexes[i]*stride]
-		sum = inkSample{sum.value + weight*sample.value, sum.minimum + weight*sample.minimum, sum.maximum + weight*sample.maximum}
-	}
-	return sum
+// interpolateRows sets result to the weighted sum of four rows of matrix, whose rows have the length of result.
+func (t *cubicTaps) interpolateRows(result, matrix []float32) {
+	getRow := func(i int) []float32 { return matrix[t.indexes[i]*len(result):] }
+	kernel.ApplyFlat(kernel.CombineFour, t.weights, result, getRow(0), getRow(1), getRow(2), getRow(3))
 }
 
-func measureNeighborhood(ink []uint8, size, x, y int) inkSample {
-	minimum, maximum := uint8(math.MaxUint8), uint8(0)
-	for row := max(y-1, 0); row < min(y+2, size); row++ {
-		for _, value := range ink[row*size+max(x-1, 0) : row*size+min(x+2, size)] {
-			minimum, maximum = min(minimum, value), max(maximum, value)
-		}
-	}
-	// A model pixel is a mean over its area, and interpolating such means fades thin lines. This restores their contrast.
+// sharpenInk restores the contrast of thin lines. A model pixel is a mean over its area, and interpolating such means fades them.
+func sharpenInk(result []float32, ink plane.Plane) {
 	const sharpening = 0.1
-	neighborSum := float32(ink[y*size+max(x-1, 0)]) + float32(ink[y*size+min(x+1, size-1)]) +
-		float32(ink[max(y-1, 0)*size+x]) + float32(ink[min(y+1, size-1)*size+x])
-	return inkSample{(1+4*sharpening)*float32(ink[y*size+x]) - sharpening*neighborSum, float32(minimum), float32(maximum)}
+	padded := make([]float32, ink.Width+2)
+	for y := range ink.Height {
+		row, sums := ink.GetRow(y), result[y*ink.Width:][:ink.Width]
+		copy(padded[1:], row)
+		padded[0], padded[ink.Width+1] = row[0], row[ink.Width-1]
+		kernel.ApplyFlat(kernel.CombineFour, kernel.Constants{1, 1, 1, 1},
+			sums, padded, padded[2:], ink.GetRow(max(y-1, 0)), ink.GetRow(min(y+1, ink.Height-1)))
+		nn.CombineValues(sums, row, 1+4*sharpening, sums, -sharpening)
+	}
+}
+
+// widenInk returns modelSize rows of width pixels of the sharpened ink, and of the least and the most ink around each pixel.
+func (f frame) widenInk(tape *nn.Tape, ink []uint8, width int) (values, minima, maxima []float32) {
+	size, taps := f.modelSize, computeTaps(width, f.sourceWidth, f.modelSize)
+	allocateRows := func(count int) []float32 { return tape.NewInput(nn.NewShape(1, count, size, 1)).Values }
+	// Only rows are interpolated in vectors, so this works on the transposed image.
+	source, scratch, columns := plane.Plane{Width: size, Height: size, Values: allocateRows(size)}, allocateRows(size), allocateRows(width)
+	kernel.ConvertBytes(scratch, ink, 1, 0)
+	kernel.Transpose(source.Values, scratch, size, size, size)
+	widenScratch := func() []float32 {
+		for x := range taps {
+			taps[x].interpolateRows(columns[x*size:][:size], scratch)
+		}
+		widened := allocateRows(width)
+		kernel.Transpose(widened, columns, width, size, width)
+		return widened
+	}
+	sharpenInk(scratch, source)
+	values = widenScratch()
+	source.ReduceNeighborhoods(kernel.Minimum, scratch)
+	minima = widenScratch()
+	source.ReduceNeighborhoods(kernel.Maximum, scratch)
+	return values, minima, widenScratch()
 }
 
 // enlargeInk returns the frame's part of the model's ink. Interpolation alone would blur each stroke, so each edge is made
@@ -97,23 +120,23 @@ func (f frame) enlargeInk(ink []uint8) *image.Alpha {
 		copy(output.Pix, ink)
 		return output
 	}
-	columnTaps, rowTaps := computeTaps(width, f.sourceWidth, f.modelSize), computeTaps(height, f.sourceHeight, f.modelSize)
-	source, widened := make([]inkSample, f.modelSize), make([]inkSample, f.modelSize*width)
-	for y := range f.modelSize {
-		for x := range source {
-			source[x] = measureNeighborhood(ink, f.modelSize, x, y)
-		}
-		for x := range columnTaps {
-			widened[y*width+x] = columnTaps[x].interpolateSamples(source, 1)
-		}
-	}
+	tape := network.AcquireTape()
+	defer network.ReleaseTape(tape)
+	values, minima, maxima := f.widenInk(tape, ink, width)
 	gain := float32(max(1, f.getScale()/edgeWidthPixels))
-	for y := range rowTaps {
-		for x := range width {
-			sample := rowTaps[y].interpolateSamples(widened[x:], width)
-			middle := (sample.minimum + sample.maximum) / 2
-			value := int(middle + (sample.value-middle)*gain + 0.5)
-			output.Pix[y*width+x] = uint8(max(min(max(value, int(sample.minimum+0.5)), int(sample.maximum+0.5), math.MaxUint8), 0))
+	row, low, high := nn.NewFloats(width), nn.NewFloats(width), nn.NewFloats(width)
+	for y, taps := range computeTaps(height, f.sourceHeight, f.modelSize) {
+		taps.interpolateRows(row, values)
+		taps.interpolateRows(low, minima)
+		taps.interpolateRows(high, maxima)
+		// The distance from the middle of low and high grows by the factor gain.
+		kernel.ApplyFlat(kernel.CombineFour, kernel.Constants{gain, (1 - gain) / 2, (1 - gain) / 2}, row, row, low, high, high)
+		kernel.ApplyFlat(kernel.Maximum, kernel.Constants{}, row, row, low)
+		kernel.ApplyFlat(kernel.Minimum, kernel.Constants{}, row, row, high)
+		kernel.ApplyFlat(kernel.Clamp, kernel.Constants{0, math.MaxUint8}, row, row)
+		pixels := output.Pix[y*width:][:len(row)]
+		for x, value := range row {
+			pixels[x] = uint8(value + 0.5)
 		}
 	}
 	return output

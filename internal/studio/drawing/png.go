@@ -3,63 +3,79 @@ package drawing
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"image"
-	"image/draw"
-	"image/png"
 	"maps"
 	"slices"
 	"sync"
 	"unicode/utf8"
+
+	"github.com/klauspost/compress/zlib"
 )
 
-// pngHeaderBytes is the size of the signature and the IHDR chunk, which must come first.
-const pngHeaderBytes = 33
+// compressors are reused because each allocates about 1 MB.
+var compressors = sync.Pool{New: func() any {
+	compressor, _ := zlib.NewWriterLevel(nil, zlib.BestSpeed) // The level is valid.
+	return compressor
+}}
 
-// encoderPool reuses compressors, each of which allocates about 1 MB.
-type encoderPool struct{ pool sync.Pool }
-
-func (p *encoderPool) Get() *png.EncoderBuffer {
-	buffer, _ := p.pool.Get().(*png.EncoderBuffer)
-	return buffer
-}
-
-func (p *encoderPool) Put(buffer *png.EncoderBuffer) { p.pool.Put(buffer) }
-
-var pngEncoder = png.Encoder{CompressionLevel: png.BestSpeed, BufferPool: &encoderPool{}}
-
-// encodePNG returns black ink on white paper or on transparency. It overwrites ink.
+// encodePNG returns black ink on white paper or on transparency. image/png would take 5 times as long, mostly to select each
+// row's filter.
 func encodePNG(ink *image.Alpha, isTransparent bool, metadata map[string]string) ([]byte, error) {
-	var picture draw.Image = &image.Gray{Pix: ink.Pix, Stride: ink.Stride, Rect: ink.Rect}
+	const signature, bitDepth, grayColorType, rgbaColorType = "\x89PNG\r\n\x1a\n", 8, 0, 6
+	colorType := byte(grayColorType)
 	if isTransparent {
-		colors := image.NewNRGBA(ink.Rect)
-		for i, value := range ink.Pix {
-			colors.Pix[4*i+3] = value
-		}
-		picture = colors
-	} else {
-		for i, value := range ink.Pix {
-			ink.Pix[i] = ^value
+		colorType = rgbaColorType
+	}
+	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(ink.Rect.Dx())), uint32(ink.Rect.Dy()))
+	file := appendChunk([]byte(signature), "IHDR", append(header, bitDepth, colorType, 0, 0, 0))
+	for _, key := range slices.Sorted(maps.Keys(metadata)) {
+		if text := metadata[key]; utf8.RuneCountInString(text) == len(text) {
+			file = appendChunk(file, "tEXt", []byte(key+"\x00"+text))
+		} else {
+			file = appendChunk(file, "iTXt", []byte(key+"\x00\x00\x00\x00\x00"+text))
 		}
 	}
-	var encoded bytes.Buffer
-	if err := pngEncoder.Encode(&encoded, picture); err != nil {
+	var compressed bytes.Buffer
+	compressor := compressors.Get().(*zlib.Writer)
+	defer compressors.Put(compressor)
+	compressor.Reset(&compressed)
+	_, err := compressor.Write(filterRows(ink, isTransparent))
+	if err := errors.Join(err, compressor.Close()); err != nil {
 		return nil, err
 	}
-	return slices.Concat(encoded.Bytes()[:pngHeaderBytes], encodeTextChunks(metadata), encoded.Bytes()[pngHeaderBytes:]), nil
+	return appendChunk(appendChunk(file, "IDAT", compressed.Bytes()), "IEND", nil), nil
 }
 
-// encodeTextChunks returns one chunk per entry: tEXt for ASCII, and otherwise uncompressed iTXt.
-func encodeTextChunks(metadata map[string]string) []byte {
-	var chunks []byte
-	for _, key := range slices.Sorted(maps.Keys(metadata)) {
-		text := metadata[key]
-		body := []byte("tEXt" + key + "\x00" + text)
-		if utf8.RuneCountInString(text) != len(text) {
-			body = []byte("iTXt" + key + "\x00\x00\x00\x00\x00" + text)
-		}
-		chunks = append(binary.BigEndian.AppendUint32(chunks, uint32(len(body)-len("tEXt"))), body...)
-		chunks = binary.BigEndian.AppendUint32(chunks, crc32.ChecksumIEEE(body))
+// filterRows returns the rows of a PNG file, each as its difference from the row above.
+func filterRows(ink *image.Alpha, isTransparent bool) []byte {
+	const upFilter = 2
+	width, pixelBytes, above := ink.Rect.Dx(), 1, slices.Repeat([]byte{0xff}, ink.Rect.Dx())
+	if isTransparent {
+		pixelBytes = 4
+		clear(above)
 	}
-	return chunks
+	rows := make([]byte, ink.Rect.Dy()*(1+width*pixelBytes))
+	for y := range ink.Rect.Dy() {
+		row, current := rows[y*(1+width*pixelBytes):], ink.Pix[y*ink.Stride:][:width]
+		if row[0] = upFilter; isTransparent {
+			subtractBytes(row[pixelBytes:], pixelBytes, current, above)
+		} else {
+			subtractBytes(row[pixelBytes:], pixelBytes, above, current)
+		}
+		above = current
+	}
+	return rows
+}
+
+func subtractBytes(result []byte, stride int, left, right []byte) {
+	for i, value := range right[:len(left)] {
+		result[i*stride] = left[i] - value
+	}
+}
+
+func appendChunk(file []byte, kind string, data []byte) []byte {
+	file = append(append(binary.BigEndian.AppendUint32(file, uint32(len(data))), kind...), data...)
+	return binary.BigEndian.AppendUint32(file, crc32.ChecksumIEEE(file[len(file)-len(data)-len(kind):]))
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
@@ -46,15 +47,21 @@ func encodeSVG(ink []uint8, output frame, isTransparent bool, metadata map[strin
 	for _, layer := range toneLayers {
 		file = fmt.Appendf(file, `<path id="%s" fill-rule="evenodd" fill-opacity="%g" d="`, layer.id, layer.opacity)
 		for _, outline := range traceOutlines(traced, layer.minInk) {
-			command := 'M'
+			command := byte('M')
 			for _, vertex := range simplifyPath(nil, outline) {
-				file, command = fmt.Appendf(file, "%c%.1f %.1f", command, vertex.x, vertex.y), 'L'
+				file, command = appendTenths(append(appendTenths(append(file, command), vertex.x), ' '), vertex.y), 'L'
 			}
 			file = append(file, 'Z')
 		}
 		file = append(file, "\"/>\n"...)
 	}
 	return append(file, "</svg>\n"...)
+}
+
+// appendTenths appends a coordinate that is not negative with one decimal.
+func appendTenths(file []byte, coordinate float64) []byte {
+	tenths := int64(math.RoundToEven(10 * coordinate))
+	return append(strconv.AppendInt(file, tenths/10, 10), '.', byte('0'+tenths%10))
 }
 
 // crossing is where an outline passes between a pixel inside it and the adjacent pixel at the offset outward.
@@ -68,10 +75,10 @@ func traceOutlines(ink *image.Alpha, minInk uint8) (outlines [][]point) {
 	// Every outline has a crossing to the left of some pixel. isVisited marks those pixels.
 	isVisited := make([]bool, len(ink.Pix))
 	for index, value := range ink.Pix {
-		start := crossing{image.Pt(index%ink.Stride, index/ink.Stride), left}
-		if value < minInk || isVisited[index] || getInk(start.inside.Add(left)) >= minInk {
+		if value < minInk || isVisited[index] || (index%ink.Stride > 0 && ink.Pix[index-1] >= minInk) {
 			continue
 		}
+		start := crossing{image.Pt(index%ink.Stride, index/ink.Stride), left}
 		var outline []point
 		for current := start; outline == nil || current != start; {
 			inside, outward := current.inside, current.outward
@@ -101,12 +108,17 @@ func traceOutlines(ink *image.Alpha, minInk uint8) (outlines [][]point) {
 func simplifyPath(kept, path []point) []point {
 	first, last := path[0], path[len(path)-1]
 	chordX, chordY := last.x-first.x, last.y-first.y
-	farthestIndex, farthestDistance := 0, traceTolerancePixels
+	inverseSquaredLength := 1 / max(chordX*chordX+chordY*chordY, 1e-12)
+	farthestIndex, maxSquaredDistance := 0, traceTolerancePixels*traceTolerancePixels
 	for i := 1; i < len(path)-1; i++ {
 		x, y := path[i].x-first.x, path[i].y-first.y
-		fraction := min(max((x*chordX+y*chordY)/max(chordX*chordX+chordY*chordY, 1e-12), 0), 1)
-		if distance := math.Hypot(x-fraction*chordX, y-fraction*chordY); distance > farthestDistance {
-			farthestIndex, farthestDistance = i, distance
+		if fraction := (x*chordX + y*chordY) * inverseSquaredLength; fraction >= 1 {
+			x, y = x-chordX, y-chordY
+		} else if fraction > 0 {
+			x, y = x-fraction*chordX, y-fraction*chordY
+		}
+		if squaredDistance := x*x + y*y; squaredDistance > maxSquaredDistance {
+			farthestIndex, maxSquaredDistance = i, squaredDistance
 		}
 	}
 	if farthestIndex == 0 {

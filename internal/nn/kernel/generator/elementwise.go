@@ -46,6 +46,13 @@ func (e element) computeSigmoid(operandIndex int) {
 	e.multiplyAdd(e.x, e.w, e.y)
 }
 
+func newBinaryKernel(name string, kind operation) elementwiseKernel {
+	return elementwiseKernel{name, 3, 0, func(e element) {
+		e.emitOperation(kind, e.x, e.readOperand(e.x, 1), e.readOperand(e.y, 2))
+		e.emitStore(e.operands[0], e.x)
+	}}
+}
+
 var elementwiseKernels = []elementwiseKernel{
 	{"Copy", 2, 0, func(e element) { e.emitStore(e.operands[0], e.readOperand(e.x, 1)) }},
 	{"Clear", 1, 0, func(e element) {
@@ -69,8 +76,30 @@ var elementwiseKernels = []elementwiseKernel{
 		}
 		e.emitStore(e.operands[0], e.y)
 	}},
-	{"Multiply", 3, 0, func(e element) {
-		e.emitOperation(multiply, e.x, e.readOperand(e.x, 1), e.readOperand(e.y, 2))
+	newBinaryKernel("Multiply", multiply), newBinaryKernel("Minimum", minimum), newBinaryKernel("Maximum", maximum),
+	{"AddScaledSum", 3, 1, func(e element) {
+		e.emitOperation(add, e.x, e.readOperand(e.x, 1), e.readOperand(e.y, 2))
+		e.emitOperation(multiply, e.x, e.x, e.constants[0])
+		e.emitOperation(add, e.x, e.x, e.readOperand(e.y, 0))
+		e.emitStore(e.operands[0], e.x)
+	}},
+	{"Logistic", 2, 4, func(e element) {
+		// With u = b/16 in [-1, 1], exp(-b) is the 16th power of the Padé approximant ((u-3)²+3) / ((u+3)²+3).
+		one, three := e.constants[2], e.constants[3]
+		e.emitOperation(multiply, e.w, e.readOperand(e.w, 1), e.constants[0])
+		e.emitOperation(maximum, e.w, e.constants[1], e.w)
+		e.emitOperation(minimum, e.w, one, e.w)
+		for i, polynomial := range []vector{e.x, e.y} {
+			e.emitOperation([]operation{subtract, add}[i], e.z, e.w, three)
+			e.emitMove(polynomial, three)
+			e.multiplyAdd(polynomial, e.z, e.z)
+		}
+		e.emitOperation(divide, e.x, e.x, e.y)
+		for range 4 {
+			e.emitOperation(multiply, e.x, e.x, e.x)
+		}
+		e.emitOperation(add, e.x, e.x, one)
+		e.emitOperation(divide, e.x, one, e.x)
 		e.emitStore(e.operands[0], e.x)
 	}},
 	{"AddProduct", 3, 0, func(e element) {
