@@ -9,8 +9,24 @@ import (
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
+// generatorTuning holds the settings that depend on the length of a generator's training.
+type generatorTuning struct {
+	momentum float32
+	// planeRateFactor is above 1 because each texel of a noise plane gets a gradient from few pixels.
+	planeRateFactor float32
+	// exactWeight is that of the distance without averaging. A large one breaks up a teacher's hatches.
+	exactWeight float32
+}
+
+// frozenCriticTuning reaches the same error in 30% fewer steps, but makes a teacher's random strokes worse.
+var (
+	liveCriticTuning   = generatorTuning{momentum: 0.85, planeRateFactor: 3, exactWeight: 0.4}
+	frozenCriticTuning = generatorTuning{momentum: 0.75, planeRateFactor: 8, exactWeight: 0.6}
+)
+
 // generatorTrainer trains a generator toward target embeddings and against a critic.
 type generatorTrainer struct {
+	generatorTuning
 	generator *network.Generator
 	optimizer optimizer
 	// channelMeans holds the running means of the sketches' embeddings, followed by those of the targets.
@@ -19,16 +35,15 @@ type generatorTrainer struct {
 	meanDistance float32
 }
 
-func newGeneratorTrainer(generator *network.Generator, rate float32) *generatorTrainer {
-	// Adam's steps are smaller than Muon's at one rate, and each texel of a plane gets a gradient from few pixels.
-	const momentum, biasRateFactor, planeRateFactor = 0.85, 1.5, 3
+func newGeneratorTrainer(generator *network.Generator, rate float32, tuning generatorTuning) *generatorTrainer {
+	const biasRateFactor = 1.5 // Adam's steps are smaller than Muon's at one rate.
 	t := &generatorTrainer{
-		generator: generator, optimizer: newOptimizer(momentum),
+		generatorTuning: tuning, generator: generator, optimizer: newOptimizer(tuning.momentum),
 		channelMeans: nn.NewParameter("channel_means", nn.NewShape(1, 1, 2, network.EmbeddingSize)),
 	}
 	layers := slices.DeleteFunc(generator.ListParameters(), func(p *nn.Parameter) bool { return p == generator.Planes })
 	t.optimizer.addParameters(layers, rate, biasRateFactor*rate)
-	t.optimizer.adam.AddAdam(planeRateFactor*rate, generator.Planes)
+	t.optimizer.adam.AddAdam(tuning.planeRateFactor*rate, generator.Planes)
 	return t
 }
 
@@ -45,8 +60,7 @@ type objective struct {
 
 // runGeneratorStep updates t's generator once, and returns its sketches and their embeddings from before the update.
 func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFactor float32) (sketches, embeddings *nn.Tensor) {
-	// exactWeight is that of the distance without averaging. A larger one breaks up hatches.
-	const exactWeight, maxCriticWeight, distanceMeanRate = 0.4, 0.3, 0.02
+	const maxCriticWeight, distanceMeanRate = 0.3, 0.02
 	// Styles that follow the photo have variances of 0.02 to 0.04, and dashes or stipple 0.06 to 0.14.
 	const maxExactVariance, minLocalWeight = 0.035, 0.1
 	tape := w.tape
@@ -61,7 +75,7 @@ func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFacto
 		o.variance, localWeight = colorVariance, 1
 	}
 	t.meanDistance += distanceMeanRate * (w.measureDistance(residuals, neighborTaps, localWeight) - t.meanDistance)
-	tape.AddSquaredError(residuals, nil, localWeight*exactWeight*network.EmbeddingSize)
+	tape.AddSquaredError(residuals, nil, localWeight*t.exactWeight*network.EmbeddingSize)
 	if localWeight < 1 {
 		w.measureDistance(residuals, wideTaps, 2*(1-localWeight))
 	}
@@ -148,11 +162,9 @@ type criticTrainer struct {
 	optimizer optimizer
 }
 
-// discriminatorMomentum is low because a task has only tens of steps.
-const discriminatorMomentum = 0.8
-
 func newCriticTrainer(critic *network.Critic, trainable nn.Parameters, rate float32) *criticTrainer {
-	t := &criticTrainer{critic: critic, trainable: trainable, optimizer: newOptimizer(discriminatorMomentum)}
+	const momentum = 0.8
+	t := &criticTrainer{critic: critic, trainable: trainable, optimizer: newOptimizer(momentum)}
 	t.optimizer.addParameters(trainable, rate, rate)
 	critic.ListParameters().SetTrainable(false)
 	return t

@@ -68,23 +68,24 @@ func listConfigs() []*Config {
 		Generator:      newArchitecture(outline.ChannelCount, 16, 2, 16, 1, 16),
 		Discriminator:  newArchitecture(outline.ChannelCount, 16, 1, 16, 1, 16),
 		RoundTimeoutMs: 30_000, RoundCount: 10, MomentumPermille: 200, TrunkStepPermille: 2000, HeadStepPermille: 30,
-		DiscriminatorBatchSize: 1, GeneratorBatchSize: 2, CropSize: 16,
+		DiscriminatorBatchSize: 1, GeneratorBatchSize: 4, CropSize: 16,
 		MaxPairCount: 2048, SampleCount: 768, TeacherStepCount: 4800, CriticRunCount: 3,
-		RoundStepCount: 500, HeadStepCount: 240, LiveStepCount: 40, GeneratorStepCount: 400,
+		RoundStepCount: 500, HeadStepCount: 240, LiveStepCount: 40, GeneratorStepCount: 270,
 	}
 	medium := small
 	medium.Name, medium.ImageSize, medium.CropSize, medium.PlaneSize = "sketch32-v2", 32, 32, 36
 	medium.Teacher = newArchitecture(outline.ChannelCount, 32, 1, 32, 2, 32)
 	medium.Discriminator = newArchitecture(outline.ChannelCount, 32, 1, 16, 1, 32)
 	medium.RoundTimeoutMs, medium.CandidateCount, medium.HeadStepPermille = 60_000, 12, 80
-	medium.RoundStepCount, medium.HeadStepCount, medium.LiveStepCount, medium.GeneratorStepCount = 1000, 300, 50, 600
+	medium.DiscriminatorBatchSize, medium.GeneratorBatchSize, medium.CriticRunCount = 2, 2, 4
+	medium.RoundStepCount, medium.HeadStepCount, medium.LiveStepCount, medium.GeneratorStepCount = 500, 160, 25, 420
 	large := medium
 	large.Name, large.ImageSize, large.CropSize, large.PlaneSize = "sketch128-v2", 128, 40, 60
 	large.Generator = newArchitecture(finder.ChannelCount, 32, 1, 32, 1, 16)
 	large.Discriminator = newArchitecture(finder.ChannelCount, 32, 1, 32, 1, 32)
 	large.RoundTimeoutMs, large.RoundCount, large.SampleCount, large.TeacherStepCount = 120_000, 16, 256, 0
 	large.DiscriminatorBatchSize, large.GeneratorBatchSize = 4, 4
-	large.RoundStepCount, large.HeadStepCount, large.LiveStepCount, large.GeneratorStepCount = 1200, 800, 150, 800
+	large.RoundStepCount, large.HeadStepCount, large.LiveStepCount, large.GeneratorStepCount = 900, 500, 100, 570
 	large.CandidateCount = 1
 	largest := large
 	largest.Name, largest.ImageSize, largest.CropSize, largest.SampleCount = "sketch256-v2", 256, 64, 128

@@ -32,7 +32,7 @@ func (p *pretraining) pretrainCritic(ctx context.Context) error {
 			fraction := float64(step/stepCount+1) / float64(runCount+1)
 			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare + (1-teacherShare)*fraction})
 			p.generator.Initialize(p.random)
-			generator = newGeneratorTrainer(p.generator, generatorRate)
+			generator = newGeneratorTrainer(p.generator, generatorRate, liveCriticTuning)
 		}
 		reals := p.samples.sampleBatch(p.tape, p.GeneratorBatchSize, p.CropSize, p.random)
 		targets := p.filters.EmbedSketches(p.tape, reals.sketches)

@@ -66,7 +66,8 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	stepCount = min(stepCount, maxTeacherStepsPerPair*reals.getCount())
 	critic := network.NewCritic(reals.channelCount)
 	network.InitializeKernels(critic.ListParameters(), p.random)
-	trainer, adversary := newGeneratorTrainer(generator, teacherRate), newCriticTrainer(critic, critic.ListParameters(), criticRate)
+	trainer := newGeneratorTrainer(generator, teacherRate, liveCriticTuning)
+	adversary := newCriticTrainer(critic, critic.ListParameters(), criticRate)
 	err = p.runSteps(ctx, 0, stepCount, func(step int) {
 		if step%reportInterval == 0 {
 			p.reportProgress(&apiv1.PretrainProgress{CompletedFraction: teacherShare * float64(step) / float64(stepCount)})

@@ -36,7 +36,10 @@ const localStateVersion, localStateHeaderBytes = 1, 12
 
 // Learning rates. The head's gains and shifts must move far, because they select one style's features from a shared trunk.
 // The critic and the live generator continue from the one-time training.
-const trunkRate, projectionRate, modulationRate, liveCriticRate, liveGeneratorRate = 0.03, 0.04, 0.18, 0.004, 0.02
+const trunkRate, projectionRate, modulationRate, liveCriticRate, liveGeneratorRate = 0.045, 0.03, 0.18, 0.01, 0.02
+
+// distanceMomentum is low because a task has only tens of steps. At 0.9 the error is 0.02 higher.
+const distanceMomentum = 0.65
 
 func copyParameters(destination, source nn.Parameters) {
 	for index, parameter := range destination {
@@ -58,9 +61,9 @@ func (w *workspace) loadMemberState(own *base, trunk []float32, localState []byt
 		return nil, fmt.Errorf("trunk: %w", err)
 	}
 	m := &memberState{
-		workspace: w, samples: own.samples, discriminator: d, optimizer: newOptimizer(discriminatorMomentum),
+		workspace: w, samples: own.samples, discriminator: d, optimizer: newOptimizer(distanceMomentum),
 		critic: newCriticTrainer(d.Critic, d.Critic.ListParameters(), liveCriticRate),
-		live:   newGeneratorTrainer(w.newGenerator(), liveGeneratorRate),
+		live:   newGeneratorTrainer(w.newGenerator(), liveGeneratorRate, liveCriticTuning),
 	}
 	m.optimizer.addParameters(d.ListPhotoTrunk(), trunkRate, 0)
 	m.optimizer.addParameters(d.ListPhotoHead(), projectionRate, modulationRate)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// generatorRate is the learning rate of a partner's generator, which has only a few hundred steps.
-	generatorRate = 0.035
+	generatorRate = 0.04
 	// frozenCriticWeightFactor is the largest at which the generator does not yet exploit a frozen critic's errors.
 	frozenCriticWeightFactor = 1.2
 	// shortTrainingDivisor shortens the training of a preview, and that of a warm start.
@@ -45,7 +45,8 @@ func (t *trainer) learnPartnerStyle(
 	if isWarm || task.GetIsPreview() {
 		stepCount /= shortTrainingDivisor
 	}
-	if err := w.fitGenerator(ctx, newGeneratorTrainer(generator, rate), samples, discriminator, stepCount); err != nil {
+	student := newGeneratorTrainer(generator, rate, frozenCriticTuning)
+	if err := w.fitGenerator(ctx, student, samples, discriminator, stepCount); err != nil {
 		return nil, err
 	}
 	values := generator.ListParameters().AppendValues(nil)

@@ -15,12 +15,12 @@ import (
 const (
 	// A trunk delta's RMS is a fixed multiple of that of a random walk of the round's steps. That is longer than the steps
 	// themselves go, because the mean of nearly orthogonal deltas is short.
-	partnerDeltaScale = 2.4
+	partnerDeltaScale = 2.0
 	// Nothing reads the requester's head, so its steps only add the features of its photos. Its delta stays above half of a
 	// partner's, which the coordinator would otherwise clip in a cohort of two.
-	requesterStepDivisor, requesterDeltaScale = 4, 0.6 * partnerDeltaScale
+	requesterStepDivisor, requesterDeltaScale = 8, 0.6 * partnerDeltaScale
 	// minFinalStepCount steps adapt every head to the last averaged update.
-	minFinalStepCount = 10
+	minFinalStepCount = 15
 )
 
 // trainer trains the mixes of one style. It has no access to the style's pairs, only to what its teacher drew.

@@ -9,7 +9,7 @@ import (
 
 // targetPassCount is how often a partner's generator sees each batch. The frozen discriminator's embedding is a third of a step,
 // and only the first pass computes it. Up to 5 passes cost no quality; 10 raise the error by 0.005.
-const targetPassCount = 4
+const targetPassCount = 3
 
 // targetCache holds batches of the requester's photos with their embeddings by one frozen discriminator.
 type targetCache struct {
