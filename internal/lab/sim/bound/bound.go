@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
@@ -67,14 +69,18 @@ func ComputeLowerBound(workload Workload) LowerBound {
 		downlink.secondsPerUnit = append(downlink.secondsPerUnit, computeSecondsPerByte(studio.DownlinkKbps))
 	}
 	var result LowerBound
-	pathSeconds := make([]float64, len(mixes))
+	if len(mixes) == 0 {
+		return result
+	}
+	pathSeconds, releaseTimes := make([]float64, len(mixes)), make([]stageValues, len(mixes))
 	for mixIndex, mix := range mixes {
 		var cohort []int
 		var members []scenario.Studio
 		for _, id := range workload.Scenario.ListCohort(mix) {
 			cohort, members = append(cohort, studioIndices[id]), append(members, studios[studioIndices[id]])
 		}
-		compute.addFixedWork(mixIndex, cohort[0], workload.GeneratorCPUSeconds[mixIndex])
+		compute.addFixedWork(mixIndex, cohort[0], stageValues{generatorStage: workload.GeneratorCPUSeconds[mixIndex]})
+		releaseTimes[mixIndex] = stageValues{mix.AtSeconds, mix.AtSeconds, mix.AtSeconds}
 		// Idle slots train the partners' generators in parallel.
 		partnerCount := len(cohort) - 1
 		waveCount := (partnerCount + members[0].ComputeSlots - 1) / members[0].ComputeSlots
@@ -83,37 +89,39 @@ func ComputeLowerBound(workload Workload) LowerBound {
 			continue
 		}
 		pathSeconds[mixIndex] *= float64(waveCount) / float64(partnerCount)
-		pathSeconds[mixIndex] += workload.computeExchangeSeconds(members)
+		delays := workload.computeStageDelays(members)
+		pathSeconds[mixIndex] += delays[generatorStage]
+		floats.Add(releaseTimes[mixIndex][:], delays[:])
 		roundCount, head := 0, workload.Head
 		for _, phase := range workload.Phases {
-			compute.addRounds(mixIndex, cohort, phase.RoundCount, phase.TaskCPUSeconds, phase.TaskCPUSeconds-head.MissedRoundCPUSeconds)
-			uplink.addRounds(mixIndex, cohort, phase.RoundCount, phase.DeltaBytes, phase.DeltaBytes)
+			compute.addRounds(mixIndex, cohort, phase.RoundCount, phase.TaskCPUSeconds, head.MissedRoundCPUSeconds)
+			uplink.addRounds(mixIndex, cohort, phase.RoundCount, phase.DeltaBytes, 0)
 			roundCount += phase.RoundCount
 		}
 		workload.addDownloads(downlink, mixIndex, cohort)
 		for _, studioIndex := range cohort[1:] {
-			compute.addFixedWork(mixIndex, studioIndex, head.CPUSeconds+float64(roundCount)*head.MissedRoundCPUSeconds)
-			uplink.addFixedWork(mixIndex, studioIndex, head.SizeBytes)
-			downlink.addFixedWork(mixIndex, cohort[0], head.SizeBytes)
+			headSeconds := head.CPUSeconds + float64(roundCount)*head.MissedRoundCPUSeconds
+			compute.addFixedWork(mixIndex, studioIndex, stageValues{headStage: headSeconds})
+			uplink.addFixedWork(mixIndex, studioIndex, stageValues{headStage: head.SizeBytes})
+			downlink.addFixedWork(mixIndex, cohort[0], stageValues{headStage: head.SizeBytes})
 		}
 		quorumRoundTripSeconds := listTaskSeconds(members, Phase{})[computeQuorum(len(members))-1]
 		result.RoundTripSeconds = max(result.RoundTripSeconds, float64(roundCount)*quorumRoundTripSeconds)
 	}
 	// The nearest rank of p99 omits this many mixes.
 	omittedCount := len(mixes) / 100
-	for total, mixSeconds := range map[*float64][]float64{
-		&result.BusiestComputeSeconds:  compute.computeBottleneckShares(len(mixes)),
-		&result.BusiestUplinkSeconds:   uplink.computeBottleneckShares(len(mixes)),
-		&result.BusiestDownlinkSeconds: downlink.computeBottleneckShares(len(mixes)),
-		&result.HostComputeSeconds:     compute.computePooledShares(len(mixes), workload.HostCoreCount),
+	host := *compute
+	host.serverCount = workload.HostCoreCount
+	for total, used := range map[*float64]*resource{
+		&result.BusiestComputeSeconds: compute, &result.HostComputeSeconds: &host,
+		&result.BusiestUplinkSeconds: uplink, &result.BusiestDownlinkSeconds: downlink,
 	} {
-		*total = computeSum(mixSeconds)
+		*total = used.computeBusiestSeconds(len(mixes))
 		result.Seconds = max(result.Seconds, *total, result.RoundTripSeconds)
-		result.P99QueueingSeconds = max(result.P99QueueingSeconds, computeQueueingSeconds(mixes, mixSeconds, omittedCount))
+		result.P99QueueingSeconds = max(result.P99QueueingSeconds, used.computeQueueingSeconds(releaseTimes, omittedCount))
 	}
-	if slices.Sort(pathSeconds); len(mixes) > 0 {
-		result.P99CriticalPathSeconds = pathSeconds[len(mixes)-1-omittedCount]
-	}
+	slices.Sort(pathSeconds)
+	result.P99CriticalPathSeconds = pathSeconds[len(mixes)-1-omittedCount]
 	result.P99Seconds = max(result.P99CriticalPathSeconds, result.P99QueueingSeconds)
 	return result
 }
@@ -127,11 +135,11 @@ func (w Workload) addDownloads(downlink *resource, mixIndex int, cohort []int) {
 	}
 	minBytes := min(totalBytes, cmp.Or(w.MergedUpdateBytes, totalBytes))
 	for _, studioIndex := range cohort {
-		downlink.addFixedWork(mixIndex, studioIndex, minBytes)
+		downlink.addFixedWork(mixIndex, studioIndex, stageValues{roundStage: minBytes})
 	}
 	if laterRoundCount > 0 {
 		roundBytes := (totalBytes - minBytes) / float64(laterRoundCount)
-		downlink.addRounds(mixIndex, cohort, laterRoundCount, roundBytes, roundBytes)
+		downlink.addRounds(mixIndex, cohort, laterRoundCount, roundBytes, 0)
 	}
 }
 
@@ -146,13 +154,6 @@ func computeSecondsPerByte(rateKbps float64) float64 {
 	return 8 / (rateKbps * 1000)
 }
 
-func computeSum(values []float64) (sum float64) {
-	for _, value := range values {
-		sum += value
-	}
-	return sum
-}
-
 // listTaskSeconds returns, in ascending order, the time from the opening of a round to the arrival of each member's delta.
 func listTaskSeconds(members []scenario.Studio, phase Phase) []float64 {
 	seconds := make([]float64, len(members))
@@ -164,9 +165,9 @@ func listTaskSeconds(members []scenario.Studio, phase Phase) []float64 {
 	return seconds
 }
 
-// computeExchangeSeconds bounds the time until the requester of a mix that is alone has every head. The request and the
+// computeStageDelays bounds the time from the request of a mix that is alone to each of its stages. The request and the
 // heads each take half of the requester's round trip. The first round needs no update, and a head needs the last one.
-func (w Workload) computeExchangeSeconds(members []scenario.Studio) float64 {
+func (w Workload) computeStageDelays(members []scenario.Studio) stageValues {
 	var roundSeconds, headSeconds float64
 	head, quorumIndex := Phase{TaskCPUSeconds: w.Head.CPUSeconds, DeltaBytes: w.Head.SizeBytes}, computeQuorum(len(members))-1
 	for _, phase := range w.Phases {
@@ -185,34 +186,6 @@ func (w Workload) computeExchangeSeconds(members []scenario.Studio) float64 {
 		}
 		headSeconds = max(headSeconds, seconds)
 	}
-	return members[0].RoundTripMs/1000 + roundSeconds + headSeconds
-}
-
-// windowStepCount is the number of parts into which computeQueueingSeconds divides the requests.
-const windowStepCount = 20
-
-// computeQueueingSeconds bounds the longest duration, omittedCount mixes aside, given each mix's time on one resource.
-// The mixes requested within a window are served between its start and its end plus that duration.
-func computeQueueingSeconds(mixes []scenario.Mix, mixSeconds []float64, omittedCount int) (bound float64) {
-	var requestTimes, edges []float64
-	for _, mix := range mixes {
-		requestTimes = append(requestTimes, mix.AtSeconds)
-	}
-	slices.Sort(requestTimes)
-	for step := 0; step <= windowStepCount && len(mixes) > 0; step++ {
-		edges = append(edges, requestTimes[step*(len(mixes)-1)/windowStepCount])
-	}
-	for i, start := range edges {
-		for _, end := range edges[i:] {
-			var seconds []float64
-			for mixIndex, mix := range mixes {
-				if mix.AtSeconds >= start && mix.AtSeconds <= end {
-					seconds = append(seconds, mixSeconds[mixIndex])
-				}
-			}
-			slices.Sort(seconds)
-			bound = max(bound, computeSum(seconds[:max(0, len(seconds)-omittedCount)])-(end-start))
-		}
-	}
-	return bound
+	oneWaySeconds := members[0].RoundTripMs / 2000
+	return stageValues{headStage: oneWaySeconds + roundSeconds, generatorStage: 2*oneWaySeconds + roundSeconds + headSeconds}
 }

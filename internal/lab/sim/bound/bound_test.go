@@ -1,6 +1,7 @@
 package bound
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,10 +67,23 @@ func TestCriticalPathWaitsForQuorumAndForEveryHead(t *testing.T) {
 }
 
 func TestQueueingBoundUsesBusiestWindowAndOmitsLargestMixes(t *testing.T) {
-	mixes := []scenario.Mix{{AtSeconds: 0}, {AtSeconds: 100}, {AtSeconds: 101}, {AtSeconds: 102}}
-	mixSeconds := []float64{1, 5, 9, 5}
-	require.InDelta(t, 19-2, computeQueueingSeconds(mixes, mixSeconds, 0), 1e-9)
-	require.InDelta(t, 10-2, computeQueueingSeconds(mixes, mixSeconds, 1), 1e-9)
+	used, releaseTimes := &resource{secondsPerUnit: []float64{1}}, []stageValues{{0}, {100}, {101}, {102}}
+	for mixIndex, seconds := range []float64{1, 5, 9, 5} {
+		used.addFixedWork(mixIndex, 0, stageValues{roundStage: seconds})
+	}
+	require.InDelta(t, 19-2, used.computeQueueingSeconds(releaseTimes, 0), 1e-9)
+	require.InDelta(t, 10-2, used.computeQueueingSeconds(releaseTimes, 1), 1e-9)
+}
+
+func TestQueueingBoundCountsTheWaitForTheFirstGeneratorAndSharesOmissions(t *testing.T) {
+	// Each of two studios has two generators of 10 s, which can start after 4 s. The best schedule needs 24 s.
+	used := &resource{secondsPerUnit: []float64{1, 1}}
+	for mixIndex := range 4 {
+		used.addFixedWork(mixIndex, mixIndex%2, stageValues{generatorStage: 10})
+	}
+	releaseTimes := slices.Repeat([]stageValues{{0, 3, 4}}, 4)
+	require.InDelta(t, 24, used.computeQueueingSeconds(releaseTimes, 0), 1e-9)
+	require.InDelta(t, 24-10/2, used.computeQueueingSeconds(releaseTimes, 1), 1e-9)
 }
 
 func TestSlowDownlinkCarriesOnlyTheMergedUpdate(t *testing.T) {
