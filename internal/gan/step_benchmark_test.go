@@ -31,9 +31,11 @@ func runBenchmarkSteps(ctx context.Context, m *memberState, name string) error {
 	return err
 }
 
-// BenchmarkStep times whole training steps, with sampling, losses and the optimizer. Only the convolutions' operations are
-// counted, and the peak is that of float32 multiply-adds in the same run.
+// BenchmarkStep times whole training steps, with sampling, losses and the optimizer. GFLOP/s and %peak count the operations of
+// direct convolutions. %peak-executed counts the products that Winograd's algorithm leaves, and those of Muon. The peak is that
+// of float32 multiply-adds in the same run.
 func BenchmarkStep(b *testing.B) {
+	peak := kernel.MeasurePeakGFLOPS()
 	for _, config := range listConfigs() {
 		b.Run(fmt.Sprint(config.ImageSize), func(b *testing.B) {
 			short := getShortConfig(config.Name)
@@ -52,7 +54,11 @@ func BenchmarkStep(b *testing.B) {
 					gflops := float64(w.tape.FLOPCount) / float64(b.Elapsed().Nanoseconds())
 					b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*benchmarkStepCount), "µs/step")
 					b.ReportMetric(gflops, "GFLOP/s")
-					b.ReportMetric(100*gflops/max(kernel.MeasurePeakGFLOPS(), kernel.MeasurePeakGFLOPS()), "%peak")
+					executedCount := w.tape.FLOPCount - w.tape.SavedFLOPCount +
+						m.optimizer.muon.FLOPCount + m.live.optimizer.muon.FLOPCount + m.critic.optimizer.muon.FLOPCount
+					peak = max(peak, kernel.MeasurePeakGFLOPS(), kernel.MeasurePeakGFLOPS())
+					b.ReportMetric(100*gflops/peak, "%peak")
+					b.ReportMetric(100*float64(executedCount)/float64(b.Elapsed().Nanoseconds())/peak, "%peak-executed")
 				})
 			}
 		})

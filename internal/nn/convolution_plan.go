@@ -147,7 +147,8 @@ func (p *convolutionPlan) getInputGradients() []*kernel.Product {
 		return p.inputGradients
 	}
 	margin := p.getMargin()
-	padded, taps := p.getOutputShape().packChannels(p.packsOutputChannels()).addMargin(margin), Shape{1, p.size, p.size, p.input.ChannelCount}
+	padded := p.getOutputShape().packChannels(p.packsOutputChannels()).addMargin(margin)
+	taps := Shape{1, p.size, p.size, p.input.ChannelCount}
 	for phase := range p.stride * p.stride {
 		var rows []kernel.Row
 		var terms []kernel.Term

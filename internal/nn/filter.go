@@ -72,7 +72,8 @@ func backpropagateFilterBank(t *Tape, call *operation) {
 			kernel.Apply(kernel.LeakyReLUBackward, extent, kernel.Constants{}, view, pooled, view)
 		}
 		for y := 0; y < x.Height; y += 2 {
-			kernel.SumFilterResponses(viewImage(gradients, x.Shape, imageIndex, y, 0), viewImages(image, responses.Shape, y, 0), call.saved, x.Width)
+			rows := viewImage(gradients, x.Shape, imageIndex, y, 0)
+			kernel.SumFilterResponses(rows, viewImages(image, responses.Shape, y, 0), call.saved, x.Width)
 		}
 	}
 	t.FLOPCount += int64(2 * len(x.Values) * len(call.saved))
@@ -83,13 +84,15 @@ func backpropagateFilterBank(t *Tape, call *operation) {
 func (t *Tape) BlurChannels(x *Tensor, taps []float32) *Tensor {
 	output := t.NewInput(x.Shape)
 	blurImages(newBlur(x.Shape, taps), output.Values, x.Values, false)
-	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, saved: taps, backpropagate: func(t *Tape, call *operation) {
+	call := operation{output: output, inputs: [3]*Tensor{x}, saved: taps}
+	call.backpropagate = func(t *Tape, call *operation) {
 		x := call.inputs[0]
 		accumulates, mirrored := !t.prepareGradients(x), newBlur(x.Shape, t.allocateValues(len(call.saved)))
 		reverseRows(mirrored.Taps, call.saved, x.ChannelCount)
 		mirrored.Center = len(call.saved) / x.ChannelCount / 2
 		blurImages(mirrored, x.gradients, call.output.gradients, accumulates)
-	}})
+	}
+	return t.recordOperation(call)
 }
 
 func newBlur(shape Shape, taps []float32) kernel.Blur {
@@ -129,10 +132,12 @@ func (t *Tape) Blur(x *Tensor, taps []float32) *Tensor {
 	}
 	output := t.NewInput(x.Shape)
 	t.sumTaps(output.Values, true, x.Values, x.Shape, taps, 1)
-	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, saved: taps, backpropagate: func(t *Tape, call *operation) {
+	call := operation{output: output, inputs: [3]*Tensor{x}, saved: taps}
+	call.backpropagate = func(t *Tape, call *operation) {
 		isUnset := t.prepareGradients(call.inputs[0])
 		t.sumTaps(call.inputs[0].gradients, isUnset, call.output.gradients, call.output.Shape, call.saved, -1)
-	}})
+	}
+	return t.recordOperation(call)
 }
 
 // sumTaps adds the filtered source to result, or overwrites it if isUnset. A direction of -1 mirrors the taps.

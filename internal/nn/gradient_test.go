@@ -40,7 +40,8 @@ func checkGradients(t *testing.T, random *rand.Rand, network func(*Tape) *Tensor
 		for range 12 {
 			index := random.IntN(len(input.Values))
 			expected := (computeLoss(input, index, step) - computeLoss(input, index, -step)) / (2 * step)
-			require.InDelta(t, expected, tape.GetGradients(input)[index], 0.03+0.005*math.Abs(expected), "input %d, index %d", inputIndex, index)
+			actual := tape.GetGradients(input)[index]
+			require.InDelta(t, expected, actual, 0.03+0.005*math.Abs(expected), "input %d, index %d", inputIndex, index)
 		}
 	}
 }

@@ -36,18 +36,21 @@ func newNoiseMix(call *operation) *kernel.NoiseMix {
 func (t *Tape) CropPeriodic(planes *Tensor, cropCount, height, width int, seed uint64) *Tensor {
 	crops := t.NewInput(Shape{planes.BatchSize * cropCount, height, width, planes.ChannelCount})
 	visitPeriodicCrops(crops.Values, crops.Shape, planes.Values, planes.Shape, seed, copyOperand)
-	return t.recordOperation(operation{output: crops, inputs: [3]*Tensor{planes}, seed: seed, backpropagate: func(t *Tape, call *operation) {
+	call := operation{output: crops, inputs: [3]*Tensor{planes}, seed: seed}
+	call.backpropagate = func(t *Tape, call *operation) {
 		crops, planes := call.output, call.inputs[0]
 		visitPeriodicCrops(crops.gradients, crops.Shape, t.GetGradients(planes), planes.Shape, call.seed,
 			func(extent kernel.Extent, crop, plane kernel.Operand) {
 				kernel.Apply(kernel.Add, extent, kernel.Constants{}, plane, crop)
 			})
-	}})
+	}
+	return t.recordOperation(call)
 }
 
 // visitPeriodicCrops calls visit for each rectangle of a crop that lies within one period of its plane.
 func visitPeriodicCrops(
-	crops []float32, shape Shape, planes []float32, period Shape, seed uint64, visit func(_ kernel.Extent, crop, plane kernel.Operand),
+	crops []float32, shape Shape, planes []float32, period Shape, seed uint64,
+	visit func(_ kernel.Extent, crop, plane kernel.Operand),
 ) {
 	var offsets rand.PCG
 	offsets.Seed(seed, seed)

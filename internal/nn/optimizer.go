@@ -15,6 +15,8 @@ type Optimizer struct {
 	StepCount int
 	// Moments holds the running means of the gradients, and for Adam those of their squares.
 	Moments Parameters
+	// FLOPCount is the number of floating-point operations in Muon's matrix products so far.
+	FLOPCount int64
 
 	momentum, squareMomentum float32
 	entries                  []optimizerEntry
@@ -74,6 +76,7 @@ func (o *Optimizer) ApplyStep(rateFactor float32) {
 		} else {
 			kernel.ApplyFlat(kernel.Nesterov, kernel.Constants{o.momentum, 1 - o.momentum}, entry.means, gradients)
 			entry.orthogonalizer.addOrthogonalized(scratch, values, gradients, -rate)
+			o.FLOPCount += entry.orthogonalizer.countFLOPs()
 		}
 		entry.parameter.gradients = nil
 	}

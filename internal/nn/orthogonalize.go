@@ -61,6 +61,12 @@ func newOrthogonalizer(rowCount, columnCount int) *orthogonalizer {
 	return o
 }
 
+func (o *orthogonalizer) countFLOPs() int64 {
+	const squareProductCount = 4*newtonSchulzIterationCount - 3
+	size := min(o.rowCount, o.columnCount)
+	return int64(2 * size * size * (2*max(o.rowCount, o.columnCount) + squareProductCount*size))
+}
+
 // addOrthogonalized adds scale times the orthogonalized matrix, whose RMS is near 1, to result.
 func (o *orthogonalizer) addOrthogonalized(scratch *arena, result, matrix []float32, scale float32) {
 	defer scratch.restorePosition(scratch.arenaPosition)

@@ -16,7 +16,9 @@ func (t *Tape) Combine(left *Tensor, leftScale float32, right *Tensor, rightScal
 func (t *Tape) ApplyAffine(x *Tensor, scale, shift float32) *Tensor {
 	output := t.NewInput(x.Shape)
 	kernel.ApplyFlat(kernel.Combine, kernel.Constants{scale, 0, shift}, output.Values, x.Values, x.Values)
-	return t.recordOperation(operation{output: output, inputs: [3]*Tensor{x}, scalars: [2]float32{scale}, backpropagate: backpropagateSum})
+	return t.recordOperation(operation{
+		output: output, inputs: [3]*Tensor{x}, scalars: [2]float32{scale}, backpropagate: backpropagateSum,
+	})
 }
 
 func backpropagateSum(t *Tape, call *operation) {

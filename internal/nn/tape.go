@@ -54,7 +54,8 @@ type operation struct {
 // its memory and the tables of each convolution shape, so it should be reused.
 type Tape struct {
 	// FLOPCount is the number of floating-point operations in the convolutions so far, without those on padded channels.
-	FLOPCount int64
+	// Winograd's algorithm has avoided SavedFLOPCount of them.
+	FLOPCount, SavedFLOPCount int64
 	// AllowsApproximation lets convolutions use Winograd's algorithm, or round their operands to bfloat16 where that is faster.
 	// Sums and stored values stay float32. Set it for training, but not for results that must be equal on every machine.
 	AllowsApproximation bool

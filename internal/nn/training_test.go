@@ -51,7 +51,9 @@ func TestFusedAndWinogradLayersEqualSeparateOperations(t *testing.T) {
 		x := newRandomTensor(random, Shape{1 + random.IntN(3), 8 + random.IntN(9), 8 + random.IntN(9), 16 * (1 + random.IntN(3))})
 		width, isShared := 16*(1+random.IntN(2)), random.IntN(2) == 0
 		first, second := NewLayer("first", 3, x.ChannelCount, width), NewLayer("second", 3, width, width).WithModulation("second")
-		inputs := []*Tensor{x, &first.Kernel.Tensor, &first.Bias.Tensor, &second.Kernel.Tensor, &second.Gain.Tensor, &second.Shift.Tensor}
+		inputs := []*Tensor{
+			x, &first.Kernel.Tensor, &first.Bias.Tensor, &second.Kernel.Tensor, &second.Gain.Tensor, &second.Shift.Tensor,
+		}
 		for _, input := range inputs {
 			FillNormal(input.Values, 1, random)
 		}

@@ -6,10 +6,10 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/nn"
+	"github.com/sketchmix/sketchmix/internal/nn/kernel"
 )
 
-// planeCount makes the output layer 16 channels wide: 2×2 pixels, each with its ink and one gain per plane.
-const planeCount = 3
+const planeCount = kernel.NoisePlaneCount
 
 // Generator draws a sketch of a prepared photo. A U-Net gives each pixel's ink, and the gains with which three trained
 // noise planes are added to it. Each image takes its own random crop of each plane, which is the source of random strokes.
@@ -78,7 +78,9 @@ func (g *Generator) injectNoise(tape *nn.Tape, output *nn.Tensor, random *rand.R
 }
 
 // Draw returns the sketch of one square prepared photo. It is safe for concurrent use.
-func (g *Generator) Draw(prepared []uint8, seed uint64) []uint8 { return g.DrawVariants(prepared, seed)[0] }
+func (g *Generator) Draw(prepared []uint8, seed uint64) []uint8 {
+	return g.DrawVariants(prepared, seed)[0]
+}
 
 // DrawVariants is Draw for each of seeds, with one pass through the U-Net.
 func (g *Generator) DrawVariants(prepared []uint8, seeds ...uint64) (sketches [][]uint8) {

@@ -36,7 +36,8 @@ func ApplySummed(function Function, constants Constants, sums []float32, operand
 func ApplyPerChannel(function Function, result, values, factors []float32) {
 	if width := selectRowLength(len(factors), len(result)); width > len(factors) {
 		repeated := alignFloats(new(rowBuffer)[:])[:width]
-		Apply(Copy, Extent{1, width / len(factors), len(factors)}, Constants{}, Operand{repeated, 0, len(factors)}, Operand{Values: factors})
+		extent := Extent{1, width / len(factors), len(factors)}
+		Apply(Copy, extent, Constants{}, Operand{repeated, 0, len(factors)}, Operand{Values: factors})
 		factors = repeated
 	}
 	views := []Operand{{result, 0, len(factors)}, {values, 0, len(factors)}, {Values: factors}}

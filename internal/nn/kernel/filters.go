@@ -61,11 +61,15 @@ func (b *Blur) Apply(result, source []float32, accumulates bool) {
 
 // A filter bank has LaneCount filters of FilterSize×FilterSize taps for images of one channel. Its functions compute two rows
 // of pixels, whose width is a multiple of FilterTileWidth. They read FilterSize-1 further rows and columns.
-const FilterSize, FilterTileWidth = 5, 4
+const (
+	FilterSize      = 5
+	FilterTileWidth = 4
+)
 
 func checkFilterBank(image, responses Operand, weights []float32, width, imageMargin, responseMargin int) {
 	if width <= 0 || width%FilterTileWidth != 0 || image.RowStride|responses.RowStride < 0 {
-		panic(fmt.Sprintf("kernel: invalid filter bank of width %d with strides %d and %d", width, image.RowStride, responses.RowStride))
+		panic(fmt.Sprintf("kernel: invalid filter bank of width %d with strides %d and %d",
+			width, image.RowStride, responses.RowStride))
 	}
 	checkLength("image", len(image.Values), (1+imageMargin)*image.RowStride+width+imageMargin)
 	checkLength("responses", len(responses.Values), (1+responseMargin)*responses.RowStride+(width+responseMargin)*LaneCount)

@@ -92,7 +92,8 @@ func ConvertBytes(result []float32, source []uint8, scale, shift float32) {
 		vectorCount := active.countVectors(len(source))
 		first = vectorCount * active.laneCount
 		callRoutine(active.convertBytes, unsafe.Pointer(&conversionArguments{
-			result: getPointer(result), source: getPointer(source), constants: unsafe.Pointer(&Constants{scale, shift}), vectorCount: vectorCount,
+			result: getPointer(result), source: getPointer(source), constants: unsafe.Pointer(&Constants{scale, shift}),
+			vectorCount: vectorCount,
 		}))
 	}
 	for i := first; i < len(source); i++ {

@@ -69,7 +69,7 @@ func (p *Product) WithPairs(hasPairs bool) *Product {
 	return &changed
 }
 
-// Compute overwrites result with max(v, slope*v), where v is the product plus biases. Those have one value per column, or are nil.
+// Compute overwrites result with max(v, slope*v), where v is the product plus biases: one value per column, or nil.
 func (p *Product) Compute(result, biases, left, right []float32, slope float32) {
 	if biases == nil {
 		biases = zeros

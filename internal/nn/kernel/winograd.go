@@ -29,14 +29,17 @@ const (
 // The matrices Bᵀ, A and G for the points 0, ±1, ±2 and infinity.
 var (
 	inputMatrix = [spectrumSize][]float32{
-		{4, 0, -5, 0, 1, 0}, {0, -4, -4, 1, 1, 0}, {0, 4, -4, -1, 1, 0}, {0, -2, -1, 2, 1, 0}, {0, 2, -1, -2, 1, 0}, {0, 4, 0, -5, 0, 1},
+		{4, 0, -5, 0, 1, 0}, {0, -4, -4, 1, 1, 0}, {0, 4, -4, -1, 1, 0},
+		{0, -2, -1, 2, 1, 0}, {0, 2, -1, -2, 1, 0}, {0, 4, 0, -5, 0, 1},
 	}
 	outputMatrix = [spectrumSize][]float32{{1, 0, 0, 0}, {1, 1, 1, 1}, {1, -1, 1, -1}, {1, 2, 4, 8}, {1, -2, 4, -8}, {0, 0, 0, 1}}
 	weightMatrix = [spectrumSize][]float32{
 		{1.0 / 4, 0, 0}, {-1.0 / 6, -1.0 / 6, -1.0 / 6}, {-1.0 / 6, 1.0 / 6, -1.0 / 6},
 		{1.0 / 24, 1.0 / 12, 1.0 / 6}, {1.0 / 24, -1.0 / 12, 1.0 / 6}, {0, 0, 1},
 	}
-	transformMatrices = [transformCount]*[spectrumSize][]float32{&inputMatrix, &outputMatrix, &weightMatrix, &outputMatrix, &weightMatrix}
+	transformMatrices = [transformCount]*[spectrumSize][]float32{
+		&inputMatrix, &outputMatrix, &weightMatrix, &outputMatrix, &weightMatrix,
+	}
 )
 
 // GetSide returns the width and height of the transform's tiles in pixels.
@@ -56,7 +59,9 @@ func NewTiling(offsets []int, side, channelCount int) *Tiling {
 		panic(fmt.Sprintf("kernel: invalid tiling of %d pixels with side %d and %d channels", len(offsets), side, channelCount))
 	}
 	checkLength("a pixel of zeros", len(zeros), channelCount)
-	t := &Tiling{offsets: make([]int32, len(offsets)), side: side, tileCount: len(offsets) / (side * side), channelCount: channelCount}
+	t := &Tiling{
+		offsets: make([]int32, len(offsets)), side: side, tileCount: len(offsets) / (side * side), channelCount: channelCount,
+	}
 	for i, offset := range offsets {
 		if t.offsets[i] = -1; offset >= 0 {
 			t.offsets[i], t.pixelsLength = int32(convertOffset(offset)), max(t.pixelsLength, offset+channelCount)
@@ -65,7 +70,8 @@ func NewTiling(offsets []int, side, channelCount int) *Tiling {
 	return t
 }
 
-// CountSpectraValues returns the length of a buffer for spectra whose matrices are stride apart. The transforms overwrite its end.
+// CountSpectraValues returns the length of a buffer for spectra whose matrices are stride apart. The transforms use its end
+// for intermediate values.
 func CountSpectraValues(stride int) int { return SpectrumLength * (stride + LaneCount) }
 
 // Epilogue turns a transformed value v into max(v+bias, Slope*(v+bias)) + AddendScale*addend. Nil slices stand for zeros.

@@ -92,7 +92,8 @@ func (f frame) widenInk(tape *nn.Tape, ink []uint8, width int) (values, minima, 
 	size, taps := f.modelSize, computeTaps(width, f.sourceWidth, f.modelSize)
 	allocateRows := func(count int) []float32 { return tape.NewInput(nn.NewShape(1, count, size, 1)).Values }
 	// Only rows are interpolated in vectors, so this works on the transposed image.
-	source, scratch, columns := plane.Plane{Width: size, Height: size, Values: allocateRows(size)}, allocateRows(size), allocateRows(width)
+	source := plane.Plane{Width: size, Height: size, Values: allocateRows(size)}
+	scratch, columns := allocateRows(size), allocateRows(width)
 	kernel.ConvertBytes(scratch, ink, 1, 0)
 	kernel.Transpose(source.Values, scratch, size, size, size)
 	widenScratch := func() []float32 {

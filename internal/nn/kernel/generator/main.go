@@ -120,7 +120,8 @@ func emitArchitecture(backends ...backend) []byte {
 		}
 		source = append(source, "},\ntransforms: [transformCount]routine{\n"...)
 		for _, transform := range tileTransforms {
-			source = fmt.Appendf(source, "%s: %d,\n", transform.name, define("apply"+transform.name, transformArguments, transform.emitRoutine))
+			index := define("apply"+transform.name, transformArguments, transform.emitRoutine)
+			source = fmt.Appendf(source, "%s: %d,\n", transform.name, index)
 		}
 		source = append(source, "},\nmatrixProducts: []routine{"...)
 		for width := columnGroupSize / target.laneCount; width <= target.maxTileWidth; width *= 2 {
