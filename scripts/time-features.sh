@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times each feature through the command line, at the sizes in docs/performance.md. It needs bash 5 and 3 GB of disk.
+# Times each feature through the command line and the page's API. It needs bash 5, curl and 3 GB of disk.
 # Usage: scripts/time-features.sh SKETCHMIX_BINARY [PHOTO_DIRECTORY]
 # The largest model draws the photos of PHOTO_DIRECTORY, or else 200 generated ones.
 set -euo pipefail
@@ -7,7 +7,7 @@ sketchmix=$(realpath "$1")
 photo_directory=${2:+$(realpath "$2")}
 directory=$(mktemp -d)
 process_ids=()
-trap 'stop_processes; jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
+trap 'stop_processes; rm -rf "$directory"' EXIT
 cd "$directory"
 export TMPDIR=$directory
 
@@ -60,10 +60,27 @@ get_first_mix_id() {
   "$sketchmix" mix list | awk 'NR == 2 { print $1 }'
 }
 
-# The largest model's one-time training takes minutes on two cores, so it runs during the other measurements.
-write_scenario largest 1 0
-"$sketchmix" simulate largest.json --output largest --keep-state --model sketch256-v2 >largest.log 2>&1 &
-training_pid=$!
+# write_slider_requests PHOTO... writes the page's requests for 11 positions of a slider, and sets page_link.
+write_slider_requests() {
+  local photo position encoded=
+  page_link=$("$sketchmix" studio page | grep -om 1 'http://[^ ]*')
+  for photo; do
+    encoded+=,\"$(base64 <"$photo" | tr -d '\n')\"
+  done
+  for position in {0..10}; do
+    printf '{"mix": "%s", "format": {"size": 384}, "photos": [%s], "weights": [%s, {"studio": "studio-02", "weight": %d}]}' \
+      "$mix" "${encoded#,}" '{"studio": "studio-01", "weight": 5}' $((position + 1)) >"slider-$position.json"
+  done
+}
+
+# move_slider POSITION... sends those requests in turn.
+move_slider() {
+  local position
+  for position; do
+    curl --silent --fail-with-body --header "Authorization: Bearer ${page_link##*=}" --json "@slider-$position.json" \
+      "${page_link%%/#*}/sketchmix.v1.AgentService/Draw" || return
+  done
+}
 
 for style in {0..9}; do
   "$sketchmix" dataset generate "style-$style" --style "$style" >/dev/null
@@ -87,6 +104,7 @@ for count in 20000 200000; do
   done
 done
 start_agent trained 'data set loaded' --data pairs-20000
+"$sketchmix" studio pause >/dev/null
 mix=$(get_first_mix_id)
 time_command "draw, 1 photo" "$sketchmix" draw "$mix" pairs-20000/photos/0/000001.png --output one
 mkdir photos && cp -r pairs-20000/photos/[0-4] photos
@@ -102,19 +120,34 @@ time_command "studio run, with those mixes" start_agent many-mixes 'session sync
 time_command "mix list, 10000 mixes" "$sketchmix" mix list
 time_command "mix list --json" "$sketchmix" mix list --json
 time_command "mix list --limit 20" "$sketchmix" mix list --limit 20
-time_command "studio status" "$sketchmix" studio status
+for command in status mixes ledger events uses; do
+  time_command "studio $command" "$sketchmix" studio "$command"
+done
+for command in audit usage; do
+  time_command "admin $command" "$sketchmix" admin "$command" --home many-mixes/state-*/cluster/admin
+done
+echo "a passphrase for timing" >passphrase
+time_command "studio backup" "$sketchmix" studio backup backup.age --passphrase-file passphrase
+time_command "studio restore" "$sketchmix" studio restore backup.age --passphrase-file passphrase --home restored
 stop_processes
 
-wait "$training_pid" || { cat largest.log; exit 1; }
+unset SKETCHMIX_HOME
+write_scenario largest 1 0
+time_command "simulate, one-time training at 256 pixels" \
+  "$sketchmix" simulate largest.json --output largest --keep-state --model sketch256-v2
 if [[ -z $photo_directory ]]; then
   photo_directory=generated-photos
   mkdir "$photo_directory" && cp pairs-20000/photos/0/000[01]*.png "$photo_directory"
 fi
 photos=("$photo_directory"/*)
 start_agent largest 'data set loaded' --data pairs-20000
+"$sketchmix" studio pause >/dev/null
 mix=$(get_first_mix_id)
 time_command "draw at 256 pixels, 1 photo" "$sketchmix" draw "$mix" "${photos[0]}" --output largest-one
 time_command "draw at 256 pixels, 1 photo as SVG" "$sketchmix" draw "$mix" "${photos[1]}" --output largest-svg --format svg
 time_command "draw at 256 pixels, ${#photos[@]} photos" "$sketchmix" draw "$mix" "$photo_directory" --output largest-many
+write_slider_requests "${photos[@]:0:6}"
+time_command "page, 6 new tiles" move_slider 0
+time_command "page, 10 slider moves with those tiles" move_slider {1..10}
 time_command "mix export at 256 pixels" "$sketchmix" mix export "$mix" largest.safetensors
 time_command "draw from that file, 1 photo" "$sketchmix" draw largest.safetensors "${photos[0]}" --output largest-exported
