@@ -162,3 +162,14 @@ func TestLongMixHasAPreviewBeforeItsRoundsEnd(t *testing.T) {
 	require.NoError(t, proto.Unmarshal(requester.agent.mixes.GetProgress(1).Preview.GetGenerator(), preview))
 	require.InDelta(t, member.trainer.rowValue, preview.GetMembers()[1].GetRow()[0], 0.1)
 }
+
+func TestModelWithoutHeadsIsReportedAsUnableToBlend(t *testing.T) {
+	manifest := newTestModel(t, testModelName, time.Hour).GetManifest()
+	manifest.Tensors, manifest.Phases = manifest.GetTensors()[:1], manifest.GetPhases()[:1]
+	definition, err := model.NewModel(manifest, make([]float32, 8), nil)
+	require.NoError(t, err)
+	_, studios := enrollStudios(t, 2, definition)
+	startAgents(studios...)
+	studios[0].createMix("coats", "b")
+	require.Contains(t, studios[0].requireFinalState("coats", stateComplete).GetExplanation(), "for b, the model has no per-member head")
+}

@@ -1,6 +1,7 @@
 package mixes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type generatorInputs struct {
 	initialRow []float32
 	training   trainingState
 	isPreview  bool
+	// hasNoHeads is set if the mix has partners, and its model has no per-member phase.
+	hasNoHeads bool
 }
 
 func newGeneratorInputs(record *storepb.MixRecord, plan *model.Layout, codec Codec, weights Weights) generatorInputs {
@@ -36,7 +39,7 @@ func newGeneratorInputs(record *storepb.MixRecord, plan *model.Layout, codec Cod
 	if IsLocal(spec) {
 		return inputs
 	}
-	inputs.shared = weights.GetShared()
+	inputs.shared, inputs.hasNoHeads = weights.GetShared(), !plan.HasRows()
 	for index := range spec.GetRequest().GetCohort() {
 		if spec.IsSealed() && plan.HasRows() {
 			inputs.sealedHeads = append(inputs.sealedHeads, weights.GetHead(index))
@@ -95,6 +98,9 @@ func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorS
 		}
 		if i > 0 && len(row) > 0 && slices.Equal(row, inputs.initialRow) {
 			err = errors.New("it is untrained")
+		}
+		if memberIndex > 0 && inputs.hasNoHeads {
+			style.QualityProblem = "the model has no per-member head, so a generator cannot tell this style from the others"
 		}
 		if err == nil {
 			styles, rows = append(styles, style), append(rows, row)
@@ -173,7 +179,8 @@ func (r *Runner) describeResult(info *apiv1.GeneratorInfo, result *compute.Resul
 	info.IsConverged = result.Output.GetGenerator().GetIsConverged()
 	for i, trained := range result.Output.GetGenerator().GetStyles() {
 		style := info.GetStyles()[i]
-		style.HeldOutError, style.QualityProblem = trained.GetHeldOutError(), trained.GetQualityProblem()
+		style.HeldOutError = trained.GetHeldOutError()
+		style.QualityProblem = cmp.Or(trained.GetQualityProblem(), style.GetQualityProblem())
 		info.IsConverged = info.GetIsConverged() && style.GetQualityProblem() == ""
 		if style.GetStudio() == r.studio {
 			style.Revision = result.Revisions[style.GetStyle()]

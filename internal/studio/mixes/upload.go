@@ -81,8 +81,7 @@ func (m *liveMix) uploadToRounds(ctx context.Context, job *scheduler.Job, delta 
 // uploadPayload waits for the uplink and uploads delta once. It returns the round to which it was addressed.
 func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *storepb.Delta, isPreview bool) (uint32, error) {
 	// The check waits while the data set is unreadable, and must not hold the uplink for that long.
-	isHead := m.plan.IsPerMember(delta.GetPhase())
-	if err := m.runner.compute.Styles.CheckSourcesOnDisk(ctx, m.getStyle(), delta.GetSources(), isHead); err != nil {
+	if err := m.runner.compute.Styles.CheckSourcesOnDisk(ctx, m.getStyle(), delta.GetSources()); err != nil {
 		return 0, err
 	}
 	upload := &openUpload{}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,9 +56,9 @@ func TestUploadCheckSeesADeletionBeforeThePeriodicScan(t *testing.T) {
 			f.writePairs("styles/anna", pairCount)
 			f.restartLibrary()
 			sources := f.FindBase(smallModel, "anna").Sources
-			require.NoError(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources, false))
+			require.NoError(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources))
 			require.NoError(t, os.RemoveAll(filepath.Join(f.directory, deletedPath)))
-			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources, false), ErrInvalidSources, deletedPath)
+			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "anna", sources), ErrInvalidSources, deletedPath)
 		})
 	}
 }
@@ -206,8 +205,7 @@ func TestOverwrittenFileIsSeenBeforeTheNextCheckIsDue(t *testing.T) {
 			sources := f.FindBase(smallModel, "").Sources
 			f.nextDirectoryCheckTime, f.nextFileCheckTime = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
 			require.NoError(t, os.WriteFile(path, []byte("other content"), 0o600))
-			isHead := isLink || runtime.GOOS != "linux"
-			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources, isHead), ErrInvalidSources)
+			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
 		})
 	}
 }

@@ -55,7 +55,7 @@ type Library struct {
 
 	// definitionMutex orders the scans and the changes of definitions.
 	definitionMutex sync.Mutex
-	// fullCheckMutex is held during checkUnwatchedFiles, which must not delay the uploads of deltas.
+	// fullCheckMutex is held during checkUnwatchedFiles, which must not delay the uploads that hold the uplink.
 	fullCheckMutex sync.Mutex
 	// changeCheckMutex makes concurrent uploads share one check for changes, and guards the two times.
 	changeCheckMutex                          sync.Mutex

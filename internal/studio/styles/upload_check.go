@@ -17,12 +17,9 @@ const (
 	uploadCheckInterval = 100 * time.Millisecond
 )
 
-// CheckSourcesOnDisk is CheckSources, but it also sees the changes since the latest periodic scan. Where the system
-// does not report changes, the checks are limited to a share of the time, except that of a head, which holds the style.
-func (l *Library) CheckSourcesOnDisk(ctx context.Context, styleName string, sources []*apiv1.PairSource, isHead bool) error {
-	if isHead {
-		l.checkUnwatchedFiles()
-	}
+// CheckSourcesOnDisk is CheckSources, but it also sees the changes since the latest periodic scan.
+func (l *Library) CheckSourcesOnDisk(ctx context.Context, styleName string, sources []*apiv1.PairSource) error {
+	l.checkUnwatchedFiles()
 	if err := l.waitForCurrentScan(ctx); err != nil {
 		return err
 	}
