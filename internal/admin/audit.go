@@ -31,6 +31,7 @@ type AuditRecord struct {
 // AuditMember is one member of a cohort, with its requested weight.
 type AuditMember struct {
 	Studio     string  `json:"studio"`
+	Style      string  `json:"style,omitempty"`
 	Weight     float64 `json:"weight"`
 	DropReason string  `json:"drop_reason,omitempty"`
 }
@@ -123,7 +124,7 @@ func newAuditRecord(mix *apiv1.Mix, receipts []*apiv1.Receipt) AuditRecord {
 	}
 	for i, share := range request.GetCohort() {
 		record.Cohort = append(record.Cohort, AuditMember{
-			Studio: share.GetStudio(), Weight: float64(share.GetWeightPpm()) / 1e6,
+			Studio: share.GetStudio(), Style: share.GetStyle(), Weight: float64(share.GetWeightPpm()) / 1e6,
 			DropReason: status.GetMembers()[i].GetDropReason(),
 		})
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func newTestMix(number uint64, status *apiv1.MixStatus) *apiv1.Mix {
-	cohort := []*apiv1.Share{{Studio: "a", WeightPpm: 750_000}, {Studio: "007", WeightPpm: 250_000}}
+	cohort := []*apiv1.Share{{Studio: "a", WeightPpm: 750_000}, {Studio: "007", Style: "flats", WeightPpm: 250_000}}
 	return &apiv1.Mix{
 		Spec: &apiv1.MixSpec{Number: number, Request: &apiv1.MixRequest{Id: "1e5", Model: "m", Cohort: cohort}}, Status: status,
 	}
@@ -44,7 +44,7 @@ func TestAuditCSVKeepsUserTextAsText(t *testing.T) {
 		require.NoError(t, err)
 		var rounds []string
 		for _, row := range rows[1:] {
-			require.Equal(t, []string{"9", "'1e5", "a", expected, "m", "a=0.75 007=0.25 (dropped)", "running"}, row[:7])
+			require.Equal(t, []string{"9", "'1e5", "a", expected, "m", "a=0.75 007/flats=0.25 (dropped)", "running"}, row[:7])
 			rounds = append(rounds, strings.Join(row[10:], ","))
 		}
 		require.Equal(t, []string{

@@ -53,7 +53,7 @@ func writeJSONLine(output io.Writer, record any) error {
 func formatAuditRows(record AuditRecord) [][]string {
 	var cohort []string
 	for _, member := range record.Cohort {
-		description := member.Studio + "=" + strconv.FormatFloat(member.Weight, 'f', -1, 64)
+		description := strings.TrimSuffix(member.Studio+"/"+member.Style, "/") + "=" + strconv.FormatFloat(member.Weight, 'f', -1, 64)
 		if member.DropReason != "" {
 			description += " (dropped)"
 		}
