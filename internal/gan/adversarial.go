@@ -33,6 +33,8 @@ type generatorTrainer struct {
 	channelMeans *nn.Parameter
 	// meanDistance is the running mean of the distance from the targets.
 	meanDistance float32
+	// hasWideStripes applies averageOverStripes to the distance.
+	hasWideStripes bool
 }
 
 func newGeneratorTrainer(generator *network.Generator, rate float32, tuning generatorTuning) *generatorTrainer {
@@ -73,6 +75,9 @@ func (w *workspace) runGeneratorStep(t *generatorTrainer, o objective, rateFacto
 		// high for dense fine lines, which a strong critic detaches from the photo.
 		const colorVariance = 0.08 // At 0.17, half of the fineliner generators drew mere texture.
 		o.variance, localWeight = colorVariance, 1
+	}
+	if t.hasWideStripes {
+		residuals = averageOverStripes(tape, residuals)
 	}
 	t.meanDistance += distanceMeanRate * (w.measureDistance(residuals, neighborTaps, localWeight) - t.meanDistance)
 	tape.AddSquaredError(residuals, nil, localWeight*t.exactWeight*network.EmbeddingSize)

@@ -1,6 +1,7 @@
 package gan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,12 +50,19 @@ func (t *trainer) learnPartnerStyle(
 	if err := w.fitGenerator(ctx, student, samples, discriminator, stepCount); err != nil {
 		return nil, err
 	}
+	if !task.GetIsPreview() && !isTeacherPoor && w.measurePatternLoss(generator, samples, patternContrast) > maxPatternLoss {
+		striped, err := w.retrainWithStripes(ctx, samples, discriminator)
+		if err != nil {
+			return nil, err
+		}
+		generator = cmp.Or(striped, generator)
+	}
 	values := generator.ListParameters().AppendValues(nil)
 	if record.CheckValues(values, len(values)) != nil {
 		// A head with huge weights makes the training diverge. That is a poor result, and no reason to retry the task.
 		generator, values = w.newGenerator(), nil
 	}
-	measured := w.measurePartnerFit(generator, samples, discriminator)
+	measured := w.measurePartnerFit(generator, samples, discriminator, patternContrast)
 	measured.PatternLoss = w.measurePatternLoss(generator, samples, patternContrast)
 	result.HeldOutError, result.QualityProblem = measured.Error, measured.describePartnerProblem(isTeacherPoor)
 	var err error
@@ -75,7 +83,7 @@ func (w *workspace) loadWarmStart(
 	var earlier fit
 	values, err := record.Decode(warmStart, &earlier)
 	return err == nil && loadParameters(generator.ListParameters(), values) == nil &&
-		w.measurePartnerFit(generator, samples, discriminator).Error < earlier.Error+maxErrorIncrease
+		w.measurePartnerFit(generator, samples, discriminator, 0).Error < earlier.Error+maxErrorIncrease
 }
 
 func (w *workspace) fitGenerator(

@@ -32,6 +32,8 @@ const (
 	maxBias = 0.45
 	// Good styles measure up to 0.36, and those whose stripes are missing 0.55 or more.
 	maxPatternLoss = 0.45
+	// patternSampleCount garments show a pattern that belongs to the style.
+	patternSampleCount = 8
 	// poorTeacherLogVariance is far above any trained value.
 	poorTeacherLogVariance = 16
 )
@@ -80,7 +82,7 @@ func (w *workspace) measureTeacherFit(style drawer, reals *sampleSet, count int)
 // measurePatternLoss returns the share of expectedContrast that style lacks.
 func (w *workspace) measurePatternLoss(style drawer, samples *sampleSet, expectedContrast float64) float64 {
 	const photoContrast = 0.08 // Prints and folds cause about this much, so less is no pattern of the style.
-	if !w.isColor() || !(expectedContrast > photoContrast/2) {
+	if !w.isColor() || !(expectedContrast > photoContrast) {
 		return 0
 	}
 	return (expectedContrast - w.measurePatternContrast(style, samples)) / (expectedContrast + photoContrast)
@@ -89,15 +91,14 @@ func (w *workspace) measurePatternLoss(style drawer, samples *sampleSet, expecte
 // measurePatternContrast returns the RMS of the ink inside the garments at periods of about 10 to 30 pixels, in the sketches of
 // style or, if that is nil, of samples. The embeddings span 5 pixels, and cannot tell such stripes from a fine texture.
 func (w *workspace) measurePatternContrast(style drawer, samples *sampleSet) float64 {
-	const maxSampleCount, fineSigma, coarseSigma = 8, 2, 6
-	const outlineShare = 0.08 // of the image's side, which covers the widest pens
+	const fineSigma, coarseSigma = 2, 6
 	energy, area := float32(0), float32(1e-9)
-	for index := 0; w.isColor() && index < min(samples.getCount(), maxSampleCount); index++ {
+	for index := 0; w.isColor() && index < min(samples.getCount(), patternSampleCount); index++ {
 		photo, sketch := samples.getPhoto(index), samples.getSketch(index)
 		if style != nil {
 			sketch = style.Draw(photo, uint64(index))
 		}
-		interior := plane.DecodeBytes(photo, w.ImageSize)[0].SelectAbove(0.5).Erode(outlineShare * float32(w.ImageSize))
+		interior := w.selectInterior(photo)
 		ink := plane.DecodeBytes(sketch, w.ImageSize)[0].MultiplyValues(interior)
 		blurInterior := func(sigma float64) plane.Plane {
 			return ink.Blur(sigma).CombineValues(interior.Blur(sigma), func(sum, weight float32) float32 { return sum / (weight + 1e-6) })
@@ -106,6 +107,12 @@ func (w *workspace) measurePatternContrast(style drawer, samples *sampleSet) flo
 		energy, area = energy+band.MultiplyValues(band).MultiplyValues(interior).ComputeMean(), area+interior.ComputeMean()
 	}
 	return math.Sqrt(float64(energy / area))
+}
+
+// selectInterior returns the mask of a prepared photo's garment without its outline.
+func (c *Config) selectInterior(photo []uint8) plane.Plane {
+	const outlineShare = 0.08 // of the image's side, which covers the widest pens
+	return plane.DecodeBytes(photo, c.ImageSize)[0].SelectAbove(0.5).Erode(outlineShare * float32(c.ImageSize))
 }
 
 // encodeVerdictInputs stores in a head's variance what the requester's verdict needs and only this studio can measure: whether the
@@ -127,9 +134,17 @@ func extractVerdictInputs(discriminator *network.Discriminator) (isTeacherPoor b
 }
 
 // measurePartnerFit compares a generator with a partner's discriminator, on photos that the generator did not train on.
-func (w *workspace) measurePartnerFit(style drawer, samples *sampleSet, discriminator *network.Discriminator) fit {
+func (w *workspace) measurePartnerFit(
+	style drawer, samples *sampleSet, discriminator *network.Discriminator, patternContrast float64,
+) fit {
+	// Wide stripes have a contrast of about 0.2, and other styles up to 0.1. Under the wider blur, their phase is no error.
+	const minStripeContrast, stripeSigma = 0.13, 3
+	sigma := 1.0
+	if w.isColor() && patternContrast > minStripeContrast {
+		sigma = stripeSigma
+	}
 	embed := func(b batch) *nn.Tensor { return discriminator.EmbedPhotos(w.tape, b.photos) }
-	return w.measureFit(style, samples, min(samples.countHeldOut(), 16), 1, embed)
+	return w.measureFit(style, samples, min(samples.countHeldOut(), 16), sigma, embed)
 }
 
 // describeTeacherProblem returns the quality verdict of an own style, which is empty for a good one.

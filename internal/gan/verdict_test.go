@@ -15,11 +15,11 @@ type stripeDrawer int
 
 func (stripeDrawer) ListParameters() nn.Parameters { return nil }
 
-func (period stripeDrawer) Draw(prepared []uint8, _ uint64) []uint8 {
+func (period stripeDrawer) Draw(prepared []uint8, seed uint64) []uint8 {
 	const size = 128
 	sketch := make([]uint8, size*size)
 	for index := range sketch {
-		if index/size%int(period) < int(period)/2 {
+		if (index/size+5*int(seed))%int(period) < int(period)/2 {
 			sketch[index] = prepared[index*len(prepared)/len(sketch)] / 2
 		}
 	}
@@ -35,7 +35,7 @@ func createStripedTrainer(t *testing.T) (*trainer, *workspace) {
 	t.Cleanup(w.releaseTape)
 	samples := striped.base.samples
 	for index := range samples.getCount() {
-		copy(samples.getSketch(index), stripeDrawer(16).Draw(samples.getPhoto(index), 0))
+		copy(samples.getSketch(index), stripeDrawer(16).Draw(samples.getPhoto(index), uint64(index)))
 	}
 	striped.base.Fit, striped.base.PatternContrast = fit{TargetRMS: 1}, w.measurePatternContrast(nil, samples)
 	return striped, w
@@ -45,9 +45,18 @@ func TestVerdictReportsMissingWideStripes(t *testing.T) {
 	striped, w := createStripedTrainer(t)
 	require.Empty(t, w.measureTeacherFit(stripeDrawer(16), striped.base.samples, 4).describeTeacherProblem())
 	require.Greater(t, w.measureTeacherFit(stripeDrawer(4), striped.base.samples, 4).PatternLoss, maxPatternLoss)
-	striped.config.GeneratorStepCount = 60
-	_, result := trainGenerator(t, striped, trainPartner(t, striped.config, striped))
-	require.Contains(t, result.GetStyles()[1].GetQualityProblem(), "wide stripes")
+	require.Contains(t, fit{TargetRMS: 1, PatternLoss: 0.6}.describePartnerProblem(false), "wide stripes")
+}
+
+func TestHeadRevealsTheDirectionAndPeriodOfWideStripes(t *testing.T) {
+	striped, w := createStripedTrainer(t)
+	task, discriminator := trainPartner(t, striped.config, striped), network.NewDiscriminator(w.Discriminator)
+	require.NoError(t, loadParameters(discriminator.ListTrunk(), task.GetShared()))
+	require.NoError(t, loadParameters(discriminator.ListHead(), task.GetMembers()[1].GetRow()))
+	wave := w.findStripes(w.computeInteriorEmbedding(striped.base.samples, discriminator))
+	require.NotNil(t, wave.Values)
+	require.Equal(t, slices.Repeat([]float32{1}, w.PlaneSize), wave.GetRow(0))
+	require.Less(t, wave.GetPixel(0, 8), float32(-0.9))
 }
 
 func TestRequesterLearnsThatAPartnersTeacherIsPoor(t *testing.T) {

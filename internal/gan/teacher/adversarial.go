@@ -103,7 +103,7 @@ func (r *run) trainStep() {
 	random, tape := rand.New(rand.NewPCG(r.options.Seed, uint64(r.stepIndex)+1)), &r.tape
 	tape.Reset()
 	photos, targets, reals := r.sampleCrops(random)
-	fakes := r.live.generateSketches(tape, photos, random)
+	fakes := r.live.generateSketches(tape, photos, r.matchTileOffsets(targets, random), random)
 	residuals := tape.Combine(fakes, 1, targets, -1)
 	tape.AddSquaredError(residuals, nil, pixelWeight*r.toneWeight)
 	tape.AddSquaredError(tape.Blur(residuals, r.toneTaps), nil, r.toneWeight)

@@ -70,21 +70,22 @@ func (t *Teacher) Draw(prepared []uint8, seed uint64) []uint8 {
 	tape.ResetForInference()
 	photo := tape.NewInput(nn.NewShape(1, t.size, t.size, finder.ChannelCount))
 	finder.ConvertPrepared(photo.Values, prepared)
-	ink := t.generateSketches(tape, photo, rand.New(rand.NewPCG(seed, 0)))
+	ink := t.generateSketches(tape, photo, nil, rand.New(rand.NewPCG(seed, 0)))
 	return plane.EncodeBytes(plane.Plane{Width: t.size, Height: t.size, Values: ink.Values})
 }
 
-func (t *Teacher) generateSketches(tape *nn.Tape, photos *nn.Tensor, random *rand.Rand) *nn.Tensor {
+// generateSketches reads the tile at one of offsets per photo, or at random ones if offsets is nil.
+func (t *Teacher) generateSketches(tape *nn.Tape, photos *nn.Tensor, offsets []int, random *rand.Rand) *nn.Tensor {
 	blocks := tape.MoveSpaceToDepth(photos, unet.BlockSize)
-	return tape.Clamp(t.network.Apply(tape, tape.ConcatenateChannels(blocks, t.sampleTexture(tape, blocks, random))), 0, 1)
+	return tape.Clamp(t.network.Apply(tape, tape.ConcatenateChannels(blocks, t.sampleTexture(tape, blocks, offsets, random))), 0, 1)
 }
 
 // sampleTexture returns white noise and the tile for each block, multiplied by the garment's mask.
-func (t *Teacher) sampleTexture(tape *nn.Tape, blocks *nn.Tensor, random *rand.Rand) *nn.Tensor {
+func (t *Teacher) sampleTexture(tape *nn.Tape, blocks *nn.Tensor, offsets []int, random *rand.Rand) *nn.Tensor {
 	const channelCount = noiseCount + tileChannelCount
-	texture, offsets := tape.NewInput(blocks.WithChannels(channelCount)), make([]int, blocks.BatchSize)
-	for index := range offsets {
-		offsets[index] = random.IntN(tileSize * tileSize)
+	texture := tape.NewInput(blocks.WithChannels(channelCount))
+	for len(offsets) < blocks.BatchSize {
+		offsets = append(offsets, random.IntN(tileSize*tileSize))
 	}
 	visitGarmentBlocks := func(visit func(textureIndex, tileIndex int, mask float32)) {
 		for pixel := range blocks.CountPixels() {

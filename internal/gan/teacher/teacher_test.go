@@ -11,6 +11,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
 const testSize = 48
@@ -122,5 +123,24 @@ func TestDecodeRefusesDamage(t *testing.T) {
 	} {
 		_, err := Decode(damaged)
 		require.Error(t, err, name)
+	}
+}
+
+func TestTileStartsFromTheFundamentalOfWideStripesInTheirPhase(t *testing.T) {
+	const period = 16
+	pairs := phototest.DrawPairs(7, 4, testSize, 1, false)
+	for index := range pairs.Sketches {
+		pairs.Sketches[index] = uint8(200 * ((index/testSize + 2*(index/testSize/testSize)) % period / (period / 2)))
+	}
+	r, err := newRun(pairs, Options{})
+	require.NoError(t, err)
+	require.Equal(t, wave{0, tilePeriod / period}, r.waves[0])
+	targets := r.tape.NewInput(nn.NewShape(pairs.GetCount(), testSize, testSize, 1))
+	convertInk(targets.Values, pairs.Sketches)
+	offsets := r.matchTileOffsets(targets, rand.New(rand.NewPCG(1, 1)))
+	require.Len(t, offsets, pairs.GetCount())
+	for image, offset := range offsets {
+		stripeCenter := 3*period/4 - 2*image
+		require.Greater(t, real(computePhasor(r.waves[0].getPhase(0, offset/tileSize*2+stripeCenter))), 0.7)
 	}
 }

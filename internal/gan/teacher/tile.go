@@ -17,30 +17,87 @@ const (
 	tilePeriod = tileSize * unet.BlockSize
 	// minProminence is the power of a hatch's frequency relative to the lower and higher frequencies in its direction.
 	minProminence = 1.5
+	// minStripeProminence is above any peak of outlines. Regular stripes have about 100.
+	minStripeProminence = 10
 )
 
-// initializeTile starts each plane of the tile as one of the periodic patterns of the sketches, if they have any. Gradient
-// descent from noise forms only short, crooked stripes.
-func (r *run) initializeTile(random *rand.Rand) {
-	tile, prominences := r.live.tile, computeProminences(r.measureSpectrum())
-	nn.FillNormal(tile.Values, 0.1, random)
-	for planeIndex := range tileChannelCount / blockArea {
-		peak := slices.Index(prominences, slices.Max(prominences))
-		if prominences[peak] < minProminence {
-			return
+// wave is a periodic pattern, in cycles per tile.
+type wave struct{ cyclesX, cyclesY int }
+
+// getPhase returns the wave's phase at a pixel, in units of 1/tilePeriod of a cycle.
+func (w wave) getPhase(x, y int) int {
+	return ((w.cyclesX+tilePeriod)*x + (w.cyclesY+tilePeriod)*y) % tilePeriod
+}
+
+func computePhasor(phase int) complex128 { return cmplx.Rect(1, 2*math.Pi*float64(phase)/tilePeriod) }
+
+// findWaves returns the periodic patterns of the sketches, at most one for each plane of the tile.
+func (r *run) findWaves() (waves []wave) {
+	powers := r.measureSpectrum()
+	prominences := computeProminences(powers)
+	// The harmonics of wide stripes are more prominent than their fundamental, so unmistakable peaks are ordered by their power.
+	for index, prominence := range prominences {
+		if prominence >= minStripeProminence {
+			prominences[index] += powers[index]
 		}
-		cyclesX, cyclesY := peak%tilePeriod, peak/tilePeriod
+	}
+	for len(waves) < tileChannelCount/blockArea && slices.Max(prominences) >= minProminence {
+		const half = tilePeriod / 2
+		peak := slices.Index(prominences, slices.Max(prominences))
+		found := wave{(peak+half)%tilePeriod - half, (peak/tilePeriod+half)%tilePeriod - half}
+		for neighbor := range 9 {
+			x, y := found.cyclesX+neighbor%3-1, found.cyclesY+neighbor/3-1
+			prominences[getFrequencyIndex(x, y)], prominences[getFrequencyIndex(-x, -y)] = 0, 0
+		}
+		waves = append(waves, found)
+	}
+	return waves
+}
+
+// initializeTile starts each plane of the tile as one of the waves. Gradient descent from noise forms only short, crooked stripes.
+func (r *run) initializeTile(random *rand.Rand) {
+	tile := r.live.tile
+	nn.FillNormal(tile.Values, 0.1, random)
+	for planeIndex, pattern := range r.waves {
 		for pixel := range tilePeriod * tilePeriod {
 			x, y := pixel%tilePeriod, pixel/tilePeriod
 			channel := planeIndex*blockArea + y%unet.BlockSize*unet.BlockSize + x%unet.BlockSize
-			wave := math.Cos(2 * math.Pi * float64(cyclesX*x+cyclesY*y) / tilePeriod)
-			tile.Values[tile.GetOffset(0, y/unet.BlockSize, x/unet.BlockSize)+channel] = 0.6 * float32(wave)
-		}
-		for neighbor := range 9 {
-			x, y := cyclesX+neighbor%3-1, cyclesY+neighbor/3-1
-			prominences[getFrequencyIndex(x, y)], prominences[getFrequencyIndex(-x, -y)] = 0, 0
+			value := real(computePhasor(pattern.getPhase(x, y)))
+			tile.Values[tile.GetOffset(0, y/unet.BlockSize, x/unet.BlockSize)+channel] = 0.6 * float32(value)
 		}
 	}
+}
+
+// matchTileOffsets returns for each of targets an offset at which the tile's wide waves have its phases, or nil if no wave is
+// wide. The tone loss sees wide stripes through its blur, so it turns them gray if their phase is random.
+func (r *run) matchTileOffsets(targets *nn.Tensor, random *rand.Rand) (offsets []int) {
+	const maxCycleCount, candidateCount = 4.5, 32 // A period of 10.7 pixels, and several candidates per phase of one wave
+	wide := slices.DeleteFunc(slices.Clone(r.waves), func(w wave) bool {
+		return math.Hypot(float64(w.cyclesX), float64(w.cyclesY)) > maxCycleCount
+	})
+	for image := 0; image < targets.BatchSize && len(wide) > 0; image++ {
+		var candidates [candidateCount]int
+		var correlations [candidateCount]float64
+		for index := range candidates {
+			candidates[index] = random.IntN(tileSize * tileSize)
+		}
+		for _, pattern := range wide {
+			var inkByPhase [tilePeriod]float32
+			for pixel, ink := range targets.Values[targets.GetOffset(image, 0, 0):][:targets.Width*targets.Height] {
+				inkByPhase[pattern.getPhase(pixel%targets.Width, pixel/targets.Width)] += ink
+			}
+			var coefficient complex128
+			for phase, ink := range inkByPhase {
+				coefficient += complex(float64(ink), 0) * computePhasor(phase)
+			}
+			for index, offset := range candidates {
+				shift := pattern.getPhase(offset%tileSize*unet.BlockSize, offset/tileSize*unet.BlockSize)
+				correlations[index] += real(coefficient * computePhasor(shift))
+			}
+		}
+		offsets = append(offsets, candidates[slices.Index(correlations[:], slices.Max(correlations[:]))])
+	}
+	return offsets
 }
 
 func getFrequencyIndex(cyclesX, cyclesY int) int {

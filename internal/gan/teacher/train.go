@@ -70,6 +70,8 @@ type run struct {
 
 	// prepared holds each pair's prepared photo, and registered its sketch in the frame of the photo.
 	prepared, registered [][]uint8
+	// waves are the periodic patterns of the sketches.
+	waves []wave
 	// toneTaps blurs the tone loss. fineTaps minus coarseTaps is a band-pass filter for lines.
 	toneTaps, fineTaps, coarseTaps []float32
 	toneWeight, edgeWeight         float32
@@ -148,7 +150,7 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 			return nil, err
 		}
 	}
-	if start != options.Previous {
+	if r.waves = r.findWaves(); start != options.Previous {
 		r.initializeTile(random)
 	}
 	r.live.network.AddToOptimizer(r.optimizer, generatorRate, generatorRate/5)
