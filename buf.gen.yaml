@@ -16,6 +16,7 @@ plugins:
       - sketchmix.v1.SessionResponse
       - sketchmix.v1.UploadDeltaRequest
       - sketchmix.v1.UploadDeltaResponse
+      - sketchmix.v1.GetVersionsRequest
       - sketchmix.v1.GetVersionsResponse
       - sketchmix.v1.AuditEvent
       - sketchmix.state.v1.Command

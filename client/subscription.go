@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -266,7 +267,7 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 func (s *subscription) takeEarlyVersions(mix *trackedMix) (accepted []*apiv1.Version) {
 	mix.earlyVersions = slices.DeleteFunc(mix.earlyVersions, func(version *apiv1.Version) bool {
 		isDue := version.GetReceipt().GetVersion() <= mix.position.Version+1
-		if isDue && s.acceptResponse(mix, &apiv1.GetVersionsResponse{Version: version}) {
+		if isDue && s.acceptResponse(mix, &apiv1.GetVersionsResponse{Version: version}, nil) {
 			accepted = append(accepted, version)
 		}
 		return isDue
@@ -275,9 +276,15 @@ func (s *subscription) takeEarlyVersions(mix *trackedMix) (accepted []*apiv1.Ver
 	return accepted
 }
 
-// acceptResponse reports whether response is the next to deliver.
-func (s *subscription) acceptResponse(mix *trackedMix, response *apiv1.GetVersionsResponse) bool {
-	if !mix.position.isContinuedBy(response) || mix.position.advanceVersion(response) != nil {
+// acceptResponse reports whether response is the next to deliver. verifiedAfter is nil, or the hash after which a download
+// has already verified it.
+func (s *subscription) acceptResponse(mix *trackedMix, response *apiv1.GetVersionsResponse, verifiedAfter []byte) bool {
+	switch receipt := getReceipt(response); {
+	case !mix.position.isContinuedBy(response):
+		return false
+	case len(verifiedAfter) > 0 && bytes.Equal(verifiedAfter, mix.position.Hash):
+		mix.position.Version, mix.position.Hash = receipt.GetVersion(), receipt.GetHash()
+	case mix.position.advanceVersion(response) != nil:
 		return false
 	}
 	s.client.config.Observer.ObserveDelivery(mix.position.Mix, getReceipt(response))
@@ -304,9 +311,10 @@ func (s *subscription) startDownloads() {
 }
 
 func (s *subscription) downloadMix(mix *trackedMix, download *versionDownload) {
-	position := download.known
+	position, previous := download.known, download.known
 	download.visit = func(response *apiv1.GetVersionsResponse) error {
-		s.runLocked(func() { s.deliverResponse(mix, response) })
+		s.runLocked(func() { s.deliverResponse(mix, response, previous.Hash) })
+		previous = download.known
 		return nil
 	}
 	err := download.run(s.ctx)
@@ -327,10 +335,10 @@ func (s *subscription) downloadMix(mix *trackedMix, download *versionDownload) {
 	})
 }
 
-func (s *subscription) deliverResponse(mix *trackedMix, response *apiv1.GetVersionsResponse) {
+func (s *subscription) deliverResponse(mix *trackedMix, response *apiv1.GetVersionsResponse, verifiedAfter []byte) {
 	// A version ahead of the status arrives again with its own event, or with the download that follows that event.
 	if s.mixes[mix.position.Mix] != mix || getReceipt(response).GetVersion() > mix.status.GetVersion() ||
-		!s.acceptResponse(mix, response) {
+		!s.acceptResponse(mix, response, verifiedAfter) {
 		return
 	}
 	delivery := Event{Spec: mix.spec, Status: mix.status, Checkpoint: response.GetCheckpoint()}

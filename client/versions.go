@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"connectrpc.com/connect"
+	"io"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/model"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 // ErrBrokenChain reports a version that does not continue the hash chain that the client holds.
@@ -50,13 +51,26 @@ func (d *versionDownload) runAttempt(ctx context.Context, conn, route *connectio
 		Resume: d.chunks.getPosition(),
 	}
 	d.chunks = cmp.Or(d.chunks, new(chunkBuffer))
-	stream, err := route.service.GetVersions(ctx, connect.NewRequest(request))
+	requests := []rpc.Message{request}
+	stream, err := route.openStream(ctx, apiv1connect.CoordinatorServiceGetVersionsProcedure,
+		func(context.Context) (next rpc.Message, err error) {
+			if len(requests) == 0 {
+				return nil, io.EOF
+			}
+			next, requests = requests[0], nil
+			return next, nil
+		})
 	if err != nil {
 		return err
 	}
-	defer func() { _ = stream.Close() }()
-	for d.visitErr == nil && stream.Receive() {
-		response := stream.Msg()
+	defer stream.Close()
+	for d.visitErr == nil {
+		response := new(apiv1.GetVersionsResponse)
+		if err := stream.Receive(response.UnmarshalVT); err == io.EOF { //nolint:errorlint // A failure may wrap io.EOF.
+			break
+		} else if err != nil {
+			return err
+		}
 		if chunk := response.GetChunk(); chunk != nil {
 			conn.hasPartialTransfer.Store(true)
 			if isComplete, err := d.chunks.addChunk(chunk, response); err != nil {
@@ -73,7 +87,7 @@ func (d *versionDownload) runAttempt(ctx context.Context, conn, route *connectio
 		d.client.prepareLargeDownloads(conn, response)
 		d.visitErr = d.visit(response)
 	}
-	return stream.Err()
+	return nil
 }
 
 func getReceipt(response *apiv1.GetVersionsResponse) *apiv1.Receipt {
