@@ -14,7 +14,7 @@ const (
 	minGCPercent, maxGCPercent                         = 40, 600
 	heapCheckInterval                                  = 50 * time.Millisecond
 	// It also grows with the connections, however idle they are. The goroutine stacks measure them.
-	growthBytesPerStackByte = 16
+	growthBytesPerStackByte = 48
 )
 
 // tuneHeap adjusts the process's garbage collector until ctx ends, unless GOGC is set. The default, which doubles the

@@ -19,6 +19,10 @@ type Batch interface {
 	Reader
 	// Set stores value under key. value must not be empty, and must not be modified afterwards.
 	Set(key, value []byte)
+	// GetBuffered is Get whose result may use the memory of *buffer, which it grows if necessary.
+	GetBuffered(key []byte, buffer *[]byte) ([]byte, error)
+	// SetShortLived is Set for a value that is soon replaced, and no larger than the commands that led to it.
+	SetShortLived(key, value []byte)
 	// InsertFromCommand is Set for a short-lived value with which the batch's command at commandIndex ends. The store may
 	// refer to its copy of the command instead of writing the value again. key must be absent.
 	InsertFromCommand(key, value []byte, commandIndex int)

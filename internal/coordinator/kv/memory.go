@@ -32,6 +32,12 @@ func (m Memory) Scan(lower, upper []byte, visit func(key, value []byte) bool) er
 // Set implements Batch.
 func (m Memory) Set(key, value []byte) { m[string(key)] = bytes.Clone(value) }
 
+// GetBuffered implements Batch.
+func (m Memory) GetBuffered(key []byte, _ *[]byte) ([]byte, error) { return m.Get(key) }
+
+// SetShortLived implements Batch.
+func (m Memory) SetShortLived(key, value []byte) { m.Set(key, value) }
+
 // InsertFromCommand implements Batch. It panics if key is present.
 func (m Memory) InsertFromCommand(key, value []byte, _ int) {
 	if m[string(key)] != nil {

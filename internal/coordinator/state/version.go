@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -87,22 +88,18 @@ func (t *transaction) storeVersions() {
 }
 
 // computeVersion writes only to p and to its mix.
-func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
+func (p *pendingVersion) computeVersion(store kv.Batch) (err error) {
 	mix, receipt := p.mix, p.version.Receipt
-	var deltas [][]byte
-	for _, index := range p.memberIndices {
-		payload, err := store.Get(mix.getDeltaKey(index))
-		if err != nil {
-			return err
+	if mix.layout.IsPerMember(receipt.Phase) {
+		for _, index := range p.memberIndices {
+			payload, err := store.Get(mix.getDeltaKey(index))
+			if err != nil {
+				return err
+			}
+			p.version.Rows = append(p.version.Rows, &apiv1.Row{MemberIndex: uint32(index), Payload: bytes.Clone(payload)})
 		}
-		if mix.layout.IsPerMember(receipt.Phase) {
-			p.version.Rows = append(p.version.Rows, &apiv1.Row{MemberIndex: uint32(index), Payload: payload})
-		} else {
-			deltas = append(deltas, payload)
-		}
-	}
-	if len(deltas) > 0 {
-		if err := p.computeUpdate(store, deltas); err != nil {
+	} else if len(p.memberIndices) > 0 {
+		if err := p.computeUpdate(store); err != nil {
 			return fmt.Errorf("average round %d of mix %d: %w", receipt.Round, mix.Spec.Number, err)
 		}
 		receipt.UpdateDigest = model.Digest(p.version.Update)
@@ -127,7 +124,22 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 	return p.foldVersions(store)
 }
 
-func (p *pendingVersion) computeUpdate(store kv.Reader, deltas [][]byte) (err error) {
+// inputBuffers is the memory for the inputs of one update.
+type inputBuffers struct {
+	deltas   [apiv1.MaxCohortSize][]byte
+	residual []byte
+}
+
+var inputBufferPool = sync.Pool{New: func() any { return new(inputBuffers) }}
+
+func (p *pendingVersion) computeUpdate(store kv.Batch) (err error) {
+	buffers, deltas := inputBufferPool.Get().(*inputBuffers), make([][]byte, len(p.memberIndices))
+	defer inputBufferPool.Put(buffers)
+	for i, index := range p.memberIndices {
+		if deltas[i], err = store.GetBuffered(p.mix.getDeltaKey(index), &buffers.deltas[i]); err != nil {
+			return err
+		}
+	}
 	receipt, budgetBytes := p.version.Receipt, int(p.mix.Spec.Request.BudgetBytes)
 	if p.mix.Spec.FeatureLevel < 2 {
 		p.version.Update, err = p.mix.layout.AverageDeltas(receipt.Phase, deltas, budgetBytes)
@@ -137,7 +149,7 @@ func (p *pendingVersion) computeUpdate(store kv.Reader, deltas [][]byte) (err er
 		BaseVersion: receipt.Version - 1, BudgetBytes: budgetBytes, Payloads: deltas, Norms: p.norms, NormLimit: receipt.NormLimit,
 	}
 	if round.BaseVersion > 0 {
-		if round.Residual, err = store.Get(p.mix.getResidualKey()); err != nil {
+		if round.Residual, err = store.GetBuffered(p.mix.getResidualKey(), &buffers.residual); err != nil {
 			return err
 		}
 	}
@@ -197,13 +209,17 @@ func (t *transaction) storeVersion(pending *pendingVersion) {
 	t.batch.Set(mix.getReceiptKey(receipt.Round), pending.encodedReceipt)
 	t.batch.Set(mix.getVersionKey(receipt.Version), pending.encodedVersion)
 	t.addDigestToStateHash(pending.receiptDigest)
-	if pending.residual != nil {
+	switch {
+	// An update is about as large as each of at least two deltas. The residual of sparse deltas is many times larger.
+	case len(pending.residual) > apiv1.MinCohortSize*len(pending.version.Update):
 		t.batch.Set(mix.getResidualKey(), pending.residual)
-	} else if pending.norms != nil {
+	case pending.residual != nil:
+		t.batch.SetShortLived(mix.getResidualKey(), pending.residual)
+	case pending.norms != nil:
 		t.batch.Delete(mix.getResidualKey())
 	}
 	for _, head := range pending.heads {
-		t.batch.Set(mix.getHeadKey(int(head.MemberIndex)), bytes.Clone(head.Payload))
+		t.batch.Set(mix.getHeadKey(int(head.MemberIndex)), head.Payload)
 	}
 	if pending.checkpoint != nil {
 		t.deleteVersions(mix, pending.firstFoldedVersion, mix.CheckpointVersion)

@@ -41,6 +41,7 @@ type storeBatch struct {
 	suffixIndexes map[string]int
 	hasSuffixes   [partitionCount]bool
 	suffixBytes   int
+	shortLived    []bufferedWrite
 	deferredWrite kv.DeferredWrite
 	shouldPurge   bool
 	// err is the first error of a write. It fails the commit.
@@ -54,14 +55,16 @@ func (b *storeBatch) addCommands(entry protocol.Position, batch protocol.Batch) 
 	}
 }
 
-func (b *storeBatch) Get(key []byte) ([]byte, error) {
+func (b *storeBatch) Get(key []byte) ([]byte, error) { return b.GetBuffered(key, new([]byte)) }
+
+func (b *storeBatch) GetBuffered(key []byte, buffer *[]byte) ([]byte, error) {
 	if index, isInserted := b.findSuffix(key); isInserted {
 		return b.suffixes[index].value, nil
 	}
 	if value, isWritten := b.findWrite(key); isWritten {
 		return value, nil
 	}
-	return b.store.Get(key)
+	return b.store.getBuffered(key, buffer)
 }
 
 func (b *storeBatch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
@@ -88,6 +91,12 @@ func (b *storeBatch) Set(key, value []byte) {
 	if b.checkSizes(key, value) {
 		b.removeSuffix(key)
 		b.addWrite(string(key), value)
+	}
+}
+
+func (b *storeBatch) SetShortLived(key, value []byte) {
+	if b.Set(key, value); int64(len(value)) > b.store.log.segmentBytes/minShortLivedDivisor {
+		b.shortLived = append(b.shortLived, bufferedWrite{string(key), value})
 	}
 }
 

@@ -34,7 +34,7 @@ import (
 const (
 	// formatVersion covers identity.json, the log, the entry payloads and the store's own keys. Version 2 adds
 	// segmentHeader.FirstSequence and logValuesKey, whose absence means the same in both. Version 3 adds suspension and
-	// the protocol version to memberships, and admits commands that an older release would apply differently.
+	// the protocol version to memberships, adds kindValue, and admits commands that an older release would apply differently.
 	formatVersion = 3
 
 	replicaName         = "replica"

@@ -143,7 +143,13 @@ func (d *Disk) GetState() protocol.DiskState {
 
 // AppendTask writes to the log and returns once the write is durable. After an error the Disk must be closed.
 func (d *Disk) AppendTask(task protocol.AppendTask) error {
-	err := d.log.appendTask(task)
+	err := d.useStore(func(current *store) error {
+		values := current.takeShortLivedValues()
+		if err := d.log.appendTask(task, values...); err != nil || len(values) == 0 {
+			return err
+		}
+		return current.replaceWithLogValues(values)
+	})
 	if err == nil && d.log.pool.hasExcessSegments() {
 		if d.options.RunInBackground == nil {
 			err = d.log.pool.removeExcessSegments()

@@ -50,7 +50,7 @@ func (s *store) moveSparseValues() error {
 	}
 	s.bufferMutex.RUnlock()
 	for _, next := range moves {
-		data, err := next.readBytes(next.segment)
+		data, err := next.readBytes(next.segment, new([]byte))
 		if err != nil {
 			return err
 		}
@@ -96,6 +96,9 @@ func (s *store) swapBuffers() (writes *writeBuffer, logValues []byte, checkpoint
 	if s.drainErr != nil || s.checkpoint == nil {
 		return nil, nil, nil
 	}
+	s.shortLivedMutex.Lock()
+	s.shortLived = nil
+	s.shortLivedMutex.Unlock()
 	writes, checkpoint = s.active, s.checkpoint
 	s.active, s.draining, s.checkpoint = new(writeBuffer), writes, nil
 	s.unusedSegments = append(s.unusedSegments, s.logValues.takeEmptySegments()...)
@@ -142,7 +145,7 @@ func (s *store) scanSnapshot(visit func(key, value []byte) bool) error {
 
 func scanLogValues(index *logValueIndex, visit func(key, value []byte) bool) (shouldContinue bool, err error) {
 	for _, key := range slices.Sorted(maps.Keys(index.values)) {
-		value, err := index.readValue([]byte(key))
+		value, err := index.readValue([]byte(key), new([]byte))
 		if err != nil || !visit(buildUserKey([]byte(key)), value) {
 			return false, err
 		}

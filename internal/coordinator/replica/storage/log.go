@@ -43,8 +43,8 @@ type segmentLog struct {
 	evictedIndex uint64
 }
 
-// appendTask makes task durable and then visible to readers.
-func (l *segmentLog) appendTask(task protocol.AppendTask) error {
+// appendTask makes task and values durable, and then task visible to readers.
+func (l *segmentLog) appendTask(task protocol.AppendTask, values ...shortLivedValue) error {
 	state := l.state
 	if task.ShouldStartPurge {
 		l.pool.purgeSegments(l.writer.Sequence)
@@ -78,6 +78,9 @@ func (l *segmentLog) appendTask(task protocol.AppendTask) error {
 			term: next.term, segment: l.writer.Sequence, offset: l.writer.offset, sizeBytes: next.getSizeBytes(), cached: entry,
 		}
 		l.writer.writeRecord(next)
+	}
+	for i := range values {
+		values[i].location = l.writer.writeValue(values[i].value)
 	}
 	if err := l.writer.commitGroup(state); err != nil {
 		return err

@@ -32,8 +32,9 @@ type logValue struct {
 	sizeBytes, checksum uint32
 }
 
-func (v logValue) readBytes(segment *pinnedSegment) ([]byte, error) {
-	data := make([]byte, v.sizeBytes)
+func (v logValue) readBytes(segment *pinnedSegment, buffer *[]byte) ([]byte, error) {
+	*buffer = slices.Grow((*buffer)[:0], int(v.sizeBytes))
+	data := (*buffer)[:v.sizeBytes]
 	_, err := segment.ReadAt(data, int64(v.offset))
 	if err == nil && crc32.Checksum(data, crcTable) != v.checksum {
 		err = newCorruptionError("it fails its checksum")
@@ -93,7 +94,7 @@ func (index *logValueIndex) removeValue(key string) bool {
 }
 
 // readValue returns nil if key is absent.
-func (index *logValueIndex) readValue(key []byte) ([]byte, error) {
+func (index *logValueIndex) readValue(key []byte, buffer *[]byte) ([]byte, error) {
 	if !index.isPartitionUsed[findPartition(key)] {
 		return nil, nil
 	}
@@ -101,7 +102,7 @@ func (index *logValueIndex) readValue(key []byte) ([]byte, error) {
 	if !isPresent {
 		return nil, nil
 	}
-	return value.readBytes(index.segments[value.segment].pinnedSegment)
+	return value.readBytes(index.segments[value.segment].pinnedSegment, buffer)
 }
 
 // copyRange adds the values in [lower, upper) to target.
@@ -111,7 +112,7 @@ func (index *logValueIndex) copyRange(target map[string][]byte, lower, upper []b
 	}
 	for key := range index.values {
 		if err == nil && isInRange(key, lower, upper) {
-			target[key], err = index.readValue([]byte(key))
+			target[key], err = index.readValue([]byte(key), new([]byte))
 		}
 	}
 	return err

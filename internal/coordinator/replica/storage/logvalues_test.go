@@ -22,7 +22,7 @@ import (
 const (
 	logDirectory = "/data/replica/log"
 	// The first byte of a slotMachine command is its operation, and the next two are its key. The rest is its value.
-	operationInsert, operationSet, operationDelete = 'i', 's', 'd'
+	operationInsert, operationSet, operationSetShortLived, operationDelete = 'i', 's', 'l', 'd'
 )
 
 // slotMachine inserts, sets and deletes keys.
@@ -30,13 +30,16 @@ type slotMachine struct{ setMachine }
 
 func applySlotCommand(batch kv.Batch, command []byte, commandIndex int) {
 	key, value := command[1:3], command[3:]
-	if command[0] == operationSet {
+	switch command[0] {
+	case operationSet:
 		batch.Set(key, value)
-		return
-	}
-	batch.Delete(key)
-	if command[0] == operationInsert {
+	case operationSetShortLived:
+		batch.SetShortLived(key, value)
+	case operationInsert:
+		batch.Delete(key)
 		batch.InsertFromCommand(key, value, commandIndex)
+	default:
+		batch.Delete(key)
 	}
 }
 
@@ -146,13 +149,14 @@ func TestValuesInTheLogSurviveFlushesPowerLossesAndSnapshots(t *testing.T) {
 		tested := createSlotReplica(t, buildOptions(fs, "/data"))
 		defer func() { require.NoError(t, tested.disk.Close()) }()
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		operations := rapid.SampledFrom([]string{"iiisd", "illsd"}).Draw(t, "operations")
 		commitEntries := func(t *rapid.T) {
 			for range rapid.IntRange(1, 24).Draw(t, "entry count") {
 				commands := make([][]byte, 1+random.IntN(3))
 				for i := range commands {
 					// High keys are rarely written, so their values outlive their segments.
 					value := bytes.Repeat(fmt.Append(nil, random.Uint32()), 1+random.IntN(20))
-					commands[i] = buildSlotCommand("iiisd"[random.IntN(5)], byte(min(12, random.ExpFloat64()*3)), value)
+					commands[i] = buildSlotCommand(operations[random.IntN(5)], byte(min(12, random.ExpFloat64()*3)), value)
 				}
 				tested.commitCommands(commands...)
 			}

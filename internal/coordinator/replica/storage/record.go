@@ -31,6 +31,8 @@ const (
 	kindReset
 	// kindMarker commits its group. Its payload is a logState.
 	kindMarker
+	// kindValue holds a value of the store. A replay ignores it.
+	kindValue
 )
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -56,6 +58,8 @@ func (r record) appendHeader(buffer []byte) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], crcTable))
 }
 
+func getPayloadChecksum(header []byte) uint32 { return binary.LittleEndian.Uint32(header[40:]) }
+
 func hasValidHeader(data []byte) bool {
 	return len(data) >= recordHeaderBytes && crc32.Checksum(data[:44], crcTable) == binary.LittleEndian.Uint32(data[44:])
 }
@@ -66,7 +70,7 @@ func parseRecord(data []byte) (record, bool) {
 		return record{}, false
 	}
 	end := recordHeaderBytes + int64(binary.LittleEndian.Uint32(data[32:]))
-	if end > int64(len(data)) || crc32.Checksum(data[recordHeaderBytes:end], crcTable) != binary.LittleEndian.Uint32(data[40:]) {
+	if end > int64(len(data)) || crc32.Checksum(data[recordHeaderBytes:end], crcTable) != getPayloadChecksum(data) {
 		return record{}, false
 	}
 	return record{

@@ -155,7 +155,7 @@ func (r *logReplay) replayGroup(group []record, sequence uint64) error {
 	offset := r.intactBytes
 	for _, next := range group {
 		switch next.kind {
-		case kindSegment:
+		case kindSegment, kindValue:
 		case kindReset:
 			r.entries = nil
 		case kindEntry:

@@ -51,6 +51,10 @@ type store struct {
 	// checkpoint describes the store with active. It is nil if nothing was committed since the last drain.
 	checkpoint *protocol.Checkpoint
 
+	shortLivedMutex sync.Mutex // guards shortLived
+	// shortLived are writes of active that wait for the log.
+	shortLived []bufferedWrite
+
 	rewriteMutex sync.Mutex // is held during rewriteValues
 	flushMutex   sync.Mutex // is held during flushWrites
 	drainMutex   sync.Mutex // is held during a drain, and guards the fields below
@@ -137,10 +141,12 @@ func (s *store) closeStore(onClosed func(error)) {
 	s.releaseReference()
 }
 
-func (s *store) Get(key []byte) (value []byte, err error) {
+func (s *store) Get(key []byte) ([]byte, error) { return s.getBuffered(key, new([]byte)) }
+
+func (s *store) getBuffered(key []byte, buffer *[]byte) (value []byte, err error) {
 	err = s.useDatabase(func(db *pebble.DB) error {
 		var isKnown bool
-		if value, isKnown, err = s.findRecentValue(key); !isKnown {
+		if value, isKnown, err = s.findRecentValue(key, buffer); !isKnown {
 			value, err = getValue(db, buildUserKey(key))
 		}
 		return err
@@ -149,10 +155,10 @@ func (s *store) Get(key []byte) (value []byte, err error) {
 }
 
 // findRecentValue reports false if db has the answer.
-func (s *store) findRecentValue(key []byte) (value []byte, isKnown bool, err error) {
+func (s *store) findRecentValue(key []byte, buffer *[]byte) (value []byte, isKnown bool, err error) {
 	s.bufferMutex.RLock()
 	defer s.bufferMutex.RUnlock()
-	if value, err = s.logValues.readValue(key); value != nil || err != nil {
+	if value, err = s.logValues.readValue(key, buffer); value != nil || err != nil {
 		return value, true, err
 	}
 	if value, isKnown = s.active.findWrite(key); !isKnown {
@@ -188,6 +194,9 @@ func (s *store) commitBatch(batch *storeBatch, checkpoint protocol.Checkpoint) e
 	s.bufferMutex.Lock()
 	defer s.bufferMutex.Unlock()
 	s.checkpoint = &checkpoint
+	s.shortLivedMutex.Lock()
+	s.shortLived = append(s.shortLived, batch.shortLived...)
+	s.shortLivedMutex.Unlock()
 	// The partitions that have values in the log share its index. Each other one is independent.
 	var logPartitions, otherPartitions []int
 	for index := range batch.partitions {
