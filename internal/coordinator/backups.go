@@ -33,6 +33,14 @@ func (s backupSource) GetRoster() (roster *apiv1.Roster) {
 	return roster
 }
 
+func (s backupSource) CountErasures() (count uint64) {
+	_ = s.owner.stateMachine.View(func(machine *state.Machine, _ kv.Reader) error {
+		count = machine.CountUnsealedErasures()
+		return nil
+	})
+	return count
+}
+
 func (n *node) newBackupScheduler() *backup.Scheduler {
 	schedule := n.config.Backups
 	schedule.Directory = cmp.Or(schedule.Directory, filepath.Join(n.config.Home, "backups"))

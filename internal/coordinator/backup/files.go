@@ -2,8 +2,9 @@
 //
 //	NODE-20270108T060000Z.backup  the replicated state at that time
 //	NODE.roster                   the studios and their consent, rewritten within seconds of each change
+//	NODE.erasures                 the Source.CountErasures that all backups reflect, unless that is 0
 //
-// Both are encrypted with pki.Credentials.EncryptStream.
+// The first two are encrypted with pki.Credentials.EncryptStream.
 package backup
 
 import (
@@ -14,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,6 +29,7 @@ import (
 
 const (
 	backupSuffix, rosterSuffix = ".backup", ".roster"
+	erasuresSuffix             = ".erasures"
 	timeLayout                 = "20060102T150405Z"
 	// minFreeBytes stays free for the node's log and store, which often share the disk.
 	minFreeBytes = 512 << 20
@@ -87,6 +90,26 @@ func (s *Scheduler) listBackupTimes() (times []time.Time, err error) {
 		}
 	}
 	return times, err
+}
+
+func (s *Scheduler) readErasureCount() uint64 {
+	text, _ := os.ReadFile(filepath.Join(s.schedule.Directory, s.nodeName+erasuresSuffix))
+	count, _ := strconv.ParseUint(string(text), 10, 64)
+	return count
+}
+
+// removeOtherBackups keeps only the backup of keptTime, which reflects erasureCount.
+func (s *Scheduler) removeOtherBackups(keptTime time.Time, erasureCount uint64) error {
+	times, err := s.listBackupTimes()
+	for _, other := range times {
+		if !other.Equal(keptTime) {
+			err = errors.Join(err, os.Remove(filepath.Join(s.schedule.Directory, s.formatBackupName(other))))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(filepath.Join(s.schedule.Directory, s.nodeName+erasuresSuffix), fmt.Append(nil, erasureCount))
 }
 
 // writeEncrypted reuses one temporary name for each kind of file, so that crashes leave no growing remains.

@@ -44,6 +44,8 @@ type Schedule struct {
 type Source interface {
 	// GetRoster returns nil while the node has not caught up.
 	GetRoster() *apiv1.Roster
+	// CountErasures changes when the earlier backups hold readable heads of a removed studio. It is 0 if none ever did.
+	CountErasures() uint64
 	WriteBackup(ctx context.Context, writer io.Writer) error
 }
 
@@ -116,13 +118,18 @@ func (s *Scheduler) writeBackups(ctx context.Context) {
 		lastTime = times[len(times)-1]
 	}
 	s.recordBackup(lastTime, nil)
-	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
-		if time.Since(lastTime).Abs() < s.schedule.Interval || s.source.GetRoster() == nil {
+	for handledCount := s.readErasureCount(); ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
+		erasureCount := cmp.Or(s.source.CountErasures(), handledCount)
+		if time.Since(lastTime).Abs() < s.schedule.Interval && erasureCount == handledCount || s.source.GetRoster() == nil {
 			continue
 		}
 		startTime := time.Now().Truncate(time.Second)
-		if err := s.writeBackup(ctx, startTime); err == nil {
-			lastTime = startTime
+		err := s.writeBackup(ctx, startTime)
+		if err == nil && erasureCount != handledCount {
+			err = s.removeOtherBackups(startTime, erasureCount)
+		}
+		if err == nil {
+			lastTime, handledCount = startTime, erasureCount
 			s.recordBackup(lastTime, nil)
 			s.logger.Info("wrote a backup", "path", filepath.Join(s.schedule.Directory, s.formatBackupName(startTime)))
 		} else if ctx.Err() == nil {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -23,13 +24,15 @@ import (
 const testInterval = time.Minute
 
 type fakeSource struct {
-	auditEventCount atomic.Uint64
-	write           func(io.Writer) error
+	auditEventCount, erasureCount atomic.Uint64
+	write                         func(io.Writer) error
 }
 
 func (s *fakeSource) GetRoster() *apiv1.Roster {
 	return &apiv1.Roster{AuditEventCount: s.auditEventCount.Load()}
 }
+
+func (s *fakeSource) CountErasures() uint64 { return s.erasureCount.Load() }
 
 func (s *fakeSource) WriteBackup(_ context.Context, writer io.Writer) error { return s.write(writer) }
 
@@ -74,6 +77,22 @@ func TestBackupsAreEncryptedAndRotatedAndTheScheduleSurvivesARestart(t *testing.
 		require.EqualValues(t, 7, ReadRosters(directory, home)[0].GetAuditEventCount())
 		_, warnings := scheduler.GetStatus()
 		require.Empty(t, warnings)
+	})
+}
+
+func TestErasureReplacesTheEarlierBackupsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &fakeSource{write: func(io.Writer) error { return nil }}
+		scheduler, _ := newTestScheduler(t, source)
+		runScheduler(t, scheduler, testInterval+5*time.Second)
+		source.erasureCount.Store(1)
+		erasureTime := time.Now()
+		for _, expected := range [][]time.Time{{erasureTime}, {erasureTime, erasureTime.Add(testInterval)}} {
+			runScheduler(t, scheduler, testInterval*3/4)
+			times, err := scheduler.listBackupTimes()
+			require.NoError(t, err)
+			require.True(t, slices.EqualFunc(expected, times, time.Time.Equal), "%v", times)
+		}
 	})
 }
 

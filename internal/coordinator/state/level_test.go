@@ -99,11 +99,13 @@ func TestRemovalErasesRowsInBoundedStepsAndThenPurges(t *testing.T) {
 	for _, expectedCount := range []int{mixCount, mixCount - 32, mixCount - 64} {
 		require.Equal(t, expectedCount, countRows())
 		require.Zero(t, f.purgeCount)
+		require.Zero(t, f.machine.CountUnsealedErasures())
 		f.reloadMachine()
 		f.applyTick(state.TickInterval)
 	}
 	require.Zero(t, countRows())
 	require.Equal(t, 1, f.purgeCount)
+	require.EqualValues(t, 1, f.machine.CountUnsealedErasures())
 }
 
 func TestRemovalDropsTheStudioFromLiveMixesInBoundedSteps(t *testing.T) {

@@ -92,6 +92,9 @@ func (m *Machine) checkRemovalsApplied(mix *mixEntry) error {
 
 // eraseMember drops a removed studio from the mix if that is live, and deletes its rows.
 func (t *transaction) eraseMember(mix *mixEntry, index int) error {
+	if t.hasLevel2() && !mix.Spec.IsSealed() && mix.layout.HasRows() {
+		t.globals.IsErasingUnsealedRows = true
+	}
 	t.dropMember(mix, index, "left the consortium")
 	err := t.deleteRows(mix, index)
 	t.advanceMix(mix)
@@ -121,11 +124,21 @@ func (t *transaction) continueErasure() error {
 	}
 	if len(numbers) < maxErasedMixCount {
 		if t.globals.Erasures = t.globals.Erasures[1:]; len(t.globals.Erasures) == 0 {
-			t.batch.PurgeDeletedValues()
+			t.finishErasures()
 		}
 	}
 	return nil
 }
+
+func (t *transaction) finishErasures() {
+	if t.batch.PurgeDeletedValues(); t.globals.IsErasingUnsealedRows {
+		t.globals.IsErasingUnsealedRows = false
+		t.globals.UnsealedErasureCount++
+	}
+}
+
+// CountUnsealedErasures returns a number that increases once the state no longer holds readable rows of a removed studio.
+func (m *Machine) CountUnsealedErasures() uint64 { return m.globals.UnsealedErasureCount }
 
 // isBeingErased reports whether the member's rows are hidden until continueErasure reaches the mix.
 func (m *Machine) isBeingErased(mix *mixEntry, index int) bool {

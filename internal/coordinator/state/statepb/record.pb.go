@@ -49,8 +49,12 @@ type Globals struct {
 	Erasures []*Erasure `protobuf:"bytes,15,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	// While the level is being raised, and so still at level 1: the mixes up to this one are in the index of style holders.
 	LastIndexedMix uint64 `protobuf:"varint,16,opt,name=last_indexed_mix,json=lastIndexedMix,proto3" json:"last_indexed_mix,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One of erasures has reached a mix whose heads are not sealed.
+	IsErasingUnsealedRows bool `protobuf:"varint,17,opt,name=is_erasing_unsealed_rows,json=isErasingUnsealedRows,proto3" json:"is_erasing_unsealed_rows,omitempty"`
+	// The number of times that such erasures have finished. Each time, the nodes replace their backups.
+	UnsealedErasureCount uint64 `protobuf:"varint,18,opt,name=unsealed_erasure_count,json=unsealedErasureCount,proto3" json:"unsealed_erasure_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Globals) Reset() {
@@ -191,6 +195,20 @@ func (x *Globals) GetErasures() []*Erasure {
 func (x *Globals) GetLastIndexedMix() uint64 {
 	if x != nil {
 		return x.LastIndexedMix
+	}
+	return 0
+}
+
+func (x *Globals) GetIsErasingUnsealedRows() bool {
+	if x != nil {
+		return x.IsErasingUnsealedRows
+	}
+	return false
+}
+
+func (x *Globals) GetUnsealedErasureCount() uint64 {
+	if x != nil {
+		return x.UnsealedErasureCount
 	}
 	return 0
 }
@@ -954,7 +972,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xb4\x05\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xa3\x06\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -974,7 +992,9 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"digest_sum\x18\r \x01(\x06R\tdigestSum\x12%\n" +
 	"\x0eretired_models\x18\x0e \x03(\tR\rretiredModels\x127\n" +
 	"\berasures\x18\x0f \x03(\v2\x1b.sketchmix.state.v1.ErasureR\berasures\x12(\n" +
-	"\x10last_indexed_mix\x18\x10 \x01(\x04R\x0elastIndexedMix\"Y\n" +
+	"\x10last_indexed_mix\x18\x10 \x01(\x04R\x0elastIndexedMix\x127\n" +
+	"\x18is_erasing_unsealed_rows\x18\x11 \x01(\bR\x15isErasingUnsealedRows\x124\n" +
+	"\x16unsealed_erasure_count\x18\x12 \x01(\x04R\x14unsealedErasureCount\"Y\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tafter_mix\x18\x02 \x01(\x04R\bafterMix\x12\x19\n" +

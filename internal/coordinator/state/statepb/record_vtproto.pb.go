@@ -40,6 +40,8 @@ func (m *Globals) CloneVT() *Globals {
 	r.StateHash = m.StateHash.CloneVT()
 	r.DigestSum = m.DigestSum
 	r.LastIndexedMix = m.LastIndexedMix
+	r.IsErasingUnsealedRows = m.IsErasingUnsealedRows
+	r.UnsealedErasureCount = m.UnsealedErasureCount
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeRecord, len(rhs))
 		for k, v := range rhs {
@@ -345,6 +347,25 @@ func (m *Globals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnsealedErasureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsealedErasureCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsErasingUnsealedRows {
+		i--
+		if m.IsErasingUnsealedRows {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.LastIndexedMix != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndexedMix))
@@ -1179,6 +1200,12 @@ func (m *Globals) SizeVT() (n int) {
 	if m.LastIndexedMix != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastIndexedMix))
 	}
+	if m.IsErasingUnsealedRows {
+		n += 3
+	}
+	if m.UnsealedErasureCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsealedErasureCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1862,6 +1889,45 @@ func (m *Globals) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndexedMix |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsErasingUnsealedRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsErasingUnsealedRows = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsealedErasureCount", wireType)
+			}
+			m.UnsealedErasureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsealedErasureCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4020,6 +4086,45 @@ func (m *Globals) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndexedMix |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsErasingUnsealedRows", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsErasingUnsealedRows = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsealedErasureCount", wireType)
+			}
+			m.UnsealedErasureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsealedErasureCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
