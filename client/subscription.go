@@ -305,6 +305,9 @@ func (s *subscription) startDownloads() {
 			s.downloadCount++
 			s.requesterDownloadCounts[mix.getRequester()]++
 			download := &versionDownload{client: s.client, known: mix.position, lastVersion: mix.findLastMissingVersion()}
+			if download.lastVersion > download.known.Version+1 {
+				download.chunks = new(chunkBuffer)
+			}
 			s.downloads.Go(func() { s.downloadMix(mix, download) })
 		}
 	}

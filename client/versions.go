@@ -29,7 +29,8 @@ type versionDownload struct {
 	// lastVersion is 0 for the latest.
 	lastVersion uint32
 	visit       func(*apiv1.GetVersionsResponse) error
-	// chunks is nil until an attempt has failed, because whole messages cost both ends less.
+	// chunks is nil until an attempt has failed, because whole messages cost both ends less. A member that catches up
+	// starts with chunks: a merged update can outlast a round timeout, and the node counts each chunk as progress.
 	chunks   *chunkBuffer
 	visitErr error
 }

@@ -88,6 +88,13 @@ func (s *Server) sendVersions(
 	if err != nil {
 		return err
 	}
+	send := func(message *apiv1.GetVersionsResponse) error {
+		err := stream.Send(message)
+		if err == nil && isWaitingForMember(mix, caller) {
+			getCall(ctx).studio.hasDownloaded.Store(true)
+		}
+		return err
+	}
 	latest := mix.GetStatus().GetVersion()
 	lastVersion := min(latest, cmp.Or(request.GetLastVersion(), latest))
 	for sent := after.GetVersion(); sent < lastVersion; {
@@ -114,14 +121,11 @@ func (s *Server) sendVersions(
 		if err != nil {
 			return err
 		}
-		err = sendVersion(stream, response, request.GetResume())
-		release()
-		if err != nil {
+		err = sendVersion(send, response, request.GetResume())
+		if release(); err != nil {
 			return err
 		}
-		if sent = next; isWaitingForMember(mix, caller) {
-			getCall(ctx).studio.hasDownloaded.Store(true)
-		}
+		sent = next
 	}
 	return nil
 }
@@ -134,14 +138,14 @@ func isWaitingForMember(mix *apiv1.Mix, studioID string) bool {
 }
 
 func sendVersion(
-	stream *connect.ServerStream[apiv1.GetVersionsResponse], response *apiv1.GetVersionsResponse, held *apiv1.ChunkPosition,
+	send func(*apiv1.GetVersionsResponse) error, response *apiv1.GetVersionsResponse, held *apiv1.ChunkPosition,
 ) error {
 	if held == nil {
-		return stream.Send(response)
+		return send(response)
 	}
 	chunks, err := splitMessage(response, held, versionChunkBytes)
 	for ; len(chunks) > 0 && err == nil; chunks = chunks[1:] {
-		err = stream.Send(&apiv1.GetVersionsResponse{Chunk: chunks[0]})
+		err = send(&apiv1.GetVersionsResponse{Chunk: chunks[0]})
 	}
 	return err
 }
