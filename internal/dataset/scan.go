@@ -59,8 +59,8 @@ func Scan(ctx context.Context, directory string) (*Listing, error) {
 	return ScanWithDefinitions(ctx, directory, nil, nil)
 }
 
-// ScanWithDefinitions is Scan, except that the lines of previous stay in force if no file lists them. watcher, if not nil, reports
-// the later changes of what the scan has read.
+// ScanWithDefinitions is Scan, except that the lines of previous stay in force if no file lists them.
+// watcher, if not nil, reports the later changes of what the scan has read.
 func ScanWithDefinitions(ctx context.Context, directory string, previous Definitions, watcher *Watcher) (*Listing, error) {
 	images := newWalker(directory)
 	images.watcher = watcher

@@ -18,8 +18,8 @@ func averageOverStripes(tape *nn.Tape, residuals *nn.Tensor) *nn.Tensor {
 	return tape.Combine(tape.Blur(residuals, stripeTaps), 1, residuals, exactShare)
 }
 
-// retrainWithStripes is for a color generator that lacks its style's wide stripes, which gradient descent does not form from noise.
-// It returns a generator that was trained from the stripes that the head describes, or nil if the head describes none.
+// retrainWithStripes is for a color generator that lacks its style's wide stripes, which gradient descent does not form from
+// noise. It returns a generator that was trained from the stripes that the head describes, or nil if the head describes none.
 func (w *workspace) retrainWithStripes(
 	ctx context.Context, samples *sampleSet, discriminator *network.Discriminator,
 ) (*network.Generator, error) {
@@ -51,8 +51,8 @@ func (w *workspace) computeInteriorEmbedding(samples *sampleSet, discriminator *
 	return sums
 }
 
-// findStripes returns the wave, of a noise plane's size, whose stripes have the nearest mean embedding to expected. It returns the
-// zero value if none is near.
+// findStripes returns the wave, of a noise plane's size, whose stripes have the nearest mean embedding to expected.
+// It returns the zero value if none is near.
 func (w *workspace) findStripes(expected []float32) (nearest plane.Plane) {
 	const minPeriod, maxPeriod, maxDifference = 8, 32, 0.3
 	minDifference, maxCycleCount := float64(maxDifference), w.PlaneSize/minPeriod

@@ -103,7 +103,8 @@ func (w *workspace) measurePatternContrast(style drawer, samples *sampleSet) flo
 		blurInterior := func(sigma float64) plane.Plane {
 			return ink.Blur(sigma).CombineValues(interior.Blur(sigma), func(sum, weight float32) float32 { return sum / (weight + 1e-6) })
 		}
-		band := blurInterior(fineSigma).CombineValues(blurInterior(coarseSigma), func(fine, coarse float32) float32 { return fine - coarse })
+		band := blurInterior(fineSigma)
+		nn.AddScaledValues(band.Values, blurInterior(coarseSigma).Values, -1)
 		energy, area = energy+band.MultiplyValues(band).MultiplyValues(interior).ComputeMean(), area+interior.ComputeMean()
 	}
 	return math.Sqrt(float64(energy / area))
@@ -115,8 +116,8 @@ func (c *Config) selectInterior(photo []uint8) plane.Plane {
 	return plane.DecodeBytes(photo, c.ImageSize)[0].SelectAbove(0.5).Erode(outlineShare * float32(c.ImageSize))
 }
 
-// encodeVerdictInputs stores in a head's variance what the requester's verdict needs and only this studio can measure: whether the
-// teacher is poor, or else the pattern contrast of a color model, whose generators do not use the variance.
+// encodeVerdictInputs stores in a head's variance what the requester's verdict needs and only this studio can measure:
+// whether the teacher is poor, or else the pattern contrast of a color model, whose generators do not use the variance.
 func (t *trainer) encodeVerdictInputs(discriminator *network.Discriminator) {
 	if t.base.Fit.describeTeacherProblem() != "" {
 		discriminator.LogVariance.Values[0] = poorTeacherLogVariance
@@ -179,5 +180,6 @@ func (f fit) describePartnerProblem(isTeacherPoor bool) string {
 }
 
 func (f fit) describePatternLoss() string {
-	return fmt.Sprintf("its sketches lack the style's wide stripes or patterns (loss %.2f, limit %.2f)", f.PatternLoss, maxPatternLoss)
+	return fmt.Sprintf("its sketches lack the style's wide stripes or patterns (loss %.2f, limit %.2f)",
+		f.PatternLoss, maxPatternLoss)
 }

@@ -171,5 +171,6 @@ func TestModelWithoutHeadsIsReportedAsUnableToBlend(t *testing.T) {
 	_, studios := enrollStudios(t, 2, definition)
 	startAgents(studios...)
 	studios[0].createMix("coats", "b")
-	require.Contains(t, studios[0].requireFinalState("coats", stateComplete).GetExplanation(), "for b, the model has no per-member head")
+	mix := studios[0].requireFinalState("coats", stateComplete)
+	require.Contains(t, mix.GetExplanation(), "for b, the model has no per-member head")
 }

@@ -164,7 +164,8 @@ func TestDefaultModelSuitsTheFilesOfEveryMember(t *testing.T) {
 	startAgents(studios...)
 	requester := studios[0]
 	coordinatortest.WaitUntil(t, "c has published its style", func() bool {
-		styles := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[1].GetProfile().GetStyles()
+		partners := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()
+		styles := partners[1].GetProfile().GetStyles()
 		return len(styles) > 0 && styles[0].GetRevision() != 0
 	})
 	for partner, expected := range map[string]string{"b": "large", "c": testModelName} {

@@ -54,7 +54,7 @@ func (r *run) findWaves() (waves []wave) {
 	return waves
 }
 
-// initializeTile starts each plane of the tile as one of the waves. Gradient descent from noise forms only short, crooked stripes.
+// initializeTile starts each plane of the tile as a wave. Gradient descent from noise forms only short, crooked stripes.
 func (r *run) initializeTile(random *rand.Rand) {
 	tile := r.live.tile
 	nn.FillNormal(tile.Values, 0.1, random)

@@ -54,8 +54,8 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	return plan, s.addNotice(plan)
 }
 
-// limitModel returns the largest model, up to that of plan, for which every partner's files have enough pixels. A larger one would
-// learn a blurred style, after a further one-time training. A repeated request keeps its model.
+// limitModel returns the largest model, up to that of plan, for which every partner's files have enough pixels.
+// A larger one would learn a blurred style, after a further one-time training. A repeated request keeps its model.
 func (s *Server) limitModel(ctx context.Context, id string, plan *apiv1.MixPlan) (string, error) {
 	number, findErr := s.store.FindMix(id)
 	if existing, err := s.store.GetMix(number); existing != nil || findErr != nil || err != nil {

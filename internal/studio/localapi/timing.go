@@ -23,10 +23,12 @@ type statusKey struct {
 // refreshRoles marks the members that have delivered in the open round, of which the coordinator sends no event.
 func (s *Server) refreshRoles(ctx context.Context, mix *apiv1.Mix) {
 	status, number := mix.GetStatus(), mix.GetSpec().GetNumber()
-	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() || !s.mixes.GetSessionStatus().IsConnected {
+	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() ||
+		!s.mixes.GetSessionStatus().IsConnected {
 		return
 	}
-	current, _ := s.statuses.LoadValue(statusKey{number, status.GetRound(), time.Now().Unix()}, func() (*apiv1.MixStatus, int, error) {
+	key := statusKey{number, status.GetRound(), time.Now().Unix()}
+	current, _ := s.statuses.LoadValue(key, func() (*apiv1.MixStatus, int, error) {
 		ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 		defer cancel()
 		fetched, _ := s.client.GetMix(ctx, number) // The recorded roles stay.

@@ -47,7 +47,9 @@ func (s *Store) readRawRecords(directory string) (newest map[string]envelope, is
 				visitLeadingBlocks(contents, addRecord)
 			}
 		}),
-		s.visitFiles(directory, isUnflushedLog, func(contents []byte) { isIntact = visitLog(contents, logNumber, addRecord) && isIntact }))
+		s.visitFiles(directory, isUnflushedLog, func(contents []byte) {
+			isIntact = visitLog(contents, logNumber, addRecord) && isIntact
+		}))
 	return newest, isIntact, err
 }
 
