@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
@@ -27,7 +28,11 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
-const maxRecordBytes = 1 << 30
+const (
+	maxRecordBytes = 1 << 30
+	// maxConcurrentWriteBytes bounds the memory of each generator that is written in the background.
+	maxConcurrentWriteBytes = 4 << 20
+)
 
 // OmissionError describes the unreadable files that an otherwise complete archive lacks.
 type OmissionError []string
@@ -123,11 +128,22 @@ func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err 
 func moveGenerators(staging, home string, names []string) error {
 	source := store.GetGeneratorDirectory(store.GetDirectory(staging))
 	destination := store.GetGeneratorDirectory(store.GetDirectory(home))
-	err := os.MkdirAll(destination, 0o700)
-	for _, name := range names {
-		err = errors.Join(err, atomicfile.Rename(filepath.Join(source, name), filepath.Join(destination, name)))
+	if err := os.MkdirAll(destination, 0o700); err != nil {
+		return err
 	}
-	return err
+	renames := newSyncGroup()
+	for _, name := range names {
+		renames.Go(func() error { return atomicfile.Rename(filepath.Join(source, name), filepath.Join(destination, name)) })
+	}
+	return renames.Wait()
+}
+
+// newSyncGroup returns a group for durable writes. A file system commits concurrent ones together.
+func newSyncGroup() *errgroup.Group {
+	const maxWriteCount = 32
+	group := new(errgroup.Group)
+	group.SetLimit(maxWriteCount)
+	return group
 }
 
 func installIdentity(staging, home string) (bool, error) {
@@ -181,7 +197,8 @@ func extractArchive(input *bufio.Reader, home string) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, records.Close()) }()
+	generatorWrites := newSyncGroup()
+	defer func() { err = errors.Join(err, generatorWrites.Wait(), records.Close()) }()
 	isVersion1, version1Values := record.GetFormatVersion() == 1, map[string][]byte{}
 	for err == nil {
 		if _, err := input.Peek(1); err == io.EOF { // A wrapped io.EOF reports a truncated file.
@@ -190,19 +207,24 @@ func extractArchive(input *bufio.Reader, home string) (err error) {
 		if err = options.UnmarshalFrom(input, record); isVersion1 && len(record.GetKey()) > 0 {
 			version1Values[string(record.GetKey())] = record.GetValue()
 		} else if err == nil {
-			err = extractRecord(record, home, records)
+			err = extractRecord(record, home, records, generatorWrites)
 		}
 	}
 	return err
 }
 
-func extractRecord(record *storepb.BackupRecord, home string, records *store.Store) error {
+func extractRecord(record *storepb.BackupRecord, home string, records *store.Store, generatorWrites *errgroup.Group) error {
 	switch name := record.GetFileName(); {
 	case len(record.GetKey()) > 0:
 		return records.ImportRecord(record.GetKey(), record.GetValue())
 	case record.GetGeneratorRecord() != nil:
 		mix := record.GetGeneratorRecord()
-		return records.PutGenerator(mix, &storepb.Generator{Info: mix.GetGenerator(), Generator: record.GetValue()})
+		generator := &storepb.Generator{Info: mix.GetGenerator(), Generator: record.GetValue()}
+		if len(record.GetValue()) > maxConcurrentWriteBytes {
+			return records.PutGenerator(mix, generator)
+		}
+		generatorWrites.Go(func() error { return records.PutGenerator(mix, generator) })
+		return nil
 	case workspace.IsStoredName(name) && filepath.IsLocal(name):
 		if err := os.MkdirAll(filepath.Dir(filepath.Join(home, name)), 0o700); err != nil {
 			return err
