@@ -52,8 +52,8 @@ func reduceImage(source rowSource, target reduction) (*reducedImage, error) {
 	}
 	reduced := &reducedImage{size: size, planeCount: planeCount, cells: make([]cell, size*size), width: width, height: height}
 	cellPixels := float64(max(width, height)) / float64(size)
-	columnEdges, rowEdges := computeCellEdges(width, size, cellPixels), computeCellEdges(height, size, cellPixels)
-	sourceRow := newPixelRow(sourceWidth, planeCount)
+	spans, rowEdges := listSpans(computeCellEdges(width, size, cellPixels), width), computeCellEdges(height, size, cellPixels)
+	sourceRow, integrals := newPixelRow(sourceWidth, planeCount), make([]cell, size)
 	pixels, bufferedY := sourceRow.selectColumns(left, left+width), -1
 	for row := range size {
 		top, bottom := rowEdges[row], rowEdges[row+1]
@@ -63,30 +63,25 @@ func reduceImage(source rowSource, target reduction) (*reducedImage, error) {
 					return nil, err
 				}
 				bufferedY = y
+				integrateRow(integrals, pixels, spans, target.isSketch)
 			}
 			weight := (min(bottom, float64(y+1)) - max(top, float64(y))) / (cellPixels * cellPixels)
-			for column := range size {
-				reduced.cells[row*size+column].addPixels(pixels, columnEdges[column],
-					columnEdges[column+1], weight, target.isSketch)
-			}
+			addIntegrals(reduced.cells[row*size:][:size], integrals, planeCount, weight)
 		}
 	}
 	return reduced, nil
 }
 
-// addPixels adds the part of one row from left to right. weight is the fraction of the cell that one pixel covers.
-func (c *cell) addPixels(pixels pixelRow, left, right, weight float64, measuresDarkness bool) {
+// addIntegrals adds the result of integrateRow to cells. weight is the fraction of a cell that one pixel covers.
+func addIntegrals(cells, integrals []cell, planeCount int, weight float64) {
 	const scale = white / math.MaxUint16
-	for plane, values := range pixels {
-		c.planes[plane] += weight * integrateRow(values, left, right) * scale
-	}
-	c.coverage += weight * (right - left)
-	if measuresDarkness && left < right {
-		maxDarkness, luminance := 0, pixels[luminancePlane][int(left):]
-		for x, opacity := range pixels[opacityPlane][int(left):int(math.Ceil(right))] {
-			maxDarkness = max(maxDarkness, int(opacity)-int(luminance[x]))
+	for column := range cells {
+		c, integral := &cells[column], &integrals[column]
+		for plane, value := range integral.planes[:planeCount] {
+			c.planes[plane] += weight * value * scale
 		}
-		c.maxDarkness = max(c.maxDarkness, float64(maxDarkness)*scale)
+		c.coverage += weight * integral.coverage
+		c.maxDarkness = max(c.maxDarkness, integral.maxDarkness*scale)
 	}
 }
 
@@ -130,17 +125,42 @@ func computeCellEdges(length, size int, cellPixels float64) []float64 {
 	return edges
 }
 
-// integrateRow returns the integral from left to right of the step function that row defines.
-func integrateRow(row []uint16, left, right float64) float64 {
-	if left >= right {
-		return 0
+// span is the part of a row that one column of cells covers: from firstShare into the pixel first, to lastShare into last.
+type span struct {
+	column, first, last           int
+	firstShare, lastShare, length float64
+}
+
+// listSpans returns the spans between edges that are not empty.
+func listSpans(edges []float64, width int) (spans []span) {
+	for column, right := range edges[1:] {
+		if left := edges[column]; left < right {
+			first, last := int(left), min(int(right), width-1)
+			spans = append(spans, span{column, first, last, left - float64(first), right - float64(last), right - left})
+		}
 	}
-	first, last := int(left), min(int(right), len(row)-1)
-	var sum uint64
-	for _, value := range row[first:last] {
-		sum += uint64(value)
+	return spans
+}
+
+// integrateRow sets each span's entry of integrals to the integrals of the step functions that pixels defines, in their units.
+func integrateRow(integrals []cell, pixels pixelRow, spans []span, measuresDarkness bool) {
+	for _, s := range spans {
+		integral := &integrals[s.column]
+		for plane, row := range pixels {
+			var sum int64
+			for _, value := range row[s.first:s.last] {
+				sum += int64(value)
+			}
+			integral.planes[plane] = float64(sum) - s.firstShare*float64(row[s.first]) + s.lastShare*float64(row[s.last])
+		}
+		if integral.coverage = s.length; measuresDarkness {
+			maxDarkness, luminance := 0, pixels[luminancePlane][s.first:]
+			for x, opacity := range pixels[opacityPlane][s.first : s.last+int(math.Ceil(s.lastShare))] {
+				maxDarkness = max(maxDarkness, int(opacity)-int(luminance[x]))
+			}
+			integral.maxDarkness = float64(maxDarkness)
+		}
 	}
-	return float64(sum) - (left-float64(first))*float64(row[first]) + (right-float64(last))*float64(row[last])
 }
 
 // applyOrientation returns the image as a viewer displays it for an EXIF orientation from 1 to 8. Rotating after the
