@@ -47,6 +47,7 @@ type operation struct {
 	seed          uint64
 	saved         []float32
 	convolution   *convolutionPlan
+	gains         *Tensor
 	custom        func()
 }
 

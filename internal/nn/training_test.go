@@ -74,6 +74,24 @@ func TestFusedAndWinogradLayersEqualSeparateOperations(t *testing.T) {
 	}
 }
 
+func TestFrozenKernelGivesTheSameGradientsToItsModulation(t *testing.T) {
+	random := rand.New(rand.NewPCG(23, 24))
+	for _, firstGain := range []float32{0.3, -1 / gainScale, -5} { // The effective factor is positive, zero and negative.
+		x, layer := newRandomTensor(random, Shape{2, 8, 8, 16}), NewLayer("layer", 3, 16, 16).WithModulation("layer")
+		for _, parameter := range []*Parameter{layer.Kernel, layer.Gain, layer.Shift} {
+			FillNormal(parameter.Values, 1, random)
+		}
+		layer.Gain.Values[0] = firstGain
+		newNetwork := func(isKernelTrainable bool) func(*Tape) *Tensor {
+			return func(tape *Tape) *Tensor {
+				Parameters{layer.Kernel}.SetTrainable(isKernelTrainable)
+				return tape.ApplyLayer(tape.ApplyResidualLayer(tape.ApplyActivatedLayer(x, layer, 1, 0.2), layer, 0.2, 0.7), layer, 1)
+			}
+		}
+		requireEqualNetworks(t, 1e-3, newNetwork(true), newNetwork(false), x, &layer.Gain.Tensor, &layer.Shift.Tensor)
+	}
+}
+
 func TestFilterBankEqualsSeparateOperations(t *testing.T) {
 	random := rand.New(rand.NewPCG(19, 20))
 	for range 10 {
