@@ -19,6 +19,8 @@ const (
 	temporarySegmentName = "segment.tmp"
 	// writeBufferBytes coalesces small records. Larger payloads bypass the buffer.
 	writeBufferBytes = 128 << 10
+	// writebackBytes of a group go to the disk while the next records are still being checksummed and copied.
+	writebackBytes = 512 << 10
 )
 
 type segmentHeader struct {
@@ -47,6 +49,8 @@ type segmentWriter struct {
 	salt   uint64
 	// groupOffset is the durable length of the segment, and offset its length including the open group.
 	groupOffset, offset int64
+	// writebackOffset is the end of the last range of startWriteback.
+	writebackOffset int64
 }
 
 func getSegmentPath(fs vfs.FS, directory string, sequence uint64) string {
@@ -100,6 +104,11 @@ func (w *segmentWriter) writeRecord(next record) {
 	}
 	_, _ = w.buffer.Write(next.payload)
 	w.offset += next.getSizeBytes()
+	start, end := max(w.groupOffset, w.writebackOffset), (w.offset-int64(w.buffer.Buffered()))/writebackBytes*writebackBytes
+	if end-start >= writebackBytes {
+		w.writebackOffset = end
+		startWriteback(w.file, start, end-start)
+	}
 }
 
 func (w *segmentWriter) commitGroup(state logState) error {
