@@ -10,6 +10,8 @@ import (
 type bitReader struct {
 	data     []byte
 	position int // in bits
+	// skipsPlanes makes readPlane find only the count and the end of a plane.
+	skipsPlanes bool
 	planeCoding
 }
 

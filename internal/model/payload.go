@@ -86,16 +86,10 @@ func appendTensor(data []byte, values []int32, mode rounding, stepCode int) []by
 	if stepCode == 0 {
 		return data
 	}
-	coder := blockCoderPool.Get().(*blockCoder)
-	defer blockCoderPool.Put(coder)
-	writer := bitWriter{data: data}
 	by := mode.newDivisor(decodeStep(stepCode))
-	for start := 0; start < len(values); start += blockSize {
-		levels := coder.front[:min(blockSize, len(values)-start)]
-		kernels.divideRounded(levels, values[start:], by)
-		coder.writeBlock(&writer, levels)
-	}
-	return writer.data
+	return appendBlocks(bitWriter{data: data}, values, false, func(levels, block []int32) {
+		kernels.divideRounded(levels, block, by)
+	})
 }
 
 // payloadKind selects the limits of a payload.

@@ -61,7 +61,16 @@ func (c *gapCode) readPlane(reader *bitReader, plane *bitmap, bitCount int) (int
 	}
 	words := plane[:countWords(bitCount)]
 	rareCount := min(setCount, bitCount-setCount)
-	if rareCount > 0 && findRiceBits(bitCount, rareCount) <= reader.maxRawRiceBits {
+	isRaw := rareCount > 0 && findRiceBits(bitCount, rareCount) <= reader.maxRawRiceBits
+	if reader.skipsPlanes {
+		if isRaw {
+			reader.position += bitCount
+		} else if rareCount > 0 {
+			c.readGaps(reader, bitCount, rareCount)
+		}
+		return setCount, nil
+	}
+	if isRaw {
 		reader.readBitmap(plane, bitCount)
 		actualCount := 0
 		for _, word := range words {

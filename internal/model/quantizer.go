@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 )
 
 const (
@@ -64,7 +65,8 @@ type quantization struct {
 	stepDivisor uint64
 	budgetBytes int
 	// maxNorm, or else max_delta_norm, must bound each tensor. It then bounds the decoded one too.
-	maxNorm uint64
+	maxNorm    uint64
+	isParallel bool
 }
 
 // quantizeVector returns a payload of fewer than input.budgetBytes, and the fit of each tensor.
@@ -75,14 +77,14 @@ func (s *tensorSet) quantizeVector(input quantization) ([]byte, []stepFit) {
 	*buffer = s.appendHeader((*buffer)[:0], stepCodes)
 	for i, tensor := range s.tensors {
 		stepPermille := max(uint64(tensor.GetQuantizerStepPermille())/input.stepDivisor, 1)
-		*buffer, fits[i] = appendAtAcceptableStep(*buffer, tensor.sliceValues(input.vector), input.squareSums[i], stepPermille)
+		*buffer, fits[i] = input.appendAtAcceptableStep(*buffer, tensor, input.squareSums[i], stepPermille)
 		stepCodes[i] = fits[i].roundingCode
 	}
 	if len(*buffer) >= input.budgetBytes {
 		_, stepCodes = s.encodeUnderBudget(input.vector, roundToNearest, raiseStepCodes(stepCodes, 1), input.budgetBytes)
 		*buffer = (*buffer)[:s.getHeaderBytes()]
 		for i, tensor := range s.tensors {
-			*buffer, fits[i] = appendAndFit(*buffer, tensor.sliceValues(input.vector), input.squareSums[i], stepCodes[i])
+			*buffer, fits[i] = input.appendAndFit(*buffer, tensor, input.squareSums[i], stepCodes[i])
 		}
 	}
 	for i, tensor := range s.tensors {
@@ -99,12 +101,12 @@ func (s *tensorSet) quantizeVector(input quantization) ([]byte, []stepFit) {
 }
 
 // appendAtAcceptableStep is appendAndFit at the largest acceptable step up to stepPermille of the RMS.
-func appendAtAcceptableStep(data []byte, values []int32, squareSum, stepPermille uint64) ([]byte, stepFit) {
+func (q quantization) appendAtAcceptableStep(data []byte, tensor tensorRange, squareSum, stepPermille uint64) ([]byte, stepFit) {
 	if squareSum == 0 {
 		return data, stepFit{}
 	}
-	for code := findRelativeStepCode(squareSum, len(values), stepPermille); ; code = max(code-stepCodeStride, 1) {
-		if extended, fit := appendAndFit(data, values, squareSum, code); fit.isAcceptable() {
+	for code := findRelativeStepCode(squareSum, tensor.size, stepPermille); ; code = max(code-stepCodeStride, 1) {
+		if extended, fit := q.appendAndFit(data, tensor, squareSum, code); fit.isAcceptable() {
 			return extended, fit
 		}
 	}
@@ -124,21 +126,20 @@ func findNearestStepCode(step uint64) int {
 }
 
 // appendAndFit appends the blocks of values, rounded to nearest, and measures their levels in the same pass.
-func appendAndFit(data []byte, values []int32, squareSum uint64, stepCode int) ([]byte, stepFit) {
+func (q quantization) appendAndFit(data []byte, tensor tensorRange, squareSum uint64, stepCode int) ([]byte, stepFit) {
 	fit := stepFit{roundingCode: stepCode, valueSquareSum: squareSum}
 	if stepCode == 0 {
 		return data, fit
 	}
-	coder := blockCoderPool.Get().(*blockCoder)
-	defer blockCoderPool.Put(coder)
-	writer, nearest := bitWriter{data: data}, roundToNearest.newDivisor(decodeStep(stepCode))
-	for block := range slices.Chunk(values, blockSize) {
-		levels := coder.front[:len(block)]
-		levelSquareSum, product := kernels.fitLevels(levels, block, nearest)
-		fit.levelSquareSum, fit.product = fit.levelSquareSum+levelSquareSum, fit.product+product
-		coder.writeBlock(&writer, levels)
-	}
-	return writer.data, fit
+	var levelSquareSum, product atomic.Uint64
+	nearest := roundToNearest.newDivisor(decodeStep(stepCode))
+	data = appendBlocks(bitWriter{data: data}, tensor.sliceValues(q.vector), q.isParallel, func(levels, block []int32) {
+		blockSquareSum, blockProduct := kernels.fitLevels(levels, block, nearest)
+		levelSquareSum.Add(blockSquareSum)
+		product.Add(blockProduct)
+	})
+	fit.levelSquareSum, fit.product = levelSquareSum.Load(), product.Load()
+	return data, fit
 }
 
 // sumSquares saturates at maxSquareSum.

@@ -85,10 +85,9 @@ func (l *Layout) ComputeUpdate(round Round) (update, residual []byte, err error)
 	}
 	vector := set.getVector()
 	defer vectorPool.Put(vector)
-	squareSums, refusal := set.computeMean(*vector, round)
-	if refusal != nil {
-		// The message alone is returned, because a caller would take a refusal for the fault of one request.
-		return nil, nil, errors.New(refusal.GetMessage())
+	squareSums, err := set.computeMean(*vector, round)
+	if err != nil {
+		return nil, nil, err
 	}
 	for i, tensor := range set.tensors {
 		for values := tensor.sliceValues(*vector); squareSums[i] > maxUpdateNorm*maxUpdateNorm; squareSums[i] = sumSquares(values) {
@@ -97,6 +96,7 @@ func (l *Layout) ComputeUpdate(round Round) (update, residual []byte, err error)
 	}
 	input := quantization{
 		vector: *vector, squareSums: squareSums, stepDivisor: 1, budgetBytes: round.BudgetBytes, maxNorm: maxUpdateNorm,
+		isParallel: true,
 	}
 	isLast := l.IsLastOfPhase(round.BaseVersion)
 	if isLast {
@@ -113,45 +113,72 @@ func (r Round) newDither(count int) rounding {
 	return rounding{count: uint32(count), firstDither: r.BaseVersion * plasticRatioFraction, ditherIncrement: goldenRatioFraction}
 }
 
-// computeMean sets vector to the mean of the clipped deltas plus the residual, and returns each tensor's squared norm. It
-// finishes one block before the next, because a large vector does not fit the processor's cache.
-func (s *tensorSet) computeMean(vector []int32, round Round) (squareSums []uint64, refusal *apiv1.Refusal) {
-	residual, deltas := payloadDecoder{stepCodes: make([]int, len(s.tensors))}, make([]payloadDecoder, len(round.Payloads))
+// computeMean sets vector to the mean of the clipped deltas plus the residual, and returns each tensor's squared norm.
+func (s *tensorSet) computeMean(vector []int32, round Round) ([]uint64, error) {
+	// The residual's decoder is the first.
+	decoders := make([]payloadDecoder, 1+len(round.Payloads))
+	var refusal *apiv1.Refusal
 	if round.Residual != nil {
-		residual, refusal = s.readHeader(round.Residual, residualPayload)
+		decoders[0], refusal = s.readHeader(round.Residual, residualPayload)
+	} else {
+		decoders[0].stepCodes = make([]int, len(s.tensors))
 	}
-	for i := 0; i < len(deltas) && refusal == nil; i++ {
-		deltas[i], refusal = s.readHeader(round.Payloads[i], deltaPayload)
+	for i := 0; i < len(round.Payloads) && refusal == nil; i++ {
+		decoders[1+i], refusal = s.readHeader(round.Payloads[i], deltaPayload)
 	}
-	coder := blockCoderPool.Get().(*blockCoder)
-	defer blockCoderPool.Put(coder)
-	squareSums, byCount := make([]uint64, len(s.tensors)), round.newDither(len(deltas)).newDivisor(1)
-	for tensorIndex, tensor := range s.tensors {
-		for start := 0; start < tensor.size && refusal == nil; start += blockSize {
-			addBlock := func(decoder *payloadDecoder, target []int32) {
-				if code := decoder.stepCodes[tensorIndex]; code != 0 && refusal == nil {
-					refusal = decoder.addBlock(coder, tensor, decodeStep(code), start, target)
-				}
-			}
-			block := tensor.sliceValues(vector)[start:min(start+blockSize, tensor.size)]
-			clear(block)
-			for i := range deltas {
-				if round.NormLimit == 0 || round.Norms[i] <= round.NormLimit {
-					addBlock(&deltas[i], block)
-					continue
-				}
-				unclipped := make([]int32, len(block))
-				addBlock(&deltas[i], unclipped)
-				for index, value := range unclipped {
-					block[index] += int32(int64(value) * int64(round.NormLimit) / int64(round.Norms[i]))
-				}
-			}
-			kernels.divideRounded(block, block, byCount)
-			addBlock(&residual, block)
-			squareSums[tensorIndex] = min(squareSums[tensorIndex]+kernels.sumSquares(block), maxSquareSum)
+	err, squareSums := hideRefusal(refusal), make([]uint64, len(s.tensors))
+	for tensorIndex := 0; tensorIndex < len(s.tensors) && err == nil; tensorIndex++ {
+		segmentSums := make([]uint64, countSegments(s.tensors[tensorIndex].size))
+		err = s.decodeSegments(decoders, tensorIndex, func(decoders []payloadDecoder, index int) (refusal *apiv1.Refusal) {
+			segmentSums[index], refusal = s.computeSegmentMean(vector, &round, decoders, tensorIndex, index)
+			return refusal
+		})
+		for _, squareSum := range segmentSums {
+			squareSums[tensorIndex] = min(squareSums[tensorIndex]+squareSum, maxSquareSum)
 		}
 	}
-	return squareSums, refusal
+	return squareSums, err
+}
+
+// hideRefusal keeps only the message, because a caller would take a refusal for the fault of one request.
+func hideRefusal(refusal *apiv1.Refusal) error {
+	if refusal != nil {
+		return errors.New(refusal.GetMessage())
+	}
+	return nil
+}
+
+// computeSegmentMean finishes one block before the next, so that the block stays in the processor's cache.
+func (s *tensorSet) computeSegmentMean(
+	vector []int32, round *Round, decoders []payloadDecoder, tensorIndex, segmentIndex int,
+) (squareSum uint64, refusal *apiv1.Refusal) {
+	coder := blockCoderPool.Get().(*blockCoder)
+	defer blockCoderPool.Put(coder)
+	tensor, deltas, start := s.tensors[tensorIndex], decoders[1:], segmentIndex*segmentSize
+	byCount := round.newDither(len(deltas)).newDivisor(1)
+	addBlock := func(decoder *payloadDecoder, target []int32) {
+		if code := decoder.stepCodes[tensorIndex]; code != 0 && refusal == nil {
+			refusal = decoder.addBlock(coder, tensor, decodeStep(code), start, target)
+		}
+	}
+	for block := range slices.Chunk(sliceSegment(tensor.sliceValues(vector), segmentIndex), blockSize) {
+		clear(block)
+		for i := range deltas {
+			if round.NormLimit == 0 || round.Norms[i] <= round.NormLimit {
+				addBlock(&deltas[i], block)
+				continue
+			}
+			unclipped := make([]int32, len(block))
+			addBlock(&deltas[i], unclipped)
+			for index, value := range unclipped {
+				block[index] += int32(int64(value) * int64(round.NormLimit) / int64(round.Norms[i]))
+			}
+		}
+		kernels.divideRounded(block, block, byCount)
+		addBlock(&decoders[0], block)
+		squareSum, start = min(squareSum+kernels.sumSquares(block), maxSquareSum), start+blockSize
+	}
+	return squareSum, refusal
 }
 
 // encodeResidual encodes what fits leave of vector, rounded without bias at a step of about 3 RMS / sqrt(roundCount). Each
@@ -163,9 +190,8 @@ func (s *tensorSet) encodeResidual(vector []int32, fits []stepFit, dither roundi
 			stepCodes[i] = findRelativeStepCode(squareSum, tensor.size, 3000/computeSquareRoot(uint64(roundCount)))
 		}
 	}
-	buffer, coder := payloadBufferPool.Get().(*[]byte), blockCoderPool.Get().(*blockCoder)
+	buffer := payloadBufferPool.Get().(*[]byte)
 	defer payloadBufferPool.Put(buffer)
-	defer blockCoderPool.Put(coder)
 	writer := bitWriter{data: s.appendHeader((*buffer)[:0], stepCodes), planeCoding: residualCoding}
 	writer.data[0] = residualFormatVersion
 	for i, tensor := range s.tensors {
@@ -173,12 +199,11 @@ func (s *tensorSet) encodeResidual(vector []int32, fits []stepFit, dither roundi
 			continue
 		}
 		// A tensor that the update omits has the decoding step 0.
-		nearest, by := roundToNearest.newDivisor(max(decodeStep(fits[i].roundingCode), 1)), dither.newDivisor(decodeStep(stepCodes[i]))
-		for block := range slices.Chunk(tensor.sliceValues(vector), blockSize) {
-			levels := coder.front[:len(block)]
-			kernels.divideErrors(levels, block, nearest, decodeStep(fits[i].decodingCode), by)
-			coder.writeBlock(&writer, levels)
-		}
+		nearest := roundToNearest.newDivisor(max(decodeStep(fits[i].roundingCode), 1))
+		decodingStep, by := decodeStep(fits[i].decodingCode), dither.newDivisor(decodeStep(stepCodes[i]))
+		writer.data = appendBlocks(writer, tensor.sliceValues(vector), true, func(levels, block []int32) {
+			kernels.divideErrors(levels, block, nearest, decodingStep, by)
+		})
 	}
 	*buffer = writer.data
 	return bytes.Clone(*buffer)

@@ -3,7 +3,7 @@ package state
 import (
 	"bytes"
 
-	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
+	"github.com/sketchmix/sketchmix/internal/parallel"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"hash/crc32"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
-	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/parallel"
 )
 
 // Each of these amounts takes about 100 µs to commit, several times the cost of waking another core.

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
-	"github.com/sketchmix/sketchmix/internal/coordinator/parallel"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/parallel"
 )
 
 // maxBufferBytes bounds the write buffer when a flush is late, or when the writes are much larger than their commands.
