@@ -102,6 +102,9 @@ func (l *Layout) GetManifest() *apiv1.Manifest { return l.manifest }
 // GetDigest returns the SHA-256 of the manifest and the initial weights.
 func (l *Layout) GetDigest() []byte { return l.digest }
 
+// CountWeights returns the number of weights in a delta of the phase.
+func (l *Layout) CountWeights(phase uint32) int { return l.phases[phase].weightCount }
+
 // CheckBudget returns an error if budgetBytes is too small for a delta of some phase.
 func (l *Layout) CheckBudget(budgetBytes int) error {
 	for i := range l.phases {

@@ -10,6 +10,9 @@ type Reader interface {
 	Scan(lower, upper []byte, visit func(key, value []byte) bool) error
 }
 
+// DeferredRead returns a value, or nil. The result may use the memory of *buffer, which it grows if necessary.
+type DeferredRead func(buffer *[]byte) ([]byte, error)
+
 // DeferredWrite calls set, which is like Batch.Set, for each value that has changed since its last call.
 type DeferredWrite func(set func(key, value []byte)) error
 
@@ -19,8 +22,8 @@ type Batch interface {
 	Reader
 	// Set stores value under key. value must not be empty, and must not be modified afterwards.
 	Set(key, value []byte)
-	// GetBuffered is Get whose result may use the memory of *buffer, which it grows if necessary.
-	GetBuffered(key []byte, buffer *[]byte) ([]byte, error)
+	// GetDeferred returns a Get of the present value. It may be concurrent with later writes, and is valid until the commit.
+	GetDeferred(key []byte) DeferredRead
 	// SetShortLived is Set for a value that is soon replaced, and no larger than the commands that led to it.
 	SetShortLived(key, value []byte)
 	// InsertFromCommand is Set for a short-lived value with which the batch's command at commandIndex ends. The store may

@@ -32,8 +32,11 @@ func (m Memory) Scan(lower, upper []byte, visit func(key, value []byte) bool) er
 // Set implements Batch.
 func (m Memory) Set(key, value []byte) { m[string(key)] = bytes.Clone(value) }
 
-// GetBuffered implements Batch.
-func (m Memory) GetBuffered(key []byte, _ *[]byte) ([]byte, error) { return m.Get(key) }
+// GetDeferred implements Batch.
+func (m Memory) GetDeferred(key []byte) DeferredRead {
+	value, err := m.Get(key)
+	return func(*[]byte) ([]byte, error) { return value, err }
+}
 
 // SetShortLived implements Batch.
 func (m Memory) SetShortLived(key, value []byte) { m.Set(key, value) }

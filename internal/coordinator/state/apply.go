@@ -50,6 +50,9 @@ type transaction struct {
 	rekeyedStudios  []string
 	stateHashes     []*statepb.StateHash
 	pendingVersions []*pendingVersion
+	// queuedUpdates wait for startQueuedUpdates, and have queuedWeightCount weights.
+	queuedUpdates     []*pendingUpdate
+	queuedWeightCount int
 	// prefetchSum keeps the compiler from removing the loads of prefetchMixes. Nothing reads it.
 	prefetchSum uint64
 	// err is the first storage or encoding error.

@@ -198,10 +198,11 @@ func (t *transaction) addMix(request *apiv1.MixRequest, layout *model.Layout) *m
 		Status: &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_QUEUED},
 		Hash:   hash,
 	}
+	record.Status.Members = allocateMessages[apiv1.MemberStatus](len(request.Cohort))
+	record.Slots = allocateMessages[statepb.Slot](len(request.Cohort))
 	for index, share := range request.Cohort {
-		needsApproval := index > 0 && t.studios[share.Studio].Studio.Sharing.FindStyle(share.Style).GetRequiresApproval()
-		record.Status.Members = append(record.Status.Members, &apiv1.MemberStatus{NeedsApproval: needsApproval})
-		record.Slots = append(record.Slots, &statepb.Slot{})
+		style := t.studios[share.Studio].Studio.Sharing.FindStyle(share.Style)
+		record.Status.Members[index].NeedsApproval = index > 0 && style.GetRequiresApproval()
 		t.batch.Set(getMembershipPrefix(share.Studio).addNumber(number), marker)
 	}
 	if t.hasLevel2() {

@@ -69,9 +69,7 @@ func (t *transaction) raiseLevel(level uint32) error {
 func addLevel2Fields(record *statepb.MixRecord) {
 	memberCount := len(record.Slots)
 	record.Usage = &apiv1.MixUsage{AcceptedBytes: make([]uint64, memberCount), ComputeMs: make([]uint64, memberCount)}
-	for range memberCount {
-		record.MemberRecords = append(record.MemberRecords, &statepb.MemberRecord{})
-	}
+	record.MemberRecords = allocateMessages[statepb.MemberRecord](memberCount)
 }
 
 // getMemberRecord returns nil below feature level 2.

@@ -10,6 +10,12 @@ const prefetchCount = 16
 // each loop follows one level of pointers.
 func (t *transaction) prefetchMixes(commands []*statepb.Command) {
 	mixes, sum := make([]*mixEntry, 0, prefetchCount), uint64(0)
+	// Other cores have decoded the commands.
+	for _, command := range commands {
+		if upload := command.GetUpload(); len(upload.GetDigest()) > 0 && command.Studio != "" {
+			sum += upload.GetHeader().GetMix() + uint64(upload.Digest[0]+command.Studio[0])
+		}
+	}
 	for _, command := range commands {
 		if mix := t.liveMixes[command.GetUpload().GetHeader().GetMix()]; mix != nil {
 			mixes = append(mixes, mix)
@@ -24,10 +30,20 @@ func (t *transaction) prefetchMixes(commands []*statepb.Command) {
 	for _, mix := range mixes {
 		for index, member := range mix.studios {
 			sum += mix.Slots[index].ExpectedSinceMs + uint64(mix.Status.Members[index].Role) + uint64(member.Studio.BacklogMs)
+			sum += uint64(len(mix.Slots[index].Digest) + len(mix.Status.Members[index].PauseReason) + len(member.Studio.Id))
 		}
 		for index, record := range mix.MemberRecords {
 			sum += record.AbsentMs + mix.Usage.ComputeMs[index] + mix.Usage.AcceptedBytes[index]
 		}
 	}
 	t.prefetchSum = sum
+}
+
+// allocateMessages returns count empty messages that are adjacent in memory.
+func allocateMessages[Message any](count int) []*Message {
+	messages, pointers := make([]Message, count), make([]*Message, count)
+	for index := range messages {
+		pointers[index] = &messages[index]
+	}
+	return pointers
 }

@@ -235,9 +235,11 @@ func (mix *mixEntry) buildReceipt() *apiv1.Receipt {
 	receipt := &apiv1.Receipt{
 		Round: mix.Status.Round, Phase: mix.Status.Phase, Quorum: mix.Status.Quorum, IsCatchUp: mix.Status.IsCatchUp,
 	}
+	receipt.Contributions = allocateMessages[apiv1.Contribution](int(mix.countMembers(mix.hasDelivered)))
+	unset := receipt.Contributions
 	for index, slot := range mix.Slots {
 		if mix.hasDelivered(index) {
-			receipt.Contributions = append(receipt.Contributions, &apiv1.Contribution{MemberIndex: uint32(index), Digest: slot.Digest})
+			unset[0].MemberIndex, unset[0].Digest, unset = uint32(index), slot.Digest, unset[1:]
 		}
 	}
 	return receipt

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -26,9 +25,8 @@ type pendingVersion struct {
 	memberIndices                  []int
 	encodedReceipt, encodedVersion []byte
 	receiptDigest                  uint64
-	// norms are those of the deltas of an averaged round at feature level 2, and residual is what its update leaves.
-	norms    []uint64
-	residual []byte
+	// update is nil in a per-member phase.
+	update *pendingUpdate
 	// needsMergedUpdate is the result of mixEntry.needsMergedUpdate.
 	needsMergedUpdate bool
 	// heads are the final heads of a sealed mix, which are stored outside the version.
@@ -44,25 +42,31 @@ func (t *transaction) scheduleVersion(mix *mixEntry, receipt *apiv1.Receipt) {
 		t.finishVersions()
 	}
 	pending := &pendingVersion{mix: mix, version: &apiv1.Version{Receipt: receipt}, needsMergedUpdate: mix.needsMergedUpdate()}
+	pending.memberIndices = make([]int, 0, len(receipt.Contributions))
 	isPerMember := mix.layout.IsPerMember(receipt.Phase)
 	for _, contribution := range receipt.Contributions {
 		if !isPerMember || mix.Status.Members[contribution.MemberIndex].IsActive() {
 			pending.memberIndices = append(pending.memberIndices, int(contribution.MemberIndex))
 		}
 	}
+	var norms []uint64
 	if mix.Spec.FeatureLevel >= 2 && !isPerMember {
+		norms = make([]uint64, 0, len(pending.memberIndices))
 		for _, index := range pending.memberIndices {
-			pending.norms = append(pending.norms, mix.Slots[index].Norm)
+			norms = append(norms, mix.Slots[index].Norm)
 		}
-		receipt.NormLimit, mix.RecentNorms = model.ComputeNormLimit(mix.RecentNorms, pending.norms)
+		receipt.NormLimit, mix.RecentNorms = model.ComputeNormLimit(mix.RecentNorms, norms)
 		for i, index := range pending.memberIndices {
-			if receipt.NormLimit > 0 && pending.norms[i] > receipt.NormLimit {
+			if receipt.NormLimit > 0 && norms[i] > receipt.NormLimit {
 				mix.Status.Members[index].ClippedCount++
 			}
 		}
 		if mix.layout.IsLastOfPhase(receipt.Version - 1) {
 			mix.RecentNorms = nil
 		}
+	}
+	if !isPerMember {
+		pending.update = t.startUpdate(mix, receipt, norms)
 	}
 	mix.pendingVersion = pending
 	t.pendingVersions = append(t.pendingVersions, pending)
@@ -88,9 +92,9 @@ func (t *transaction) storeVersions() {
 }
 
 // computeVersion writes only to p and to its mix.
-func (p *pendingVersion) computeVersion(store kv.Batch) (err error) {
+func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 	mix, receipt := p.mix, p.version.Receipt
-	if mix.layout.IsPerMember(receipt.Phase) {
+	if p.update == nil {
 		for _, index := range p.memberIndices {
 			payload, err := store.Get(mix.getDeltaKey(index))
 			if err != nil {
@@ -98,11 +102,11 @@ func (p *pendingVersion) computeVersion(store kv.Batch) (err error) {
 			}
 			p.version.Rows = append(p.version.Rows, &apiv1.Row{MemberIndex: uint32(index), Payload: bytes.Clone(payload)})
 		}
-	} else if len(p.memberIndices) > 0 {
-		if err := p.computeUpdate(store); err != nil {
+	} else {
+		if err := p.update.waitForResult(); err != nil {
 			return fmt.Errorf("average round %d of mix %d: %w", receipt.Round, mix.Spec.Number, err)
 		}
-		receipt.UpdateDigest = model.Digest(p.version.Update)
+		p.version.Update, receipt.UpdateDigest = p.update.payload, p.update.digest
 	}
 	if p.needsMergedUpdate {
 		if err := p.computeMergedUpdate(store); err != nil {
@@ -122,39 +126,6 @@ func (p *pendingVersion) computeVersion(store kv.Batch) (err error) {
 		return err
 	}
 	return p.foldVersions(store)
-}
-
-// inputBuffers is the memory for the inputs of one update.
-type inputBuffers struct {
-	deltas   [apiv1.MaxCohortSize][]byte
-	residual []byte
-}
-
-var inputBufferPool = sync.Pool{New: func() any { return new(inputBuffers) }}
-
-func (p *pendingVersion) computeUpdate(store kv.Batch) (err error) {
-	buffers, deltas := inputBufferPool.Get().(*inputBuffers), make([][]byte, len(p.memberIndices))
-	defer inputBufferPool.Put(buffers)
-	for i, index := range p.memberIndices {
-		if deltas[i], err = store.GetBuffered(p.mix.getDeltaKey(index), &buffers.deltas[i]); err != nil {
-			return err
-		}
-	}
-	receipt, budgetBytes := p.version.Receipt, int(p.mix.Spec.Request.BudgetBytes)
-	if p.mix.Spec.FeatureLevel < 2 {
-		p.version.Update, err = p.mix.layout.AverageDeltas(receipt.Phase, deltas, budgetBytes)
-		return err
-	}
-	round := model.Round{
-		BaseVersion: receipt.Version - 1, BudgetBytes: budgetBytes, Payloads: deltas, Norms: p.norms, NormLimit: receipt.NormLimit,
-	}
-	if round.BaseVersion > 0 {
-		if round.Residual, err = store.GetBuffered(p.mix.getResidualKey(), &buffers.residual); err != nil {
-			return err
-		}
-	}
-	p.version.Update, p.residual, err = p.mix.layout.ComputeUpdate(round)
-	return err
 }
 
 // readWeights reads each version by its key. A scan would visit every version in the store's write buffer.
@@ -209,14 +180,8 @@ func (t *transaction) storeVersion(pending *pendingVersion) {
 	t.batch.Set(mix.getReceiptKey(receipt.Round), pending.encodedReceipt)
 	t.batch.Set(mix.getVersionKey(receipt.Version), pending.encodedVersion)
 	t.addDigestToStateHash(pending.receiptDigest)
-	switch {
-	// An update is about as large as each of at least two deltas. The residual of sparse deltas is many times larger.
-	case len(pending.residual) > apiv1.MinCohortSize*len(pending.version.Update):
-		t.batch.Set(mix.getResidualKey(), pending.residual)
-	case pending.residual != nil:
-		t.batch.SetShortLived(mix.getResidualKey(), pending.residual)
-	case pending.norms != nil:
-		t.batch.Delete(mix.getResidualKey())
+	if pending.update != nil {
+		t.storeResidual(mix, pending.update)
 	}
 	for _, head := range pending.heads {
 		t.batch.Set(mix.getHeadKey(int(head.MemberIndex)), head.Payload)
@@ -232,8 +197,6 @@ func (t *transaction) deleteVersions(mix *mixEntry, firstVersion, lastVersion ui
 		t.batch.Delete(mix.getVersionKey(version))
 	}
 }
-
-func (mix *mixEntry) getResidualKey() key { return newKey(residualPrefix, mix.Spec.Number) }
 
 func (mix *mixEntry) getVersionKey(version uint32) key {
 	return newKey(versionPrefix, mix.Spec.Number, uint64(version))

@@ -55,16 +55,27 @@ func (b *storeBatch) addCommands(entry protocol.Position, batch protocol.Batch) 
 	}
 }
 
-func (b *storeBatch) Get(key []byte) ([]byte, error) { return b.GetBuffered(key, new([]byte)) }
-
-func (b *storeBatch) GetBuffered(key []byte, buffer *[]byte) ([]byte, error) {
+// findOwnValue reports false if the batch has not written key.
+func (b *storeBatch) findOwnValue(key []byte) (value []byte, isWritten bool) {
 	if index, isInserted := b.findSuffix(key); isInserted {
-		return b.suffixes[index].value, nil
+		return b.suffixes[index].value, true
 	}
-	if value, isWritten := b.findWrite(key); isWritten {
+	return b.findWrite(key)
+}
+
+func (b *storeBatch) Get(key []byte) ([]byte, error) {
+	if value, isWritten := b.findOwnValue(key); isWritten {
 		return value, nil
 	}
-	return b.store.getBuffered(key, buffer)
+	return b.store.Get(key)
+}
+
+func (b *storeBatch) GetDeferred(key []byte) kv.DeferredRead {
+	if value, isWritten := b.findOwnValue(key); isWritten {
+		return func(*[]byte) ([]byte, error) { return value, nil }
+	}
+	committed := b.store
+	return func(buffer *[]byte) ([]byte, error) { return committed.getBuffered(key, buffer) }
 }
 
 func (b *storeBatch) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
