@@ -16,7 +16,6 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/rpc"
-	"github.com/sketchmix/sketchmix/internal/rpc/mux"
 )
 
 const (
@@ -24,23 +23,25 @@ const (
 	connectTimeout = 5 * time.Second
 	// maxRoundTripTime caps the estimate, which one slow handshake would otherwise inflate.
 	maxRoundTripTime = 400 * time.Millisecond
+	// streamWindowBytes bounds the data of one download that a reply can queue behind.
+	streamWindowBytes = 192 << 10
 	// connectionWindowBytes exceeds the windows of all downloads. Window updates wait behind a body on the uplink, and
 	// meanwhile the downloads must not block the node's heartbeats.
-	connectionWindowBytes = (maxDownloadCount + 2) * mux.ResponseWindowBytes
+	connectionWindowBytes = (maxDownloadCount + 2) * streamWindowBytes
 	// maxFrameBytes fits an inline version. Each frame costs the node two goroutine switches and a short TLS record.
 	maxFrameBytes = 64 << 10
 	// maxResponseBytes allows for a checkpoint with six rows of the largest model.
 	maxResponseBytes = 256 << 20
 )
 
-// connection is one TCP connection to one node.
+// connection is one HTTP/2 connection to one node.
 type connection struct {
 	address string
 	// ctx ends when the connection has failed, with the reason as its cause.
 	ctx           context.Context
 	fail          context.CancelCauseFunc
 	service       apiv1connect.CoordinatorServiceClient
-	http          http.RoundTripper
+	http          *http.ClientConn
 	startTime     time.Time
 	roundTripTime time.Duration
 	// lastRead and lastMessage, which is that of the session to the node, are in nanoseconds since startTime.
@@ -87,7 +88,7 @@ func (c *connection) performHandshake(
 	ctx context.Context, socket net.Conn, config *tls.Config, pingInterval time.Duration,
 ) error {
 	config = config.Clone()
-	config.NextProtos = []string{mux.Protocol, "h2"}
+	config.NextProtos = []string{"h2"}
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(c.address)
 	}
@@ -99,31 +100,25 @@ func (c *connection) performHandshake(
 		return err
 	}
 	c.roundTripTime = min(time.Since(c.startTime), maxRoundTripTime)
-	c.service = apiv1connect.NewCoordinatorServiceClient(c, baseURL,
-		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseBytes))
-	socket = &securedSocket{Conn: secured, connection: c}
-	if secured.GetTLS().ConnectionState().NegotiatedProtocol != mux.Protocol {
-		return c.startHTTP2(ctx, socket, pingInterval)
-	}
-	c.http = mux.NewClient(socket, mux.Timeouts{Ping: pingInterval, Answer: pingInterval})
-	return nil
-}
 
-// startHTTP2 is for a node of protocol version 1.
-func (c *connection) startHTTP2(ctx context.Context, socket net.Conn, pingInterval time.Duration) (err error) {
 	// The transport treats the secured socket as a plain one, so that securedSocket sees the TLS alerts.
 	transport := &http.Transport{
 		Protocols:          new(http.Protocols),
 		DisableCompression: true,
 		HTTP2: &http.HTTP2Config{
-			MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: mux.ResponseWindowBytes,
+			MaxReceiveBufferPerConnection: connectionWindowBytes, MaxReceiveBufferPerStream: streamWindowBytes,
 			MaxReadFrameSize: maxFrameBytes,
 			SendPingTimeout:  pingInterval,
 		},
-		DialContext: func(context.Context, string, string) (net.Conn, error) { return socket, nil },
+		DialContext: func(context.Context, string, string) (net.Conn, error) {
+			return &securedSocket{Conn: secured, connection: c}, nil
+		},
 	}
 	transport.Protocols.SetUnencryptedHTTP2(true)
+	var err error
 	c.http, err = transport.NewClientConn(ctx, "http", c.address)
+	c.service = apiv1connect.NewCoordinatorServiceClient(c, baseURL,
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseBytes))
 	return err
 }
 

@@ -133,31 +133,6 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// WriteTo is Read for a transport that takes whole messages, and then needs no buffer while the stream is idle.
-func (b *requestBody) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
-	for {
-		envelope, err := b.takeEnvelope()
-		if errors.Is(err, io.EOF) {
-			return writtenBytes, nil
-		} else if err != nil {
-			return writtenBytes, err
-		}
-		count, err := writer.Write(*envelope)
-		releaseBuffer(envelope)
-		if writtenBytes += int64(count); err != nil {
-			return writtenBytes, err
-		}
-	}
-}
-
-// takeEnvelope relies on an empty Read leaving the whole next message in b.envelope.
-func (b *requestBody) takeEnvelope() (*[]byte, error) {
-	_, err := b.Read(nil)
-	envelope := b.envelope
-	b.envelope, b.remainder = nil, nil
-	return envelope, err
-}
-
 // Close returns once no Read is in progress.
 func (b *requestBody) Close() error {
 	b.cancel()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"slices"
@@ -13,15 +14,13 @@ import (
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/rpc"
-	"github.com/sketchmix/sketchmix/internal/rpc/mux"
 )
 
-const handshakeTimeout = 10 * time.Second
+// receiveWindowBytes is one second of a 1 Mbps uplink. It bounds both the queue that a small upload waits in behind a
+// large one, and the unread data of a connection.
+const receiveWindowBytes = 128 << 10
 
-// Each silent connection is pinged, so that interval is long. It only frees the resources of a dead client.
-var connectionTimeouts = mux.Timeouts{
-	Idle: 10 * time.Second, Ping: 30 * time.Second, Answer: 10 * time.Second, Write: 30 * time.Second,
-}
+const handshakeTimeout = 10 * time.Second
 
 // connection is one client's TCP connection, below TLS.
 type connection struct {
@@ -77,19 +76,12 @@ func (c *connection) closeSocket() { _ = c.Close() }
 type securedConnection struct {
 	*rpc.Socket
 	connection *connection
-	server     *http.Server
 	// getState performs the handshake on its first call.
 	getState func() (*tls.ConnectionState, error)
 }
 
-// Read serves a connection with mux.Protocol to its end, so the HTTP server only accepts and closes such a connection.
 func (c *securedConnection) Read(buffer []byte) (int, error) {
-	state, err := c.getState()
-	if err != nil || c.connection.ctx.Err() != nil {
-		return 0, io.EOF
-	}
-	if state.NegotiatedProtocol == mux.Protocol && c.SetDeadline(time.Time{}) == nil {
-		mux.Serve(c.server.ConnContext(context.Background(), c), c.Socket, c.server.Handler, connectionTimeouts, c.server.ErrorLog)
+	if _, err := c.getState(); err != nil {
 		return 0, io.EOF
 	}
 	return c.Socket.Read(buffer)
@@ -97,8 +89,8 @@ func (c *securedConnection) Read(buffer []byte) (int, error) {
 
 type securedListener struct {
 	net.Listener
-	config *tls.Config
-	server *http.Server
+	config   *tls.Config
+	errorLog *log.Logger
 }
 
 func (l securedListener) Accept() (net.Conn, error) {
@@ -114,7 +106,7 @@ func (l securedListener) Accept() (net.Conn, error) {
 		defer cancel()
 		if err := secured.GetTLS().HandshakeContext(ctx); err != nil {
 			if accepted.receivedBytes.Load() > 0 { // A TCP health check sends nothing.
-				l.server.ErrorLog.Printf("the TLS handshake with %s has failed: %v", socket.RemoteAddr(), err)
+				l.errorLog.Printf("the TLS handshake with %s has failed: %v", socket.RemoteAddr(), err)
 			}
 			if header, isNotTLS := errors.AsType[tls.RecordHeaderError](err); isNotTLS && header.Conn != nil {
 				_, _ = io.WriteString(header.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port expects HTTPS with a client certificate.\n")
@@ -123,19 +115,20 @@ func (l securedListener) Accept() (net.Conn, error) {
 		}
 		return new(secured.GetTLS().ConnectionState()), nil
 	})
-	return &securedConnection{Socket: secured, connection: accepted, server: l.server, getState: getState}, nil
+	return &securedConnection{Socket: secured, connection: accepted, getState: getState}, nil
 }
 
 // ServeTLS is http.Server.ServeTLS with the limits, the timeouts and the connections that Register's handlers require.
 // server must have a Handler, a TLSConfig and an ErrorLog.
 func ServeTLS(server *http.Server, listener net.Listener) error {
 	server.ReadHeaderTimeout = handshakeTimeout
-	server.IdleTimeout = connectionTimeouts.Idle
+	server.IdleTimeout = 10 * time.Second
 	server.MaxHeaderBytes = 16 << 10
 	server.HTTP2 = &http.HTTP2Config{
-		MaxConcurrentStreams: mux.MaxStreamCount, MaxReadFrameSize: 16 << 10,
-		MaxReceiveBufferPerConnection: mux.RequestWindowBytes, MaxReceiveBufferPerStream: mux.RequestWindowBytes,
-		SendPingTimeout: connectionTimeouts.Ping, PingTimeout: connectionTimeouts.Answer, WriteByteTimeout: connectionTimeouts.Write,
+		MaxConcurrentStreams: 128, MaxReadFrameSize: 16 << 10,
+		MaxReceiveBufferPerConnection: receiveWindowBytes, MaxReceiveBufferPerStream: receiveWindowBytes,
+		// Each idle connection is pinged, so the interval is long. It only frees the resources of a dead client.
+		SendPingTimeout: 30 * time.Second, PingTimeout: 10 * time.Second, WriteByteTimeout: 30 * time.Second,
 	}
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
@@ -149,6 +142,6 @@ func ServeTLS(server *http.Server, listener net.Listener) error {
 		next.ServeHTTP(writer, request)
 	})
 	config := server.TLSConfig.Clone()
-	config.NextProtos, server.TLSConfig = []string{mux.Protocol, "h2", "http/1.1"}, nil
-	return server.Serve(securedListener{Listener: listener, config: config, server: server})
+	config.NextProtos, server.TLSConfig = []string{"h2", "http/1.1"}, nil
+	return server.Serve(securedListener{Listener: listener, config: config, errorLog: server.ErrorLog})
 }
