@@ -47,7 +47,7 @@ func BenchmarkStep(b *testing.B) {
 					defer w.releaseTape()
 					m, err := w.loadMemberState(own, config.newInitialDiscriminator().ListTrunk().AppendValues(nil), nil, 3)
 					require.NoError(b, err)
-					w.tape.FLOPCount = 0
+					w.tape.FLOPCount, w.tape.SavedFLOPCount = 0, 0
 					for b.Loop() {
 						require.NoError(b, runBenchmarkSteps(b.Context(), m, name))
 					}

@@ -13,7 +13,12 @@ from optimizer import orthogonalize_update
 from sketchmix.builtin.network import Weights
 
 # Each image size's photo channels, fine width, coarse width, batch size and crop size, from internal/gan/config.go.
-CONFIGS = {16: (6, 16, 16, 1, 16), 32: (6, 32, 16, 1, 32), 128: (networks.CHANNEL_COUNT, 32, 32, 4, 40)}
+CONFIGS = {
+    16: (6, 16, 16, 1, 16),
+    32: (6, 32, 16, 2, 32),
+    128: (networks.CHANNEL_COUNT, 32, 32, 4, 40),
+    256: (networks.CHANNEL_COUNT, 32, 32, 2, 64),
+}
 SAMPLE_COUNT, STEP_COUNT, RUN_COUNT = 32, 100, 5
 RATE, MOMENTUM, NEWTON_SCHULZ_ITERATION_COUNT = 0.03, 0.8, 3
 
