@@ -81,6 +81,8 @@ type style struct {
 	// snapshot and its fingerprint are from the latest scan. snapshot is nil if that scan did not find the style.
 	snapshot    StyleSnapshot
 	fingerprint string
+	// imageSize is Status.ImageSize.
+	imageSize int
 	// revision is the result of the latest import, or nil.
 	revision *revision
 	// isVerified is set while the latest scan shows every file of revision unchanged.

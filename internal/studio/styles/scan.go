@@ -31,8 +31,6 @@ type revision struct {
 	index       *dataset.Index
 	// defaultModel is the model at whose image size index was made.
 	defaultModel string
-	// imageSize is Status.ImageSize.
-	imageSize int
 	// isIntact is the set of this style's revisions whose pairs are all in this one.
 	isIntact map[uint64]bool
 	// indexesBySize holds the imports for external trainers.
@@ -151,7 +149,8 @@ func (l *Library) reconcileImport(target *style) {
 
 // importRevision fills next, and returns the history that ends with it once that is durable.
 func (l *Library) importRevision(ctx context.Context, target *style, next *revision, previous *history) (_ *history, err error) {
-	selected := l.selectDefaultModel(next.snapshot)
+	selected, imageSize := l.selectDefaultModel(next.snapshot), SelectModelBySize(l.config.Models, next.snapshot).ImageSize
+	l.applyUpdate(func() { target.imageSize = imageSize }) // A partner may request a mix during the import.
 	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize),
 		&target.importing, StageImport)
 	previousPairs := previous.listLatestPairs()
@@ -162,7 +161,7 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	extended := previous.addRevision(next.index.Entries)
 	next.number, next.isIntact = computeRevision(dataset.ListIDs(next.index.Entries)), extended.listIntactRevisions()
 	next.defaultModel, next.indexesBySize = selected.GetName(), map[int]*dataset.Index{options.Size: next.index}
-	next.importTime, next.imageSize = time.Now(), SelectModelBySize(l.config.Models, next.snapshot).ImageSize
+	next.importTime = time.Now()
 	if extended == previous {
 		return previous, nil
 	}

@@ -19,7 +19,7 @@ type Status struct {
 	Revision uint64
 	// DefaultModel is empty until the first import has ended.
 	DefaultModel string
-	// ImageSize is that of the largest model for which the files have enough pixels. It is 0 while DefaultModel is empty.
+	// ImageSize is that of the largest model for which the files have enough pixels. It is 0 before the first import begins.
 	ImageSize int
 	// Problem says why the style cannot train.
 	Problem  string
@@ -60,9 +60,10 @@ func (l *Library) ListStyles() (statuses []Status) {
 
 func (l *Library) describeStyle(target *style) Status {
 	status := Status{Name: target.name, Problem: l.findDataProblem(target), Progress: target.importing.progress}
+	status.ImageSize = target.imageSize
 	if imported := target.revision; imported != nil {
 		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries), imported.index.DistinctSketchCount
-		status.DefaultModel, status.ImageSize = imported.defaultModel, imported.imageSize
+		status.DefaultModel = imported.defaultModel
 		if base := l.findBase(imported.defaultModel, target.name); base != nil {
 			status.Revision = base.GetRevision()
 			for _, warning := range base.Result.GetWarnings() {
