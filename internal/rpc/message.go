@@ -15,8 +15,9 @@ import (
 const (
 	// StreamContentType is that of a Connect stream of binary messages.
 	StreamContentType = "application/connect+proto"
-	// readAheadBytes holds a small message, so that it takes one Read together with its prefix.
-	readAheadBytes = 2 << 10
+	// readAheadBytes holds a small message, so that it takes one Read together with its prefix. After a shorter
+	// Read of a large message, net/http leaves the window update to the connection's reader, which a congested uplink then blocks.
+	readAheadBytes = 4 << 10
 	// maxPooledBytes keeps rare, large buffers out of the pool.
 	maxPooledBytes = 1 << 20
 )

@@ -47,7 +47,7 @@ func (t *transaction) writeChanges() Changes {
 		}
 	}
 	t.batch.Set(newKey(globalsPrefix), t.encodeRecord(t.globals))
-	t.batch.SetDeferred(t.Machine.writeDirtyRecords)
+	t.batch.SetDeferred(t.writeDirtyRecords)
 	return Changes{Mixes: snapshots, RekeyedStudios: t.rekeyedStudios, StateHashes: t.stateHashes}
 }
 
