@@ -20,8 +20,9 @@ one run of 8 mixes. Two seeds differ by about 0.003. On `patch` they differ by u
 
 The generator's new settings made a teacher worse (`patch` 4.5 → 5.0 and 5.3), so teachers keep the old ones.
 
-The color models went from 1,200 to 900 member steps, and from 800 to 570 generator steps. Against the partner's teacher on held-out photos,
-over 7 styles, the style distance stayed (0.079 → 0.081 at 128 pixels, 0.103 → 0.101 at 256), and the blurred pixel error rose by 7 to 9%.
+The color models keep their step counts, because they are well within their time target. With 900 member steps instead of 1,200 and 570
+generator steps instead of 800, the style distance from the partner's teacher stayed (0.079 → 0.081 at 128 pixels, 0.103 → 0.101 at 256;
+7 styles), but the blurred pixel error rose by 7 to 9%.
 Crops of 32 or 48 pixels changed neither time nor quality much.
 
 ## Failed

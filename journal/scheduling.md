@@ -137,3 +137,17 @@ On real processes, with one run each on a heavily loaded host, and a partner tha
 
 The wrong guess was that order suffices. Each round of the short mix still waited behind 64 KB of the backlog's small uploads. Now a
 requester that exceeds its share keeps only one round trip of bytes in flight while another requester's mix is running.
+
+## With the faster GAN
+
+On the model with the measured costs, 10 seeds, p99 is 4.77 s at 16 pixels and 15.8 s at 32. The order has little left to give. No fair
+shares, 0.5 or 1 s per remaining round, generators or heads postponed by up to 30 s, heads that preempt generators, larger cohorts first and a
+smaller upload window each gained at most 2%, and lost up to 19%.
+
+Previews had a fair share of the slots: at 32 pixels, 112 of 412 generator tasks were previews. They now get only idle slots and an idle uplink.
+
+With five color mixes on three studios, a backlog of 250 ms made some members skip every round, which saves a few seconds and costs detail.
+A studio now skips only if its backlog also exceeds the rounds of 8 mixes. On 5 seeds that changed p99 by -2%, 0% and +1% at the three sizes.
+
+The bound now gives each stage its earliest start, and lets the studios share the three mixes that p99 omits. The model is at 1.5, 1.8
+and 1.1 times it. It still assumes that a quorum can be split fractionally, and it does not add a mix's waits at different studios.

@@ -85,7 +85,7 @@ func listConfigs() []*Config {
 	large.Discriminator = newArchitecture(finder.ChannelCount, 32, 1, 32, 1, 32)
 	large.RoundTimeoutMs, large.RoundCount, large.SampleCount, large.TeacherStepCount = 120_000, 16, 256, 0
 	large.DiscriminatorBatchSize, large.GeneratorBatchSize = 4, 4
-	large.RoundStepCount, large.HeadStepCount, large.LiveStepCount, large.GeneratorStepCount = 900, 500, 100, 570
+	large.RoundStepCount, large.HeadStepCount, large.LiveStepCount, large.GeneratorStepCount = 1200, 800, 150, 800
 	large.CandidateCount = 1
 	largest := large
 	largest.Name, largest.ImageSize, largest.CropSize, largest.SampleCount = "sketch256-v2", 256, 64, 128

@@ -26,6 +26,7 @@ func (m Membership) NewRoundJob(status *apiv1.MixStatus, baseVersion uint32) *Jo
 		Requester: m.Spec.GetRequester(),
 		Kind:      KindRound, Mix: m.Spec.GetNumber(), Model: m.Spec.GetRequest().GetModel(), Pool: m.Pool, Phase: phase,
 		RequestTime:         time.UnixMilli(m.Spec.GetCreatedUnixMs()),
+		RoundCount:          int(m.Layout.GetRoundCount()),
 		LaterRoundCount:     max(0, int(m.Layout.GetRoundCount())-int(baseVersion)-1),
 		IsSkippable:         !m.Layout.IsPerMember(phase) && status.CountActiveMembers() > int(status.GetQuorum()),
 		EstimatedDeltaBytes: min(m.countWeights(phase)/weightsPerByte, int(m.Spec.GetRequest().GetBudgetBytes())),

@@ -33,6 +33,8 @@ const (
 	// duration.
 	minOverloadBacklog = 250 * time.Millisecond
 	overloadFactor     = 2
+	// Skipping costs the member's style some detail, so the backlog must also exceed the rounds of overloadMixCount mixes.
+	overloadMixCount = 8
 	// usageTolerance is by how much one account's use of a resource may exceed a waiting account's. Within it, deadlines decide.
 	// A tolerance of 0 raises p99 at peak by a fifth, and this one by about 3%.
 	usageTolerance = 2 * time.Second
@@ -95,7 +97,9 @@ func (s *Scheduler) ShouldSkip(job *Job, now time.Time) bool {
 	s.addForecast(s.forecasts[job.Mix], -1)
 	defer s.addForecast(s.forecasts[job.Mix], 1)
 	duration := max(s.EstimateCompute(job), s.estimates.estimateUpload(job.EstimatedDeltaBytes))
-	return s.estimatePoolBacklog(job.Pool, true, now) > max(minOverloadBacklog, overloadFactor*duration)
+	mixDuration := time.Duration(job.RoundCount) * s.EstimateCompute(job)
+	threshold := max(minOverloadBacklog, overloadFactor*duration, overloadMixCount*mixDuration)
+	return s.estimatePoolBacklog(job.Pool, true, now) > threshold
 }
 
 func getLargeUploadLimit(job *Job) int {

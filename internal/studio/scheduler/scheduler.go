@@ -60,8 +60,8 @@ type Job struct {
 	Phase uint32
 	// RequestTime is when the mix was created.
 	RequestTime time.Time
-	// LaterRoundCount is the number of rounds that follow a round in the plan.
-	LaterRoundCount int
+	// LaterRoundCount of the plan's RoundCount rounds follow a round.
+	RoundCount, LaterRoundCount int
 	// PartnerCount is the number of other members whose styles a generator learns.
 	PartnerCount int
 	// MissedRoundCount is the number of rounds whose steps a head takes.

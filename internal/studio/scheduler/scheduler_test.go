@@ -128,6 +128,8 @@ func TestBacklogFollowsMeasuredTimesAndDecidesSkips(t *testing.T) {
 	require.Equal(t, 5*time.Second, scheduler.EstimateBacklog(startTime))
 	require.True(t, scheduler.ShouldSkip(skippable, startTime))
 	require.False(t, scheduler.ShouldSkip(&Job{Kind: KindRound}, startTime))
+	skippable.RoundCount = 10
+	require.False(t, scheduler.ShouldSkip(skippable, startTime), "the backlog is shorter than one mix")
 }
 
 func TestUplinkEstimateExcludesTimeSpentBehindAnotherUpload(t *testing.T) {
