@@ -32,7 +32,8 @@ type trackedMix struct {
 	spec          *apiv1.MixSpec
 	status        *apiv1.MixStatus
 	isDownloading bool
-	// areVersionsDeferred is that of the last event.
+	// eventStatus and areVersionsDeferred are those of the last event. A call's result can advance status beyond it.
+	eventStatus         *apiv1.MixStatus
 	areVersionsDeferred bool
 	// isHeld is true from a Hello that has the mix in held_mixes until the mix's next event.
 	isHeld bool
@@ -162,7 +163,7 @@ func (s *subscription) addKnownMixes(hello *apiv1.Hello, canListHeldMixes bool) 
 			held := cmp.Or(hello.HeldMixes, new(apiv1.HeldMixes))
 			held.NumberIncrements = append(held.NumberIncrements, number-previousNumber)
 			held.Versions = append(held.Versions, mix.position.Version)
-			held.StatusChecksums = append(held.StatusChecksums, mix.status.ComputeChecksum())
+			held.StatusChecksums = append(held.StatusChecksums, mix.eventStatus.ComputeChecksum())
 			hello.HeldMixes, previousNumber = held, number
 		}
 	})
@@ -244,7 +245,7 @@ func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time)
 	}
 	s.client.config.Observer.ObserveMix(mix.spec, event.GetStatus(), requestTime)
 	mix.status = MergeStatus(mix.status, event.GetStatus())
-	mix.isHeld, mix.areVersionsDeferred = false, event.GetAreVersionsDeferred()
+	mix.isHeld, mix.eventStatus, mix.areVersionsDeferred = false, event.GetStatus(), event.GetAreVersionsDeferred()
 	for _, version := range event.GetVersions() {
 		s.client.config.Observer.ObserveVersion(event.GetMix(), version)
 		index, isPresent := slices.BinarySearchFunc(mix.earlyVersions, version, func(first, second *apiv1.Version) int {
