@@ -49,6 +49,7 @@ func readHistories(home string, logger *slog.Logger) (map[string]*history, error
 			}
 			continue
 		}
+		content.addImpliedRemovals()
 		histories[string(styleName)] = content
 	}
 	return histories, err

@@ -11,7 +11,7 @@ import (
 
 const historyFormatVersion = 1
 
-// history records which pairs each revision of one style had. It is immutable.
+// history records which pairs each revision of one style had. It is immutable once it is loaded.
 type history struct {
 	FormatVersion int `json:"format_version"`
 	// Changes is in chronological order. A revision recurs if its pairs do.
@@ -51,6 +51,18 @@ func (h *history) addRevision(entries []dataset.Entry) *history {
 		return h
 	}
 	return &history{FormatVersion: historyFormatVersion, Changes: append(slices.Clip(h.Changes), next)}
+}
+
+// addImpliedRemovals completes each change that adds all the pairs of its revision. A restore concatenates two histories, and
+// the first change of the second one does not name the pairs that were deleted before it.
+func (h *history) addImpliedRemovals() {
+	for index, step := range h.Changes {
+		if len(step.Removed) == 0 && step.Revision == computeRevision(slices.Collect(maps.Keys(step.Added))) {
+			removed := (&history{Changes: h.Changes[:index]}).listLatestPairs()
+			maps.DeleteFunc(removed, func(id uint64, _ []string) bool { return step.Added[id] != nil })
+			h.Changes[index].Removed = slices.Sorted(maps.Keys(removed))
+		}
+	}
 }
 
 func (h *history) listLatestPairs() map[uint64][]string {
