@@ -113,15 +113,17 @@ func drawDivisor(t *rapid.T) divisor {
 func TestDivisionByMultiplicationIsExact(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const maxSum = 6 * MaxDeltaNorm
+		const valueCount = 17 // One vector and a tail.
 		by := drawDivisor(t)
+		by.ditherIncrement = 0
 		value := int64(by.value)
 		addend := int64(by.firstDither) * value >> 32
 		boundary := rapid.Int64Range(0, maxSum/value).Draw(t, "multiple")*value - addend
 		for _, magnitude := range []int64{max(0, boundary-1), max(0, boundary), maxSum} {
 			for _, set := range supportedKernels {
-				var level [1]int32
-				set.divideRounded(level[:], []int32{int32(-magnitude)}, by)
-				require.EqualValues(t, -(magnitude+addend)/value, level[0])
+				levels := make([]int32, valueCount)
+				set.divideRounded(levels, slices.Repeat([]int32{int32(-magnitude)}, valueCount), by)
+				require.Equal(t, slices.Repeat([]int32{int32(-(magnitude + addend) / value)}, valueCount), levels)
 			}
 		}
 	})

@@ -66,6 +66,42 @@ func runRandomWorkload(t *rapid.T, maxLevel uint32) *fixture {
 	return f
 }
 
+// runSkippingWorkload runs sealed mixes whose loaded members send standing skip requests, and so need merged updates.
+func runSkippingWorkload(t *rapid.T) *fixture {
+	f, members := newFixture(t, 6, 1), studioIDs[:5]
+	f.requireApplied(newRaiseLevel(2))
+	const mixCount = 3
+	for index := range mixCount {
+		command := newCreate(fmt.Sprint("sealed-", index), rapid.Permutation(members).Draw(t, "cohort")[:3+index]...)
+		command.GetCreateMix().HeadKey = []byte{1}
+		f.requireApplied(command)
+	}
+	for range 60 {
+		studio, mix := rapid.SampledFrom(members).Draw(t, "studio"), rapid.Uint64Range(1, mixCount).Draw(t, "mix")
+		switch rapid.IntRange(0, 7).Draw(t, "action") {
+		case 0, 1, 2:
+			skip := f.newSkip(studio, mix)
+			skip.GetSkip().RoundCount, skip.GetSkip().RoundCostUs = rapid.Uint32Range(1, 8).Draw(t, "round count"), 50_000
+			f.applyCommand(skip)
+		case 3:
+			f.connectStudio(studio, rapid.Uint32Range(0, 3).Draw(t, "backlog")*200)
+		case 4:
+			f.applyCommand(newPause(studio, mix, "paused"))
+			f.deliverExpectedDeltas(mix)
+			f.applyCommand(newPause(studio, mix, ""))
+		default:
+			f.deliverExpectedDeltas(mix)
+		}
+	}
+	return f
+}
+
+// checkWorkloads checks a property after each kind of random workload.
+func checkWorkloads(t *testing.T, checkProperty func(*rapid.T, *fixture)) {
+	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runRandomWorkload(t, apiv1.MaxFeatureLevel)) })
+	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runSkippingWorkload(t)) })
+}
+
 // deliverExpectedDeltas does what cooperating agents would do for the mix's open round.
 func (f *fixture) deliverExpectedDeltas(mix uint64) {
 	current := f.getMix(mix)
@@ -115,8 +151,7 @@ func (f *fixture) checkReceipts() {
 }
 
 func TestEveryMixEndsWithValidReceipts(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		f := runRandomWorkload(t, apiv1.MaxFeatureLevel)
+	checkWorkloads(t, func(t *rapid.T, f *fixture) {
 		for _, studio := range studioIDs {
 			f.backlogs[studio] = 0
 		}
@@ -138,8 +173,7 @@ func TestEveryMixEndsWithValidReceipts(t *testing.T) {
 }
 
 func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		f := runRandomWorkload(t, apiv1.MaxFeatureLevel)
+	checkWorkloads(t, func(t *rapid.T, f *fixture) {
 		store := kv.Memory{}
 		for start := 0; start < len(f.log); {
 			end := min(start+rapid.IntRange(1, 200).Draw(t, "batch size"), len(f.log))
@@ -160,8 +194,7 @@ func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
 
 // A machine that was just loaded advances every mix on a tick.
 func TestSkippingIdleMixesChangesNothing(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		f := runRandomWorkload(t, apiv1.MaxFeatureLevel)
+	checkWorkloads(t, func(t *rapid.T, f *fixture) {
 		expectedStore, actualStore := kv.Memory{}, kv.Memory{}
 		running, err := state.Load(actualStore)
 		require.NoError(t, err)
@@ -174,5 +207,27 @@ func TestSkippingIdleMixesChangesNothing(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, maps.EqualFunc(expectedStore, actualStore, bytes.Equal), "command %d: %v", index, f.log[index])
 		}
+	})
+}
+
+// deferringStore performs no deferred write itself.
+type deferringStore struct {
+	kv.Memory
+	deferredWrite kv.DeferredWrite
+}
+
+func (s *deferringStore) SetDeferred(write kv.DeferredWrite) { s.deferredWrite = write }
+
+func TestOutcomeIsIndependentOfWhenDeferredWritesRun(t *testing.T) {
+	checkWorkloads(t, func(t *rapid.T, f *fixture) {
+		store := &deferringStore{Memory: kv.Memory{}}
+		machine, err := state.Load(store)
+		require.NoError(t, err)
+		for batch := range slices.Chunk(f.log, rapid.IntRange(1, 20).Draw(t, "batch size")) {
+			_, _, err := machine.Apply(store, batch)
+			require.NoError(t, err)
+		}
+		require.NoError(t, store.deferredWrite(store.Set))
+		require.Equal(t, f.store, store.Memory)
 	})
 }
