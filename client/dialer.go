@@ -13,12 +13,15 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
+
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 var defaultProxyPorts = map[string]string{"http": "80", "https": "443"}
 
 func dialDirect(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return rpc.PaceSocket(socket), err
 }
 
 // ByteCounts are the bytes that passed through sockets.

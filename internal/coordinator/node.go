@@ -24,6 +24,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
 // Config configures a node.
@@ -86,8 +87,8 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the client port of node %q; check that the node is not running already: %w", name, err)
 	}
 	defer clientListener.Close()
-	clientListener = descriptors.LimitListener(clientListener, func() int { return descriptors.GetBudget().ClientCount },
-		config.Logger)
+	clientListener = descriptors.LimitListener(rpc.PaceListener(clientListener),
+		func() int { return descriptors.GetBudget().ClientCount }, config.Logger)
 	peerListener, err := config.openPort(config.PeerListenAddress, nodes[index].PeerAddress)
 	if err != nil {
 		return fmt.Errorf("open the peer port of node %q: %w", name, err)

@@ -13,6 +13,8 @@ const (
 	minSkipLoadUs = 250_000
 	// recallCostUs is the round trip in which a recalled member requests the versions that it has missed.
 	recallCostUs = 200_000
+	// mergedUpdateRoundCount is the cost of downloading a merged update, in rounds.
+	mergedUpdateRoundCount = 3
 	// A member that has missed rounds is recalled only if it is less loaded by a margin. Without one, the noise of the estimates
 	// makes members alternate, and each then downloads every update.
 	marginPercentPerRound = 15
@@ -46,6 +48,8 @@ func (s *studio) estimateLoadUs() uint64 {
 		}
 		if record := mix.getMemberRecord(slices.Index(mix.studios, s)); record != nil && record.SkippingSinceVersion == nil {
 			loadUs += mix.estimateRemainingUs(record)
+		} else {
+			loadUs += mergedUpdateRoundCount * uint64(record.GetRoundCostUs())
 		}
 	}
 	return loadUs
