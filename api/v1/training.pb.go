@@ -562,8 +562,10 @@ type HeadResult struct {
 	// The per-member tensors, concatenated in manifest order.
 	Weights []float32 `protobuf:"fixed32,1,rep,packed,name=weights,proto3" json:"weights,omitempty"`
 	// The requester's is passed on in GeneratorTask.local_state.
-	LocalState    []byte             `protobuf:"bytes,2,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
-	Losses        map[string]float64 `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	LocalState []byte             `protobuf:"bytes,2,opt,name=local_state,json=localState,proto3" json:"local_state,omitempty"`
+	Losses     map[string]float64 `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The style's one-time training failed its quality check. The requester receives this bit with the weights.
+	IsTeacherPoor bool `protobuf:"varint,4,opt,name=is_teacher_poor,json=isTeacherPoor,proto3" json:"is_teacher_poor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +619,13 @@ func (x *HeadResult) GetLosses() map[string]float64 {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *HeadResult) GetIsTeacherPoor() bool {
+	if x != nil {
+		return x.IsTeacherPoor
+	}
+	return false
 }
 
 // GeneratorTask asks the requester's trainer for the mix's generator.
@@ -1318,13 +1327,14 @@ const file_api_v1_training_proto_rawDesc = "" +
 	"roundCount\x121\n" +
 	"\x06cohort\x18\n" +
 	" \x03(\v2\x19.sketchmix.v1.MemberStyleR\x06cohort\x12!\n" +
-	"\fis_requester\x18\v \x01(\bR\visRequester\"\xc0\x01\n" +
+	"\fis_requester\x18\v \x01(\bR\visRequester\"\xe8\x01\n" +
 	"\n" +
 	"HeadResult\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x02R\aweights\x12\x1f\n" +
 	"\vlocal_state\x18\x02 \x01(\fR\n" +
 	"localState\x12<\n" +
-	"\x06losses\x18\x03 \x03(\v2$.sketchmix.v1.HeadResult.LossesEntryR\x06losses\x1a9\n" +
+	"\x06losses\x18\x03 \x03(\v2$.sketchmix.v1.HeadResult.LossesEntryR\x06losses\x12&\n" +
+	"\x0fis_teacher_poor\x18\x04 \x01(\bR\risTeacherPoor\x1a9\n" +
 	"\vLossesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xe7\x01\n" +

@@ -67,10 +67,8 @@ type base struct {
 type baseHeader struct {
 	Model string `json:"model"`
 	// Fit compares the teacher with the pairs that it did not train on.
-	Fit fit `json:"fit"`
-	// PatternContrast is the result of measurePatternContrast for the teacher's sketches.
-	PatternContrast float64 `json:"pattern_contrast"`
-	SampleChecksum  uint32  `json:"sample_checksum"`
+	Fit            fit    `json:"fit"`
+	SampleChecksum uint32 `json:"sample_checksum"`
 }
 
 func (b *base) listTensors() []model.NamedTensor {

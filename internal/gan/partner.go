@@ -1,7 +1,6 @@
 package gan
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,51 +26,57 @@ func (t *trainer) learnPartnerStyle(
 ) (drawer, error) {
 	w, style, samples := t.config.acquireWorkspace(task.GetSeed(), uint64(index)), task.GetMembers()[index], t.base.samples
 	defer w.releaseTape()
-	discriminator := network.NewDiscriminator(w.Discriminator)
-	trunk, head := discriminator.ListTrunk(), discriminator.ListHead()
-	if err := errors.Join(loadParameters(trunk, task.GetShared()), loadParameters(head, style.GetRow())); err != nil {
-		return nil, fmt.Errorf("discriminator: %w", err)
-	}
-	trunk.SetTrainable(false)
-	head.SetTrainable(false)
-	isTeacherPoor, patternContrast := extractVerdictInputs(discriminator)
-
-	generator, stepCount, rate := w.newGenerator(), w.GeneratorStepCount, float32(generatorRate)
-	isWarm := w.loadWarmStart(generator, style.GetWarmStart(), samples, discriminator)
-	if isWarm {
-		rate /= shortTrainingDivisor
-	} else {
-		generator.Initialize(w.random)
-	}
-	if isWarm || task.GetIsPreview() {
-		stepCount /= shortTrainingDivisor
-	}
-	student := newGeneratorTrainer(generator, rate, frozenCriticTuning)
-	if err := w.fitGenerator(ctx, student, samples, discriminator, stepCount); err != nil {
+	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), style.GetRow())
+	if err != nil {
 		return nil, err
 	}
-	if !task.GetIsPreview() && !isTeacherPoor && w.measurePatternLoss(generator, samples, patternContrast) > maxPatternLoss {
-		striped, err := w.retrainWithStripes(ctx, samples, discriminator)
-		if err != nil {
-			return nil, err
-		}
-		generator = cmp.Or(striped, generator)
+	generator := w.newGenerator()
+	isWarm := w.loadWarmStart(generator, style.GetWarmStart(), samples, discriminator)
+	student, stepCount := w.planGeneratorTraining(generator, isWarm, task.GetIsPreview())
+	if err = w.fitGenerator(ctx, student, samples, discriminator, stepCount); err == nil && !task.GetIsPreview() {
+		generator, err = w.learnMissingStripes(ctx, generator, samples, discriminator)
+	}
+	if err != nil {
+		return nil, err
 	}
 	values := generator.ListParameters().AppendValues(nil)
 	if record.CheckValues(values, len(values)) != nil {
 		// A head with huge weights makes the training diverge. That is a poor result, and no reason to retry the task.
 		generator, values = w.newGenerator(), nil
 	}
-	measured := w.measurePartnerFit(generator, samples, discriminator, patternContrast)
-	measured.PatternLoss = w.measurePatternLoss(generator, samples, patternContrast)
-	result.HeldOutError, result.QualityProblem = measured.Error, measured.describePartnerProblem(isTeacherPoor)
-	var err error
+	measured := w.measurePartnerFit(generator, samples, discriminator)
+	result.HeldOutError, result.QualityProblem = measured.Error, measured.describePartnerProblem()
 	if isWarm {
 		result.WarmStart = style.GetWarmStart() // Training against frozen critics must not accumulate from mix to mix.
 	} else if !task.GetIsPreview() {
 		result.WarmStart, err = record.Encode(measured, values)
 	}
 	return generator, err
+}
+
+func (c *Config) loadFrozenDiscriminator(trunkValues, headValues []float32) (*network.Discriminator, error) {
+	discriminator := network.NewDiscriminator(c.Discriminator)
+	trunk, head := discriminator.ListTrunk(), discriminator.ListHead()
+	if err := errors.Join(loadParameters(trunk, trunkValues), loadParameters(head, headValues)); err != nil {
+		return nil, fmt.Errorf("discriminator: %w", err)
+	}
+	trunk.SetTrainable(false)
+	head.SetTrainable(false)
+	return discriminator, nil
+}
+
+// planGeneratorTraining returns the trainer of generator and its step count. It initializes generator unless isWarm is set.
+func (w *workspace) planGeneratorTraining(generator *network.Generator, isWarm, isPreview bool) (*generatorTrainer, int) {
+	stepCount, rate := w.GeneratorStepCount, float32(generatorRate)
+	if isWarm {
+		rate /= shortTrainingDivisor
+	} else {
+		generator.Initialize(w.random)
+	}
+	if isWarm || isPreview {
+		stepCount /= shortTrainingDivisor
+	}
+	return newGeneratorTrainer(generator, rate, frozenCriticTuning), stepCount
 }
 
 // loadWarmStart loads the generator of an earlier mix, and reports whether it fits discriminator about as well as it fitted
@@ -83,7 +88,7 @@ func (w *workspace) loadWarmStart(
 	var earlier fit
 	values, err := record.Decode(warmStart, &earlier)
 	return err == nil && loadParameters(generator.ListParameters(), values) == nil &&
-		w.measurePartnerFit(generator, samples, discriminator, 0).Error < earlier.Error+maxErrorIncrease
+		w.measurePartnerFit(generator, samples, discriminator).Error < earlier.Error+maxErrorIncrease
 }
 
 func (w *workspace) fitGenerator(

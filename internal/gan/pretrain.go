@@ -51,7 +51,6 @@ func (c *Config) Pretrain(
 			return nil, err
 		}
 	}
-	p.PatternContrast = p.measurePatternContrast(nil, p.samples)
 	encoded, err := p.encodeBase()
 	if err != nil {
 		return nil, err

@@ -111,8 +111,7 @@ func (t *trainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) (*apiv1.H
 			return nil, err
 		}
 	}
-	t.encodeVerdictInputs(m.discriminator)
-	result.Weights = head.AppendValues(nil)
+	result.Weights, result.IsTeacherPoor = head.AppendValues(nil), t.base.Fit.describeTeacherProblem() != ""
 	return result, nil
 }
 

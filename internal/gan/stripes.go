@@ -18,15 +18,18 @@ func averageOverStripes(tape *nn.Tape, residuals *nn.Tensor) *nn.Tensor {
 	return tape.Combine(tape.Blur(residuals, stripeTaps), 1, residuals, exactShare)
 }
 
-// retrainWithStripes is for a color generator that lacks its style's wide stripes, which gradient descent does not form from
-// noise. It returns a generator that was trained from the stripes that the head describes, or nil if the head describes none.
-func (w *workspace) retrainWithStripes(
-	ctx context.Context, samples *sampleSet, discriminator *network.Discriminator,
+// learnMissingStripes returns trained, unless it lacks wide stripes that the head describes. Gradient descent rarely forms those
+// from noise, so it then trains a new generator that starts from them.
+func (w *workspace) learnMissingStripes(
+	ctx context.Context, trained *network.Generator, samples *sampleSet, discriminator *network.Discriminator,
 ) (*network.Generator, error) {
 	const amplitude = 1.5 // Twice the RMS of the noise
+	if w.measurePatternLoss(trained, samples, w.estimatePatternContrast(discriminator)) <= maxPatternLoss {
+		return trained, nil
+	}
 	wave := w.findStripes(w.computeInteriorEmbedding(samples, discriminator))
 	if wave.Values == nil {
-		return nil, nil
+		return trained, nil
 	}
 	generator := w.newGenerator()
 	generator.Initialize(w.random)

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"github.com/sketchmix/sketchmix/internal/gan/network"
-	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
 
@@ -30,12 +29,6 @@ const (
 	maxTeacherError = 0.7
 	// Trained teachers measure up to 0.3, and the speckle of untrained ones 0.55 or more.
 	maxBias = 0.45
-	// Good styles measure up to 0.36, and those whose stripes are missing 0.55 or more.
-	maxPatternLoss = 0.45
-	// patternSampleCount garments show a pattern that belongs to the style.
-	patternSampleCount = 8
-	// poorTeacherLogVariance is far above any trained value.
-	poorTeacherLogVariance = 16
 )
 
 // measureFit draws the first count photos of samples. sigma is the blur's deviation in embedding positions.
@@ -79,73 +72,18 @@ func (w *workspace) measureTeacherFit(style drawer, reals *sampleSet, count int)
 	return result
 }
 
-// measurePatternLoss returns the share of expectedContrast that style lacks.
-func (w *workspace) measurePatternLoss(style drawer, samples *sampleSet, expectedContrast float64) float64 {
-	const photoContrast = 0.08 // Prints and folds cause about this much, so less is no pattern of the style.
-	if !w.isColor() || !(expectedContrast > photoContrast) {
-		return 0
-	}
-	return (expectedContrast - w.measurePatternContrast(style, samples)) / (expectedContrast + photoContrast)
-}
-
-// measurePatternContrast returns the RMS of the ink inside the garments at periods of about 10 to 30 pixels, in the sketches of
-// style or, if that is nil, of samples. The embeddings span 5 pixels, and cannot tell such stripes from a fine texture.
-func (w *workspace) measurePatternContrast(style drawer, samples *sampleSet) float64 {
-	const fineSigma, coarseSigma = 2, 6
-	energy, area := float32(0), float32(1e-9)
-	for index := 0; w.isColor() && index < min(samples.getCount(), patternSampleCount); index++ {
-		photo, sketch := samples.getPhoto(index), samples.getSketch(index)
-		if style != nil {
-			sketch = style.Draw(photo, uint64(index))
-		}
-		interior := w.selectInterior(photo)
-		ink := plane.DecodeBytes(sketch, w.ImageSize)[0].MultiplyValues(interior)
-		blurInterior := func(sigma float64) plane.Plane {
-			return ink.Blur(sigma).CombineValues(interior.Blur(sigma), func(sum, weight float32) float32 { return sum / (weight + 1e-6) })
-		}
-		band := blurInterior(fineSigma)
-		nn.AddScaledValues(band.Values, blurInterior(coarseSigma).Values, -1)
-		energy, area = energy+band.MultiplyValues(band).MultiplyValues(interior).ComputeMean(), area+interior.ComputeMean()
-	}
-	return math.Sqrt(float64(energy / area))
-}
-
-// selectInterior returns the mask of a prepared photo's garment without its outline.
-func (c *Config) selectInterior(photo []uint8) plane.Plane {
-	const outlineShare = 0.08 // of the image's side, which covers the widest pens
-	return plane.DecodeBytes(photo, c.ImageSize)[0].SelectAbove(0.5).Erode(outlineShare * float32(c.ImageSize))
-}
-
-// encodeVerdictInputs stores in a head's variance what the requester's verdict needs and only this studio can measure:
-// whether the teacher is poor, or else the pattern contrast of a color model, whose generators do not use the variance.
-func (t *trainer) encodeVerdictInputs(discriminator *network.Discriminator) {
-	if t.base.Fit.describeTeacherProblem() != "" {
-		discriminator.LogVariance.Values[0] = poorTeacherLogVariance
-	} else if t.config.isColor() {
-		discriminator.LogVariance.Values[0] = float32(t.base.PatternContrast)
-	}
-}
-
-// extractVerdictInputs inverts encodeVerdictInputs, and gives the head of a poor teacher the typical variance.
-func extractVerdictInputs(discriminator *network.Discriminator) (isTeacherPoor bool, patternContrast float64) {
-	if isTeacherPoor = discriminator.LogVariance.Values[0] > poorTeacherLogVariance/2; isTeacherPoor {
-		discriminator.LogVariance.Values[0] = 0
-	}
-	return isTeacherPoor, float64(discriminator.LogVariance.Values[0])
-}
-
 // measurePartnerFit compares a generator with a partner's discriminator, on photos that the generator did not train on.
-func (w *workspace) measurePartnerFit(
-	style drawer, samples *sampleSet, discriminator *network.Discriminator, patternContrast float64,
-) fit {
+func (w *workspace) measurePartnerFit(style drawer, samples *sampleSet, discriminator *network.Discriminator) fit {
 	// Wide stripes have a contrast of about 0.2, and other styles up to 0.1. Under the wider blur, their phase is no error.
 	const minStripeContrast, stripeSigma = 0.13, 3
-	sigma := 1.0
-	if w.isColor() && patternContrast > minStripeContrast {
+	sigma, patternContrast := 1.0, w.estimatePatternContrast(discriminator)
+	if patternContrast > minStripeContrast {
 		sigma = stripeSigma
 	}
 	embed := func(b batch) *nn.Tensor { return discriminator.EmbedPhotos(w.tape, b.photos) }
-	return w.measureFit(style, samples, min(samples.countHeldOut(), 16), sigma, embed)
+	result := w.measureFit(style, samples, min(samples.countHeldOut(), 16), sigma, embed)
+	result.PatternLoss = w.measurePatternLoss(style, samples, patternContrast)
+	return result
 }
 
 // describeTeacherProblem returns the quality verdict of an own style, which is empty for a good one.
@@ -165,10 +103,8 @@ func (f fit) describeTeacherProblem() string {
 }
 
 // describePartnerProblem returns the quality verdict of a partner's style, which is empty for a good one.
-func (f fit) describePartnerProblem(isTeacherPoor bool) string {
+func (f fit) describePartnerProblem() string {
 	switch {
-	case isTeacherPoor:
-		return "the partner's own training on its drawings was poor; its owner can see why"
 	case f.TargetRMS < minTargetRMS:
 		return "the partner's training result describes blank paper"
 	case f.Error > maxPartnerError:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
@@ -30,14 +31,13 @@ func (period stripeDrawer) Draw(prepared []uint8, seed uint64) []uint8 {
 func createStripedTrainer(t *testing.T) (*trainer, *workspace) {
 	config := getShortConfig("sketch128-v2")
 	config.SampleCount, config.TeacherStepCount, config.GeneratorStepCount = minPairCount, 2, 2
-	config.HeadStepCount, config.LiveStepCount, config.RoundStepCount, config.RoundCount = 60, 1, 60, 2
+	config.HeadStepCount, config.LiveStepCount, config.RoundStepCount, config.RoundCount = 200, 1, 200, 2
 	striped, w := createTrainer(t, config, renderPairs(config, 0, minPairCount)).(*trainer), config.acquireWorkspace(1, 1)
 	t.Cleanup(w.releaseTape)
 	samples := striped.base.samples
 	for index := range samples.getCount() {
 		copy(samples.getSketch(index), stripeDrawer(16).Draw(samples.getPhoto(index), uint64(index)))
 	}
-	striped.base.Fit, striped.base.PatternContrast = fit{TargetRMS: 1}, w.measurePatternContrast(nil, samples)
 	return striped, w
 }
 
@@ -45,26 +45,36 @@ func TestVerdictReportsMissingWideStripes(t *testing.T) {
 	striped, w := createStripedTrainer(t)
 	require.Empty(t, w.measureTeacherFit(stripeDrawer(16), striped.base.samples, 4).describeTeacherProblem())
 	require.Greater(t, w.measureTeacherFit(stripeDrawer(4), striped.base.samples, 4).PatternLoss, maxPatternLoss)
-	require.Contains(t, fit{TargetRMS: 1, PatternLoss: 0.6}.describePartnerProblem(false), "wide stripes")
+	require.Contains(t, fit{TargetRMS: 1, PatternLoss: 0.6}.describePartnerProblem(), "wide stripes")
 }
 
-func TestHeadRevealsTheDirectionAndPeriodOfWideStripes(t *testing.T) {
+func TestHeadRevealsTheContrastDirectionAndPeriodOfWideStripes(t *testing.T) {
 	striped, w := createStripedTrainer(t)
-	task, discriminator := trainPartner(t, striped.config, striped), network.NewDiscriminator(w.Discriminator)
-	require.NoError(t, loadParameters(discriminator.ListTrunk(), task.GetShared()))
-	require.NoError(t, loadParameters(discriminator.ListHead(), task.GetMembers()[1].GetRow()))
+	task := trainPartner(t, striped.config, striped)
+	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
+	require.NoError(t, err)
+	require.Less(t, w.measurePartnerFit(stripeDrawer(16), striped.base.samples, discriminator).PatternLoss, maxPatternLoss)
+	require.Greater(t, w.measurePartnerFit(stripeDrawer(4), striped.base.samples, discriminator).PatternLoss, maxPatternLoss)
 	wave := w.findStripes(w.computeInteriorEmbedding(striped.base.samples, discriminator))
 	require.NotNil(t, wave.Values)
 	require.Equal(t, slices.Repeat([]float32{1}, w.PlaneSize), wave.GetRow(0))
 	require.Less(t, wave.GetPixel(0, 8), float32(-0.9))
 }
 
-func TestRequesterLearnsThatAPartnersTeacherIsPoor(t *testing.T) {
+func TestPoorTeacherSetsTheHeadsStatusAndChangesNoWeight(t *testing.T) {
 	config := getShortConfig(DefaultModelName)
 	partner := createTrainer(t, config, renderPairs(config, 0, 32)).(*trainer)
-	partner.base.Fit.Error = 1
-	_, result := trainGenerator(t, partner, trainPartner(t, config, partner))
-	require.Contains(t, result.GetStyles()[1].GetQualityProblem(), "the partner's own training")
+	task := &apiv1.HeadTask{Model: config.Name, Shared: config.newInitialDiscriminator().ListTrunk().AppendValues(nil)}
+	trainHead := func(teacherError float64) *apiv1.HeadResult {
+		partner.base.Fit = fit{Error: teacherError, TargetRMS: 1}
+		head, err := partner.TrainHead(t.Context(), task)
+		require.NoError(t, err)
+		return head
+	}
+	good, poor := trainHead(0), trainHead(1)
+	require.False(t, good.GetIsTeacherPoor())
+	require.True(t, poor.GetIsTeacherPoor())
+	require.Equal(t, good.GetWeights(), poor.GetWeights())
 }
 
 func TestCriticAddsNoInkWhereTheTargetIsBlank(t *testing.T) {

@@ -22,7 +22,19 @@ const (
 	maxRaisedHeadStep = 1.2
 	headStepGrowth    = 1.2
 	scaleBytes        = 4
+
+	// The first byte of a head's plaintext.
+	normalHeadStatus      = 0
+	poorTeacherHeadStatus = 1
 )
+
+// Head is the complete content of a sealed head.
+type Head struct {
+	// Weights are all per-member tensors.
+	Weights []float32
+	// IsTeacherPoor is set if the style's one-time training failed its quality check.
+	IsTeacherPoor bool
+}
 
 // FrameHead returns the payload of a sealed head.
 func FrameHead(ciphertext []byte, isFinal bool) []byte {
@@ -49,13 +61,13 @@ func validateHead(payload []byte, mustBeFinal bool) *apiv1.Refusal {
 	return nil
 }
 
-// EncodeHead returns the plaintext of a sealed head, in fewer than budgetBytes. values are all per-member tensors. Their
-// difference from the initial row is encoded with one float32 scale per tensor, so no magnitude is clipped.
-func (l *Layout) EncodeHead(values []float32, budgetBytes int) ([]byte, error) {
+// EncodeHead returns the plaintext of a sealed head, in fewer than budgetBytes. The weights' difference from the
+// initial row is encoded with one float32 scale per tensor, so no magnitude is clipped.
+func (l *Layout) EncodeHead(head Head, budgetBytes int) ([]byte, error) {
 	if !l.HasRows() {
 		return nil, fmt.Errorf("model %q has no per-member phase", l.manifest.GetName())
 	}
-	initial := l.row.convertToFloat(l.initialRow)
+	values, initial := head.Weights, l.row.convertToFloat(l.initialRow)
 	if err := l.CheckTrainedWeights(uint32(len(l.phases)-1), initial, values); err != nil {
 		return nil, err
 	}
@@ -65,7 +77,10 @@ func (l *Layout) EncodeHead(values []float32, budgetBytes int) ([]byte, error) {
 	}
 	levels := make([]int32, len(values))
 	for minStep := 0.0; ; minStep = max(minStep, defaultHeadStepPermille/1000.0) * headStepGrowth {
-		var plaintext []byte
+		plaintext := []byte{normalHeadStatus}
+		if head.IsTeacherPoor {
+			plaintext[0] = poorTeacherHeadStatus
+		}
 		for _, tensor := range l.row.tensors {
 			stepPermille := tensor.GetQuantizerStepPermille()
 			if stepPermille > maxHeadStepPermille {
@@ -101,11 +116,19 @@ func roundToLevels(levels []int32, values []float64, relativeStep float64) float
 	return float32(product / levelSquareSum)
 }
 
-// DecodeHead inverts EncodeHead. All values of its result are finite.
-func (l *Layout) DecodeHead(plaintext []byte) ([]float32, error) {
+// DecodeHead inverts EncodeHead. All weights of its result are finite.
+func (l *Layout) DecodeHead(plaintext []byte) (Head, error) {
+	if len(plaintext) == 0 || plaintext[0] > poorTeacherHeadStatus {
+		return Head{}, errors.New("the head does not start with a status byte of 0 or 1")
+	}
+	weights, err := l.decodeHeadWeights(plaintext[1:])
+	return Head{Weights: weights, IsTeacherPoor: plaintext[0] == poorTeacherHeadStatus}, err
+}
+
+func (l *Layout) decodeHeadWeights(plaintext []byte) ([]float32, error) {
 	headerBytes := scaleBytes * len(l.row.tensors)
 	if len(plaintext) < headerBytes {
-		return nil, fmt.Errorf("the head has %d bytes, expected at least %d", len(plaintext), headerBytes)
+		return nil, fmt.Errorf("the head's weights have %d bytes, expected at least %d", len(plaintext), headerBytes)
 	}
 	levels, err := l.row.decodeExact(plaintext[headerBytes:])
 	if err != nil {

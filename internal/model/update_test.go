@@ -165,21 +165,25 @@ func TestHeadArrivesAtAnyScale(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		size, scale := rapid.IntRange(1, 500).Draw(t, "size"), math.Pow(10, rapid.Float64Range(-20, 20).Draw(t, "exponent"))
 		layout, values := newZeroLayout(t, newTrunkManifest(size, 2000, 1)), generateNormalValues(size, scale, 1)
-		plaintext, err := layout.EncodeHead(values, apiv1.MaxBudgetBytes)
+		head := Head{Weights: values, IsTeacherPoor: rapid.Bool().Draw(t, "is_teacher_poor")}
+		plaintext, err := layout.EncodeHead(head, apiv1.MaxBudgetBytes)
 		require.NoError(t, err)
 		decoded, err := layout.DecodeHead(plaintext)
 		require.NoError(t, err)
-		require.Less(t, measureRMSError(values, decoded), 0.011*measureRMSError(values, make([]float32, size)))
+		require.Equal(t, head.IsTeacherPoor, decoded.IsTeacherPoor)
+		require.Less(t, measureRMSError(values, decoded.Weights), 0.011*measureRMSError(values, make([]float32, size)))
 	})
 }
 
 func TestInvalidHeadIsAnError(t *testing.T) {
 	layout, values := newZeroLayout(t, newTrunkManifest(1000, 20, 1)), generateNormalValues(1000, 1, 1)
-	_, err := layout.EncodeHead(values, 100)
+	_, err := layout.EncodeHead(Head{Weights: values}, 100)
 	require.ErrorContains(t, err, "the budget is 100")
-	plaintext, err := layout.EncodeHead(values, 400)
+	plaintext, err := layout.EncodeHead(Head{Weights: values}, 400)
 	require.NoError(t, err)
-	copy(plaintext, []byte{0xff, 0xff, 0xff, 0x7f})
+	_, err = layout.DecodeHead(append([]byte{2}, plaintext[1:]...))
+	require.ErrorContains(t, err, "status byte")
+	copy(plaintext[1:], []byte{0xff, 0xff, 0xff, 0x7f})
 	_, err = layout.DecodeHead(plaintext)
 	require.ErrorContains(t, err, "not finite")
 }

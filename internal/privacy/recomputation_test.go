@@ -123,7 +123,8 @@ func (r *recomputation) recomputeHead(memberIndex int, recorded *apiv1.HeadTask,
 	member.localStates[string(result.GetLocalState())] = true
 	var expected []byte
 	if len(result.GetWeights()) > 0 {
-		expected, err = r.layout.EncodeHead(result.GetWeights(), budgetBytes)
+		head := model.Head{Weights: result.GetWeights(), IsTeacherPoor: result.GetIsTeacherPoor()}
+		expected, err = r.layout.EncodeHead(head, budgetBytes)
 		require.NoError(r.t, err)
 	}
 	for _, payload := range received {

@@ -67,7 +67,8 @@ func newTestModel(t *testing.T, name string, roundTimeout time.Duration) *apiv1.
 
 // fakeTrainer adds 1 to the trunk in each round and sets its row to rowValue. Its generator is its encoded task.
 type fakeTrainer struct {
-	rowValue float32
+	rowValue      float32
+	isTeacherPoor bool
 	// The hooks, if set, run before a task returns. They are set before the agent starts.
 	roundHook     func(context.Context, *apiv1.RoundTask, *apiv1.RoundResult) error
 	generatorHook func(context.Context, *apiv1.GeneratorTask, *apiv1.GeneratorResult) error
@@ -99,7 +100,7 @@ func (f *fakeTrainer) TrainHead(ctx context.Context, task *apiv1.HeadTask) (*api
 		LocalState: task.GetLocalState(),
 		HeadSeed:   task.GetHeadSeed(),
 	})
-	return &apiv1.HeadResult{Weights: result.GetWeights()}, err
+	return &apiv1.HeadResult{Weights: result.GetWeights(), IsTeacherPoor: f.isTeacherPoor}, err
 }
 
 func (f *fakeTrainer) TrainRound(ctx context.Context, task *apiv1.RoundTask) (*apiv1.RoundResult, error) {

@@ -87,6 +87,17 @@ func TestPoorResultIsNotConverged(t *testing.T) {
 	require.Equal(t, "its sketches are blank", generator.GetStyles()[1].GetQualityProblem())
 }
 
+func TestRequesterLearnsThatAPartnersTeacherIsPoor(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	studios[1].trainer.isTeacherPoor = true
+	startAgents(studios...)
+	studios[0].createMix("coats", "b", "c")
+	generator := studios[0].requireFinalState("coats", stateComplete).GetGenerator()
+	require.False(t, generator.GetIsConverged())
+	require.Contains(t, generator.GetStyles()[1].GetQualityProblem(), "the partner's own training")
+	require.Empty(t, generator.GetStyles()[2].GetQualityProblem())
+}
+
 func TestWarmStartsAreUsedOnlyWithAllTheirStylesAndEndWithTheirMix(t *testing.T) {
 	_, studios := enrollStudios(t, 3)
 	requester := studios[0]

@@ -203,10 +203,11 @@ func (r *rounds) trainHead(ctx context.Context, member int) ([]float32, error) {
 	if err != nil || len(result.GetWeights()) == 0 {
 		return nil, err
 	}
-	encoded, err := r.layout.EncodeHead(result.GetWeights(), apiv1.MaxBudgetBytes)
+	encoded, err := r.layout.EncodeHead(model.Head{Weights: result.GetWeights()}, apiv1.MaxBudgetBytes)
 	if err != nil {
 		return nil, err
 	}
 	r.UploadBytes += len(encoded)
-	return r.layout.DecodeHead(encoded)
+	head, err := r.layout.DecodeHead(encoded)
+	return head.Weights, err
 }

@@ -21,8 +21,8 @@ type Weights interface {
 type Codec interface {
 	NewWeights(spec *apiv1.MixSpec) Weights
 	EncodeDeltaWithFeedback(phase uint32, base, trained, residual []float32, budgetBytes int) (model.Delta, error)
-	EncodeHead(values []float32, budgetBytes int) ([]byte, error)
-	DecodeHead(plaintext []byte) ([]float32, error)
+	EncodeHead(head model.Head, budgetBytes int) ([]byte, error)
+	DecodeHead(plaintext []byte) (model.Head, error)
 }
 
 // NewCodec returns the Codec of the protocol.

@@ -103,7 +103,7 @@ func (r *Runner) createGenerator(ctx context.Context, kind scheduler.Kind, input
 	if err := r.store.PutGenerator(inputs.record, generator); err != nil {
 		return err
 	}
-	r.storeWarmStarts(number, result.Output.GetGenerator())
+	r.storeWarmStarts(number, result.Output.GetGenerator(), generator.GetInfo())
 	return r.publishGenerator(number, generator.GetInfo(), result.Sources)
 }
 

@@ -64,9 +64,9 @@ func (e headError) Error() string {
 	return fmt.Sprintf("the head of %s is not usable: %v", e.studio, e.cause)
 }
 
-func (r *Runner) openHead(inputs generatorInputs, memberIndex int) ([]float32, error) {
+func (r *Runner) openHead(inputs generatorInputs, memberIndex int) (model.Head, error) {
 	if inputs.sealedHeads[memberIndex] == nil {
-		return nil, errHeadMissing
+		return model.Head{}, errHeadMissing
 	}
 	plaintext, isFinal, err := r.config.Keyring.OpenHead(
 		inputs.record.GetMix().GetSpec(),
@@ -75,9 +75,9 @@ func (r *Runner) openHead(inputs generatorInputs, memberIndex int) ([]float32, e
 	)
 	switch {
 	case err != nil || (memberIndex == 0 && len(plaintext) == 0):
-		return nil, err
+		return model.Head{}, err
 	case !isFinal && !inputs.isPreview:
-		return nil, errHeadMissing
+		return model.Head{}, errHeadMissing
 	}
 	return inputs.codec.DecodeHead(plaintext)
 }
@@ -86,24 +86,26 @@ func (r *Runner) openHead(inputs generatorInputs, memberIndex int) ([]float32, e
 func (r *Runner) openMembers(inputs generatorInputs) (styles []*apiv1.GeneratorStyle, rows [][]float32, err error) {
 	spec := inputs.record.GetMix().GetSpec()
 	for i, style := range listGeneratorStyles(inputs.record) {
-		var row []float32
+		var head model.Head
 		var err error
 		memberIndex := spec.FindMember(style.GetStudio())
 		switch isFurtherOwnStyle := i > 0 && memberIndex == 0; {
 		case isFurtherOwnStyle || IsLocal(spec) || (i == 0 && inputs.isPreview):
 		case inputs.sealedHeads != nil:
-			row, err = r.openHead(inputs, memberIndex)
+			head, err = r.openHead(inputs, memberIndex)
 		default:
-			row = inputs.rows[memberIndex]
+			head.Weights = inputs.rows[memberIndex]
 		}
-		if i > 0 && len(row) > 0 && slices.Equal(row, inputs.initialRow) {
+		if i > 0 && len(head.Weights) > 0 && slices.Equal(head.Weights, inputs.initialRow) {
 			err = errors.New("it is untrained")
 		}
 		if memberIndex > 0 && inputs.hasNoHeads {
 			style.QualityProblem = "the model has no per-member head, so a generator cannot tell this style from the others"
+		} else if head.IsTeacherPoor {
+			style.QualityProblem = "the partner's own training on its drawings was poor; its owner can see why"
 		}
 		if err == nil {
-			styles, rows = append(styles, style), append(rows, row)
+			styles, rows = append(styles, style), append(rows, head.Weights)
 		} else if !inputs.isPreview {
 			return nil, nil, headError{style.GetStudio(), err}
 		}
@@ -180,7 +182,7 @@ func (r *Runner) describeResult(info *apiv1.GeneratorInfo, result *compute.Resul
 	for i, trained := range result.Output.GetGenerator().GetStyles() {
 		style := info.GetStyles()[i]
 		style.HeldOutError = trained.GetHeldOutError()
-		style.QualityProblem = cmp.Or(trained.GetQualityProblem(), style.GetQualityProblem())
+		style.QualityProblem = cmp.Or(style.GetQualityProblem(), trained.GetQualityProblem())
 		info.IsConverged = info.GetIsConverged() && style.GetQualityProblem() == ""
 		if style.GetStudio() == r.studio {
 			style.Revision = result.Revisions[style.GetStyle()]

@@ -145,7 +145,8 @@ func (m *liveMix) buildTask(key workKey, localState []byte, isPreview bool) *api
 	}}
 }
 
-// encodePayload is the only path from a trainer's output to an upload. It takes the manifest's tensors and nothing else.
+// encodePayload is the only path from a trainer's output to an upload.
+// It takes the manifest's tensors and a head's status bit, and nothing else.
 func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (encoded model.Delta, err error) {
 	budgetBytes := min(int(m.spec.GetRequest().GetBudgetBytes()), maxPayloadBytes)
 	if task := result.Task.GetRound(); task != nil {
@@ -163,7 +164,8 @@ func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (enc
 	}
 	// A requester whose generator does not use its own head uploads an empty one.
 	var plaintext []byte
-	if head := result.Output.GetHead().GetWeights(); len(head) > 0 || m.memberIndex != 0 {
+	if trained := result.Output.GetHead(); len(trained.GetWeights()) > 0 || m.memberIndex != 0 {
+		head := model.Head{Weights: trained.GetWeights(), IsTeacherPoor: trained.GetIsTeacherPoor()}
 		if plaintext, err = m.codec.EncodeHead(head, budgetBytes-sealing.OverheadBytes); err != nil {
 			return encoded, err
 		}

@@ -49,10 +49,10 @@ func hasDroppedContributor(status *apiv1.MixStatus) bool {
 }
 
 // storeWarmStarts keeps what was learned of each style whose result is good.
-func (r *Runner) storeWarmStarts(number uint64, result *apiv1.GeneratorResult) {
+func (r *Runner) storeWarmStarts(number uint64, result *apiv1.GeneratorResult, info *apiv1.GeneratorInfo) {
 	warmStarts, hasWarmStart := make([][]byte, len(result.GetStyles())), false
 	for i, style := range result.GetStyles() {
-		if style.GetQualityProblem() == "" && len(style.GetWarmStart()) > 0 {
+		if info.GetStyles()[i].GetQualityProblem() == "" && len(style.GetWarmStart()) > 0 {
 			warmStarts[i], hasWarmStart = style.GetWarmStart(), true
 		}
 	}

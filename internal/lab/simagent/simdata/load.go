@@ -60,12 +60,12 @@ func (c loadCodec) EncodeDeltaWithFeedback(phase uint32, _, _, _ []float32, _ in
 	return model.Delta{Payload: loadmodel.GenerateDelta(c.plan, phase, rand.Uint64())}, nil
 }
 
-func (c loadCodec) EncodeHead(_ []float32, budgetBytes int) ([]byte, error) {
+func (c loadCodec) EncodeHead(_ model.Head, budgetBytes int) ([]byte, error) {
 	payload := loadmodel.GenerateDelta(c.plan, 0, rand.Uint64())
 	return payload[:max(1, min(len(payload)-sealing.OverheadBytes, budgetBytes-1))], nil
 }
 
-func (loadCodec) DecodeHead([]byte) ([]float32, error) { return nil, nil }
+func (loadCodec) DecodeHead([]byte) (model.Head, error) { return model.Head{}, nil }
 
 // loadWeights holds no values, because nothing trains on them. The client has verified the versions' hashes.
 type loadWeights struct {
