@@ -19,7 +19,7 @@ func TestImportedGeneratorWithExtremeWeightsDoesNotPanic(t *testing.T) {
 		t.Run(modelName, func(t *testing.T) {
 			for _, scale := range []float32{0, 1e3, math.MaxFloat32} {
 				random := rand.New(rand.NewPCG(1, 1))
-				exported, err := newEmptyGenerator(generatorHeader{Model: modelName, Members: members})
+				exported, err := allocateGenerator(generatorHeader{Model: modelName, Members: members})
 				require.NoError(t, err)
 				for _, tensor := range exported.GetTensors() {
 					for i := range tensor.Values {

@@ -85,11 +85,32 @@ type Generator struct {
 	retiredStyles *retired.Styles
 }
 
-// newEmptyGenerator returns a generator whose weights are not loaded yet.
-func newEmptyGenerator(header generatorHeader) (*Generator, error) {
+// newEmptyGenerator returns a generator into which valueCount weights will be loaded. It allocates increasing prefixes of the
+// members, so that a small file with a long header cannot request much memory.
+func newEmptyGenerator(header generatorHeader, valueCount int) (*Generator, error) {
+	const initialMemberCount = 8 // A usual generator is allocated once.
 	if err := header.checkMembers(); err != nil {
 		return nil, err
 	}
+	for memberCount := initialMemberCount; ; memberCount *= 2 {
+		generator, err := allocateGenerator(generatorHeader{header.Model, header.Members[:min(memberCount, len(header.Members))]})
+		if err != nil || memberCount >= len(header.Members) {
+			return generator, err
+		}
+		if countTensorValues(generator.GetTensors()) > valueCount {
+			return nil, fmt.Errorf("%d weights are too few for %d members", valueCount, len(header.Members))
+		}
+	}
+}
+
+func countTensorValues(tensors []model.NamedTensor) (valueCount int) {
+	for _, tensor := range tensors {
+		valueCount += len(tensor.Values)
+	}
+	return valueCount
+}
+
+func allocateGenerator(header generatorHeader) (*Generator, error) {
 	if config, isFound := GetConfig(header.Model); isFound {
 		return &Generator{header: header, styles: config.newStyleSet(header.Members)}, nil
 	}
@@ -110,7 +131,7 @@ func LoadGenerator(encoded []byte) (*Generator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load generator: %w", err)
 	}
-	generator, err := newEmptyGenerator(header)
+	generator, err := newEmptyGenerator(header, len(values))
 	if err != nil {
 		return nil, fmt.Errorf("load generator: %w", err)
 	}
@@ -126,7 +147,7 @@ func LoadGeneratorFromTensors(tensors []model.NamedTensor, metadata map[string]s
 	if err := json.Unmarshal([]byte(metadata[metadataKey]), &header); err != nil {
 		return nil, fmt.Errorf("load generator: the metadata has no valid %q; export a mix of a built-in model again", metadataKey)
 	}
-	generator, err := newEmptyGenerator(header)
+	generator, err := newEmptyGenerator(header, countTensorValues(tensors))
 	if err != nil {
 		return nil, fmt.Errorf("load generator: %w", err)
 	}
