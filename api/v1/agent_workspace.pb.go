@@ -101,7 +101,9 @@ type WorkspaceFile struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	SizeBytes uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The number of the mix that drew a sketch. 0 for a photo.
-	Mix           uint64 `protobuf:"varint,4,opt,name=mix,proto3" json:"mix,omitempty"`
+	Mix uint64 `protobuf:"varint,4,opt,name=mix,proto3" json:"mix,omitempty"`
+	// The content's CRC-32 (IEEE). A file that was recovered without its index has none.
+	Checksum      *uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *WorkspaceFile) GetSizeBytes() uint64 {
 func (x *WorkspaceFile) GetMix() uint64 {
 	if x != nil {
 		return x.Mix
+	}
+	return 0
+}
+
+func (x *WorkspaceFile) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
 	}
 	return 0
 }
@@ -325,13 +334,15 @@ const file_api_v1_agent_workspace_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\x12\x1f\n" +
 	"\vquota_bytes\x18\x04 \x01(\x04R\n" +
-	"quotaBytes\"d\n" +
+	"quotaBytes\"\x92\x01\n" +
 	"\rWorkspaceFile\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x10\n" +
-	"\x03mix\x18\x04 \x01(\x04R\x03mix\"|\n" +
+	"\x03mix\x18\x04 \x01(\x04R\x03mix\x12\x1f\n" +
+	"\bchecksum\x18\x05 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
+	"\t_checksum\"|\n" +
 	"\n" +
 	"SavedBlend\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x12\n" +
@@ -380,6 +391,7 @@ func file_api_v1_agent_workspace_proto_init() {
 		return
 	}
 	file_api_v1_agent_mix_proto_init()
+	file_api_v1_agent_workspace_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

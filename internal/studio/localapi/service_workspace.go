@@ -65,8 +65,12 @@ func (s *Server) uploadFile(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request) {
-	path, err := s.workspaces.FindPath(getCaller(request.Context()).GetID(), request.PathValue("id"),
-		request.URL.Query().Has("thumbnail"))
+	accountID, id, isThumbnail := getCaller(request.Context()).GetID(), request.PathValue("id"), request.URL.Query().Has("thumbnail")
+	path, err := s.workspaces.FindPath(accountID, id, isThumbnail)
+	if err == nil && !isThumbnail {
+		// This only verifies the checksum. A slow download must not hold the memory that drawing needs.
+		err = s.workspaces.VisitFile(request.Context(), accountID, id, func([]byte) error { return nil })
+	}
 	if err != nil {
 		writeError(writer, request, err)
 		return

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"image"
 	"image/color"
 	"image/jpeg"
@@ -46,7 +47,7 @@ func checkQuota(index *apiv1.Workspace, sizeBytes uint64) error {
 }
 
 // AddFile stores file.SizeBytes of content and sets file.Id. It refuses a file above the quota before it reads it, and one
-// that is not an image. Adding the same file again changes nothing.
+// that is not an image. Adding the same file again repairs a damaged copy.
 func (s *Store) AddFile(ctx context.Context, accountID string, file *apiv1.WorkspaceFile, content io.Reader) error {
 	if file.GetSizeBytes() > MaxFileBytes {
 		return apiv1.NewInvalidRequest("the file exceeds %s; export a smaller copy", humanize.IBytes(MaxFileBytes))
@@ -60,13 +61,13 @@ func (s *Store) AddFile(ctx context.Context, accountID string, file *apiv1.Works
 		return err
 	}
 	defer os.Remove(upload.Name())
-	hash := sha256.New()
+	hash, checksum := sha256.New(), crc32.NewIEEE()
 	fmt.Fprintf(hash, "%s %d %q", accountID, file.GetMix(), file.GetName())
-	_, err = io.CopyN(io.MultiWriter(upload, hash), content, int64(file.GetSizeBytes()))
+	_, err = io.CopyN(io.MultiWriter(upload, hash, checksum), content, int64(file.GetSizeBytes()))
 	if err := errors.Join(err, upload.Sync(), upload.Close()); err != nil {
 		return err
 	}
-	file.Id = hex.EncodeToString(hash.Sum(nil)[:16])
+	file.Id, file.Checksum = hex.EncodeToString(hash.Sum(nil)[:16]), new(checksum.Sum32())
 	var thumbnail bytes.Buffer
 	if err := s.visitPath(ctx, upload.Name(),
 		func(content []byte) error { return writeThumbnail(ctx, &thumbnail, content) }); err != nil {
@@ -140,13 +141,24 @@ func (s *Store) FindPath(accountID, id string, isThumbnail bool) (string, error)
 	return path, nil
 }
 
-// VisitFile calls visit with the content of a file, once there is memory for it.
+// VisitFile calls visit with the content of a file, once there is memory for it. A wrong checksum is an error.
 func (s *Store) VisitFile(ctx context.Context, accountID, id string, visit func(content []byte) error) error {
 	path, err := s.FindPath(accountID, id, false)
 	if err != nil {
 		return err
 	}
-	return s.visitPath(ctx, path, visit)
+	index, err := s.GetWorkspace(accountID)
+	if err != nil {
+		return err
+	}
+	return s.visitPath(ctx, path, func(content []byte) error {
+		for _, file := range index.GetFiles() {
+			if file.GetId() == id && file.Checksum != nil && file.GetChecksum() != crc32.ChecksumIEEE(content) {
+				return apiv1.NewInvalidRequest("the stored copy of %q is damaged; add the file again", file.GetName())
+			}
+		}
+		return visit(content)
+	})
 }
 
 // RemoveFiles deletes files. It ignores unknown IDs.

@@ -53,3 +53,21 @@ func TestWorkspaceKeepsFilesWithinItsQuotaAndOutlastsADamagedIndex(t *testing.T)
 	require.NoError(t, err)
 	require.Len(t, index.GetFiles(), 1)
 }
+
+func TestDamagedFileIsRefusedUntilItIsAddedAgain(t *testing.T) {
+	photo, err := drawing.EncodePhoto(make([]uint8, 16), 4)
+	require.NoError(t, err)
+	store, err := Open(t.TempDir(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	file := &apiv1.WorkspaceFile{Name: "coat", SizeBytes: uint64(len(photo))}
+	readFile := func() error {
+		return store.VisitFile(t.Context(), "maria", file.GetId(), func([]byte) error { return nil })
+	}
+	require.NoError(t, store.AddFile(t.Context(), "maria", file, bytes.NewReader(photo)))
+	damaged := bytes.Clone(photo)
+	damaged[len(damaged)/2] ^= 1
+	require.NoError(t, os.WriteFile(store.getPath("maria", file.GetId()), damaged, 0o600))
+	require.ErrorContains(t, readFile(), `"coat" is damaged`)
+	require.NoError(t, store.AddFile(t.Context(), "maria", file, bytes.NewReader(photo)))
+	require.NoError(t, readFile())
+}
