@@ -1,12 +1,16 @@
 package studio
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 )
 
 func TestMixThatEndsEarlyShowsWhatItHasDisclosed(t *testing.T) {
@@ -41,9 +45,20 @@ func TestExplanationNamesWhomARunningMixWaitsFor(t *testing.T) {
 			studios[1].blockRounds(blockedVersion)
 			startAgents(studios...)
 			studios[0].createMix("coats", "b")
-			studios[0].waitForMix("coats", "names b", func(mix *apiv1.LocalMix) bool {
-				return strings.HasPrefix(mix.GetExplanation(), expected)
+			requester := studios[0]
+			hasExplanation := func(mix *apiv1.LocalMix) bool { return strings.HasPrefix(mix.GetExplanation(), expected) }
+			requester.waitForMix("coats", "names b", hasExplanation)
+			coordinatortest.WaitUntil(t, "the list names b", func() bool {
+				return hasExplanation(callAgent(requester, requester.api.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes()[0])
 			})
+			ctx, cancel := context.WithTimeout(requester.ctx, 30*time.Second)
+			defer cancel()
+			stream, err := requester.api.WatchMixes(ctx, connect.NewRequest(&apiv1.WatchMixesRequest{Mix: "coats"}))
+			require.NoError(t, err)
+			defer stream.Close()
+			for !hasExplanation(stream.Msg()) {
+				require.True(t, stream.Receive(), "the watch ended before it named only b")
+			}
 		})
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 	"unicode"
 
 	"connectrpc.com/connect"
@@ -34,6 +36,7 @@ func (s *agentService) ListMixes(
 		s.refreshCatalog(ctx)
 	}
 	response := &apiv1.ListLocalMixesResponse{}
+	var records []*storepb.MixRecord
 	err := visitMixes(func(record *storepb.MixRecord) error {
 		// Local mixes and the coordinator's are numbered separately.
 		number, cursor := getMixNumber(record), query.GetBeforeMix()
@@ -46,12 +49,28 @@ func (s *agentService) ListMixes(
 			(scope == apiv1.MixScope_MIX_SCOPE_OUTDATED && !view.GetIsOutdated()) {
 			return nil
 		}
+		records = append(records, record)
 		if response.Mixes = append(response.Mixes, view); len(response.Mixes) == int(query.GetLimit()) {
 			return store.ErrStop
 		}
 		return nil
 	})
+	s.refreshViews(ctx, records, response.GetMixes())
 	return buildResponse(response, err)
+}
+
+// refreshViews applies refreshRoles to records concurrently, and rebuilds their views.
+func (s *Server) refreshViews(ctx context.Context, records []*storepb.MixRecord, views []*apiv1.LocalMix) {
+	var group sync.WaitGroup
+	for index, record := range records {
+		if hasOpenRound(record.GetMix().GetStatus()) {
+			group.Go(func() {
+				s.refreshRoles(ctx, record.GetMix())
+				views[index] = s.buildView(getCaller(ctx), record)
+			})
+		}
+	}
+	group.Wait()
 }
 
 // visitLiveRecords is store.VisitMixes for the mixes that have not ended. Its cost does not grow with the others.
@@ -128,13 +147,14 @@ func (s *agentService) WatchMixes(
 	if err == nil {
 		err = stream.Send(nil) // Sends the headers, so that the caller's call returns even if there is no mix.
 	}
+	sender := &viewSender{server: s.Server, stream: stream}
 	for err == nil {
 		for _, number := range numbers {
-			if hasEnded, err := s.sendView(getCaller(ctx), stream, number); err != nil || (hasEnded && watchedMix != 0) {
+			if hasEnded, err := sender.sendView(ctx, number); err != nil || (hasEnded && watchedMix != 0) {
 				return err
 			}
 		}
-		if numbers, err = watcher.WaitForChanges(ctx); err == nil {
+		if numbers, err = sender.waitForChanges(ctx, watcher, watchedMix); err == nil {
 			_, err = s.accounts.Authenticate(getBearerToken(request.Header())) // The account may have been removed.
 		}
 	}
@@ -154,12 +174,38 @@ func (s *Server) listWatchedMixes(watchedMix uint64) (numbers []uint64, err erro
 	return numbers, err
 }
 
-func (s *Server) sendView(
-	caller account.Account, stream *connect.ServerStream[apiv1.LocalMix], number uint64,
-) (hasEnded bool, _ error) {
-	record, err := s.store.GetMix(number)
-	if record != nil && !record.GetIsDeleted() {
-		err = stream.Send(s.buildView(caller, record))
+// rolePollInterval is the time without a change after which the watch of one mix polls the members' roles.
+// Shorter rounds cost the coordinator no call.
+const rolePollInterval = 2 * time.Second
+
+// viewSender is the state of one call of WatchMixes.
+type viewSender struct {
+	server *Server
+	stream *connect.ServerStream[apiv1.LocalMix]
+	// lastStatus is that of the last view, and polledStatus that of the last view after which rolePollInterval expired.
+	lastStatus, polledStatus *apiv1.MixStatus
+}
+
+func (v *viewSender) waitForChanges(ctx context.Context, watcher *mixes.Watcher, watchedMix uint64) ([]uint64, error) {
+	if watchedMix == 0 || !hasOpenRound(v.lastStatus) {
+		return watcher.WaitForChanges(ctx)
 	}
-	return record.GetMix().GetStatus().GetState().IsFinal(), err
+	pollCtx, cancel := context.WithTimeout(ctx, rolePollInterval)
+	defer cancel()
+	if _, err := watcher.WaitForChanges(pollCtx); err != nil {
+		v.polledStatus = v.lastStatus
+	}
+	return []uint64{watchedMix}, ctx.Err()
+}
+
+func (v *viewSender) sendView(ctx context.Context, number uint64) (hasEnded bool, _ error) {
+	record, err := v.server.store.GetMix(number)
+	v.lastStatus = record.GetMix().GetStatus()
+	if record != nil && !record.GetIsDeleted() {
+		if v.polledStatus != nil && v.polledStatus.GetRound() == v.lastStatus.GetRound() {
+			v.server.refreshRoles(ctx, record.GetMix())
+		}
+		err = v.stream.Send(v.server.buildView(getCaller(ctx), record))
+	}
+	return v.lastStatus.GetState().IsFinal(), err
 }

@@ -20,11 +20,14 @@ type statusKey struct {
 	unixS int64
 }
 
+func hasOpenRound(status *apiv1.MixStatus) bool {
+	return status.GetState() == apiv1.MixState_MIX_STATE_RUNNING && !status.GetHasFinishedRounds()
+}
+
 // refreshRoles marks the members that have delivered in the open round, of which the coordinator sends no event.
 func (s *Server) refreshRoles(ctx context.Context, mix *apiv1.Mix) {
 	status, number := mix.GetStatus(), mix.GetSpec().GetNumber()
-	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING || status.GetHasFinishedRounds() ||
-		!s.mixes.GetSessionStatus().IsConnected {
+	if !hasOpenRound(status) || !s.mixes.GetSessionStatus().IsConnected {
 		return
 	}
 	key := statusKey{number, status.GetRound(), time.Now().Unix()}
