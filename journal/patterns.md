@@ -46,7 +46,21 @@ The measure is the contrast inside the garment at periods of 10 to 30 pixels. Tw
 - The head's variance was 1.4 and 3.1 times the generator's distance for missed stripes, but 4.7 times for a good wash.
 - The partner's own pretraining generator does form the stripes, against a live critic, so it predicts nothing about the requester's.
 
-So the head carries the teacher's contrast, in the variance that color generators do not use. The same value marks a poor teacher.
+I first wrote the teacher's contrast, or a mark for a poor teacher, into the head's variance weight. That was wrong: only trained
+weights may leave a studio. The mark is now a documented status byte, and the contrast is estimated by the requester.
+
+The variance had failed only because I divided it by the generator's distance. Alone, it is about 8 times the squared contrast.
+The table has one head per style. The stripes were painted on real garments, with periods of 12 to 24 pixels.
+
+| Estimate from the head | 9 striped styles (true contrast 0.15 to 0.26) | 21 others |
+|---|---|---|
+| Contrast of the nearest wave | 0.15 to 0.30 | 0.20 for a marker whose true contrast is 0.07: a false positive |
+| Square root of an eighth of the variance (used) | 0.14 to 0.33 | At most 0.11 |
+
+Without the second training, 5 of 7 striped generators had a contrast of 0.01 to 0.08. With it, all 9 have 77% to 112% of the
+teacher's. None of the 21 others is trained again. Dark stripes with a period of 6 pixels come nearest to a false positive,
+with a loss of 0.35 against the limit of 0.45. A pattern that follows the photo, such as a woodcut's, leaves no variance, and
+the distance already enforces it.
 
 ## Rejected: a shorter teacher for simple data
 
