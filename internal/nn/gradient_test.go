@@ -92,13 +92,17 @@ func TestGradientsMatchCentralDifferences(t *testing.T) {
 		layer := NewLayer("layer", 3, channelCount, 16).WithModulation("layer")
 		FillNormal(layer.Kernel.Values, 1, random)
 		for name, network := range map[string]func(tape *Tape, a, b *Tensor) *Tensor{
-			"combine":        func(tape *Tape, a, b *Tensor) *Tensor { return tape.Combine(a, 2, tape.ApplyAffine(b, 3, 1), -1) },
-			"multiply":       func(tape *Tape, a, b *Tensor) *Tensor { return tape.Multiply(a, b) },
-			"leaky ReLU":     func(tape *Tape, a, _ *Tensor) *Tensor { return tape.ApplyLeakyReLU(a, 0.2) },
-			"shared input":   func(tape *Tape, a, _ *Tensor) *Tensor { return tape.Combine(tape.ApplyLeakyReLU(a, 0), 2, a, 1) },
-			"gate":           func(tape *Tape, a, _ *Tensor) *Tensor { return tape.ApplyGate(a) },
-			"pool":           func(tape *Tape, a, b *Tensor) *Tensor { return tape.AddUpsampled(a, tape.AveragePool(b, 2), 0.5) },
-			"upsample":       func(tape *Tape, a, _ *Tensor) *Tensor { return tape.Upsample(a, 3) },
+			"combine":      func(tape *Tape, a, b *Tensor) *Tensor { return tape.Combine(a, 2, tape.ApplyAffine(b, 3, 1), -1) },
+			"multiply":     func(tape *Tape, a, b *Tensor) *Tensor { return tape.Multiply(a, b) },
+			"leaky ReLU":   func(tape *Tape, a, _ *Tensor) *Tensor { return tape.ApplyLeakyReLU(a, 0.2) },
+			"shared input": func(tape *Tape, a, _ *Tensor) *Tensor { return tape.Combine(tape.ApplyLeakyReLU(a, 0), 2, a, 1) },
+			"gate":         func(tape *Tape, a, _ *Tensor) *Tensor { return tape.ApplyGate(a) },
+			"pool":         func(tape *Tape, a, b *Tensor) *Tensor { return tape.AddUpsampled(a, tape.AveragePool(b, 2), 0.5) },
+			"upsample": func(tape *Tape, a, _ *Tensor) *Tensor {
+				zeros := tape.NewInput(a.multiplySize(3))
+				clear(zeros.Values)
+				return tape.AddUpsampled(zeros, a, 1)
+			},
 			"space to depth": func(tape *Tape, a, _ *Tensor) *Tensor { return tape.MoveSpaceToDepth(a, 4) },
 			"depth to space": func(tape *Tape, a, _ *Tensor) *Tensor { return tape.MoveDepthToSpace(a, 2) },
 			"blur":           func(tape *Tape, a, _ *Tensor) *Tensor { return tape.Blur(a, []float32{1, 2, -1, 0.5}) },

@@ -51,13 +51,6 @@ func (t *Tape) AveragePool(x *Tensor, factor int) *Tensor {
 	return t.recordOperation(call)
 }
 
-// Upsample repeats each pixel factor×factor times.
-func (t *Tape) Upsample(x *Tensor, factor int) *Tensor {
-	zeros := t.NewInput(x.multiplySize(factor))
-	clear(zeros.Values)
-	return t.AddUpsampled(zeros, x, 1)
-}
-
 // AddUpsampled returns fine plus scale times coarse, whose pixels are repeated to the size of fine.
 func (t *Tape) AddUpsampled(fine, coarse *Tensor, scale float32) *Tensor {
 	factor := fine.Width / coarse.Width

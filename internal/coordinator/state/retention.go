@@ -8,8 +8,8 @@ import (
 
 const (
 	sweepIntervalMs = 200
-	// maxSweepCount bounds the work of one tick.
-	// At level 2 it is 3,000 mixes a second, more than end at the highest rate of uploads.
+	// maxSweepCount bounds the work of one tick. At level 2 it is 3,000 mixes a second, more than end at
+	// the highest rate of uploads.
 	maxSweepCount, maxLevel1SweepCount = 750, 125
 )
 

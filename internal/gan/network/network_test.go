@@ -51,7 +51,9 @@ func TestNoEmbeddingChannelIsASmallCopyOfTheSketch(t *testing.T) {
 		return values
 	}
 	measureMaxCorrelation := func(toneWindow int) (maximum float32) {
-		embeddings := NewSketchFilters(toneWindow).EmbedSketches(tape, tape.Upsample(cells, 2))
+		zeros := tape.NewInput(nn.Shape{BatchSize: cells.BatchSize, Height: 2 * cells.Height, Width: 2 * cells.Width, ChannelCount: 1})
+		clear(zeros.Values)
+		embeddings := NewSketchFilters(toneWindow).EmbedSketches(tape, tape.AddUpsampled(zeros, cells, 1))
 		for channel := range EmbeddingSize {
 			values := normalizeValues(tape.SliceChannels(embeddings, channel, 1).Values)
 			correlation := nn.ComputeDotProduct(values, normalizeValues(cells.Values))

@@ -28,7 +28,7 @@ func (b *Base) GetRevision() uint64 { return b.Sources[0].GetRevision() }
 type preparation struct {
 	style *style
 	model training.Model
-	// base may be of an earlier revision, and its sources may have become invalid. Use getValidBase.
+	// base may be of an earlier revision, and its sources may have become invalid. Use findBase.
 	base *Base
 	activity
 	// runSources are the sources of the base that the activity loads or trains.

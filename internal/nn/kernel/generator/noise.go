@@ -8,7 +8,7 @@ var noiseArguments = argumentsType{
 	integers: []string{"planeBytes", "blockRowBytes", "blockRowCount", "vectorCount", "zero"},
 }
 
-// noiseEmitter holds the registers that kernel.AddNoise and its backward pass share.
+// noiseEmitter holds the registers that the forward and backward passes of kernel.NoiseMix share.
 type noiseEmitter struct {
 	*routine
 	scale                    vector
