@@ -94,3 +94,9 @@ fineliner of `sketchmix freehand pairs` scored 0.37 with a gray fill; [patterns.
 
 At 128 pixels, before the last tuning and in one process, 11 aligned styles had 0.96 to 1.06 times the pixel error of their own
 teachers, but 1.8 to 3.7 times the style distance (0.05 to 0.11).
+
+## Small data sets
+
+On 100 freehand pairs of real photos at 256 pixels, in three styles, teachers of 3,000 and 9,000 steps had style distances of 0.098 and
+0.099, and took 31 and 77 CPU-seconds. So a run takes at most 30 steps per pair. Aligned plain outlines still gain from more steps; see
+[patterns.md](patterns.md).

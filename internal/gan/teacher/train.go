@@ -47,6 +47,9 @@ var (
 	childPlan  = plan{stepCount: 620, maxPairCount: 128, refinementCount: 1}
 )
 
+// maxStepsPerPair shortens the training on a small data set, whose style distance more steps do not lower.
+const maxStepsPerPair = 30
+
 // refinementDivisor is the number of steps of a run per step between two refinements.
 const refinementDivisor = 6
 
@@ -142,8 +145,8 @@ func newRun(pairs *dataset.Pairs, options Options) (*run, error) {
 			return nil, err
 		}
 	}
-	r.plan.stepCount = cmp.Or(options.StepCount, r.plan.stepCount)
 	r.pairs = selectDistinctPairs(pairs, r.plan.maxPairCount)
+	r.plan.stepCount = cmp.Or(options.StepCount, min(r.plan.stepCount, maxStepsPerPair*r.pairs.GetCount()))
 	r.startDigest = sha256.Sum256(start.Encode())
 	for _, clone := range []**Teacher{&r.live, &r.average} {
 		if *clone, err = Decode(start.Encode()); err != nil {
