@@ -33,8 +33,14 @@ func TestPacerFollowsTheLinkRate(t *testing.T) {
 	}
 }
 
-func TestRandomLossSetsNoPacingRate(t *testing.T) {
+func TestOnlyRecentCongestionLimitsTheRate(t *testing.T) {
 	var p pacer
 	p.updateRate(socketCounts{ackedBytes: 1 << 20, sentCount: 750, retransmittedCount: 30}, pacingInterval)
+	require.Zero(t, p.rate, "random loss")
+	p.updateRate(socketCounts{ackedBytes: 1<<20 + 300, sentCount: 758, retransmittedCount: 33}, 5*pacingInterval)
+	require.Zero(t, p.rate, "an outage")
+	p.updateRate(socketCounts{ackedBytes: 1<<20 + 30_000, sentCount: 790, retransmittedCount: 43}, pacingInterval)
+	require.EqualValues(t, minPacingRate, p.rate)
+	p.updateRate(p.last, pacingLifetime+pacingInterval)
 	require.Zero(t, p.rate)
 }

@@ -26,7 +26,8 @@ const (
 func (mix *mixEntry) renewSkip(index int) {
 	record := mix.MemberRecords[index]
 	isExpired := uint64(mix.Status.Round) >= record.SkipsUntilRound
-	if isExpired && (record.RoundCostUs == 0 || mix.studios[index].estimateLoadUs() < minSkipLoadUs) {
+	minLoadUs := minSkipLoadUs + mergedUpdateRoundCount*uint64(record.RoundCostUs) // The mix's own merged update is no reason.
+	if isExpired && (record.RoundCostUs == 0 || mix.studios[index].estimateLoadUs() < minLoadUs) {
 		record.RoundCostUs, record.SkippingSinceVersion = 0, nil
 	} else {
 		mix.Slots[index].HasAskedToSkip = mix.isDispensable(index)
