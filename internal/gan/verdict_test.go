@@ -88,3 +88,31 @@ func TestCriticAddsNoInkWhereTheTargetIsBlank(t *testing.T) {
 	w.tape.Backpropagate()
 	require.Equal(t, slices.Repeat([]float32{0, 1, -1, 1}, 2), w.tape.GetGradients(&ink.Tensor))
 }
+
+func TestGeneratorStepOnBlankTargetsIgnoresACriticThatRewardsInk(t *testing.T) {
+	striped, _ := createStripedTrainer(t)
+	critic := network.NewCritic(striped.config.Generator.ChannelCount)
+	require.NoError(t, critic.ListParameters().SetValues(slices.Repeat([]float32{0.01}, critic.ListParameters().CountValues())))
+	critic.ListParameters().SetTrainable(false)
+	trainStep := func(criticWeightFactor float32) []float32 {
+		w, generator := striped.config.acquireWorkspace(1, 1), striped.config.newGenerator()
+		defer w.releaseTape()
+		generator.Initialize(w.random)
+		w.tape.Reset()
+		reals := striped.base.samples.loadSample(w.tape, 0)
+		goal := objective{reals.photos, w.filters.EmbedSketches(w.tape, reals.sketches), 1, critic, criticWeightFactor}
+		clear(goal.targets.Values)
+		w.runGeneratorStep(newGeneratorTrainer(generator, generatorRate, frozenCriticTuning), goal, 1)
+		return generator.ListParameters().AppendValues(nil)
+	}
+	require.True(t, slices.Equal(trainStep(0), trainStep(1)), "the critic changed the generator's weights")
+}
+
+func TestGeneratorWithoutItsStripesIsTrainedAgainFromTheirWave(t *testing.T) {
+	striped, w := createStripedTrainer(t)
+	striped.config.GeneratorStepCount = 30 // The initial noise has the contrast of a pattern.
+	generator, _ := trainGenerator(t, striped, trainPartner(t, striped.config, striped))
+	planes := generator.styles.drawers[1].(*network.Generator).Planes.Values
+	firstRow := planes[len(planes)-w.PlaneSize*w.PlaneSize:][:w.PlaneSize]
+	require.Greater(t, slices.Min(firstRow), float32(0.5))
+}

@@ -2,6 +2,7 @@ package teacher
 
 import (
 	"errors"
+	"math/cmplx"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -143,4 +144,29 @@ func TestTileStartsFromTheFundamentalOfWideStripesInTheirPhase(t *testing.T) {
 		stripeCenter := 3*period/4 - 2*image
 		require.Greater(t, real(computePhasor(r.waves[0].getPhase(0, offset/tileSize*2+stripeCenter))), 0.7)
 	}
+}
+
+func TestTeacherLearnsWideStripesOfARandomPhase(t *testing.T) {
+	const size, period = 96, 16
+	pairs, random := phototest.DrawPairs(7, 16, size, 1, false), rand.New(rand.NewPCG(1, 1))
+	outlined, err := newRun(pairs, Options{})
+	require.NoError(t, err)
+	for image := range pairs.GetCount() {
+		mask, phase := plane.DecodeBytes(outlined.live.Finder.Prepare(pairs.GetPhoto(image)), size)[0], random.IntN(period)
+		for index, share := range mask.Values {
+			pairs.GetSketch(image)[index] = uint8(200 * share * float32((index/size+phase)%period/(period/2)))
+		}
+	}
+	striped, err := newRun(pairs, Options{})
+	require.NoError(t, err)
+	require.Equal(t, wave{0, tilePeriod / period}, striped.waves[0])
+	trained, err := Train(t.Context(), pairs, Options{StepCount: 100})
+	require.NoError(t, err)
+	ink := plane.DecodeBytes(trained.Draw(trained.Finder.Prepare(pairs.GetPhoto(0)), 1), size)[0]
+	var sum complex128
+	for index, value := range ink.Values {
+		sum += complex(float64(value), 0) * computePhasor(index/size*tilePeriod/period)
+	}
+	// Exact stripes measure 0.64, and a flat tone less than 0.1.
+	require.Greater(t, cmplx.Abs(sum)/float64(ink.ComputeMean()*size*size), 0.25)
 }
