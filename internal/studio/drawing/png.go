@@ -20,7 +20,7 @@ var compressors = sync.Pool{New: func() any {
 	return compressor
 }}
 
-// encodePNG returns black ink on white paper or on transparency. image/png would take 5 times as long, mostly to select each
+// encodePNG returns black ink on white paper or on transparency. image/png takes several times as long, mostly to select each
 // row's filter.
 func encodePNG(ink *image.Alpha, isTransparent bool, metadata map[string]string) ([]byte, error) {
 	const signature, bitDepth, grayColorType, rgbaColorType = "\x89PNG\r\n\x1a\n", 8, 0, 6
