@@ -31,6 +31,7 @@ The drawn styles have stripes with periods of 16 and 17 pixels at size 128. Both
 | Teacher | None | 0.312: gray inside |
 | | Read the tile at the phase of the target's stripes | No effect. The tile held the 3rd, 5th and 7th harmonics, which are more prominent than the fundamental. |
 | | Also take strong peaks in the order of their power (used; not measured alone) | 0.035 |
+| | Search down to 2 cycles per tile instead of 3 (used) | Diagonal stripes of 17 pixels: pattern loss 0.69 to 0.01. No new wave in 11 other styles at either size. A period of 20 pixels does not fit the tile of 48, stays gray, and is reported as poor. |
 | Partner's generator | None | 0.734: a fine texture with the right mean embedding |
 | | A wider blur and a stronger critic | 0.324: blots |
 | | Start one noise plane as the true wave | 0.121, but 0.667 if that plane is frozen |

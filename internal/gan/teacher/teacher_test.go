@@ -146,8 +146,8 @@ func TestTileStartsFromTheFundamentalOfWideStripesInTheirPhase(t *testing.T) {
 	}
 }
 
-func TestTeacherLearnsWideStripesOfARandomPhase(t *testing.T) {
-	const size, period = 96, 16
+func drawStripedPairs(t *testing.T, period int) *dataset.Pairs {
+	const size = 96
 	pairs, random := phototest.DrawPairs(7, 16, size, 1, false), rand.New(rand.NewPCG(1, 1))
 	outlined, err := newRun(pairs, Options{})
 	require.NoError(t, err)
@@ -157,9 +157,21 @@ func TestTeacherLearnsWideStripesOfARandomPhase(t *testing.T) {
 			pairs.GetSketch(image)[index] = uint8(200 * share * float32((index/size+phase)%period/(period/2)))
 		}
 	}
-	striped, err := newRun(pairs, Options{})
-	require.NoError(t, err)
-	require.Equal(t, wave{0, tilePeriod / period}, striped.waves[0])
+	return pairs
+}
+
+func TestFirstWaveOfAStripedGarmentIsTheFundamental(t *testing.T) {
+	for _, period := range []int{16, 24} {
+		striped, err := newRun(drawStripedPairs(t, period), Options{})
+		require.NoError(t, err)
+		require.Equal(t, wave{0, tilePeriod / period}, striped.waves[0])
+	}
+}
+
+func TestTeacherLearnsWideStripesOfARandomPhase(t *testing.T) {
+	const period = 16
+	pairs := drawStripedPairs(t, period)
+	size := pairs.Size
 	trained, err := Train(t.Context(), pairs, Options{StepCount: 100})
 	require.NoError(t, err)
 	ink := plane.DecodeBytes(trained.Draw(trained.Finder.Prepare(pairs.GetPhoto(0)), 1), size)[0]
@@ -168,5 +180,5 @@ func TestTeacherLearnsWideStripesOfARandomPhase(t *testing.T) {
 		sum += complex(float64(value), 0) * computePhasor(index/size*tilePeriod/period)
 	}
 	// Exact stripes measure 0.64, and a flat tone less than 0.1.
-	require.Greater(t, cmplx.Abs(sum)/float64(ink.ComputeMean()*size*size), 0.25)
+	require.Greater(t, cmplx.Abs(sum)/float64(ink.ComputeMean())/float64(size*size), 0.25)
 }

@@ -132,11 +132,12 @@ func (r *run) measureSpectrum() []float64 {
 // computeProminences compares each frequency with its neighbors in the same direction, because straight outlines raise the
 // power of a whole direction.
 func computeProminences(powers []float64) []float64 {
-	const neighborDistance, minCycleCount = 2, 3
+	const minCycleCount = 2 // A period of 24 pixels
 	prominences := make([]float64, len(powers))
 	for y := -tilePeriod / 2; y < tilePeriod/2; y++ {
 		for x := -tilePeriod / 2; x < tilePeriod/2; x++ {
 			if radius := math.Hypot(float64(x), float64(y)); radius >= minCycleCount {
+				neighborDistance := min(2, math.Floor(radius)-1) // The lower neighbor must not be the mean tone.
 				stepX := int(math.Round(neighborDistance * float64(x) / radius))
 				stepY := int(math.Round(neighborDistance * float64(y) / radius))
 				neighbors := max(powers[getFrequencyIndex(x-stepX, y-stepY)], powers[getFrequencyIndex(x+stepX, y+stepY)])
