@@ -52,3 +52,21 @@ The requester's photos are not the cause: the partner's photos, procedural shape
 
 An integral term in the contrast compensation and a start from the own teacher's features gave 0.161 → 0.147. On the held-out styles they gave
 0.167 → 0.154, but 34 passing mixes of 40 against 35, and at 32 pixels they cost 0.004. They were not kept. The teachers themselves pass 37.
+
+## Result on the held-out styles (commit 2f516d2)
+
+The gray sets were scored two more times on the way. After the first, the trunk's learning rate went from 0.03 to 0.045: on the tuning styles
+the error is equal, and zeroed deltas cost 49% instead of 41%. So that control's size depends on the settings as well as on the averaging.
+
+| Measure | Target | Before | Now |
+|---|---|---|---|
+| `hard` | 0.27 | 0.265 | 0.269 |
+| Deltas zeroed | +50% | +64% | **+48%** |
+| No fakes, `patch` | 1.5 times | 1.5, one seed | **1.44**: 6.9 against 4.8, over 2 and 3 seeds |
+| A member that misses every round | +0.05 | +0.040 | +0.034 |
+| `small`, mixes under 0.5, before the change of the rate | 92% | 87.5% | **87.5%** |
+| Hand-drawn shoes through agents, commit faa0ac4: margin, style distance, gray share | 0.07, 0.12, 0.04 | 0.082, 0.108, 0.008 | 0.082, 0.115, 0.016 |
+| Freehand garments, likewise | 0.24, 0.15, 0.05 | 0.269, 0.125, 0.017 | 0.266, 0.140, 0.010 |
+
+Both color sets were tuned on, and this garment run includes photos that the garment finder has seen. A hatch's style distance moves between
+0.10 and 0.14 with the seed of the one-time critic. The old optimizer settings gave the same mean as the new ones in one process.
