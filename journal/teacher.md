@@ -89,7 +89,7 @@ The first complete run scored 0.20 on garments, against 0.11 in one process.
 | The critic's weight followed the style's variance. It was too low to set a hatch's period, and so high for fineliner that 2 of 3 generators drew mere texture. | One weight for the color models | Hatch 0.17 to 0.13; no collapse in 7 runs. Fading the critic in did not prevent the collapse. |
 
 The prototype's scorer then gave these margins, style distances and gray shares at 256 pixels, in one run each: shoes 0.082,
-0.108, 0.008, and the prototype's garment pairs 0.269, 0.125, 0.017. docs/freehand.png shows the latter. The
+0.108, 0.008, and the prototype's garment pairs 0.269, 0.125, 0.017. The
 fineliner of `sketchmix freehand pairs` scored 0.37 with a gray fill; [patterns.md](patterns.md) has the cause.
 
 At 128 pixels, before the last tuning and in one process, 11 aligned styles had 0.96 to 1.06 times the pixel error of their own
