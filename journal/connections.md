@@ -98,3 +98,20 @@ a second protocol. Neither was adopted.
   Huge pages for the heap (`madvise` on a reserved 2 GiB) gave -9 and -4% on the nodes, and -28 and -6% on the client, at 1 KB.
   Not adopted: it needs address space reserved in advance, and hosts with transparent huge pages set to `always` have it.
 - Not tried: `GetVersions` without the Connect library, and a body received directly into its command. Each is one copy of 390 KB.
+
+## A leaner multiplexer, built and removed
+
+Commit e854536 carries the same Connect calls, with the same windows, in frames of its own. A handler writes its own frames, and
+credit joins other frames. On 8 vCPUs of Zen 5:
+
+| Size | Uploads/s, three alternating pairs | CPU per upload of nodes and clients, three simultaneous pairs | Node writes per upload |
+|---|---|---|---|
+| 1 KB | -6, +3, +15% | -11, -9, -19% | 1.9 to 1.5 |
+| 16 KB | +19, +19, +3% | -20, -13, -14% | 5.0 to 3.0 |
+| 390 KB | +6, +9, -8% | -3, -5, -6% | 69 to 49 |
+
+That does not pay for a second transport of 800 lines. The system calls and their cache misses remain, and on 32 vCPUs Apply and
+the log limit the rate. A session on its own HTTP/1.1 connection was not built: it doubles the handshakes on a bad link.
+
+Downloads without the Connect library exposed a race. After a read of under 4 KiB, net/http can send the window update from its read
+loop, which a congested uplink then blocks. The test of that case hung in 8 of 12 runs under load, and in none with reads of 4 KiB.

@@ -156,3 +156,65 @@ is the averaging of the pending versions that a tick has to finish.
 
 Not tried: keeping residuals in memory, which saves their reads (4% at 16 KB) but not their writes, and a fused kernel for
 division, remainder and norms, estimated at 2%. Neither comes near the targets, which need a third to a half of today's cost.
+
+## Fourth round of changes
+
+The targets are 3, 2.5 and 2 times the best peer: about 100,000, 24,000 and 1,270 uploads/s. All three are still missed.
+
+### Limits
+
+These are timers in the stages, on 32 vCPUs without AVX-512. Three `dd` writers with a sync per 4 MiB together get 1.9 GB/s of new
+blocks from its disk, and 2.8 GB/s of reused ones.
+
+| Size | What the target needs | Measured |
+|---|---|---|
+| 1 KB | 10 µs of Apply per upload, and 320 µs of CPU in all | Apply is busy 92 to 96% of the time at 50,000/s: 50% in commands, 19% in versions, 16% in the commit and events. All processes take 450 µs. |
+| 16 KB | 2.1 GB/s of disk | The log writer is busy 90% of the time at 1.4 to 1.6 GB/s. |
+| 390 KB | 2.7 GB/s of disk | The log writer is busy 95% of the time at 1.5 GB/s. |
+
+A node writes 1.8 bytes per uploaded byte, of which an estimated 0.3 are the update and 0.4 the residual.
+
+### Changes
+
+Unless a row says 32 vCPUs, nodes and clients shared 8 vCPUs of Zen 5 with 80 to 3,000 mixes. Equal runs differ by up to 15%.
+
+| Change | Its own gain |
+|---|---|
+| Live records are encoded once per flush, and a tick sorts mix numbers instead of mixes | 1 KB: +19 and +10%. Within the noise at the other sizes. |
+| Huge pages for a heap above 192 MiB | +11 and +12% at 1 KB, +11 and +26% at 16 KB, +15 and +11% at 390 KB, with -8 to +5% of resident memory. On the 32 vCPUs it is within the noise: +7, +2 and (disturbed) -41% at 1 KB, and +8, -6, -3% at 16 KB. |
+| Peers read and write 128 KiB of TLS records per system call, batches of 32 MiB, parallel decoding | 390 KB: +15 and +13%. 16 KB: +9 and -2%. 1 KB: -5 and -12%. |
+| Cheaper arithmetic ([delta-format.md](delta-format.md)) | 19 to 36% of an update's time |
+| The same, with a parallel commit and events, a sorted flush, buffered files and blobs from 900 bytes | Within the noise. At 1 KB a node writes 2.1 bytes per byte instead of 2.5. |
+| Residuals above 4 KiB join the next log write instead of entering Pebble, and inputs use pooled buffers | Node CPU in simultaneous pairs: -10 and -8% at 16 KB, -14 and -16% at 390 KB |
+| A download is hashed once instead of twice, and the heap grows more with the connections | 390 KB: clients' CPU -27 and -30%, nodes' -6 and -5%. A node takes 100 to 160 MiB more. |
+| The disk starts on each 512 KiB of a log write | 32 vCPUs, single runs: +14% at 16 KB, +15 and +6% at 390 KB |
+| A large update uses several cores, and updates begin while later commands are applied | 32 vCPUs, on different machines: Apply is busy 65% of the time instead of 90% at 390 KB. No gain in throughput was shown, because the log is the limit. |
+| A second transport ([connections.md](connections.md)) | Removed |
+| Segments of 64 MiB | Not adopted: +12, +3 and -4% at 390 KB on 32 vCPUs |
+| Pinning 4 times the live bytes instead of 2.5 | Not adopted: -3% at 16 KB, +7 and +4% at 390 KB |
+
+The sweep of ended mixes took 500 a second, fewer than end at these rates. At level 2 it takes 3,000.
+
+### Result
+
+Uploads or puts per second on 32 vCPUs, with 1,000 studios and 16 averaged rounds; 1dd2685 has 11. The first three rows alternate
+1dd2685 with faa0ac4 on a busy host, whose vCPUs waited 4 to 33% of the time. The last two are e92a833 on a quiet one.
+
+| Size | 1dd2685 | Now | Best of etcd 3.7 and NATS | Ratio |
+|---|---|---|---|---|
+| 1 KB | 22,113, 26,084, 28,358 | 41,642, 52,107, 55,844 | 21,259, 29,120, 32,814 | 1.96, 1.79, 1.70 |
+| 16 KB | 9,955, 10,659, 11,893 | 9,477, 9,809, 11,761 | 6,435, 6,724, 9,692 | 1.47, 1.46, 1.21 |
+| 390 KB | 335, 585, 613 | 402, 606, 594 | 604, 569, 564 | 0.67, 1.07, 1.05 |
+| 16 KB | | 17,798, 16,315, 17,006 | 10,156, 9,572, 9,322 | 1.75, 1.70, 1.82 |
+| 390 KB | | 800, 838, 753 | 689, 632, 625 | 1.16, 1.33, 1.20 |
+
+At 70% of the busy host's rates, the p99 was 157, 890 and 110 ms at 1 KB, and 405, 58 and 33 ms at 16 KB.
+
+### Wrong guesses
+
+- CPU per upload was taken for the limit, because it is on 8 vCPUs. On 32, a quarter of them stay idle. The timers showed that only
+  after most of the work.
+- A fresh virtual machine spends a fifth of its time on the first touch of memory, so its first run is up to 45% slower.
+- Averaging on one node was not built. It saves two thirds of 18% of the nodes' CPU at 16 KB, but sending the update and the residual
+  would cost an estimated 4%, and the nodes would no longer check each other.
+- Applying the uploads of different mixes in parallel was not built, because a mix's roles depend on its members' other mixes.

@@ -149,3 +149,16 @@ Time per update of 4 deltas on one core of a busy machine, in three alternating 
 | Three passes, fused per block (chosen) | 18 to 19 µs | 0.32 to 0.38 ms | 21 to 29% faster in each pair |
 
 The profile blamed the division kernel, which was wrong: it was only the first to touch memory outside the cache.
+
+## Fused kernels and raw planes in the residual
+
+Time per update of 4 deltas on one vCPU of Zen 5, as the median of three alternating runs. Each row adds to the one above. No value changed.
+
+| Change | AVX2: 400 bytes, 16 KB, 390 KB | AVX-512 |
+|---|---|---|
+| Before | 25.2 µs, 385 µs, 7.8 ms | 16.6 µs, 238 µs, 6.4 ms |
+| One kernel rounds and fits, and one computes the residual's levels. AVX2 codes levels as bytes, with `VPSHUFB` tables. | 19.2 µs, 316 µs, 7.8 ms | 15.1 µs, 208 µs, 5.7 ms |
+| The residual's dense planes are raw, which makes it 8 to 13% larger | 16.1 µs, 279 µs, 6.3 ms | 12.8 µs, 186 µs, 4.8 ms |
+
+Counting instructions had promised a factor of 2. The profile is now flat, with no kernel above 13%. Lanes of 16 bits were not built,
+because only the small steps of the synthetic deltas are sure to fit them.

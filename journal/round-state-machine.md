@@ -71,3 +71,16 @@ With 500 kbit/s downlinks and 386 KB deltas, 3 of the 12 mixes of `small.json` w
 was that a member that downloads for a whole round timeout counts as stalled, so a needed download became progress. Mixes still waited:
 their members were *offline*, apparently because heartbeats needed window updates that queued behind downloads. That run had a p99 of
 694 s against a bound of 641 s. Now any bytes on a subscribed connection count as a heartbeat, and no mix waited in a run of 3 minutes.
+
+## Bounding a removal and the raise of the level
+
+A removal dropped the studio from all its live mixes in one command, and the raise read every ended mix.
+
+| Option | Outcome |
+|---|---|
+| Let each mix drop the member at its next transition | Not built: the removal makes all of them due at the next tick |
+| Drop from 128 live mixes per command. A mix that waits for its turn makes no transition, and refuses reads and completion with a retry time. | Chosen. Without the refusals, a requester could complete a mix with a style that was already withdrawn. |
+| Raise the level at once, and index the style holders on later ticks | Not built: a removal meanwhile would name too few holders |
+| Index 1,024 mixes per `RaiseLevel`, and raise the level with the last. Removals are retried meanwhile. | Chosen. The last step still visits the live mixes in memory, as a tick does. |
+
+A removal at level 1 stays unbounded, because its entries must apply as they did.
