@@ -112,3 +112,8 @@ The color models have only 8 logos per medium.
 
 The rule counts recovery, not detection. An observer who already has the logo ranks it above a random one up to 74% of the time.
 Imitation of a style from trunk deltas was shown for a prototype and not repeated here; the documentation assumes that it works.
+
+## Repeat on commit 2f516d2
+
+No logo was recovered at any size, and at most 56% of the cells were right. The photo control at 256 pixels recovered 3 of 8 logos, one
+fewer than before and than rule 3 requires, with 86% of the cells right. It was not rerun. Every other control passed.
