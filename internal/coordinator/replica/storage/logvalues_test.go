@@ -144,12 +144,18 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func TestValuesInTheLogSurviveFlushesPowerLossesAndSnapshots(t *testing.T) {
+	for _, operations := range []string{"iiisd", "illsd"} {
+		t.Run(operations, func(t *testing.T) { checkValuesSurvive(t, operations) })
+	}
+}
+
+// checkValuesSurvive draws each command's operation from the 5 bytes of operations.
+func checkValuesSurvive(t *testing.T, operations string) {
 	rapid.Check(t, func(t *rapid.T) {
 		fs := vfs.NewCrashableMem()
 		tested := createSlotReplica(t, buildOptions(fs, "/data"))
 		defer func() { require.NoError(t, tested.disk.Close()) }()
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		operations := rapid.SampledFrom([]string{"iiisd", "illsd"}).Draw(t, "operations")
 		commitEntries := func(t *rapid.T) {
 			for range rapid.IntRange(1, 24).Draw(t, "entry count") {
 				commands := make([][]byte, 1+random.IntN(3))
