@@ -4,7 +4,8 @@ The unit tests and the deterministic cluster test passed before this check began
 real binary, on separate machines and under load. Within the fault budget, the only violation was of promise 3 across an agent's restart, in run 6. The runs also found eleven
 faults, most of them in liveness. [Run 7](#run-7) adds promise 5. [Run 8](#run-8) adds the refusals of promise 4.
 It kept every promise, and failed the criterion that no node panics. [Run 9](#run-9) checks the first release, and passed.
-[Runs 10 to 12](#runs-10-to-12) check the GAN and feature level 2, and [the peak](#the-peak-on-separate-machines) was timed on the same machines.
+[Runs 10 to 12](#runs-10-to-12) check the GAN and feature level 2. [Run 13](#run-13) checks all five promises on c1bcb90, and found no violation.
+[The peak](#the-peak-on-separate-machines) was timed on the machines of those runs.
 
 ## What is promised
 
@@ -312,6 +313,52 @@ In run 10 the slowest mixes took 104 s, against a median of 11 s. The five slowe
 Not covered: promise 5 (no messages were captured); uploads over budget and a systematic test of refused rounds; 5 nodes, membership changes, suspension and `cluster recover`;
 full and corrupt disks; workers, named styles, vetoes and a studio's backup; large deltas, the color models and the PyTorch example. No build with a seeded bug was run.
 
+## Run 13
+
+Commit c1bcb90 adds merged updates, standing skips, deferred writes and residuals in the log. **One run on it showed no violation, and all records were collected.**
+
+The nodes had 4 vCPUs each. The 40 studios had 2, or 4 for the busiest, and the links of runs 10 to 12 with 2% loss each way. Each studio kept 8 requests running.
+Five consortia shared these machines, and the nodes' processors were 64 to 95% busy in two readings.
+
+| Consortium | Load | Acknowledged deltas | Result |
+|---|---|---|---|
+| Main | `sketch16-v2` on image files, and external models of 8,000 and 300,000 weights. 25 studios also shared a named style. | 136,689 | `verify` recomputed 49,254 versions. All 1,818 known results were right. |
+| Upgrade | Began on 1dd2685 | 95,480 | `verify` recomputed 33,615 versions. The 647 generators of the retired model export the same tensors. |
+| Restore | `sketch16-v2` | 88,731 | Mixes that had ended before the backup are identical. Both old nodes exited when they resumed. |
+| Promise 4 | 5 nodes and 64 Go clients, with a round timeout of 3 s | 4,654 | 1,166 rounds below the quorum, 2,332 uploads over budget and 2,332 late ones were refused. No round with a quorum was. |
+| `sketchmix bench` | 16,000 and 390,000 bytes, 4.5 MB/s in all | 28,031 | Its checks passed. No round was refused, and the longest gap was 5.5 s. |
+
+| Phase | Consortia | Faults |
+|---|---|---|
+| 280 s | All | A rolling upgrade, with a power loss while the releases were mixed; a paused leader; three kinds of partition; power loss on all nodes; `cluster renew`; a studio revoked and readmitted; 30% loss at a node; an old, a wiped, a corrupt and a slow disk; a paused studio; a restore |
+| 200 s | The first three | Power loss on all studios; withdrawal of a default and a named style, and then power loss everywhere; all clocks 62 days ahead; 11 studios cut off; a node down for 90 s, with a power loss on the other two after its suspension; a killed leader |
+
+The rules are those of runs 10 to 12, and also compare each member's style. All 10,916 reported generators exported at the end, with the same tensors wherever an earlier export
+was recorded. No version fell in 2.2 million samples of `mix list`. All 120 agents renewed their certificates, every node was healthy after its last phase, and no process panicked.
+The power losses killed 611 waiting commands: 600 of their mixes have a generator, 2 failed by the withdrawal, and 9 requests left no mix at their agent.
+
+**Promise 5.** The main consortium's nodes were built with one addition, a handler that records each request's plaintext. They received 277,061 messages, 337 MB in all.
+
+| Check | Result |
+|---|---|
+| Every message decodes without an unknown or floating-point field | Yes |
+| Every byte string is an upload in a studio's history, a certificate, or at most 91 bytes long | Yes. The short ones are keys, digests and the external models' initial weights. |
+| The distinct strings of each field | IDs, names of models, tensors and the shared style, the account's name, and three fixed reasons |
+| 1.2 million samples of 16 bytes from image files, cached pixels, one-time training and generators | None occurs. The search finds a sample in a control string. |
+| A marker in the names of files, mixes and a private style | It does not occur. |
+
+This cannot show what a valid delta or a sealed head encodes. The tests in `internal/privacy` recompute those.
+
+| Other report of the script | Cause |
+|---|---|
+| 1,970 statuses were older than the answer to an overlapping request | As in run 10: the history records a status before the client orders it. |
+| 64 `partial` and 8 `failed` mixes, and 67 refused requests | Each dropped member is one of the two withdrawn styles. The refusals follow the withdrawals and the revocation. |
+| 70 failed mixes and 1,240 refused or interrupted requests in the upgrade; 76 failed requests in the restore | As documented, and as in run 10 |
+
+Not covered: real training on 5 nodes, membership changes and `cluster recover`; full disks; workers, vetoes, approval and a studio's backup; the color models and the
+PyTorch example; loads near the coordinator's limit. No build with a seeded bug was run. The script detected 15 kinds of doctored records, 14 of them in a rehearsal.
+A rehearsal also showed that `admin audit` omitted named styles, which was fixed before the run.
+
 ## The peak on separate machines
 
 Commit 6f57ee3 ran the 300 mixes of `scenarios/peak.json` on the machines above, with the scenario's slots and slowdowns. Each run had a new consortium, new agent state and a new data seed.
@@ -332,6 +379,16 @@ and 0.06 at 32. The blends were not scored independently.
 With 1 Mbps each way, the targets of 10 s and 30 s are missed. The busiest studio's downlink needs 19 s and 37 s for its bytes, and skipping rounds does not reduce them.
 The scenario's own downlinks are at least 4 Mbps, which the third row approximates. Three earlier runs of the first row, on 9a5d9aa before the models were final,
 had a p99 of 26.5, 21.2 and 18.8 s. The second of them overlapped the first and missed one request. The cause of the slower first run was not found.
+
+Commit c1bcb90 repeated this on the machines of run 13, where most studios had half as many vCPUs. The two commits were not timed alternately. All 3,600 mixes completed, and every history verified.
+The times include the blends whose error was not below 0.5.
+
+| Model | Loss at 1 Mbps each way | p50, s | p99, s | Blends that pass, of 300 | Busiest studio received, sent |
+|---|---|---|---|---|---|
+| `sketch16-v2` | None | 5.6, 5.7, 5.6 | 8.4, 8.8, 8.7 | 285, 279, 279 | 1.5 MB, 1.2 MB |
+| | 2% | 7.0, 6.9, 6.9 | 10.6, 10.6, 10.7 | 281, 284, 288 | 1.5 MB, 1.2 MB |
+| `sketch32-v2` | None | 11.0, 11.1, 11.2 | 23.4, 22.1, 23.1 | 285, 290, 287 | 3.2 MB, 2.0 MB |
+| | 2% | 12.7, 12.7, 13.0 | 24.2, 23.9, 24.5 | 289, 292, 286 | 3.2 MB, 2.0 MB |
 
 ## Scenarios
 
@@ -375,3 +432,14 @@ The correct build passed every one of these fault schedules.
 The early acknowledgement and the stale read survived a general schedule of kills, pauses and partitions. The first needed a node
 that loses its majority, keeps its studios and is then wiped. The second needed a node that returns from a partition just as the
 others fail. So a passing history shows only that no violation occurred in that run, and the deterministic test remains necessary.
+
+## Do the regression tests detect their faults?
+
+Most tests for the faults of 1dd2685 do not compile against it. So 58 of its behaviors were each rebuilt in the present code, and the related tests were run.
+Eight changes failed none of those Go tests: a generator with NaN, a trainer without heartbeats, unbounded stored versions, unbounded decoding memory, an export in one message, the disclosure
+of a cancelled mix, rows that move under the pointer, and a status that names nobody. Each has a test now. The last of these tests failed without any change:
+a delivery sends no event, so the status also named members that had already delivered.
+
+The server's tests failed on a loaded host because a starved node counts as degraded, and then ends calls that a test has sent to it alone. Their nodes now ignore a slow
+disk or network, which none of them injects. A node that gets no CPU for 2.4 s still stops serving, so the two tests of slow nodes can fail under extreme load.
+Before that change, they failed in 33 and 48 of 120 runs with 60 clusters on 2 cores, and in none of 140 on 16 busy cores.
