@@ -38,11 +38,25 @@ A separate, smaller step count for heads removed that limit. The tuning then spe
 - The first bound treated a skipped round as free. It now fits the cost that a missed round adds to the head.
 - The budget was set on a processor with bfloat16. Without it, a step at 32 pixels takes 1.7 times as long.
 
-## Not tried
+## After the speed work (commit c1bcb90)
 
-- One merged update for the rounds that a member skipped in a short plan.
-- Sharing one partner's generator between concurrent mixes of a requester. Warm starts help only after a mix has ended.
-- Finding why p99 at 16 pixels is 2.6 times its bound. The bound ignores the CPU time of nodes, TLS and the shaper on the shared host.
+The changes and their own gains are in [fewer-steps.md](fewer-steps.md), [winograd-kernels.md](winograd-kernels.md),
+[link-bytes.md](link-bytes.md) and [scheduling.md](scheduling.md). These are alternating runs on a machine with 32 vCPUs and AVX2:
+
+| | fe03e12 | c1bcb90 |
+|---|---|---|
+| 16 pixels: p99, s | 10.7, 9.9, 10.8 | 6.6, 6.5, 21.4 |
+| Median blend error; passing blends | 0.243 to 0.250; 288 to 290 | 0.251 to 0.256; 285 to 291 |
+| 32 pixels: p99, s | 95.7, 93.3, 93.9 | 32.2, 31.0, 33.0 |
+| Median blend error; passing blends | 0.18 to 0.20; 278 to 289 | 0.18 to 0.19; 288 to 290 |
+
+In the new commit's third pair of runs, the vCPUs waited 1,219 s for their host, against 5 to 125 s in the others. That probably explains the 21.4 s.
+
+At 32 pixels, the busiest laptops work without a pause once the first rounds have ended, so only less work helps. One partner's generator
+cannot be shared between concurrent mixes: every member of a mix has shaped it, and few cohorts include another.
+
+3 to 8% of the blends score above 0.5, as before. If those counted as infinite, so would p99. The same mixes fail from run to run. At 16
+pixels most have a large share of the requester's own style, which makes the score's denominator small.
 
 ## Faults that the last test run found
 
