@@ -394,7 +394,7 @@ The times include the blends whose error was not below 0.5.
 
 The current figures are in [fault-tolerance.md](../docs/fault-tolerance.md). No simulation with a node fault refused a round, and none had a violation.
 All 14 fault scenarios passed on 1a86c72. On c1bcb90, with 2 or 4 vCPUs each, 11 passed. `peak-leader-3`, `peak-follower-3` and `peak-studio-lost` were stopped
-after 12 minutes, near their end and before their verification.
+after 12 minutes, near their end and before their verification. They then passed on one machine with 32 vCPUs.
 
 - **Two scenarios tested nothing at first.** Every fault on "a follower" hit the same node, whose studios had left after the first. Followers now
   take turns. Later, training became so fast that the mixes ended before the third fault, so the scenarios now slow it down.
