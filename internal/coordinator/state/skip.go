@@ -84,11 +84,13 @@ func (t *transaction) revokeSkips(mix *mixEntry) {
 		return mix.canContribute(index) && !isSkipping(index) && !mix.isLate(index)
 	})
 	for ; count < mix.Status.Quorum; count++ {
-		recalled := -1
+		recalled, minLoadUs := -1, uint64(0)
 		for index := range mix.studios {
-			if mix.canContribute(index) && isSkipping(index) &&
-				(recalled < 0 || mix.estimateLoadUs(index) < mix.estimateLoadUs(recalled)) {
-				recalled = index
+			if !mix.canContribute(index) || !isSkipping(index) {
+				continue
+			}
+			if loadUs := mix.estimateLoadUs(index); recalled < 0 || loadUs < minLoadUs {
+				recalled, minLoadUs = index, loadUs
 			}
 		}
 		if recalled < 0 {
@@ -140,13 +142,14 @@ func (t *transaction) findSkipDenialReason(mix *mixEntry, index int) string {
 	if status.Version+1 >= mix.layout.GetRoundCount() && status.Members[index].ContributionCount == 0 {
 		return "it has contributed to no round, and this is the last"
 	}
+	loadUs := mix.estimateLoadUs(index)
 	// A member with a longer backlog keeps its own chance to skip, whichever of the two asks first.
 	remainingCount := mix.countMembers(func(other int) bool {
 		if other == index || !mix.canContribute(other) {
 			return false
 		}
 		isCommitted := mix.hasDelivered(other) || mix.Slots[other].ClaimExpiryMs > t.globals.NowMs
-		isLessLoaded := mix.estimateLoadUs(other) <= mix.estimateLoadUs(index) || mix.isLate(index)
+		isLessLoaded := mix.estimateLoadUs(other) <= loadUs || mix.isLate(index)
 		canBeExpected := !mix.Slots[other].HasAskedToSkip || mix.getMemberRecord(other).GetRoundCostUs() > 0
 		return isCommitted || canBeExpected && !mix.isLate(other) && isLessLoaded
 	})
