@@ -15,7 +15,7 @@ const (
 	// MaxProtocolVersion is the newest one. Version 2 adds sealed mixes.
 	MaxProtocolVersion = 2
 	// MaxFeatureLevel is the highest feature level whose rules this build has.
-	MaxFeatureLevel = 2
+	MaxFeatureLevel = 3
 	// InstanceHeader names the calling agent process and then its predecessors, as hexadecimal numbers with commas.
 	InstanceHeader = "Sketchmix-Instance"
 	// MaxInstanceCount is the largest number of values in an InstanceHeader.

@@ -66,7 +66,7 @@ func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
 				if spec, err = studios.createMix(ctx, fmt.Sprint(worker, "-", index), nil); err == nil {
 					err = studios.finishMix(ctx, spec)
 				}
-				if completedCount.Add(1); spec.GetFeatureLevel() == 2 {
+				if completedCount.Add(1); spec.GetFeatureLevel() == apiv1.MaxFeatureLevel {
 					level2Count.Add(1)
 				}
 			}
@@ -105,6 +105,6 @@ func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
 	const releasedVersionCount = 4 * 12
 	expectedCount := completedCount.Load()*int64(studios.layout.GetRoundCount()) + releasedVersionCount
 	require.EqualValues(t, expectedCount, result.RecomputedVersionCount)
-	t.Logf("%d mixes, %d at level 2; %d versions recomputed",
+	t.Logf("%d mixes, %d at the highest level; %d versions recomputed",
 		completedCount.Load(), level2Count.Load(), result.RecomputedVersionCount)
 }

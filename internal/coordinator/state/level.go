@@ -16,6 +16,9 @@ func (m *Machine) GetFeatureLevel() uint32 { return max(m.globals.FeatureLevel, 
 
 func (m *Machine) hasLevel2() bool { return m.globals.FeatureLevel >= 2 }
 
+// HasLevel3 reports whether the rules of feature level 3 apply to the next command.
+func (m *Machine) HasLevel3() bool { return m.globals.FeatureLevel >= 3 }
+
 // isLevel2Operation reports whether a build without feature level 2 would stop at the command.
 func isLevel2Operation(command *statepb.Command) bool {
 	switch command.Operation.(type) {
@@ -45,7 +48,13 @@ func (t *transaction) raiseLevel(level uint32) error {
 	if level <= t.GetFeatureLevel() {
 		return nil
 	}
-	t.globals.FormatVersion = level
+	t.globals.FormatVersion = max(t.globals.FormatVersion, level)
+	if t.hasLevel2() {
+		// The records of level 2 need no migration.
+		t.globals.FeatureLevel = level
+		resetTimers(t.liveMixes)
+		return nil
+	}
 	if err := t.indexStyleHolders(); err != nil || t.isRaisingLevel() {
 		return err
 	}

@@ -165,6 +165,19 @@ func TestLevelRisesInBoundedStepsWithoutLosingAStyleHolder(t *testing.T) {
 	require.Equal(t, []string{"c", "d"}, f.requireApplied(newRemove("b")).StyleHolders)
 }
 
+func TestRaiseToLevel3KeepsTheRecordsOfLevel2(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.requireApplied(newRaiseLevel(2))
+	mix := f.createMix("a", "b")
+	f.uploadDeltas(mix, "a", "b", "a")
+	expected := maps.Clone(f.store)
+	f.requireApplied(newRaiseLevel(3))
+	f.reloadMachine()
+	require.True(t, f.machine.HasLevel3())
+	expected["g"] = f.store["g"]
+	require.Equal(t, expected, f.store)
+}
+
 func TestMomentumThatWasRegisteredAtLevel1StaysIgnored(t *testing.T) {
 	f, registered := newFixture(t, 1, 1), newTestModel(t, 1, 1)
 	registered.Manifest.Name, registered.Manifest.MomentumPermille = "early", 500
