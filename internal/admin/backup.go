@@ -55,7 +55,10 @@ func WriteOfflineBackup(nodeHome, path string) (lastIndex uint64, err error) {
 	}
 	err = atomicfile.WriteStream(path, func(writer io.Writer) (err error) {
 		directory, name := pki.GetStateDirectory(nodeHome), credentials.GetIdentity().Name
-		lastIndex, err = replica.WriteOfflineBackup(directory, name, server.NewStateMachine(), writer)
+		resolvePeer := func(peer replica.Peer) replica.Peer {
+			return replica.Peer(credentials.GetProfile().ResolveNode(pki.Node(peer)))
+		}
+		lastIndex, err = replica.WriteOfflineBackup(directory, name, server.NewStateMachine(), resolvePeer, writer)
 		return err
 	})
 	return lastIndex, err

@@ -88,7 +88,7 @@ func (n *Node) WriteBackup(ctx context.Context, writer io.Writer) error {
 	if disk == nil || current != n.driver.Load() {
 		return ErrOutcomeUnknown
 	}
-	return disk.WriteSnapshot(cancellableWriter{ctx: ctx, stopped: current.stopped, writer: writer})
+	return disk.WriteBackup(cancellableWriter{ctx: ctx, stopped: current.stopped, writer: writer}, n.config.ResolvePeer)
 }
 
 // cancellableWriter fails once its context or its driver has ended.

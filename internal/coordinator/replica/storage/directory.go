@@ -65,6 +65,8 @@ type Options struct {
 	// RunInBackground, if set, runs the deletion of log segments, each of which would delay an append by tens of
 	// milliseconds. The work must end before Disk.Close is called.
 	RunInBackground func(work func() error)
+	// isReadOnly is set by WriteOfflineBackup. Open then repairs and migrates nothing, and applied entries stay in memory.
+	isReadOnly bool
 }
 
 func (o Options) joinPath(names ...string) string {
@@ -279,7 +281,7 @@ func openIdentity(options Options, name string) (protocol.Identity, error) {
 		err = fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, path)
 	case stored.Identity.Name != name:
 		err = fmt.Errorf("%s belongs to node %q, not to %q; check the data directory", path, stored.Identity.Name, name)
-	case stored.FormatVersion < formatVersion:
+	case stored.FormatVersion < formatVersion && !options.isReadOnly:
 		err = writeIdentity(options.FS, options.joinPath(replicaName), stored.Identity)
 	}
 	return stored.Identity, err

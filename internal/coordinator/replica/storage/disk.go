@@ -48,7 +48,7 @@ type Disk struct {
 // Open opens and verifies the replica of the named node, and loads stateMachine from it. The caller holds the lock
 // of the directory. The error wraps ErrEmpty or ErrCorrupt if it is one of those.
 func Open(options Options, name string, stateMachine StateMachine) (*Disk, error) {
-	if hasInstalledSnapshot(options) {
+	if !options.isReadOnly && hasInstalledSnapshot(options) {
 		if err := reclaimDiscardedReplicas(options); err != nil {
 			return nil, err
 		}
@@ -68,14 +68,14 @@ func Open(options Options, name string, stateMachine StateMachine) (*Disk, error
 	if err != nil {
 		return nil, err
 	}
-	log, err := openLog(options.FS, options.joinPath(replicaName, logName), options.SegmentBytes)
+	log, err := openLog(options.FS, options.joinPath(replicaName, logName), options.SegmentBytes, options.isReadOnly)
 	if err != nil {
 		return nil, err
 	}
 	disk := &Disk{options: options, identity: identity, log: log, stateMachine: stateMachine}
 	disk.purgedIndex = slices.Max(append(purgedIndexes, 0))
 	disk.lastGeneration.Store(log.state.Generation)
-	if err = disk.switchStore(log.state.Generation); err == nil {
+	if err = disk.switchStore(log.state.Generation); err == nil && !options.isReadOnly {
 		err = disk.removeOrphanedFiles()
 	}
 	if err != nil {
@@ -196,7 +196,7 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 		}
 	}
 	results, err := d.applyCommands(writes)
-	if err == nil {
+	if err == nil && !d.options.isReadOnly {
 		err = writes.store.drainFullBuffer()
 	}
 	if err != nil {
@@ -308,6 +308,9 @@ func (d *Disk) Close() error {
 		})
 	}
 	d.openStores.Wait()
+	if d.options.isReadOnly {
+		return storeErr
+	}
 	return errors.Join(storeErr, d.log.writer.file.Close())
 }
 

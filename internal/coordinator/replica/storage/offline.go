@@ -1,90 +1,73 @@
 package storage
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
-// offlineReadBytes bounds the committed entries that are in memory at once.
+// offlineReadBytes bounds the entries that are applied at once.
 const offlineReadBytes = 16 << 20
 
-// WriteFinalState streams the state after the last entry of the log. It must be the only use of a newly opened Disk.
-//
-// The entries above the stored commit index may have been acknowledged, so the stream includes them. They may also be
-// replaced later, so their writes stay in memory.
-func (d *Disk) WriteFinalState(writer io.Writer) error {
-	state := d.GetState()
-	commitIndex := max(min(state.HardState.Commit, state.Last.Index), state.Checkpoint.Applied.Index)
-	err := d.visitEntries(state.Checkpoint.Applied.Index, commitIndex, func(entries []*raftpb.Entry) error {
-		_, err := d.ApplyTask(protocol.ApplyTask{Entries: entries})
-		return err
-	})
+// WriteOfflineBackup streams the state after the last entry of a stopped node's log, and returns the index of that entry. The
+// entries above the stored commit index may have been acknowledged, so it includes them. It writes nothing to the directory.
+func WriteOfflineBackup(
+	options Options, name string, stateMachine StateMachine, resolvePeer func(protocol.Peer) protocol.Peer, writer io.Writer,
+) (lastIndex uint64, err error) {
+	options.FS, options.isReadOnly = readOnlyFS{options.FS}, true
+	disk, err := Open(options, name, stateMachine)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	writes, err := d.applyInMemory(commitIndex, state.Last.Index)
-	if err != nil {
-		return fmt.Errorf("apply the entries above index %d: %w", commitIndex, err)
-	}
-	return writeStream(func(visit func(key, value []byte) bool) error {
-		for key, value := range writes {
-			if value != nil && !visit([]byte(key), value) {
-				return nil
-			}
-		}
-		return d.store.Load().scanSnapshot(func(key, value []byte) bool {
-			_, isReplaced := writes[string(key)]
-			return isReplaced || visit(key, value)
-		})
-	}, writer)
-}
-
-// visitEntries visits the entries in (afterIndex, lastIndex].
-func (d *Disk) visitEntries(afterIndex, lastIndex uint64, visit func([]*raftpb.Entry) error) error {
-	for afterIndex < lastIndex {
-		entries, err := d.log.Entries(afterIndex+1, lastIndex+1, offlineReadBytes)
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	lastIndex = disk.GetState().Last.Index
+	for disk.checkpoint.Applied.Index < lastIndex {
+		entries, err := disk.log.Entries(disk.checkpoint.Applied.Index+1, lastIndex+1, offlineReadBytes)
 		if err == nil {
-			err = visit(entries)
+			_, err = disk.ApplyTask(protocol.ApplyTask{Entries: entries})
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
-		afterIndex += uint64(len(entries))
 	}
-	return nil
+	current := disk.store.Load()
+	current.swapBuffers() // This completes the deferred writes.
+	hasState := false
+	err = errors.Join(current.drainErr, current.scanUndrained(func(_, _ []byte) bool {
+		hasState = true
+		return false
+	}))
+	if err != nil {
+		return 0, err
+	} else if !hasState {
+		return 0, fmt.Errorf("%s holds no state, because node %q has not copied it or has never served: back up another node",
+			options.Directory, name)
+	}
+	checkpoint, err := json.Marshal(disk.checkpoint)
+	if err != nil {
+		return 0, err
+	}
+	return lastIndex, writeBackup(func(visit func(key, value []byte) bool) error {
+		if !visit([]byte(checkpointKey), checkpoint) {
+			return nil
+		}
+		return current.scanUndrained(visit)
+	}, resolvePeer, writer)
 }
 
-// applyInMemory returns the writes of the entries in (afterIndex, lastIndex] by stored key. A deletion has a nil value.
-func (d *Disk) applyInMemory(afterIndex, lastIndex uint64) (map[string][]byte, error) {
-	batch := &storeBatch{store: d.store.Load()}
-	err := d.visitEntries(afterIndex, lastIndex, func(entries []*raftpb.Entry) error {
-		for _, entry := range entries {
-			if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-				decoded, err := protocol.DecodeBatch(entry.GetData())
-				if err != nil {
-					return err
-				}
-				batch.addCommands(protocol.GetPosition(entry), decoded)
-			}
-		}
-		return nil
-	})
-	if err == nil && len(batch.commands) > 0 {
-		_, err = d.stateMachine.Apply(batch, batch.commands, func() error { return batch.err })
-	}
-	if err == nil && batch.deferredWrite != nil {
-		err = batch.deferredWrite(batch.Set)
+// scanUndrained visits the state machine's records, by stored key, in a store that is idle after swapBuffers.
+func (s *store) scanUndrained(visit func(key, value []byte) bool) error {
+	if shouldContinue, err := scanLogValues(s.logValues, visit); err != nil || !shouldContinue {
+		return err
 	}
 	writes := map[string][]byte{}
-	for key, value := range batch.visitWrites {
-		writes[string(buildUserKey([]byte(key)))] = value
-	}
-	for key, index := range batch.suffixIndexes {
-		writes[string(buildUserKey([]byte(key)))] = batch.suffixes[index].value
-	}
-	return writes, err
+	s.draining.copyRange(writes, nil, nil)
+	scanStored := func(visit func(key, value []byte) bool) error { return scanUserKeys(s.db, nil, nil, visit) }
+	return mergeScan(writes, scanStored, func(key, value []byte) bool {
+		_, isInLog := s.logValues.values[string(key)]
+		return isInLog || visit(buildUserKey(key), value)
+	})
 }

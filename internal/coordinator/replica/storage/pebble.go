@@ -38,6 +38,7 @@ const (
 func openPebble(options Options, path string, shouldCreate bool) (*pebble.DB, error) {
 	pebbleOptions := &pebble.Options{
 		FS:                          options.FS,
+		ReadOnly:                    options.isReadOnly,
 		ErrorIfExists:               shouldCreate,
 		ErrorIfNotExists:            !shouldCreate,
 		MaxOpenFiles:                descriptors.GetBudget().StoreCount,

@@ -19,8 +19,9 @@ type logReplay struct {
 	intactBytes int64
 }
 
-// openLog verifies and indexes the log. It then starts a new segment, so that an interrupted write is never extended.
-func openLog(fs vfs.FS, directory string, segmentBytes int64) (*segmentLog, error) {
+// openLog verifies and indexes the log. Unless isReadOnly, it then starts a new segment, so that an interrupted write is never
+// extended.
+func openLog(fs vfs.FS, directory string, segmentBytes int64, isReadOnly bool) (*segmentLog, error) {
 	oldest, newest, err := findSegments(fs, directory)
 	if err != nil {
 		return nil, err
@@ -45,17 +46,18 @@ func openLog(fs vfs.FS, directory string, segmentBytes int64) (*segmentLog, erro
 	if err != nil {
 		return nil, err
 	}
+	log := &segmentLog{fs: fs, directory: directory, segmentBytes: segmentBytes, pool: pool, state: replay.state, entries: entries}
+	if isReadOnly {
+		return log, nil
+	}
 	if err := rewriteSegment(fs, directory, newest, data[:replay.intactBytes]); err != nil {
 		return nil, err
 	}
 	header := segmentHeader{Sequence: newest + 1, PreviousBytes: replay.intactBytes, FirstSequence: oldest}
-	writer, err := createSegment(fs, directory, header, replay.state, 0)
-	if err != nil {
+	if log.writer, err = createSegment(fs, directory, header, replay.state, 0); err != nil {
 		return nil, err
 	}
-	return &segmentLog{
-		fs: fs, directory: directory, segmentBytes: segmentBytes, writer: writer, pool: pool, state: replay.state, entries: entries,
-	}, nil
+	return log, nil
 }
 
 // rewriteSegment makes what was read from a segment durable. After a crash its last group can exist only in the page cache.

@@ -157,7 +157,7 @@ func TestDamagedLogIsCorruptUnlessOnlyItsLastWriteIs(t *testing.T) {
 		for offset := 0; offset < len(data); offset += 7 {
 			fs := cloneFS(original)
 			rewriteFile(t, fs, path, func(data []byte) []byte { data[offset] ^= 1; return data })
-			log, err := openLog(fs, directory, 600)
+			log, err := openLog(fs, directory, 600, false)
 			if sequence < newest || offset < len(data)-lastWriteBytes {
 				require.Error(t, err, "segment %d, offset %d", sequence, offset)
 				continue
@@ -220,7 +220,7 @@ func TestLogMatchesModelAcrossPowerLoss(t *testing.T) {
 			if log == nil || rapid.IntRange(0, 4).Draw(t, "power loss") == 0 {
 				fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(term, 0))})
 				var err error
-				log, err = openLog(fs, "/log", 600)
+				log, err = openLog(fs, "/log", 600, false)
 				require.NoError(t, err)
 				require.NoError(t, log.pool.removeExcessSegments())
 			}

@@ -61,6 +61,24 @@ func writeStream(scan func(visit func(key, value []byte) bool) error, writer io.
 
 // loadStream copies a stream into an empty store and returns its verified digest.
 func loadStream(db *pebble.DB, source io.Reader) ([]byte, error) {
+	batch := db.NewBatch()
+	defer func() { _ = batch.Close() }()
+	digest, err := readStream(source, func(key, value []byte) error {
+		if err := batch.Set(key, value, nil); err != nil || batch.Len() < loadBatchBytes {
+			return err
+		}
+		full := batch
+		batch = db.NewBatch()
+		return errors.Join(full.Commit(pebble.NoSync), full.Close())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return digest, batch.Commit(pebble.NoSync)
+}
+
+// readStream visits the records of a stream, and returns its verified digest. The slices are valid only during the call.
+func readStream(source io.Reader, visit func(key, value []byte) error) ([]byte, error) {
 	digest, buffer := sha256.New(), bufio.NewReaderSize(source, streamBufferBytes)
 	reader := io.TeeReader(buffer, digest)
 	var header streamHeader
@@ -71,7 +89,7 @@ func loadStream(db *pebble.DB, source io.Reader) ([]byte, error) {
 		return nil, fmt.Errorf("the state stream has format version %d, and this release reads up to %d; upgrade sketchmix",
 			header.Version, streamVersion)
 	}
-	if err := loadRecords(db, reader); err != nil {
+	if err := readRecords(reader, visit); err != nil {
 		return nil, fmt.Errorf("the state stream is truncated or damaged: %w", err)
 	}
 	storedDigest := make([]byte, sha256.Size)
@@ -81,9 +99,7 @@ func loadStream(db *pebble.DB, source io.Reader) ([]byte, error) {
 	return storedDigest, nil
 }
 
-func loadRecords(db *pebble.DB, reader io.Reader) error {
-	batch := db.NewBatch()
-	defer func() { _ = batch.Close() }()
+func readRecords(reader io.Reader, visit func(key, value []byte) error) error {
 	var lengths [8]byte
 	var data []byte
 	for {
@@ -92,7 +108,7 @@ func loadRecords(db *pebble.DB, reader io.Reader) error {
 		}
 		keyBytes, valueBytes := binary.LittleEndian.Uint32(lengths[:]), binary.LittleEndian.Uint32(lengths[4:])
 		if keyBytes == 0 {
-			return batch.Commit(pebble.NoSync)
+			return nil
 		}
 		if keyBytes > maxKeyBytes || valueBytes > maxValueBytes {
 			return fmt.Errorf("a record has a key of %d bytes and a value of %d bytes", keyBytes, valueBytes)
@@ -101,14 +117,8 @@ func loadRecords(db *pebble.DB, reader io.Reader) error {
 		if _, err := io.ReadFull(reader, data); err != nil {
 			return err
 		}
-		if err := batch.Set(data[:keyBytes], data[keyBytes:], nil); err != nil {
+		if err := visit(data[:keyBytes], data[keyBytes:]); err != nil {
 			return err
-		}
-		if batch.Len() >= loadBatchBytes {
-			if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
-				return err
-			}
-			batch = db.NewBatch()
 		}
 	}
 }
