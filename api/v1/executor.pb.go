@@ -657,7 +657,9 @@ type ReadPairsRequest struct {
 	// 1 or 3. 0 means 1.
 	ChannelCount uint32 `protobuf:"varint,3,opt,name=channel_count,json=channelCount,proto3" json:"channel_count,omitempty"`
 	// Empty for the default style.
-	Style         string `protobuf:"bytes,4,opt,name=style,proto3" json:"style,omitempty"`
+	Style string `protobuf:"bytes,4,opt,name=style,proto3" json:"style,omitempty"`
+	// That of the previous page. The agent then continues that version while pairs have only been added or renamed.
+	DataVersion   string `protobuf:"bytes,5,opt,name=data_version,json=dataVersion,proto3" json:"data_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +722,14 @@ func (x *ReadPairsRequest) GetStyle() string {
 	return ""
 }
 
+func (x *ReadPairsRequest) GetDataVersion() string {
+	if x != nil {
+		return x.DataVersion
+	}
+	return ""
+}
+
+// ReadPairsResponse is a range of a style's pairs. Their order depends only on their content, and copies of a pair count once.
 type ReadPairsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A reader starts again if this differs between two pages.
@@ -1333,14 +1343,15 @@ const file_api_v1_executor_proto_rawDesc = "" +
 	"\atensors\x18\x05 \x01(\fR\atensors\x12\x1a\n" +
 	"\bsketches\x18\x06 \x01(\fR\bsketches\x12\x14\n" +
 	"\x05style\x18\a \x01(\tR\x05style\"\x16\n" +
-	"\x14CompleteTaskResponse\"\x8d\x01\n" +
+	"\x14CompleteTaskResponse\"\xb0\x01\n" +
 	"\x10ReadPairsRequest\x12\x1d\n" +
 	"\n" +
 	"image_size\x18\x01 \x01(\rR\timageSize\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\rR\n" +
 	"firstIndex\x12#\n" +
 	"\rchannel_count\x18\x03 \x01(\rR\fchannelCount\x12\x14\n" +
-	"\x05style\x18\x04 \x01(\tR\x05style\"\x89\x01\n" +
+	"\x05style\x18\x04 \x01(\tR\x05style\x12!\n" +
+	"\fdata_version\x18\x05 \x01(\tR\vdataVersion\"\x89\x01\n" +
 	"\x11ReadPairsResponse\x12!\n" +
 	"\fdata_version\x18\x01 \x01(\tR\vdataVersion\x12\x1d\n" +
 	"\n" +

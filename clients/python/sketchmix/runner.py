@@ -201,7 +201,7 @@ class Slot:
         version, photos, sketches = None, bytearray(), bytearray()
         while self.pairs is None:
             request = self.get_image_format() | {"style": style, "firstIndex": len(sketches) // self.image_size**2}
-            page = self.agent.call_method("ExecutorService/ReadPairs", request)
+            page = self.agent.call_method("ExecutorService/ReadPairs", request | {"dataVersion": version or ""})
             if version not in (None, page["dataVersion"]):
                 version, photos, sketches = None, bytearray(), bytearray()
                 continue

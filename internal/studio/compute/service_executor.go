@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/studio/workerport"
 )
 
@@ -145,8 +146,11 @@ func (s executorService) ReadPairs(
 		return nil, err
 	}
 	size, channelCount := int(request.Msg.GetImageSize()), max(1, int(request.Msg.GetChannelCount()))
-	firstIndex, count := int(request.Msg.GetFirstIndex()), pagePixelCount/(size*size)
-	page, err := s.Styles.ReadPage(ctx, request.Msg.GetStyle(), size, channelCount, firstIndex, count)
+	revision, _ := strconv.ParseUint(request.Msg.GetDataVersion(), 10, 64) // Any unknown version selects the current one.
+	page, err := s.Styles.ReadPage(ctx, styles.PageRequest{
+		Style: request.Msg.GetStyle(), Revision: revision, Size: size, ChannelCount: channelCount,
+		FirstIndex: int(request.Msg.GetFirstIndex()), Count: pagePixelCount / (size * size),
+	})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}

@@ -58,6 +58,8 @@ type Result struct {
 	Sources []*apiv1.PairSource
 	// IsClean is the argument that BuildTask received.
 	IsClean bool
+	// IsExternal is set if an external trainer ran the task.
+	IsExternal bool
 	// CPUTime is that of the successful attempt.
 	CPUTime time.Duration
 }
@@ -159,6 +161,7 @@ type attempt struct {
 
 func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error) {
 	entry := a.engine.findEntry(a.request.Job.Model)
+	listCurrentSources := a.engine.Styles.TrackRevisions(a.request.Style)
 	if err := a.prepareTask(entry); err != nil {
 		return 0, err
 	}
@@ -166,13 +169,11 @@ func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error
 	case entry.external != nil:
 		a.result.Output, cpuTime, err = entry.external.Execute(ctx, a.result.Task, a.request.ReportProgress)
 		a.isRejected = errors.Is(err, lease.ErrRejected)
-		// The trainer reads the pairs during the task, so it may have used a later revision.
-		if revision := a.engine.Styles.GetRevision(a.request.Style); revision != 0 {
-			a.result.Sources = styles.MergeSources(a.result.Sources,
-				[]*apiv1.PairSource{{Style: a.request.Style, Revision: revision}})
-		} else if err == nil {
+		// The trainer reads the pairs during the task, so it may have used any revision that was current in that time.
+		if err == nil && a.engine.Styles.GetRevision(a.request.Style) == 0 {
 			err = errDataChanged
 		}
+		a.result.Sources, a.result.IsExternal = styles.MergeSources(a.result.Sources, listCurrentSources()), true
 	case entry.layout == nil:
 		_, err = a.engine.FindLayout(a.request.Job.Model)
 	default:

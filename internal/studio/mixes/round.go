@@ -25,7 +25,9 @@ func (m *liveMix) deliverPayload(ctx context.Context, key workKey, job *schedule
 	if err != nil {
 		return m.runner.group.CheckStoreError(err)
 	}
-	isStored := len(delta.GetPayload()) > 0 && delta.GetPhase() == key.phase && delta.GetBase() == key.base
+	// Release 1dd2685 stored no sources, so its payloads may have been learned from deleted pairs.
+	isStored := len(delta.GetPayload()) > 0 && len(delta.GetSources()) > 0 &&
+		delta.GetPhase() == key.phase && delta.GetBase() == key.base
 	for ; ; isStored = false {
 		if !isStored {
 			m.requestSkip(ctx, job)
@@ -90,6 +92,9 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 				m.training.alignResidual(m.getMember().GetContributionCount())
 			}
 			task, residual = m.buildTask(key, localState, isPreview), m.training.residual
+			if m.plan.IsPerMember(key.phase) && m.getMember().GetRowCount() == 0 {
+				residual = nil // It is the trunk's.
+			}
 			return nil
 		})
 		return task, err
@@ -120,6 +125,12 @@ func (m *liveMix) computePayload(ctx context.Context, key workKey, job *schedule
 		default:
 			m.training.setLocalState(result.Output.GetRound().GetLocalState(), result.Sources)
 			m.training.pendingDigest, m.training.pendingResidual = digest, encoded.Residual
+		}
+		// The sync before the upload then covers the state, so a crash cannot lose that of a committed round.
+		if result.IsExternal || result.CPUTime >= stateWriteInterval {
+			if err := m.writeTrainingState(); err != nil {
+				return err
+			}
 		}
 		return m.runner.store.PutDelta(m.spec.GetNumber(), delta)
 	})

@@ -13,8 +13,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// stateWriteInterval is the most training that a crash repeats. A local state is ten or more times as large as a delta, so
-// writing it in every short round would delay the fsync on which that round's upload waits.
+// stateWriteInterval is the time between two writes of a built-in model's state during shorter rounds, whose steps a crash may
+// lose. A local state is ten or more times as large as a delta, so writing it in each of them would delay the fsync on which
+// the upload waits. Every other round writes its state with its payload.
 const stateWriteInterval = 2 * time.Second
 
 // trainingState is the studio's private state in a live mix. storepb.TrainingState documents the first fields. Their slices are
@@ -61,6 +62,16 @@ func (m *liveMix) loadTrainingState() error {
 	return err
 }
 
+// writeTrainingState does not sync the store. The caller holds the mutex.
+func (m *liveMix) writeTrainingState() error {
+	state := &m.training
+	state.isDirty = false
+	return m.runner.store.PutTrainingState(m.spec.GetNumber(), &storepb.TrainingState{
+		LocalState: state.localState, Residual: state.residual,
+		ContributionCount: state.contributionCount, Sources: state.sources,
+	})
+}
+
 // runStateLoop writes the changed training states, and once more when the agent stops.
 func (r *Runner) runStateLoop(ctx context.Context) error {
 	for {
@@ -78,12 +89,9 @@ func (r *Runner) writeTrainingStates() (err error) {
 	var writeCount uint64
 	for _, mix := range live {
 		r.mutex.Lock()
-		if state := &mix.training; state.isDirty && r.liveMixes[mix.spec.GetNumber()] == mix {
-			err = errors.Join(err, r.store.PutTrainingState(mix.spec.GetNumber(), &storepb.TrainingState{
-				LocalState: state.localState, Residual: state.residual,
-				ContributionCount: state.contributionCount, Sources: state.sources,
-			}))
-			state.isDirty, writeCount = false, r.store.GetWriteCount()
+		if mix.training.isDirty && r.liveMixes[mix.spec.GetNumber()] == mix {
+			err = errors.Join(err, mix.writeTrainingState())
+			writeCount = r.store.GetWriteCount()
 		}
 		r.mutex.Unlock()
 	}

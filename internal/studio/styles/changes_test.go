@@ -36,14 +36,14 @@ func TestRenamedDirectoryOfAPrivateStyleDoesNotJoinTheEnclosingStyle(t *testing.
 			for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
 				observeChange()
 				require.Equal(t, revision, f.GetRevision(enclosingStyle))
-				page, err := f.ReadPage(t.Context(), enclosingStyle, 16, 1, 0, 1)
+				page, err := f.ReadPage(t.Context(), PageRequest{Style: enclosingStyle, Size: 16, ChannelCount: 1, Count: 1})
 				require.NoError(t, err)
 				require.Equal(t, pairCount, page.TotalCount)
 			}
 
 			require.NoError(t, f.RemoveStyle(t.Context(), "client"))
 			f.advanceToNextScan()
-			page, err := f.ReadPage(t.Context(), enclosingStyle, 16, 1, 0, 1)
+			page, err := f.ReadPage(t.Context(), PageRequest{Style: enclosingStyle, Size: 16, ChannelCount: 1, Count: 1})
 			require.NoError(t, err)
 			require.Equal(t, 2*pairCount+1, page.TotalCount)
 		})
@@ -64,7 +64,7 @@ func TestUploadCheckSeesADeletionBeforeThePeriodicScan(t *testing.T) {
 }
 
 func (f *fixture) countPairs(styleName string) int {
-	page, err := f.ReadPage(f.t.Context(), styleName, 16, 1, 0, 1)
+	page, err := f.ReadPage(f.t.Context(), PageRequest{Style: styleName, Size: 16, ChannelCount: 1, Count: 1})
 	require.NoError(f.t, err)
 	return page.TotalCount
 }

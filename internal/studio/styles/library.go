@@ -90,6 +90,8 @@ type style struct {
 	importing  activity
 	// preparations is by model name.
 	preparations map[string]*preparation
+	// pageOrders holds the orders that ReadPage has used, the most recent last.
+	pageOrders []*pageOrder
 }
 
 // Open reads the styles' histories. The caller then calls Run.

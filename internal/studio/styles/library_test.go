@@ -138,11 +138,11 @@ func TestExternalTrainerNeverReceivesPartOfTheDataSet(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.restartLibrary()
 		f.renameFile("sketches/000003.png", "unmounted.png")
-		_, err := f.ReadPage(t.Context(), "", 16, 1, 0, 2)
+		_, err := f.ReadPage(t.Context(), PageRequest{Size: 16, ChannelCount: 1, Count: 2})
 		require.ErrorContains(t, err, "cannot be read now")
 		f.renameFile("unmounted.png", "sketches/000003.png")
 		f.advanceToNextScan()
-		page, err := f.ReadPage(t.Context(), "", 16, 1, pairCount-1, 2)
+		page, err := f.ReadPage(t.Context(), PageRequest{Size: 16, ChannelCount: 1, FirstIndex: pairCount - 1, Count: 2})
 		require.NoError(t, err)
 		require.Equal(t, [2]int{pairCount, 1}, [2]int{page.TotalCount, page.Pairs.GetCount()})
 	})

@@ -23,7 +23,7 @@ const (
 	emptyDataRetention = time.Hour
 )
 
-// revision is one import of a style. It is immutable, except for indexesBySize, which the library's mutex guards.
+// revision is one import of a style. It is immutable.
 type revision struct {
 	number      uint64
 	snapshot    StyleSnapshot
@@ -33,9 +33,9 @@ type revision struct {
 	defaultModel string
 	// isIntact is the set of this style's revisions whose pairs are all in this one.
 	isIntact map[uint64]bool
-	// indexesBySize holds the imports for external trainers.
-	indexesBySize map[int]*dataset.Index
-	importTime    time.Time
+	// entriesByID has one of the copies of each pair.
+	entriesByID map[uint64]dataset.Entry
+	importTime  time.Time
 }
 
 // RequestScan makes the library scan the data set soon.
@@ -160,8 +160,10 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	}
 	extended := previous.addRevision(next.index.Entries)
 	next.number, next.isIntact = computeRevision(dataset.ListIDs(next.index.Entries)), extended.listIntactRevisions()
-	next.defaultModel, next.indexesBySize = selected.GetName(), map[int]*dataset.Index{options.Size: next.index}
-	next.importTime = time.Now()
+	next.defaultModel, next.importTime, next.entriesByID = selected.GetName(), time.Now(), map[uint64]dataset.Entry{}
+	for _, entry := range next.index.Entries {
+		next.entriesByID[entry.ID] = entry
+	}
 	if extended == previous {
 		return previous, nil
 	}

@@ -35,6 +35,29 @@ func (l *Library) CheckSources(ctx context.Context, styleName string, sources []
 	return err
 }
 
+// TrackRevisions returns a function that lists revisions which together have every pair that the style has had since this call.
+func (l *Library) TrackRevisions(styleName string) (listSources func() []*apiv1.PairSource) {
+	getChanges := func() []change {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if target := l.styles[styleName]; target != nil {
+			return target.history.Changes
+		}
+		return nil
+	}
+	firstIndex := max(0, len(getChanges())-1)
+	return func() (sources []*apiv1.PairSource) {
+		changes := getChanges()[firstIndex:]
+		for index, step := range changes {
+			// A revision is a subset of the next one unless that removes a pair.
+			if index == len(changes)-1 || len(changes[index+1].Removed) > 0 {
+				sources = append(sources, &apiv1.PairSource{Style: styleName, Revision: step.Revision})
+			}
+		}
+		return sources
+	}
+}
+
 // validateSources requires the mutex.
 func (l *Library) validateSources(styleName string, sources []*apiv1.PairSource) (result validity) {
 	for _, source := range sources {

@@ -1,0 +1,121 @@
+package styles
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+const (
+	// maxPageOrderCount is above the number of a style's concurrent readers.
+	maxPageOrderCount = 32
+	// orderBatchPairCount bounds the pixels that buildPageOrder holds: 64 MiB at the largest size.
+	orderBatchPairCount = 64
+)
+
+// PageRequest selects up to Count pairs from FirstIndex on.
+type PageRequest struct {
+	Style string
+	// Revision is that of the reader's previous page. It is continued if none of its pairs has been deleted.
+	Revision           uint64
+	Size, ChannelCount int
+	FirstIndex, Count  int
+}
+
+// Page is a range of the pairs of one revision.
+type Page struct {
+	Revision uint64
+	// TotalCount is the number of the revision's distinct pairs that are usable at the image size.
+	TotalCount int
+	Pairs      *dataset.Pairs
+}
+
+// pageOrder lists the pairs of a revision that are usable at one image size. It is immutable.
+type pageOrder struct {
+	revision uint64
+	size     int
+	// ids is sorted, so a rename or a copy of a file changes no page.
+	ids []uint64
+}
+
+// ReadPage returns pairs for an external trainer. It waits until the style is usable. The first call for a revision and an
+// image size reads the whole style, and fails unless every file can be read.
+func (l *Library) ReadPage(ctx context.Context, request PageRequest) (*Page, error) {
+	current, err := l.waitForRevision(ctx, request.Style)
+	if err != nil {
+		return nil, err
+	}
+	order, page := l.findPageOrder(request, current), &Page{}
+	options := l.buildLoadOptions(request.Size, request.ChannelCount, nil, "")
+	err = l.config.RunInSlot(ctx, apiv1.TaskReadPairs, nil, func(ctx context.Context) (err error) {
+		if order == nil {
+			if order, err = current.buildPageOrder(ctx, options); err != nil {
+				return err
+			}
+		}
+		page.Revision, page.TotalCount = order.revision, len(order.ids)
+		ids := order.ids[min(request.FirstIndex, page.TotalCount):min(request.FirstIndex+request.Count, page.TotalCount)]
+		if page.Pairs, _, err = current.readPairsByID(ctx, ids, options); err == nil && page.Pairs.GetCount() < len(ids) {
+			return fmt.Errorf("%d pairs of the data set cannot be read now", len(ids)-page.Pairs.GetCount())
+		}
+		return err
+	})
+	if err != nil {
+		l.RequestScan()
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target := l.styles[request.Style]
+	orders := slices.DeleteFunc(target.pageOrders, func(other *pageOrder) bool { return other == order })
+	target.pageOrders = append(orders[max(0, len(orders)+1-maxPageOrderCount):], order)
+	return page, nil
+}
+
+// findPageOrder returns the order of request.Revision if current has all its pairs, and otherwise that of current, or nil.
+func (l *Library) findPageOrder(request PageRequest, current *revision) *pageOrder {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, number := range []uint64{request.Revision, current.number} {
+		for _, order := range l.styles[request.Style].pageOrders {
+			if order.revision == number && order.size == request.Size && current.isIntact[number] {
+				return order
+			}
+		}
+	}
+	return nil
+}
+
+func (r *revision) buildPageOrder(ctx context.Context, options dataset.LoadOptions) (*pageOrder, error) {
+	order, distinctSketches := &pageOrder{revision: r.number, size: options.Size}, map[[sha256.Size]byte]bool{}
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.entriesByID)), orderBatchPairCount) {
+		pairs, entries, err := r.readPairsByID(ctx, ids, options)
+		if err != nil {
+			return nil, err
+		}
+		for index, entry := range entries {
+			order.ids, distinctSketches[sha256.Sum256(pairs.GetSketch(index))] = append(order.ids, entry.ID), true
+		}
+	}
+	return order, checkSketchCount(len(distinctSketches))
+}
+
+// readPairsByID omits the pairs that are unusable at options.Size.
+func (r *revision) readPairsByID(
+	ctx context.Context, ids []uint64, options dataset.LoadOptions,
+) (*dataset.Pairs, []dataset.Entry, error) {
+	entries := make([]dataset.Entry, len(ids))
+	for index, id := range ids {
+		entries[index] = r.entriesByID[id]
+	}
+	pairs, entries, err := r.snapshot.ReadPairs(ctx, entries, options)
+	if err != nil {
+		return nil, nil, fmt.Errorf("the data set cannot be read now: %w", err)
+	}
+	return pairs, entries, nil
+}
