@@ -147,3 +147,14 @@ func IsSyncUnsupported(err error) bool {
 	return errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EBADF) ||
 		errors.Is(err, fs.ErrPermission)
 }
+
+// RemoveAll is os.RemoveAll, after which a power loss does not bring path back.
+func RemoveAll(path string) error {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}

@@ -88,6 +88,9 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	if previous, err := pki.OpenCredentials(request.Home); err == nil && !isApprovalStated {
 		request.Sharing.RequiresApproval = previous.GetProfile().Sharing.GetRequiresApproval()
 	}
+	if err := endRestoredTokens(command, request.Home); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
 	credentials, err := enrollment.Join(ctx, request)

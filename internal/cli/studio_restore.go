@@ -11,13 +11,15 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 )
 
+const newTokenAdvice = "Issue new ones with `studio account reset NAME` and `studio worker add NAME`."
+
 func newStudioRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Restore a backup into a home that has no state",
-		Long: "Restore a backup into --home. No existing file is replaced: if the studio has already joined again\n" +
+		Long: "Restore a backup into --home. No intact file is replaced: if the studio has already joined again\n" +
 			"in that home, its new key is kept. After losing a machine, also ask for a new invitation and run\n" +
-			"`studio join`, which revokes the old key.",
+			"`studio join`, which revokes the old key and ends the old tokens and workers.",
 		Example: "  sketchmix studio restore /media/usb/studio-07.age",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, arguments []string) error { return restoreStudio(command, arguments[0]) },
@@ -57,15 +59,33 @@ func restoreStudio(command *cobra.Command, path string) error {
 			map[string]any{"home": getHome(command), "is_identity_restored": isIdentityRestored},
 		)
 	}
-	restored := "the mixes, generators, ledger and workspaces, and kept this home's key and accounts"
+	restored := "the accounts, mixes, generators, ledger and workspaces, and kept this home's key and tokens"
+	notice := "The backup's tokens and workers were not restored. " + newTokenAdvice
 	if isIdentityRestored {
 		restored = "the key, accounts, mixes, generators, ledger and workspaces"
+		notice = "Tokens and workers are as of the backup. If the old machine is lost, run `studio join` first, which ends them."
 	}
 	_, err = fmt.Fprintf(
 		command.OutOrStdout(),
-		"Restored %s. Start the agent with:\n  sketchmix studio run --home %s --data DIR\n",
+		"Restored %s.\n%s\nStart the agent with:\n  sketchmix studio run --home %s --data DIR\n",
 		restored,
+		notice,
 		getHome(command),
 	)
 	return err
+}
+
+// endRestoredTokens precedes a join, so that no token of a lost machine is ever valid together with the studio's new key.
+func endRestoredTokens(command *cobra.Command, home string) error {
+	if !backup.HasRestoredTokens(home) {
+		return nil
+	}
+	if isAgentRunning(command.Context(), home) {
+		return errors.New("stop the agent before you join: this home was restored, and the join ends the old machine's tokens")
+	}
+	if err := backup.EndRestoredTokens(home); err != nil {
+		return err
+	}
+	command.PrintErrln("The old machine's tokens and workers have ended. " + newTokenAdvice)
+	return nil
 }

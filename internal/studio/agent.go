@@ -20,6 +20,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/retired"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/events"
@@ -83,6 +84,9 @@ func New(config Config) (*Agent, error) {
 func (a *Agent) openComponents() error {
 	// Pebble creates directories that other users can read, and the home may be one too.
 	if err := os.Chmod(pki.GetStateDirectory(a.config.Home), 0o700); err != nil {
+		return err
+	}
+	if err := backup.RemoveStagingDirectories(a.config.Home); err != nil {
 		return err
 	}
 	for _, open := range []func() error{a.openKeyring, a.openClient, a.openConsent, a.openCompute, a.openMixes, a.openLocalAPI} {

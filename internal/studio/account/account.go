@@ -152,11 +152,13 @@ func (r *Registry) ResetToken(name string) (string, error) {
 		return "", errBuiltIn
 	}
 	token := rand.Text()
-	_, err := r.updateAccount(name, func(changed *Account) {
-		changed.ID = changed.GetID()
-		changed.TokenHash, changed.DurableSessions, changed.transientSessions = agentclient.HashToken(token), nil, nil
-	})
+	_, err := r.updateAccount(name, func(changed *Account) { changed.replaceToken(token) })
 	return token, err
+}
+
+func (a *Account) replaceToken(token string) {
+	a.ID = a.GetID()
+	a.TokenHash, a.DurableSessions, a.transientSessions = agentclient.HashToken(token), nil, nil
 }
 
 // SetDefaultStyle returns the changed account.
@@ -167,18 +169,21 @@ func (r *Registry) SetDefaultStyle(name, style string) (Account, error) {
 var errBuiltIn = apiv1.NewInvalidRequest(
 	"account %q is built in; to replace its token, delete identity/owner-token and restart the agent", OwnerName)
 
-// RemoveAccount deletes an account and returns it. Its token and its sessions stop working at once.
-func (r *Registry) RemoveAccount(name string) (Account, error) {
+// RemoveAccount deletes an account. Its token and its sessions stop working at once. removeData runs first, so that an interrupted
+// removal leaves no data without an account, and can be repeated.
+func (r *Registry) RemoveAccount(name string, removeData func(accountID string) error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch index := r.findIndex(name); index {
 	case -1:
-		return Account{}, newUnknownAccountError(name)
+		return newUnknownAccountError(name)
 	case 0:
-		return Account{}, errBuiltIn
+		return errBuiltIn
 	default:
-		removed := r.accounts[index]
-		return removed, r.storeAccounts(slices.Delete(slices.Clone(r.accounts), index, index+1))
+		if err := removeData(r.accounts[index].GetID()); err != nil {
+			return err
+		}
+		return r.storeAccounts(slices.Delete(slices.Clone(r.accounts), index, index+1))
 	}
 }
 

@@ -1,33 +1,56 @@
 package account
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
-// RestoreWithoutTokens adds the accounts of sourceHome that have one of accountIDs to home. They have no usable token or session
+// RestoreWithoutTokens adds the accounts of sourceHome to home. They have no usable token or session
 // until ResetToken is called. An account whose name is in use gets a suffix.
-func RestoreWithoutTokens(sourceHome, home string, accountIDs []string) error {
+func RestoreWithoutTokens(sourceHome, home string) error {
 	source, sourceErr := Open(sourceHome)
 	destination, err := Open(home)
 	if err := errors.Join(sourceErr, err); err != nil {
 		return err
 	}
+	destination.accounts[0].DefaultStyle = cmp.Or(destination.accounts[0].DefaultStyle, source.accounts[0].DefaultStyle)
 	for _, restored := range source.accounts {
 		restored.ID = restored.GetID()
 		hasSameID := func(other Account) bool { return other.GetID() == restored.ID }
-		if !slices.Contains(accountIDs, restored.ID) || slices.ContainsFunc(destination.accounts, hasSameID) {
+		if slices.ContainsFunc(destination.accounts, hasSameID) {
 			continue
 		}
 		if destination.findIndex(restored.Name) >= 0 {
 			restored.Name = fmt.Sprintf("%.24s-restored-%.6s", restored.Name, restored.ID)
 		}
-		restored.TokenHash, restored.DurableSessions = agentclient.HashToken(rand.Text()), nil
+		restored.replaceToken(rand.Text())
 		destination.accounts = append(destination.accounts, restored)
 	}
 	return destination.storeAccounts(destination.accounts)
+}
+
+// EndOwnerToken ends the built-in owner's token and its sessions. No agent may run in home.
+func EndOwnerToken(home string) error {
+	return atomicfile.RemoveAll(agentclient.GetOwnerTokenPath(home))
+}
+
+// EndTokens ends every token and session of home, and keeps the accounts. No agent may run in home.
+func EndTokens(home string) error {
+	if err := EndOwnerToken(home); err != nil {
+		return err
+	}
+	registry, err := Open(home)
+	if err != nil {
+		return err
+	}
+	for index := 1; index < len(registry.accounts); index++ {
+		registry.accounts[index].replaceToken(rand.Text())
+	}
+	return registry.storeAccounts(registry.accounts)
 }

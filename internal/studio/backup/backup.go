@@ -6,9 +6,11 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -29,6 +31,7 @@ import (
 )
 
 const (
+	stagingPrefix  = ".restore-"
 	maxRecordBytes = 1 << 30
 	// maxConcurrentWriteBytes bounds the memory of each generator that is written in the background.
 	maxConcurrentWriteBytes = 4 << 20
@@ -94,14 +97,15 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 // RestoreArchive restores an archive into home, which must have no store. It replaces no intact file: if the studio has
 // enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
 func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err error) {
-	if _, err := os.Stat(store.GetDirectory(home)); err == nil {
-		return false, fmt.Errorf("%s exists and may hold generators and a ledger; restore into another --home, "+
-			"or stop the agent and move that directory away", store.GetDirectory(home))
-	}
-	if err := os.MkdirAll(pki.GetStateDirectory(home), 0o700); err != nil {
+	lock, err := store.LockForRestore(store.GetDirectory(home))
+	if err != nil {
 		return false, err
 	}
-	staging, err := os.MkdirTemp(home, ".restore-")
+	defer lock.Close()
+	if err := RemoveStagingDirectories(home); err != nil {
+		return false, err
+	}
+	staging, err := os.MkdirTemp(home, stagingPrefix)
 	if err != nil {
 		return false, err
 	}
@@ -123,6 +127,16 @@ func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err 
 		return false, err
 	}
 	return isIdentityRestored, atomicfile.Rename(store.GetDirectory(staging), store.GetDirectory(home))
+}
+
+// RemoveStagingDirectories deletes the copies of keys, generators and photos that interrupted restores have left. The caller holds
+// the lock of the store of home.
+func RemoveStagingDirectories(home string) error {
+	names, err := fs.Glob(os.DirFS(home), stagingPrefix+"*")
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(home, name)))
+	}
+	return err
 }
 
 func moveGenerators(staging, home string, names []string) error {
@@ -153,6 +167,9 @@ func installIdentity(staging, home string) (bool, error) {
 	}
 	existing, err := pki.OpenCredentials(home)
 	if errors.Is(err, pki.ErrNoIdentity) {
+		if err := markTokensRestored(staging); err != nil {
+			return false, err
+		}
 		return true, atomicfile.Rename(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home))
 	}
 	if err == nil &&
@@ -173,8 +190,13 @@ func installIdentity(staging, home string) (bool, error) {
 	for _, pattern := range []string{"deleted-mixes.json", "own-styles.json", "revisions-*.json", "style-definitions.json"} {
 		err = errors.Join(err, mergeFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
 	}
-	accountIDs, listErr := workspace.ListAccountIDs(staging)
-	return false, errors.Join(err, listErr, account.RestoreWithoutTokens(staging, home, accountIDs), sealing.MergeKeyrings(staging, home))
+	// A home that has kept its key has also kept its settings, and lacks a model's file because the model was disabled.
+	if !bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint) {
+		for _, pattern := range []string{"descriptions.json", "limits.json", "*.model"} {
+			err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
+		}
+	}
+	return false, errors.Join(err, account.RestoreWithoutTokens(staging, home), sealing.MergeKeyrings(staging, home))
 }
 
 func extractArchive(input *bufio.Reader, home string) (err error) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 )
 
@@ -31,6 +32,18 @@ func mergeFiles(sourceDirectory, destinationDirectory, pattern string) error {
 			archived[key] = mergeValues(archived[key], value)
 		}
 		err = errors.Join(err, jsonfile.WriteFile(destination, archived))
+	}
+	return err
+}
+
+// moveMissingFiles moves the files that match pattern, except those that destinationDirectory has.
+func moveMissingFiles(sourceDirectory, destinationDirectory, pattern string) error {
+	names, err := fs.Glob(os.DirFS(sourceDirectory), pattern)
+	for _, name := range names {
+		destination := filepath.Join(destinationDirectory, name)
+		if _, statErr := os.Stat(destination); errors.Is(statErr, fs.ErrNotExist) {
+			err = errors.Join(err, atomicfile.Rename(filepath.Join(sourceDirectory, name), destination))
+		}
 	}
 	return err
 }

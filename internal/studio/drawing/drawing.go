@@ -44,6 +44,8 @@ type PhotoKey struct {
 
 // PhotoSource resolves DrawRequest.photo_ids. An ID must determine the file's content.
 type PhotoSource struct {
+	// CheckFile refuses an ID that is not of the caller's files. Cache also holds other accounts' photos, and removed ones.
+	CheckFile func(id string) error
 	// VisitFile calls visit with the content of a file. It may wait for memory first.
 	VisitFile func(ctx context.Context, id string, visit func(content []byte) error) error
 	Cache     *lru.Cache[PhotoKey, *dataset.Photo]
@@ -139,6 +141,11 @@ func (j drawJob) decodePhoto(ctx context.Context, item *drawItem) (*dataset.Phot
 	key := PhotoKey{id: item.id, size: j.drawer.GetImageSize(), channelCount: j.drawer.GetChannelCount()}
 	if item.id == "" && !j.isInteractive() {
 		return dataset.DecodePhoto(ctx, item.content, key.size, key.channelCount)
+	}
+	if item.id != "" {
+		if err := j.source.CheckFile(item.id); err != nil {
+			return nil, err
+		}
 	}
 	key.contentHash = sha256.Sum256(item.content)
 	return j.source.Cache.LoadValue(key, func() (photo *dataset.Photo, cost int, err error) {

@@ -3,6 +3,9 @@ package drawing
 import (
 	"bytes"
 	"encoding/xml"
+	"cmp"
+	"context"
+	"errors"
 	"image"
 	"image/draw"
 	"image/png"
@@ -13,6 +16,8 @@ import (
 	"pgregory.net/rapid"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lru"
 )
 
 const testImageSize = 32
@@ -48,6 +53,22 @@ func drawCopy(t testing.TB, size int, photo []byte, format *apiv1.SketchFormat) 
 	require.NoError(t, err)
 	require.Empty(t, sketches[0].GetError())
 	return sketches[0]
+}
+
+func TestCachedPhotoIsDrawnOnlyForItsOwner(t *testing.T) {
+	photo := encodeRectanglePhoto(t, image.Rect(0, 0, 32, 32), image.Rect(4, 4, 20, 20))
+	generator := NewGenerator(copyingDrawer{16}, nil, &apiv1.GeneratorInfo{Styles: []*apiv1.GeneratorStyle{{Studio: "a", Weight: 1}}})
+	cache := lru.NewCache[PhotoKey, *dataset.Photo](1 << 20)
+	drawPhoto := func(accessErr error) *apiv1.Sketch {
+		sketches, err := generator.DrawSketches(t.Context(), &apiv1.DrawRequest{PhotoIds: []string{"coat"}}, PhotoSource{
+			Cache: cache, CheckFile: func(string) error { return accessErr },
+			VisitFile: func(_ context.Context, _ string, visit func([]byte) error) error { return cmp.Or(accessErr, visit(photo)) },
+		})
+		require.NoError(t, err)
+		return sketches[0]
+	}
+	require.NotEmpty(t, drawPhoto(nil).GetPng())
+	require.Equal(t, "no such file", drawPhoto(errors.New("no such file")).GetError())
 }
 
 func decodeSketch(t *testing.T, sketch *apiv1.Sketch) image.Image {

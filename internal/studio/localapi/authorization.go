@@ -78,10 +78,13 @@ func getOrigin(ctx context.Context) string {
 
 func isEncrypted(url string) bool { return strings.HasPrefix(url, "https:") }
 
-// requireAccount authenticates and authorizes a request before its body is read.
+// requireAccount authenticates and authorizes a request before its body is read, and ends the request with its token.
 func (s *Server) requireAccount(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller, err := s.accounts.Authenticate(getBearerToken(request.Header))
+		token := getBearerToken(request.Header)
+		ctx, unregister := s.calls.registerCall(request.Context(), token)
+		defer unregister()
+		caller, err := s.accounts.Authenticate(token)
 		path := request.URL.Path
 		if err == nil && !caller.IsOwner && !designerProcedures[path] && !strings.HasPrefix(path, workspaceFilesPath) {
 			err = newOwnerError(caller, "do this")
@@ -90,7 +93,9 @@ func (s *Server) requireAccount(next http.Handler) http.Handler {
 			writeError(writer, request, err)
 			return
 		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+		request = request.WithContext(context.WithValue(ctx, callerKey{}, caller))
+		request.Body = authenticatedBody{request.Body, ctx}
+		next.ServeHTTP(writer, request)
 	})
 }
 

@@ -1,6 +1,7 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
@@ -30,22 +31,27 @@ func (s *Server) syncBeforeShowing(message any) error {
 	return nil
 }
 
-// interceptor applies syncBeforeShowing to every response of the local API, and encodeError to every error.
+// interceptor applies syncBeforeShowing to every response of the local API, and encodeError to every error. A call whose
+// token has ended gets no response but that error.
 type interceptor struct{ server *Server }
 
 func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
+	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		err = runUnaryHandler(ctx, func() (err error) {
+			response, err = next(ctx, request)
+			return err
+		})
 		if err == nil {
 			err = i.server.syncBeforeShowing(response.Any())
 		}
-		return response, encodeError(err)
+		return response, encodeError(cmp.Or(findTokenError(ctx), err))
 	}
 }
 
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		return encodeError(next(ctx, syncingStream{stream, i.server}))
+		err := next(ctx, syncingStream{stream, i.server, ctx})
+		return encodeError(cmp.Or(findTokenError(ctx), err))
 	}
 }
 
@@ -56,10 +62,11 @@ func (interceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect
 type syncingStream struct {
 	connect.StreamingHandlerConn
 	server *Server
+	ctx    context.Context
 }
 
 func (s syncingStream) Send(message any) error {
-	if err := s.server.syncBeforeShowing(message); err != nil {
+	if err := cmp.Or(s.server.syncBeforeShowing(message), findTokenError(s.ctx)); err != nil {
 		return err
 	}
 	return s.StreamingHandlerConn.Send(message)

@@ -64,6 +64,7 @@ type Server struct {
 	accounts   *account.Registry
 	workspaces *workspace.Store
 	events     *events.Log
+	calls      callRegistry
 	endpoints  endpoints
 	catalog    partnerCatalog
 	generators *lru.Cache[generatorKey, *drawing.Generator]

@@ -44,6 +44,7 @@ func (s *agentService) ResetToken(ctx context.Context, request *accountRequest) 
 	if err != nil {
 		return nil, err
 	}
+	s.calls.endInvalidCalls(ctx, s.accounts)
 	return s.buildTokenResponse(ctx, token)
 }
 
@@ -82,12 +83,9 @@ func (s *agentService) ListAccounts(
 	return connect.NewResponse(response), nil
 }
 
-func (s *agentService) RemoveAccount(_ context.Context, request *accountRequest) (*emptyResponse, error) {
-	removed, err := s.accounts.RemoveAccount(request.Msg.GetName())
-	if err != nil {
-		return nil, err
-	}
-	return buildResponse(&apiv1.EmptyResponse{}, s.workspaces.RemoveWorkspace(removed.GetID()))
+func (s *agentService) RemoveAccount(ctx context.Context, request *accountRequest) (*emptyResponse, error) {
+	defer s.calls.endInvalidCalls(ctx, s.accounts)
+	return buildResponse(&apiv1.EmptyResponse{}, s.accounts.RemoveAccount(request.Msg.GetName(), s.workspaces.RemoveWorkspace))
 }
 
 func (s *agentService) GetSessionToken(
@@ -97,6 +95,7 @@ func (s *agentService) GetSessionToken(
 	return buildResponse(&apiv1.GetSessionTokenResponse{Token: token}, err)
 }
 
-func (s *agentService) SignOut(_ context.Context, request *connect.Request[apiv1.SignOutRequest]) (*emptyResponse, error) {
+func (s *agentService) SignOut(ctx context.Context, request *connect.Request[apiv1.SignOutRequest]) (*emptyResponse, error) {
+	defer s.calls.endInvalidCalls(ctx, s.accounts)
 	return buildResponse(&apiv1.EmptyResponse{}, s.accounts.CloseSession(getBearerToken(request.Header())))
 }

@@ -1,11 +1,13 @@
 package localapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
@@ -66,8 +68,11 @@ func (s *Server) uploadFile(writer http.ResponseWriter, request *http.Request) {
 
 func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request) {
 	accountID, id, isThumbnail := getCaller(request.Context()).GetID(), request.PathValue("id"), request.URL.Query().Has("thumbnail")
-	path, err := s.workspaces.FindPath(accountID, id, isThumbnail)
-	if err == nil && !isThumbnail {
+	var thumbnail []byte
+	path, err := s.workspaces.FindPath(accountID, id, false)
+	if err == nil && isThumbnail {
+		thumbnail, err = s.workspaces.ReadThumbnail(request.Context(), accountID, id)
+	} else if err == nil {
 		// This only verifies the checksum. A slow download must not hold the memory that drawing needs.
 		err = s.workspaces.VisitFile(request.Context(), accountID, id, func([]byte) error { return nil })
 	}
@@ -77,5 +82,9 @@ func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request)
 	}
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set("Cache-Control", "no-store")
-	http.ServeFile(writer, request, path)
+	if isThumbnail {
+		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(thumbnail))
+	} else {
+		http.ServeFile(writer, request, path)
+	}
 }

@@ -12,5 +12,5 @@ func (s *Store) ExportRecords(visit func(key, value []byte) error) error {
 
 // ImportRecord stores a record of ExportRecords.
 func (s *Store) ImportRecord(key, value []byte) error {
-	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return s.setIndexedValue(batch, key, value) })
+	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return s.setIndexedValue(s.database, batch, key, value) })
 }

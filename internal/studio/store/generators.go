@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -148,12 +149,17 @@ func (s *Store) removeInterruptedWrites() error {
 	return err
 }
 
-// restoreRecordsFromGenerators records each mix that has a generator and no record.
+// restoreRecordsFromGenerators records each mix that has a generator and no record, and removes those of deleted mixes.
 func (s *Store) restoreRecordsFromGenerators() error {
 	mixes, err := listMixFiles(GetGeneratorDirectory(s.directory))
 	for _, mix := range mixes {
 		if record, err := s.GetMix(mix); err != nil {
 			return err
+		} else if record.GetIsDeleted() {
+			if err := s.removeMixFiles(mix); err != nil {
+				return err
+			}
+			continue
 		} else if record != nil {
 			continue
 		}
@@ -205,4 +211,10 @@ func (s *Store) PutWarmStarts(mix uint64, warmStarts [][]byte) error {
 // DeleteWarmStarts removes the warm starts of a mix, if there are any.
 func (s *Store) DeleteWarmStarts(mix uint64) error {
 	return os.RemoveAll(getMixPath(s.getWarmStartDirectory(), mix))
+}
+
+// removeMixFiles durably removes the generator and the warm starts of a mix.
+func (s *Store) removeMixFiles(mix uint64) error {
+	return errors.Join(atomicfile.RemoveAll(getMixPath(s.getWarmStartDirectory(), mix)),
+		atomicfile.RemoveAll(getMixPath(GetGeneratorDirectory(s.directory), mix)))
 }

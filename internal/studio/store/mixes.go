@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
-	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -34,7 +33,7 @@ func (s *Store) getStudio() string {
 func (s *Store) PutMix(record *storepb.MixRecord) error {
 	mix := record.GetMix().GetSpec().GetNumber()
 	err := s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
-		if err := s.setMix(batch, record); err != nil || !record.GetMix().GetStatus().GetState().IsFinal() {
+		if err := s.setMix(s.database, batch, record); err != nil || !record.GetMix().GetStatus().GetState().IsFinal() {
 			return err
 		}
 		return errors.Join(batch.Delete(makeKey(prefixLive, mix), nil), batch.Delete(makeKey(prefixDelta, mix), nil),
@@ -43,20 +42,22 @@ func (s *Store) PutMix(record *storepb.MixRecord) error {
 	if err != nil || !record.GetIsDeleted() {
 		return err
 	}
-	return errors.Join(os.RemoveAll(getMixPath(GetGeneratorDirectory(s.directory), mix)), s.DeleteWarmStarts(mix))
+	return s.removeMixFiles(mix)
 }
 
-// setMix writes record and its indexes.
-func (s *Store) setMix(writer pebble.Writer, record *storepb.MixRecord) error {
+// setMix writes record and its indexes. An ID that database holds keeps its number, although a restored coordinator may have
+// given it to a second mix.
+func (s *Store) setMix(database *pebble.DB, writer pebble.Writer, record *storepb.MixRecord) error {
 	spec := record.GetMix().GetSpec()
 	mix := spec.GetNumber()
 	encoded, err := proto.Marshal(record)
 	err = errors.Join(err, s.setValue(writer, makeKey(prefixMix, mix), encoded))
 	if spec.FindMember(s.getStudio()) == 0 {
-		err = errors.Join(
-			err,
-			s.setValue(writer, makeTextKey(prefixID, spec.GetRequest().GetId()), binary.AppendUvarint(nil, mix)),
-		)
+		key := makeTextKey(prefixID, spec.GetRequest().GetId())
+		number, readErr := readValue(database, key)
+		if err = errors.Join(err, readErr); number == nil && err == nil {
+			err = s.setValue(writer, key, binary.AppendUvarint(nil, mix))
+		}
 	}
 	if !record.GetMix().GetStatus().GetState().IsFinal() {
 		err = errors.Join(err, s.setValue(writer, makeKey(prefixLive, mix), nil))

@@ -7,13 +7,17 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sketchmix/sketchmix/internal/pebblelog"
@@ -45,10 +49,23 @@ func (s *Store) openDatabase() error {
 	return s.rebuildDatabase()
 }
 
+// isMarkerMissing reports tables or logs without the file that names their manifest. Pebble would create an empty database,
+// and delete them.
+func (s *Store) isMarkerMissing() (bool, error) {
+	names, err := s.fileSystem.List(s.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	hasMarker := slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.manifest.") })
+	return !hasMarker && (slices.ContainsFunc(names, isTableFile) || slices.ContainsFunc(names, isLogFile)), nil
+}
+
 // openIntactDatabase opens or creates the database, and reads all of it.
 func (s *Store) openIntactDatabase() (*pebble.DB, error) {
-	if isDamaged, err := s.isTailDamaged(); err != nil || isDamaged {
-		return nil, cmp.Or(err, errNeedsRebuild)
+	for _, isDamaged := range []func() (bool, error){s.isMarkerMissing, s.isTailDamaged} {
+		if isDamaged, err := isDamaged(); err != nil || isDamaged {
+			return nil, cmp.Or(err, errNeedsRebuild)
+		}
 	}
 	database, err := s.openPebble(s.directory, false)
 	if err != nil {
@@ -135,10 +152,29 @@ func (s *Store) rebuildDatabase() error {
 	}
 	s.database = database
 	s.isDamaged.Store(false)
-	if err := s.fileSystem.RemoveAll(removed); err != nil {
+	s.removeReplacedDatabase()
+	return nil
+}
+
+// removeReplacedDatabase also runs at each start, because that database may hold the generators of deleted mixes.
+func (s *Store) removeReplacedDatabase() {
+	if err := s.fileSystem.RemoveAll(s.directory + removedSuffix); err != nil {
 		s.logger.Warn("cannot remove the replaced database", "error", err)
 	}
-	return nil
+}
+
+// LockForRestore locks the store in directory against agents and other restores. It fails if there is a database, or a directory
+// that the next start would rebuild the restored database from, or would delete.
+func LockForRestore(directory string) (io.Closer, error) {
+	for _, path := range []string{directory, directory + sourceSuffix, directory + removedSuffix} {
+		if _, err := os.Stat(path); err == nil {
+			return nil, fmt.Errorf("%s exists and may hold generators and a ledger; restore into another --home, "+
+				"or stop the agent and move that directory out of %s", path, filepath.Dir(directory))
+		}
+	}
+	store := &Store{fileSystem: vfs.Default, directory: directory}
+	err := store.lockDirectory()
+	return store.lock, err
 }
 
 func (s *Store) fillDatabase(database *pebble.DB, records map[string]envelope) error {
@@ -146,7 +182,7 @@ func (s *Store) fillDatabase(database *pebble.DB, records map[string]envelope) e
 		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(records)) {
-		if err := s.setIndexedValue(database, []byte(key), records[key].value); err != nil {
+		if err := s.setIndexedValue(database, database, []byte(key), records[key].value); err != nil {
 			return err
 		}
 	}
@@ -154,7 +190,7 @@ func (s *Store) fillDatabase(database *pebble.DB, records map[string]envelope) e
 }
 
 // setIndexedValue is setValue that also writes the indexes of a mix record.
-func (s *Store) setIndexedValue(writer pebble.Writer, key, value []byte) error {
+func (s *Store) setIndexedValue(database *pebble.DB, writer pebble.Writer, key, value []byte) error {
 	if key[0] != prefixMix {
 		return s.setValue(writer, key, value)
 	}
@@ -162,7 +198,7 @@ func (s *Store) setIndexedValue(writer pebble.Writer, key, value []byte) error {
 	if err := proto.Unmarshal(value, record); err != nil {
 		return err
 	}
-	return s.setMix(writer, record)
+	return s.setMix(database, writer, record)
 }
 
 func (s *Store) renameDurably(oldPath, newPath string) error {

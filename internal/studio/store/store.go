@@ -80,20 +80,28 @@ type Store struct {
 // unique only within a cluster, so a store of another owner is refused.
 func Open(fileSystem vfs.FS, directory, owner string, logger *slog.Logger) (*Store, error) {
 	store := &Store{fileSystem: fileSystem, directory: directory, owner: owner, logger: logger.With("directory", directory)}
-	err := store.createDirectory(fileSystem.PathDir(directory))
-	if err == nil {
-		store.lock, err = fileSystem.Lock(directory + ".lock")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("lock the state directory %s (is another agent running with the same --home?): %w", directory, err)
+	if err := store.lockDirectory(); err != nil {
+		return nil, err
 	}
 	if err := store.openDatabase(); err != nil {
 		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), store.lock.Close())
 	}
+	store.removeReplacedDatabase()
 	if err := errors.Join(store.removeInterruptedWrites(), store.restoreRecordsFromGenerators()); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
+}
+
+func (s *Store) lockDirectory() error {
+	err := s.createDirectory(s.fileSystem.PathDir(s.directory))
+	if err == nil {
+		s.lock, err = s.fileSystem.Lock(s.directory + ".lock")
+	}
+	if err != nil {
+		return fmt.Errorf("lock the state directory %s (is another agent running with the same --home?): %w", s.directory, err)
+	}
+	return nil
 }
 
 // Close syncs and closes the store.

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -10,8 +11,11 @@ import (
 	"regexp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 )
 
 var storedNamePattern = regexp.MustCompile(
@@ -20,39 +24,66 @@ var storedNamePattern = regexp.MustCompile(
 // IsStoredName reports whether name, a path with forward slashes relative to a home, is that of an index, a file or a thumbnail.
 func IsStoredName(name string) bool { return storedNamePattern.MatchString(name) }
 
-// VisitStoredFiles calls visit with each stored name in home and its content, while the agent may change them. It reads an
-// index before it lists the files, so it omits an indexed file only if that has been removed since. It calls reportOmission
-// with the error of each file that it cannot read.
+// VisitStoredFiles calls visit with the stored name and content of each index in home, and of the files that it names, while the
+// agent may change them. It calls reportOmission for each of them that is missing, unreadable or damaged.
 func VisitStoredFiles(home string, visit func(name string, content []byte) error, reportOmission func(error)) error {
-	root := os.DirFS(home)
-	visitName := func(name string) error {
-		content, err := fs.ReadFile(root, name)
-		if err == nil {
-			return visit(name, content)
-		}
-		if ignoreNotExist(err) != nil {
-			reportOmission(err)
-		}
-		return nil
-	}
+	store := &Store{directory: filepath.Join(home, directoryName)}
 	accountIDs, err := ListAccountIDs(home)
 	for _, accountID := range accountIDs {
-		if err := visitName(path.Join(directoryName, accountID, indexFile)); err != nil {
+		visitName := func(name string, content []byte) error {
+			return visit(path.Join(directoryName, accountID, name), content)
+		}
+		if err := store.visitAccountFiles(accountID, visitName, reportOmission); err != nil {
 			return err
-		}
-		entries, err := fs.ReadDir(root, path.Join(directoryName, accountID))
-		if ignoreNotExist(err) != nil {
-			reportOmission(err)
-		}
-		for _, entry := range entries {
-			if name := path.Join(directoryName, accountID, entry.Name()); entry.Name() != indexFile && IsStoredName(name) {
-				if err := visitName(name); err != nil {
-					return err
-				}
-			}
 		}
 	}
 	return err
+}
+
+func (s *Store) visitAccountFiles(accountID string, visit func(name string, content []byte) error, reportOmission func(error)) error {
+	index, err := s.readStoredIndex(accountID)
+	if err != nil {
+		indexErr := err
+		index.Files, err = s.listStoredFiles(accountID)
+		if len(index.GetFiles()) == 0 {
+			indexErr = ignoreNotExist(indexErr)
+		}
+		if err := errors.Join(indexErr, ignoreNotExist(err)); err != nil {
+			reportOmission(err)
+		}
+	} else if encoded, err := proto.Marshal(index); err != nil {
+		return err
+	} else if err := visit(indexFile, blobfile.Encode(encoded)); err != nil {
+		return err
+	}
+	for _, file := range index.GetFiles() {
+		content, err := s.readIntactFile(accountID, file)
+		if err != nil {
+			// The designer may have removed the file since the index was read.
+			if current, _ := s.readStoredIndex(accountID); !errors.Is(err, fs.ErrNotExist) || hasFile(current, file.GetId()) {
+				reportOmission(fmt.Errorf("kept file %q: %w", file.GetName(), err))
+			}
+			continue
+		}
+		if err := visit(file.GetId(), content); err != nil {
+			return err
+		}
+		if thumbnail, err := os.ReadFile(s.getPath(accountID, file.GetId()+thumbnailSuffix)); err == nil {
+			if err := visit(file.GetId()+thumbnailSuffix, thumbnail); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) readIntactFile(accountID string, file *apiv1.WorkspaceFile) ([]byte, error) {
+	path := s.getPath(accountID, file.GetId())
+	content, err := os.ReadFile(path)
+	if err == nil && !isIntact(file, content) {
+		return nil, fmt.Errorf("%s: %w", path, blobfile.ErrDamaged)
+	}
+	return content, err
 }
 
 // ListAccountIDs returns the accounts that have a workspace in home.
@@ -73,7 +104,7 @@ func ignoreNotExist(err error) error {
 	return err
 }
 
-// MergeWorkspaces moves the files and blends of sourceHome to home, except those that home has. No agent may run in either.
+// MergeWorkspaces moves the files and blends of sourceHome to home, except those that home has intact. No agent may run in either.
 func MergeWorkspaces(sourceHome, home string) error {
 	logger := slog.New(slog.DiscardHandler)
 	source := &Store{directory: filepath.Join(sourceHome, directoryName), logger: logger}
@@ -101,13 +132,23 @@ func (s *Store) moveMissingItems(source *Store, accountID string, index *apiv1.W
 		}
 	}
 	for _, file := range archived.GetFiles() {
-		oldPath, newPath := source.getPath(accountID, file.GetId()), s.getPath(accountID, file.GetId())
-		if _, err := source.FindPath(accountID, file.GetId(), false); err != nil || hasFile(index, file.GetId()) {
+		if !idPattern.MatchString(file.GetId()) {
 			continue
 		}
-		index.Files = append(index.Files, file)
-		err = errors.Join(err, ignoreNotExist(atomicfile.Rename(oldPath+thumbnailSuffix, newPath+thumbnailSuffix)),
-			atomicfile.Rename(oldPath, newPath))
+		// An ID determines the name and the content, so two entries differ only if one is of a rebuilt index.
+		if file.Checksum != nil {
+			index.Files = slices.DeleteFunc(index.Files, func(other *apiv1.WorkspaceFile) bool {
+				return other.GetId() == file.GetId() && other.Checksum == nil
+			})
+		}
+		if _, readErr := s.readIntactFile(accountID, file); readErr != nil {
+			oldPath, newPath := source.getPath(accountID, file.GetId()), s.getPath(accountID, file.GetId())
+			err = errors.Join(err, ignoreNotExist(atomicfile.Rename(oldPath+thumbnailSuffix, newPath+thumbnailSuffix)),
+				ignoreNotExist(atomicfile.Rename(oldPath, newPath)))
+		}
+		if _, findErr := s.FindPath(accountID, file.GetId(), false); findErr == nil && !hasFile(index, file.GetId()) {
+			index.Files = append(index.Files, file)
+		}
 	}
 	return err
 }

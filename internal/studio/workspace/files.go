@@ -21,6 +21,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
 
@@ -87,7 +88,7 @@ func (s *Store) commitFile(accountID string, file *apiv1.WorkspaceFile, uploadPa
 			index.Files = append(index.Files, file)
 		}
 		path := s.getPath(accountID, file.GetId())
-		return errors.Join(atomicfile.WriteFile(path+thumbnailSuffix, thumbnail), atomicfile.Rename(uploadPath, path))
+		return errors.Join(blobfile.Write(path+thumbnailSuffix, thumbnail), atomicfile.Rename(uploadPath, path))
 	})
 	return err
 }
@@ -153,7 +154,7 @@ func (s *Store) VisitFile(ctx context.Context, accountID, id string, visit func(
 	}
 	return s.visitPath(ctx, path, func(content []byte) error {
 		for _, file := range index.GetFiles() {
-			if file.GetId() == id && file.Checksum != nil && file.GetChecksum() != crc32.ChecksumIEEE(content) {
+			if file.GetId() == id && !isIntact(file, content) {
 				return apiv1.NewInvalidRequest("the stored copy of %q is damaged; add the file again", file.GetName())
 			}
 		}
@@ -161,7 +162,36 @@ func (s *Store) VisitFile(ctx context.Context, accountID, id string, visit func(
 	})
 }
 
-// RemoveFiles deletes files. It ignores unknown IDs.
+// isIntact accepts any content for an entry of a rebuilt index, which has no checksum.
+func isIntact(file *apiv1.WorkspaceFile, content []byte) bool {
+	return file.Checksum == nil || file.GetChecksum() == crc32.ChecksumIEEE(content)
+}
+
+// ReadThumbnail returns the JPEG thumbnail of one of the account's files. It replaces one that is missing or damaged.
+func (s *Store) ReadThumbnail(ctx context.Context, accountID, id string) ([]byte, error) {
+	path, err := s.FindPath(accountID, id, false)
+	if err != nil {
+		return nil, err
+	}
+	if thumbnail, err := blobfile.Read(path + thumbnailSuffix); err == nil {
+		return thumbnail, nil
+	}
+	var thumbnail bytes.Buffer
+	if err := s.VisitFile(ctx, accountID, id, func(content []byte) error { return writeThumbnail(ctx, &thumbnail, content) }); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, err := s.FindPath(accountID, id, false); err != nil {
+		return nil, err
+	}
+	if err := blobfile.WriteUnsynced(path+thumbnailSuffix, thumbnail.Bytes()); err != nil {
+		s.logger.Warn("cannot store a thumbnail", "error", err)
+	}
+	return thumbnail.Bytes(), nil
+}
+
+// RemoveFiles durably deletes files. It ignores unknown IDs.
 func (s *Store) RemoveFiles(accountID string, ids []string) (*apiv1.Workspace, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -174,7 +204,10 @@ func (s *Store) RemoveFiles(accountID string, ids []string) (*apiv1.Workspace, e
 			err = errors.Join(os.RemoveAll(path), os.RemoveAll(path+thumbnailSuffix))
 		}
 	}
-	return index, err
+	if err != nil {
+		return nil, err
+	}
+	return index, atomicfile.SyncDirectory(s.getPath(accountID, ""))
 }
 
 // listStoredFiles describes the files of an account without its index.

@@ -2,7 +2,7 @@
 //
 //	workspaces/ACCOUNT_ID/index-1      an apiv1.Workspace
 //	workspaces/ACCOUNT_ID/ID           a file as it was uploaded
-//	workspaces/ACCOUNT_ID/ID.jpg       its thumbnail
+//	workspaces/ACCOUNT_ID/ID.jpg       its thumbnail, a blobfile value that is computed again if it is not intact
 //
 // A file is durable before the index names it, and leaves the index before it is deleted.
 package workspace
@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -41,17 +42,42 @@ type Store struct {
 	logger     *slog.Logger
 	// readBudget bounds the bytes of the files that are in memory.
 	readBudget *semaphore.Weighted
-	// mutex guards the indexes, and the files' presence.
+	// mutex guards the indexes, the files' presence and removedAccounts.
 	mutex sync.Mutex
+	// removedAccounts keeps a call in progress from creating the workspace of a removed account again.
+	removedAccounts map[string]bool
 }
 
-// Open returns the store in home, and deletes the uploads that a crash interrupted.
+// Open returns the store in home, and completes the removals and deletes the uploads that a crash interrupted.
 func Open(home string, quotaBytes uint64, logger *slog.Logger) (*Store, error) {
 	store := &Store{
 		directory: filepath.Join(home, directoryName), quotaBytes: quotaBytes, logger: logger,
-		readBudget: semaphore.NewWeighted(2 * MaxFileBytes),
+		readBudget: semaphore.NewWeighted(2 * MaxFileBytes), removedAccounts: map[string]bool{},
 	}
-	return store, errors.Join(os.RemoveAll(store.getUploadDirectory()), os.MkdirAll(store.getUploadDirectory(), 0o700))
+	accountIDs, err := ListAccountIDs(home)
+	for _, accountID := range accountIDs {
+		if err := store.removeUnlistedFiles(accountID); err != nil {
+			logger.Warn("cannot delete a workspace's removed files", "error", err)
+		}
+	}
+	return store, errors.Join(err, os.RemoveAll(store.getUploadDirectory()), os.MkdirAll(store.getUploadDirectory(), 0o700),
+		atomicfile.SyncDirectory(home))
+}
+
+// removeUnlistedFiles deletes the files, thumbnails and temporary files that the account's index does not name.
+func (s *Store) removeUnlistedFiles(accountID string) error {
+	index, err := s.readIndex(accountID)
+	if err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(s.getPath(accountID, ""))
+	for _, entry := range entries {
+		id := strings.TrimSuffix(entry.Name(), thumbnailSuffix)
+		if (idPattern.MatchString(id) && !hasFile(index, id)) || strings.HasSuffix(entry.Name(), ".tmp") {
+			err = errors.Join(err, os.Remove(s.getPath(accountID, entry.Name())))
+		}
+	}
+	return err
 }
 
 func (s *Store) getUploadDirectory() string { return filepath.Join(s.directory, uploadDirectoryName) }
@@ -60,14 +86,20 @@ func (s *Store) getPath(accountID, name string) string {
 	return filepath.Join(s.directory, accountID, name)
 }
 
-// readIndex requires mutex.
-func (s *Store) readIndex(accountID string) (*apiv1.Workspace, error) {
+// readStoredIndex returns an empty index with an error.
+func (s *Store) readStoredIndex(accountID string) (*apiv1.Workspace, error) {
 	index := &apiv1.Workspace{}
 	encoded, err := blobfile.Read(s.getPath(accountID, indexFile))
-	switch {
-	case err == nil:
+	if err == nil {
 		err = proto.Unmarshal(encoded, index)
-	case errors.Is(err, blobfile.ErrDamaged), errors.Is(err, fs.ErrNotExist):
+	}
+	return index, err
+}
+
+// readIndex requires mutex.
+func (s *Store) readIndex(accountID string) (*apiv1.Workspace, error) {
+	index, err := s.readStoredIndex(accountID)
+	if errors.Is(err, blobfile.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
 		err = s.rebuildIndex(accountID, index, err)
 	}
 	s.updateUsage(index)
@@ -108,6 +140,9 @@ func (s *Store) GetWorkspace(accountID string) (*apiv1.Workspace, error) {
 
 // updateIndex requires mutex.
 func (s *Store) updateIndex(accountID string, update func(*apiv1.Workspace) error) (*apiv1.Workspace, error) {
+	if s.removedAccounts[accountID] {
+		return nil, apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID, "the account has been removed")
+	}
 	if err := os.Mkdir(s.getPath(accountID, ""), 0o700); !errors.Is(err, fs.ErrExist) {
 		if err := errors.Join(err, atomicfile.SyncDirectory(s.directory)); err != nil {
 			return nil, err
@@ -157,9 +192,10 @@ func newQuotaError(format string, arguments ...any) error {
 	return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_QUOTA_EXCEEDED, format, arguments...)
 }
 
-// RemoveWorkspace deletes everything of an account.
+// RemoveWorkspace durably deletes everything of an account, and refuses its later changes.
 func (s *Store) RemoveWorkspace(accountID string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return os.RemoveAll(s.getPath(accountID, ""))
+	s.removedAccounts[accountID] = true
+	return atomicfile.RemoveAll(s.getPath(accountID, ""))
 }

@@ -71,3 +71,56 @@ func TestDamagedFileIsRefusedUntilItIsAddedAgain(t *testing.T) {
 	require.NoError(t, store.AddFile(t.Context(), "maria", file, bytes.NewReader(photo)))
 	require.NoError(t, readFile())
 }
+
+func addTestPhoto(t *testing.T, store *Store, name string) (string, error) {
+	photo, err := drawing.EncodePhoto(make([]uint8, 16), 4)
+	require.NoError(t, err)
+	file := &apiv1.WorkspaceFile{Name: name, SizeBytes: uint64(len(photo))}
+	err = store.AddFile(t.Context(), "maria", file, bytes.NewReader(photo))
+	return file.GetId(), err
+}
+
+func TestOpenDeletesFilesThatTheIndexHasDropped(t *testing.T) {
+	home := t.TempDir()
+	store, err := Open(home, DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	kept, err := addTestPhoto(t, store, "coat")
+	require.NoError(t, err)
+	removed := store.getPath("maria", strings.Repeat("a", 32))
+	require.NoError(t, os.WriteFile(removed, nil, 0o600))
+	require.NoError(t, os.WriteFile(removed+thumbnailSuffix, nil, 0o600))
+
+	_, err = Open(home, DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoFileExists(t, removed)
+	require.NoFileExists(t, removed+thumbnailSuffix)
+	require.FileExists(t, store.getPath("maria", kept))
+	require.FileExists(t, store.getPath("maria", kept+thumbnailSuffix))
+}
+
+func TestRemovedWorkspaceIsNotCreatedAgain(t *testing.T) {
+	store, err := Open(t.TempDir(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, store.RemoveWorkspace("maria"))
+	_, err = addTestPhoto(t, store, "coat")
+	require.Error(t, err)
+	require.NoDirExists(t, store.getPath("maria", ""))
+}
+
+func TestDamagedThumbnailIsComputedAgain(t *testing.T) {
+	store, err := Open(t.TempDir(), DefaultQuotaBytes, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	id, err := addTestPhoto(t, store, "coat")
+	require.NoError(t, err)
+	expected, err := store.ReadThumbnail(t.Context(), "maria", id)
+	require.NoError(t, err)
+	damaged := bytes.Clone(expected)
+	damaged[len(damaged)/2] ^= 1
+	// An earlier release stored the JPEG without a checksum.
+	for _, stored := range [][]byte{damaged, expected} {
+		require.NoError(t, os.WriteFile(store.getPath("maria", id+thumbnailSuffix), stored, 0o600))
+		actual, err := store.ReadThumbnail(t.Context(), "maria", id)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}

@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+)
+
+func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	administrator, lost := testHome{t, cluster.GetHome(admin.AdminHomeName)}, testHome{t, cluster.EnrollStudio("studio-a").Home}
+	stopAgent := lost.startAgent("--data", t.TempDir(), "--worker-listen", "127.0.0.1:0")
+	token := lost.requireSuccess("studio", "account", "add", "kenji", "--role", "owner")
+	lost.requireSuccess("studio", "worker", "add", "desk-3")
+	ownerToken, err := agentclient.ReadOwnerToken(lost.path)
+	require.NoError(t, err)
+	scryptWorkFactor = 10
+	archive, passphrase := filepath.Join(t.TempDir(), "studio.age"), filepath.Join(t.TempDir(), "passphrase.txt")
+	require.NoError(t, os.WriteFile(passphrase, []byte("a long passphrase"), 0o600))
+	lost.requireSuccess("studio", "backup", archive, "--passphrase-file", passphrase)
+	stopAgent()
+
+	restored := testHome{t, t.TempDir()}
+	restored.requireSuccess("studio", "restore", archive, "--passphrase-file", passphrase)
+	joinStudio := func() {
+		invitation := administrator.requireSuccess("admin", "invite", "studio-a", "--replace")
+		restored.requireSuccess("studio", "join", invitation, "--share-with", "all")
+	}
+	joinStudio()
+	for _, name := range []string{"workers.json", "lan.pem"} {
+		require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(lost.path), name))
+		require.NoFileExists(t, filepath.Join(pki.GetIdentityDirectory(restored.path), name))
+	}
+	restored.startAgent("--data", t.TempDir())
+	for _, ended := range []string{token, ownerToken} {
+		_, err := restored.executeCommand(t.Context(), "studio", "account", "list", "--token", ended)
+		require.Error(t, err)
+	}
+	newToken := restored.requireSuccess("studio", "account", "reset", "kenji")
+	joinStudio()
+	restored.requireSuccess("studio", "account", "list", "--token", newToken)
+}
