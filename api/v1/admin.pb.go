@@ -35,6 +35,8 @@ const (
 	AuditAction_AUDIT_ACTION_REGISTER_MODEL     AuditAction = 7
 	AuditAction_AUDIT_ACTION_RESTORE            AuditAction = 8
 	AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE AuditAction = 20
+	// The replaced cluster recorded an event of this number after the restored backup. Only the number is known.
+	AuditAction_AUDIT_ACTION_LOST AuditAction = 21
 )
 
 // Enum value maps for AuditAction.
@@ -50,6 +52,7 @@ var (
 		7:  "AUDIT_ACTION_REGISTER_MODEL",
 		8:  "AUDIT_ACTION_RESTORE",
 		20: "AUDIT_ACTION_REVOKE_CERTIFICATE",
+		21: "AUDIT_ACTION_LOST",
 	}
 	AuditAction_value = map[string]int32{
 		"AUDIT_ACTION_UNSPECIFIED":        0,
@@ -62,6 +65,7 @@ var (
 		"AUDIT_ACTION_REGISTER_MODEL":     7,
 		"AUDIT_ACTION_RESTORE":            8,
 		"AUDIT_ACTION_REVOKE_CERTIFICATE": 20,
+		"AUDIT_ACTION_LOST":               21,
 	}
 )
 
@@ -141,8 +145,26 @@ type Roster struct {
 	// The signed revocation list, or empty.
 	RevocationList []byte `protobuf:"bytes,5,opt,name=revocation_list,json=revocationList,proto3" json:"revocation_list,omitempty"`
 	RestoreCount   uint32 `protobuf:"varint,6,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 means version 1, which lacks the fields below.
+	FormatVersion uint32 `protobuf:"varint,7,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	AuthorityId   string `protobuf:"bytes,8,opt,name=authority_id,json=authorityId,proto3" json:"authority_id,omitempty"`
+	// When a restore created the cluster. With restore_count, it identifies the cluster. It is 0 after a restore of version 1.
+	RestoreUnixMs int64 `protobuf:"varint,9,opt,name=restore_unix_ms,json=restoreUnixMs,proto3" json:"restore_unix_ms,omitempty"`
+	// The rosters of earlier clusters that the restores have applied.
+	MergedRosters []*RosterPosition `protobuf:"bytes,10,rep,name=merged_rosters,json=mergedRosters,proto3" json:"merged_rosters,omitempty"`
+	// By studio ID.
+	Histories map[string]*StudioHistory `protobuf:"bytes,11,rep,name=histories,proto3" json:"histories,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// With their present addresses.
+	Members []*NodeAddress `protobuf:"bytes,12,rep,name=members,proto3" json:"members,omitempty"`
+	// The client addresses of the nodes that restores have replaced, for 30 days from replacement_unix_ms.
+	ReplacedAddresses []string `protobuf:"bytes,13,rep,name=replaced_addresses,json=replacedAddresses,proto3" json:"replaced_addresses,omitempty"`
+	ReplacementUnixMs int64    `protobuf:"varint,14,opt,name=replacement_unix_ms,json=replacementUnixMs,proto3" json:"replacement_unix_ms,omitempty"`
+	// The results of `cluster move`, which a new node needs in order to find its peers.
+	AddressChanges []*NodeAddressChange `protobuf:"bytes,15,rep,name=address_changes,json=addressChanges,proto3" json:"address_changes,omitempty"`
+	// The sequence of revocation_list.
+	RevocationSequence uint64 `protobuf:"varint,16,opt,name=revocation_sequence,json=revocationSequence,proto3" json:"revocation_sequence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -217,6 +239,263 @@ func (x *Roster) GetRestoreCount() uint32 {
 	return 0
 }
 
+func (x *Roster) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Roster) GetAuthorityId() string {
+	if x != nil {
+		return x.AuthorityId
+	}
+	return ""
+}
+
+func (x *Roster) GetRestoreUnixMs() int64 {
+	if x != nil {
+		return x.RestoreUnixMs
+	}
+	return 0
+}
+
+func (x *Roster) GetMergedRosters() []*RosterPosition {
+	if x != nil {
+		return x.MergedRosters
+	}
+	return nil
+}
+
+func (x *Roster) GetHistories() map[string]*StudioHistory {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+func (x *Roster) GetMembers() []*NodeAddress {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Roster) GetReplacedAddresses() []string {
+	if x != nil {
+		return x.ReplacedAddresses
+	}
+	return nil
+}
+
+func (x *Roster) GetReplacementUnixMs() int64 {
+	if x != nil {
+		return x.ReplacementUnixMs
+	}
+	return 0
+}
+
+func (x *Roster) GetAddressChanges() []*NodeAddressChange {
+	if x != nil {
+		return x.AddressChanges
+	}
+	return nil
+}
+
+func (x *Roster) GetRevocationSequence() uint64 {
+	if x != nil {
+		return x.RevocationSequence
+	}
+	return 0
+}
+
+// RosterPosition identifies a cluster and one of its rosters.
+type RosterPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoreCount  uint32                 `protobuf:"varint,1,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	RestoreUnixMs int64                  `protobuf:"varint,2,opt,name=restore_unix_ms,json=restoreUnixMs,proto3" json:"restore_unix_ms,omitempty"`
+	// The roster's audit_event_count plus its sharing revisions.
+	ChangeCount   uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	UnixMs        int64  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterPosition) Reset() {
+	*x = RosterPosition{}
+	mi := &file_api_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterPosition) ProtoMessage() {}
+
+func (x *RosterPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterPosition.ProtoReflect.Descriptor instead.
+func (*RosterPosition) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RosterPosition) GetRestoreCount() uint32 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
+}
+
+func (x *RosterPosition) GetRestoreUnixMs() int64 {
+	if x != nil {
+		return x.RestoreUnixMs
+	}
+	return 0
+}
+
+func (x *RosterPosition) GetChangeCount() uint64 {
+	if x != nil {
+		return x.ChangeCount
+	}
+	return 0
+}
+
+func (x *RosterPosition) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+// StudioHistory is what a studio's present key and consent do not show.
+type StudioHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When it last left or was removed, or 0.
+	RemovalUnixMs int64 `protobuf:"varint,1,opt,name=removal_unix_ms,json=removalUnixMs,proto3" json:"removal_unix_ms,omitempty"`
+	// When it last joined, or 0 if its key comes from a restore.
+	JoinUnixMs int64 `protobuf:"varint,2,opt,name=join_unix_ms,json=joinUnixMs,proto3" json:"join_unix_ms,omitempty"`
+	// The requesters that have received one of its heads.
+	StyleHolders  []string `protobuf:"bytes,3,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StudioHistory) Reset() {
+	*x = StudioHistory{}
+	mi := &file_api_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StudioHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StudioHistory) ProtoMessage() {}
+
+func (x *StudioHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StudioHistory.ProtoReflect.Descriptor instead.
+func (*StudioHistory) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StudioHistory) GetRemovalUnixMs() int64 {
+	if x != nil {
+		return x.RemovalUnixMs
+	}
+	return 0
+}
+
+func (x *StudioHistory) GetJoinUnixMs() int64 {
+	if x != nil {
+		return x.JoinUnixMs
+	}
+	return 0
+}
+
+func (x *StudioHistory) GetStyleHolders() []string {
+	if x != nil {
+		return x.StyleHolders
+	}
+	return nil
+}
+
+// NodeAddressChange gives a member of the replicated membership other addresses.
+type NodeAddressChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *NodeAddress           `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            *NodeAddress           `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeAddressChange) Reset() {
+	*x = NodeAddressChange{}
+	mi := &file_api_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAddressChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAddressChange) ProtoMessage() {}
+
+func (x *NodeAddressChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAddressChange.ProtoReflect.Descriptor instead.
+func (*NodeAddressChange) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeAddressChange) GetFrom() *NodeAddress {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *NodeAddressChange) GetTo() *NodeAddress {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
 type SetRevocationListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A DER-encoded certificate of the authority.
@@ -227,7 +506,7 @@ type SetRevocationListRequest struct {
 
 func (x *SetRevocationListRequest) Reset() {
 	*x = SetRevocationListRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[2]
+	mi := &file_api_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +518,7 @@ func (x *SetRevocationListRequest) String() string {
 func (*SetRevocationListRequest) ProtoMessage() {}
 
 func (x *SetRevocationListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[2]
+	mi := &file_api_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +531,7 @@ func (x *SetRevocationListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRevocationListRequest.ProtoReflect.Descriptor instead.
 func (*SetRevocationListRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetRevocationListRequest) GetSignedList() []byte {
@@ -270,7 +549,7 @@ type SetRevocationListResponse struct {
 
 func (x *SetRevocationListResponse) Reset() {
 	*x = SetRevocationListResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[3]
+	mi := &file_api_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +561,7 @@ func (x *SetRevocationListResponse) String() string {
 func (*SetRevocationListResponse) ProtoMessage() {}
 
 func (x *SetRevocationListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[3]
+	mi := &file_api_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +574,7 @@ func (x *SetRevocationListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRevocationListResponse.ProtoReflect.Descriptor instead.
 func (*SetRevocationListResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type GetRevisionRequest struct {
@@ -308,7 +587,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[4]
+	mi := &file_api_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +599,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[4]
+	mi := &file_api_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +612,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetRevisionRequest) GetStudio() string {
@@ -354,7 +633,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[5]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +645,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[5]
+	mi := &file_api_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +658,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRevisionResponse) GetRevision() uint64 {
@@ -407,7 +686,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[6]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +698,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[6]
+	mi := &file_api_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +711,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -464,7 +743,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +755,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[7]
+	mi := &file_api_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +768,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InviteRequest) GetStudio() string {
@@ -538,7 +817,7 @@ type InviteResponse struct {
 
 func (x *InviteResponse) Reset() {
 	*x = InviteResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +829,7 @@ func (x *InviteResponse) String() string {
 func (*InviteResponse) ProtoMessage() {}
 
 func (x *InviteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[8]
+	mi := &file_api_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +842,7 @@ func (x *InviteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteResponse.ProtoReflect.Descriptor instead.
 func (*InviteResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InviteResponse) GetExpiresUnixMs() int64 {
@@ -590,7 +869,7 @@ type StudioReference struct {
 
 func (x *StudioReference) Reset() {
 	*x = StudioReference{}
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +881,7 @@ func (x *StudioReference) String() string {
 func (*StudioReference) ProtoMessage() {}
 
 func (x *StudioReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[9]
+	mi := &file_api_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +894,7 @@ func (x *StudioReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudioReference.ProtoReflect.Descriptor instead.
 func (*StudioReference) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StudioReference) GetStudio() string {
@@ -640,7 +919,7 @@ type RevokeStudioResponse struct {
 
 func (x *RevokeStudioResponse) Reset() {
 	*x = RevokeStudioResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +931,7 @@ func (x *RevokeStudioResponse) String() string {
 func (*RevokeStudioResponse) ProtoMessage() {}
 
 func (x *RevokeStudioResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[10]
+	mi := &file_api_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +944,7 @@ func (x *RevokeStudioResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudioResponse.ProtoReflect.Descriptor instead.
 func (*RevokeStudioResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type RegisterModelResponse struct {
@@ -676,7 +955,7 @@ type RegisterModelResponse struct {
 
 func (x *RegisterModelResponse) Reset() {
 	*x = RegisterModelResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +967,7 @@ func (x *RegisterModelResponse) String() string {
 func (*RegisterModelResponse) ProtoMessage() {}
 
 func (x *RegisterModelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[11]
+	mi := &file_api_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +980,7 @@ func (x *RegisterModelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterModelResponse.ProtoReflect.Descriptor instead.
 func (*RegisterModelResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 // AuditEvent is one change of the consortium. A repeated request that changes nothing has none.
@@ -726,7 +1005,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +1017,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[12]
+	mi := &file_api_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1030,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditEvent) GetNumber() uint64 {
@@ -812,7 +1091,7 @@ type ListAuditEventsRequest struct {
 
 func (x *ListAuditEventsRequest) Reset() {
 	*x = ListAuditEventsRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1103,7 @@ func (x *ListAuditEventsRequest) String() string {
 func (*ListAuditEventsRequest) ProtoMessage() {}
 
 func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[13]
+	mi := &file_api_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1116,7 @@ func (x *ListAuditEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListAuditEventsRequest) GetAfterNumber() uint64 {
@@ -857,7 +1136,7 @@ type ListAuditEventsResponse struct {
 
 func (x *ListAuditEventsResponse) Reset() {
 	*x = ListAuditEventsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1148,7 @@ func (x *ListAuditEventsResponse) String() string {
 func (*ListAuditEventsResponse) ProtoMessage() {}
 
 func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[14]
+	mi := &file_api_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1161,7 @@ func (x *ListAuditEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditEventsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListAuditEventsResponse) GetEvents() []*AuditEvent {
@@ -900,7 +1179,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1191,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[15]
+	mi := &file_api_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1204,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 // Overview is the replicated state without its history.
@@ -949,7 +1228,7 @@ type Overview struct {
 
 func (x *Overview) Reset() {
 	*x = Overview{}
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1240,7 @@ func (x *Overview) String() string {
 func (*Overview) ProtoMessage() {}
 
 func (x *Overview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[16]
+	mi := &file_api_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1253,7 @@ func (x *Overview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overview.ProtoReflect.Descriptor instead.
 func (*Overview) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Overview) GetStudios() []*Studio {
@@ -1051,7 +1330,7 @@ type ManifestList struct {
 
 func (x *ManifestList) Reset() {
 	*x = ManifestList{}
-	mi := &file_api_v1_admin_proto_msgTypes[17]
+	mi := &file_api_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1342,7 @@ func (x *ManifestList) String() string {
 func (*ManifestList) ProtoMessage() {}
 
 func (x *ManifestList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[17]
+	mi := &file_api_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1355,7 @@ func (x *ManifestList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestList.ProtoReflect.Descriptor instead.
 func (*ManifestList) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ManifestList) GetManifests() []*Manifest {
@@ -1102,7 +1381,7 @@ type ListReceiptsResponse struct {
 
 func (x *ListReceiptsResponse) Reset() {
 	*x = ListReceiptsResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[18]
+	mi := &file_api_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1393,7 @@ func (x *ListReceiptsResponse) String() string {
 func (*ListReceiptsResponse) ProtoMessage() {}
 
 func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[18]
+	mi := &file_api_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1406,7 @@ func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListReceiptsResponse) GetReceipts() []*Receipt {
@@ -1145,7 +1424,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[19]
+	mi := &file_api_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1436,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[19]
+	mi := &file_api_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1449,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 // NodeAddress names a node and its addresses, as HOST:PORT.
@@ -1185,7 +1464,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1476,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[20]
+	mi := &file_api_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1489,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeAddress) GetName() string {
@@ -1263,7 +1542,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[21]
+	mi := &file_api_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1554,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[21]
+	mi := &file_api_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1567,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1402,7 +1681,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_v1_admin_proto_msgTypes[22]
+	mi := &file_api_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1693,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[22]
+	mi := &file_api_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1706,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetIncarnation() uint64 {
@@ -1495,7 +1774,7 @@ type ReplicaMember struct {
 
 func (x *ReplicaMember) Reset() {
 	*x = ReplicaMember{}
-	mi := &file_api_v1_admin_proto_msgTypes[23]
+	mi := &file_api_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1786,7 @@ func (x *ReplicaMember) String() string {
 func (*ReplicaMember) ProtoMessage() {}
 
 func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[23]
+	mi := &file_api_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1799,7 @@ func (x *ReplicaMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMember.ProtoReflect.Descriptor instead.
 func (*ReplicaMember) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaMember) GetName() string {
@@ -1572,7 +1851,7 @@ type OverrideRecoveryRequest struct {
 
 func (x *OverrideRecoveryRequest) Reset() {
 	*x = OverrideRecoveryRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[24]
+	mi := &file_api_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1863,7 @@ func (x *OverrideRecoveryRequest) String() string {
 func (*OverrideRecoveryRequest) ProtoMessage() {}
 
 func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[24]
+	mi := &file_api_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1876,7 @@ func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OverrideRecoveryRequest) GetIncarnation() uint64 {
@@ -1629,7 +1908,7 @@ type OverrideRecoveryResponse struct {
 
 func (x *OverrideRecoveryResponse) Reset() {
 	*x = OverrideRecoveryResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[25]
+	mi := &file_api_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1920,7 @@ func (x *OverrideRecoveryResponse) String() string {
 func (*OverrideRecoveryResponse) ProtoMessage() {}
 
 func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[25]
+	mi := &file_api_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1933,7 @@ func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*OverrideRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type AddNodeRequest struct {
@@ -1670,7 +1949,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[26]
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1961,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[26]
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1974,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -1737,7 +2016,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[27]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +2028,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[27]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +2041,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1788,7 +2067,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2079,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2092,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -1833,7 +2112,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[29]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2124,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[29]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2137,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -1876,7 +2155,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2167,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2180,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type GetBackupRequest struct {
@@ -1912,7 +2191,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2203,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2216,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type GetBackupResponse struct {
@@ -1949,7 +2228,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2240,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2253,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -1989,14 +2268,41 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
-	"\x10GetRosterRequest\"\xf3\x01\n" +
+	"\x10GetRosterRequest\"\xd7\x06\n" +
 	"\x06Roster\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x03 \x01(\x04R\x0fauditEventCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12'\n" +
 	"\x0frevocation_list\x18\x05 \x01(\fR\x0erevocationList\x12#\n" +
-	"\rrestore_count\x18\x06 \x01(\rR\frestoreCount\";\n" +
+	"\rrestore_count\x18\x06 \x01(\rR\frestoreCount\x12%\n" +
+	"\x0eformat_version\x18\a \x01(\rR\rformatVersion\x12!\n" +
+	"\fauthority_id\x18\b \x01(\tR\vauthorityId\x12&\n" +
+	"\x0frestore_unix_ms\x18\t \x01(\x03R\rrestoreUnixMs\x12C\n" +
+	"\x0emerged_rosters\x18\n" +
+	" \x03(\v2\x1c.sketchmix.v1.RosterPositionR\rmergedRosters\x12A\n" +
+	"\thistories\x18\v \x03(\v2#.sketchmix.v1.Roster.HistoriesEntryR\thistories\x123\n" +
+	"\amembers\x18\f \x03(\v2\x19.sketchmix.v1.NodeAddressR\amembers\x12-\n" +
+	"\x12replaced_addresses\x18\r \x03(\tR\x11replacedAddresses\x12.\n" +
+	"\x13replacement_unix_ms\x18\x0e \x01(\x03R\x11replacementUnixMs\x12H\n" +
+	"\x0faddress_changes\x18\x0f \x03(\v2\x1f.sketchmix.v1.NodeAddressChangeR\x0eaddressChanges\x12/\n" +
+	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x1aY\n" +
+	"\x0eHistoriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01\"\x99\x01\n" +
+	"\x0eRosterPosition\x12#\n" +
+	"\rrestore_count\x18\x01 \x01(\rR\frestoreCount\x12&\n" +
+	"\x0frestore_unix_ms\x18\x02 \x01(\x03R\rrestoreUnixMs\x12!\n" +
+	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"~\n" +
+	"\rStudioHistory\x12&\n" +
+	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
+	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +
+	"joinUnixMs\x12#\n" +
+	"\rstyle_holders\x18\x03 \x03(\tR\fstyleHolders\"m\n" +
+	"\x11NodeAddressChange\x12-\n" +
+	"\x04from\x18\x01 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x04from\x12)\n" +
+	"\x02to\x18\x02 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x02to\";\n" +
 	"\x18SetRevocationListRequest\x12\x1f\n" +
 	"\vsigned_list\x18\x01 \x01(\fR\n" +
 	"signedList\"\x1b\n" +
@@ -2114,7 +2420,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1aInstallCertificateResponse\"\x12\n" +
 	"\x10GetBackupRequest\"'\n" +
 	"\x11GetBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data*\xa7\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data*\xbe\x02\n" +
 	"\vAuditAction\x12\x1c\n" +
 	"\x18AUDIT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13AUDIT_ACTION_INVITE\x10\x01\x12\x15\n" +
@@ -2125,7 +2431,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1cAUDIT_ACTION_UPDATE_SETTINGS\x10\x06\x12\x1f\n" +
 	"\x1bAUDIT_ACTION_REGISTER_MODEL\x10\a\x12\x18\n" +
 	"\x14AUDIT_ACTION_RESTORE\x10\b\x12#\n" +
-	"\x1fAUDIT_ACTION_REVOKE_CERTIFICATE\x10\x142\xd7\v\n" +
+	"\x1fAUDIT_ACTION_REVOKE_CERTIFICATE\x10\x14\x12\x15\n" +
+	"\x11AUDIT_ACTION_LOST\x10\x152\xd7\v\n" +
 	"\fAdminService\x12R\n" +
 	"\vGetRevision\x12 .sketchmix.v1.GetRevisionRequest\x1a!.sketchmix.v1.GetRevisionResponse\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +
@@ -2160,114 +2467,125 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
 	(*GetRosterRequest)(nil),           // 1: sketchmix.v1.GetRosterRequest
 	(*Roster)(nil),                     // 2: sketchmix.v1.Roster
-	(*SetRevocationListRequest)(nil),   // 3: sketchmix.v1.SetRevocationListRequest
-	(*SetRevocationListResponse)(nil),  // 4: sketchmix.v1.SetRevocationListResponse
-	(*GetRevisionRequest)(nil),         // 5: sketchmix.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),        // 6: sketchmix.v1.GetRevisionResponse
-	(*UpdateSettingsRequest)(nil),      // 7: sketchmix.v1.UpdateSettingsRequest
-	(*InviteRequest)(nil),              // 8: sketchmix.v1.InviteRequest
-	(*InviteResponse)(nil),             // 9: sketchmix.v1.InviteResponse
-	(*StudioReference)(nil),            // 10: sketchmix.v1.StudioReference
-	(*RevokeStudioResponse)(nil),       // 11: sketchmix.v1.RevokeStudioResponse
-	(*RegisterModelResponse)(nil),      // 12: sketchmix.v1.RegisterModelResponse
-	(*AuditEvent)(nil),                 // 13: sketchmix.v1.AuditEvent
-	(*ListAuditEventsRequest)(nil),     // 14: sketchmix.v1.ListAuditEventsRequest
-	(*ListAuditEventsResponse)(nil),    // 15: sketchmix.v1.ListAuditEventsResponse
-	(*GetOverviewRequest)(nil),         // 16: sketchmix.v1.GetOverviewRequest
-	(*Overview)(nil),                   // 17: sketchmix.v1.Overview
-	(*ManifestList)(nil),               // 18: sketchmix.v1.ManifestList
-	(*ListReceiptsResponse)(nil),       // 19: sketchmix.v1.ListReceiptsResponse
-	(*GetNodeStatusRequest)(nil),       // 20: sketchmix.v1.GetNodeStatusRequest
-	(*NodeAddress)(nil),                // 21: sketchmix.v1.NodeAddress
-	(*NodeStatus)(nil),                 // 22: sketchmix.v1.NodeStatus
-	(*ReplicaStatus)(nil),              // 23: sketchmix.v1.ReplicaStatus
-	(*ReplicaMember)(nil),              // 24: sketchmix.v1.ReplicaMember
-	(*OverrideRecoveryRequest)(nil),    // 25: sketchmix.v1.OverrideRecoveryRequest
-	(*OverrideRecoveryResponse)(nil),   // 26: sketchmix.v1.OverrideRecoveryResponse
-	(*AddNodeRequest)(nil),             // 27: sketchmix.v1.AddNodeRequest
-	(*RemoveNodeRequest)(nil),          // 28: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 29: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 30: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 31: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 32: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 33: sketchmix.v1.GetBackupResponse
-	nil,                                // 34: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Studio)(nil),                     // 35: sketchmix.v1.Studio
-	(*Settings)(nil),                   // 36: sketchmix.v1.Settings
-	(*Mix)(nil),                        // 37: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 38: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 39: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 40: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 41: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 42: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 43: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 44: sketchmix.v1.ListMixesResponse
+	(*RosterPosition)(nil),             // 3: sketchmix.v1.RosterPosition
+	(*StudioHistory)(nil),              // 4: sketchmix.v1.StudioHistory
+	(*NodeAddressChange)(nil),          // 5: sketchmix.v1.NodeAddressChange
+	(*SetRevocationListRequest)(nil),   // 6: sketchmix.v1.SetRevocationListRequest
+	(*SetRevocationListResponse)(nil),  // 7: sketchmix.v1.SetRevocationListResponse
+	(*GetRevisionRequest)(nil),         // 8: sketchmix.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),        // 9: sketchmix.v1.GetRevisionResponse
+	(*UpdateSettingsRequest)(nil),      // 10: sketchmix.v1.UpdateSettingsRequest
+	(*InviteRequest)(nil),              // 11: sketchmix.v1.InviteRequest
+	(*InviteResponse)(nil),             // 12: sketchmix.v1.InviteResponse
+	(*StudioReference)(nil),            // 13: sketchmix.v1.StudioReference
+	(*RevokeStudioResponse)(nil),       // 14: sketchmix.v1.RevokeStudioResponse
+	(*RegisterModelResponse)(nil),      // 15: sketchmix.v1.RegisterModelResponse
+	(*AuditEvent)(nil),                 // 16: sketchmix.v1.AuditEvent
+	(*ListAuditEventsRequest)(nil),     // 17: sketchmix.v1.ListAuditEventsRequest
+	(*ListAuditEventsResponse)(nil),    // 18: sketchmix.v1.ListAuditEventsResponse
+	(*GetOverviewRequest)(nil),         // 19: sketchmix.v1.GetOverviewRequest
+	(*Overview)(nil),                   // 20: sketchmix.v1.Overview
+	(*ManifestList)(nil),               // 21: sketchmix.v1.ManifestList
+	(*ListReceiptsResponse)(nil),       // 22: sketchmix.v1.ListReceiptsResponse
+	(*GetNodeStatusRequest)(nil),       // 23: sketchmix.v1.GetNodeStatusRequest
+	(*NodeAddress)(nil),                // 24: sketchmix.v1.NodeAddress
+	(*NodeStatus)(nil),                 // 25: sketchmix.v1.NodeStatus
+	(*ReplicaStatus)(nil),              // 26: sketchmix.v1.ReplicaStatus
+	(*ReplicaMember)(nil),              // 27: sketchmix.v1.ReplicaMember
+	(*OverrideRecoveryRequest)(nil),    // 28: sketchmix.v1.OverrideRecoveryRequest
+	(*OverrideRecoveryResponse)(nil),   // 29: sketchmix.v1.OverrideRecoveryResponse
+	(*AddNodeRequest)(nil),             // 30: sketchmix.v1.AddNodeRequest
+	(*RemoveNodeRequest)(nil),          // 31: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 32: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 33: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 34: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 35: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 36: sketchmix.v1.GetBackupResponse
+	nil,                                // 37: sketchmix.v1.Roster.HistoriesEntry
+	nil,                                // 38: sketchmix.v1.Overview.EndedMixCountsEntry
+	(*Studio)(nil),                     // 39: sketchmix.v1.Studio
+	(*Settings)(nil),                   // 40: sketchmix.v1.Settings
+	(*Mix)(nil),                        // 41: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 42: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 43: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 44: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 45: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 46: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 47: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 48: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	35, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
-	36, // 1: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
-	0,  // 2: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	36, // 3: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
-	13, // 4: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	35, // 5: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	37, // 6: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	34, // 7: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	36, // 8: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	38, // 9: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
-	21, // 10: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	37, // 11: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	38, // 12: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	39, // 13: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
-	21, // 14: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
-	23, // 15: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
-	24, // 16: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	21, // 17: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	5,  // 18: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	8,  // 19: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	10, // 20: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 21: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	7,  // 22: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	40, // 23: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	16, // 24: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	41, // 25: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	42, // 26: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	14, // 27: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	20, // 28: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	27, // 29: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	28, // 30: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	25, // 31: sketchmix.v1.AdminService.OverrideRecovery:input_type -> sketchmix.v1.OverrideRecoveryRequest
-	30, // 32: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	32, // 33: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 34: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	3,  // 35: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	6,  // 36: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	9,  // 37: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	11, // 38: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	43, // 39: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	36, // 40: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	12, // 41: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	17, // 42: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	44, // 43: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	19, // 44: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	15, // 45: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	22, // 46: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	29, // 47: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	29, // 48: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	26, // 49: sketchmix.v1.AdminService.OverrideRecovery:output_type -> sketchmix.v1.OverrideRecoveryResponse
-	31, // 50: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	33, // 51: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 52: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	4,  // 53: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	36, // [36:54] is the sub-list for method output_type
-	18, // [18:36] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	39, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
+	3,  // 1: sketchmix.v1.Roster.merged_rosters:type_name -> sketchmix.v1.RosterPosition
+	37, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
+	24, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
+	5,  // 4: sketchmix.v1.Roster.address_changes:type_name -> sketchmix.v1.NodeAddressChange
+	24, // 5: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
+	24, // 6: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
+	40, // 7: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	0,  // 8: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
+	40, // 9: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	16, // 10: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
+	39, // 11: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	41, // 12: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	38, // 13: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	40, // 14: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	42, // 15: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	24, // 16: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
+	41, // 17: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	42, // 18: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	43, // 19: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	24, // 20: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
+	26, // 21: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
+	27, // 22: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
+	24, // 23: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	4,  // 24: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
+	8,  // 25: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	11, // 26: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	13, // 27: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	13, // 28: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 29: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	44, // 30: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	19, // 31: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	45, // 32: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	46, // 33: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 34: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	23, // 35: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	30, // 36: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	31, // 37: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	28, // 38: sketchmix.v1.AdminService.OverrideRecovery:input_type -> sketchmix.v1.OverrideRecoveryRequest
+	33, // 39: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	35, // 40: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 41: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 42: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 43: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 44: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 45: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	47, // 46: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	40, // 47: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 48: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 49: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	48, // 50: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	22, // 51: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 52: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	25, // 53: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	32, // 54: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	32, // 55: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	29, // 56: sketchmix.v1.AdminService.OverrideRecovery:output_type -> sketchmix.v1.OverrideRecoveryResponse
+	34, // 57: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	36, // 58: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 59: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 60: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	43, // [43:61] is the sub-list for method output_type
+	25, // [25:43] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }
@@ -2285,7 +2603,7 @@ func file_api_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,6 +72,11 @@ func ComputeTag(sharing *apiv1.Sharing, style string) string {
 	return hex.EncodeToString(hash[:8])
 }
 
+// MergeRestoredSharing returns the consent of a studio of which a cluster's restore has found two records of unknown order.
+func MergeRestoredSharing(first, second *apiv1.Sharing) *apiv1.Sharing {
+	return intersectSharing(first, second)
+}
+
 // intersectSharing returns what both consents allow, in a canonical form.
 func intersectSharing(first, second *apiv1.Sharing) *apiv1.Sharing {
 	common := &apiv1.Sharing{ForbidsPrivateRequests: first.GetForbidsPrivateRequests() || second.GetForbidsPrivateRequests()}

@@ -74,7 +74,9 @@ func TestOfflineBackupIncludesTheUncommittedEntriesAndChangesNoFile(t *testing.T
 
 	expected := readAllFiles(t, options.FS, options.Directory)
 	var backup bytes.Buffer
-	movePeer := func(peer protocol.Peer) protocol.Peer { return protocol.Peer{Name: peer.Name, ClientAddress: "moved:1"} }
+	movePeer := func(peer protocol.Peer) protocol.Peer {
+		return protocol.Peer{Name: peer.Name, ClientAddress: "moved:1"}
+	}
 	lastIndex, err := WriteOfflineBackup(options, testName, &deferringMachine{}, movePeer, &backup)
 	require.NoError(t, err)
 	require.EqualValues(t, 10, lastIndex)
