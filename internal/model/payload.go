@@ -100,6 +100,8 @@ const (
 	checkpointPayload payloadKind = iota
 	// deltaPayload is within the norm bounds.
 	deltaPayload
+	// measuredDeltaPayload has passed MeasureDelta. Its norms are not checked again, so it can be decoded in segments.
+	measuredDeltaPayload
 	// updatePayload has values below maxMagnitude. Rounding can carry it over a norm bound.
 	updatePayload
 	// residualPayload has the limits of updatePayload, and may have residualFormatVersion.

@@ -71,3 +71,18 @@ func (l *Layout) FindPhase(baseVersion uint32) uint32 {
 func (l *Layout) IsLastOfPhase(baseVersion uint32) bool {
 	return baseVersion+1 >= l.GetRoundCount() || l.FindPhase(baseVersion+1) != l.FindPhase(baseVersion)
 }
+
+// CountSharedWeights returns the size of all averaged tensors, which is that of the vector in which an update is computed.
+func (l *Layout) CountSharedWeights() int { return l.shared.vectorSize }
+
+// CountCheckpointWeights returns the most weights that a checkpoint of a mix with this plan encodes.
+func (l *Layout) CountCheckpointWeights(memberCount int) int {
+	weightCount := l.shared.vectorSize
+	if l.manifest.GetMomentumPermille() > 0 {
+		weightCount *= 2
+	}
+	if !l.isSealed {
+		weightCount += memberCount * l.row.vectorSize
+	}
+	return weightCount
+}

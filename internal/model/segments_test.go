@@ -34,3 +34,23 @@ func TestUpdateDoesNotDependOnItsSegments(t *testing.T) {
 		}
 	}
 }
+
+func TestDeltasAtTheNormBoundOfSeveralSegmentedTensorsAreAveraged(t *testing.T) {
+	size, manifest := 2*segmentSize+5, newTrunkManifest(1, 1130, 3)
+	manifest.Tensors, manifest.Phases[0].Tensors = manifest.Tensors[1:], []string{"first", "second", "third"}
+	for _, name := range manifest.Phases[0].Tensors {
+		tensor := newTestTensor(name, apiv1.TensorKind_TENSOR_KIND_AVERAGED, 1130, uint32(size))
+		tensor.MaxDeltaNorm = 1 << (testFractionBits + 1)
+		manifest.Tensors = append(manifest.Tensors, tensor)
+	}
+	layout := newZeroLayout(t, manifest)
+	payload := encodeValues(t, layout, 0, generateNormalValues(3*size, 1, 1), apiv1.MaxBudgetBytes)
+	update, _, err := layout.NewAverager(apiv1.MaxBudgetBytes).AverageRound([][]byte{payload, payload})
+	require.NoError(t, err)
+
+	defer func(original int) { segmentSize = original }(segmentSize)
+	segmentSize *= 3
+	expected, _, err := layout.NewAverager(apiv1.MaxBudgetBytes).AverageRound([][]byte{payload, payload})
+	require.NoError(t, err)
+	require.Equal(t, expected, update)
+}

@@ -124,7 +124,7 @@ func (s *tensorSet) computeMean(vector []int32, round Round) ([]uint64, error) {
 		decoders[0].stepCodes = make([]int, len(s.tensors))
 	}
 	for i := 0; i < len(round.Payloads) && refusal == nil; i++ {
-		decoders[1+i], refusal = s.readHeader(round.Payloads[i], deltaPayload)
+		decoders[1+i], refusal = s.readHeader(round.Payloads[i], measuredDeltaPayload)
 	}
 	err, squareSums := hideRefusal(refusal), make([]uint64, len(s.tensors))
 	for tensorIndex := 0; tensorIndex < len(s.tensors) && err == nil; tensorIndex++ {

@@ -1,6 +1,9 @@
 // Package kv is the storage interface between the state machine and the replica that persists it.
 package kv
 
+// MaxValueBytes is the size of the largest value that a store accepts.
+const MaxValueBytes = 256 << 20
+
 // Reader reads an ordered key-value store.
 type Reader interface {
 	// Get returns the value of key, or nil if it is absent. The caller must not modify the result.

@@ -19,6 +19,8 @@ const (
 	versionChunkBytes = 8 << 10
 	// modelChunkBytes is larger, because each chunk of a model takes a round trip.
 	modelChunkBytes = 32 << 10
+	// maxDownloadReadCount is small, because the read of a model holds up to three copies of 64 MiB.
+	maxDownloadReadCount = 4
 )
 
 // splitMessage returns the chunks of message that follow held, or all of them if held is a part of another message.
@@ -38,9 +40,24 @@ func splitMessage(
 	return chunks, err
 }
 
-// reserveDownload accounts for message until the returned function is called.
-func (s *Server) reserveDownload(ctx context.Context, message proto.Message) (func(), error) {
-	owner, sizeBytes := getCall(ctx).studio, proto.Size(message)
+// readDownload fills response with read, and accounts for it until the returned function is called. It refuses a studio
+// that is at its limit before the read.
+func (s *Server) readDownload(
+	ctx context.Context, response proto.Message, read func(*state.Machine, kv.Reader) error,
+) (func(), error) {
+	if err := s.downloadReadSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.downloadReadSlots.Release(1)
+	owner := getCall(ctx).studio
+	if refusal := s.downloadPool.reserveBytes(owner, 0); refusal != nil {
+		return nil, refusal
+	}
+	// A reload since the linearizable wait has cancelled ctx, and invalidates the result.
+	if err := cmp.Or(s.stateMachine.View(read), ctx.Err()); err != nil {
+		return nil, err
+	}
+	sizeBytes := proto.Size(response)
 	if refusal := s.downloadPool.reserveBytes(owner, sizeBytes); refusal != nil {
 		return nil, refusal
 	}
@@ -50,22 +67,22 @@ func (s *Server) reserveDownload(ctx context.Context, message proto.Message) (fu
 func (s *service) GetModel(
 	ctx context.Context, request *connect.Request[apiv1.GetModelRequest],
 ) (*connect.Response[apiv1.GetModelResponse], error) {
-	return serveRead(ctx, s, func(machine *state.Machine, store kv.Reader, _ string, response *apiv1.GetModelResponse) (err error) {
-		readModel := func() (*apiv1.Model, error) { return machine.GetModel(store, request.Msg.GetName()) }
-		if held := request.Msg.GetResume(); held != nil {
-			response.Chunk, err = s.modelChunks.getNextChunk(request.Msg.GetName(), held, readModel)
-		} else {
-			response.Model, err = readModel()
-		}
-		if err != nil {
+	response, err := new(apiv1.GetModelResponse), s.waitLinearizable(ctx)
+	if err == nil {
+		getCall(ctx).onFinish, err = s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) (err error) {
+			readModel := func() (*apiv1.Model, error) { return machine.GetModel(store, request.Msg.GetName()) }
+			if held := request.Msg.GetResume(); held != nil {
+				response.Chunk, err = s.modelChunks.getNextChunk(request.Msg.GetName(), held, readModel)
+			} else {
+				response.Model, err = readModel()
+			}
 			return err
-		}
-		release, err := s.reserveDownload(ctx, response)
-		if err == nil {
-			getCall(ctx).onFinish = release
-		}
-		return err
-	})
+		})
+	}
+	if err != nil {
+		return nil, s.encodeError(ctx, err)
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (s *service) GetVersions(
@@ -99,7 +116,7 @@ func (s *Server) sendVersions(
 	lastVersion := min(latest, cmp.Or(request.GetLastVersion(), latest))
 	for sent := after.GetVersion(); sent < lastVersion; {
 		response := new(apiv1.GetVersionsResponse)
-		err := s.stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+		release, err := s.readDownload(ctx, response, func(machine *state.Machine, store kv.Reader) (err error) {
 			response.Checkpoint, err = machine.GetMergedCheckpoint(store, caller, after.GetMix(), sent)
 			if err != nil || response.Checkpoint != nil && response.Checkpoint.GetReceipt().GetVersion() <= lastVersion {
 				return err
@@ -110,18 +127,15 @@ func (s *Server) sendVersions(
 			}
 			return err
 		})
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err != nil {
 			return err
 		}
 		next := max(response.GetVersion().GetReceipt().GetVersion(), response.GetCheckpoint().GetReceipt().GetVersion())
 		if next <= sent {
-			return fmt.Errorf("mix %d has neither version %d nor a checkpoint that includes it", after.GetMix(), sent+1)
+			err = fmt.Errorf("mix %d has neither version %d nor a checkpoint that includes it", after.GetMix(), sent+1)
+		} else {
+			err = sendVersion(send, response, request.GetResume())
 		}
-		release, err := s.reserveDownload(ctx, response)
-		if err != nil {
-			return err
-		}
-		err = sendVersion(send, response, request.GetResume())
 		if release(); err != nil {
 			return err
 		}

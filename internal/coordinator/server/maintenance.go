@@ -39,6 +39,9 @@ func (s *Server) Run(ctx context.Context) error {
 			raise := &statepb.Command_RaiseLevel{RaiseLevel: &statepb.RaiseLevel{Level: apiv1.MaxFeatureLevel}}
 			s.proposeInBackground(&statepb.Command{Operation: raise})
 		}
+		if loadCount := s.directory.loadCount.Load(); status.CanServe && loadCount != s.synchronizedLoadCount.Load() {
+			s.synchronizeTimers(loadCount)
+		}
 		if status.IsLeader && (step%state.TickInterval == 0 || !s.CanServe()) { // The first tick dates the first records.
 			s.proposeTick(status.Term)
 		}
@@ -52,6 +55,20 @@ func (s *Server) Run(ctx context.Context) error {
 			s.setCanServe(false)
 			return nil
 		}
+	}
+}
+
+// synchronizeTimers makes the timers that the loaded state lacks equal on all nodes, which matters at feature level 2.
+// An empty change of the settings resets them in every release, and has no other effect.
+func (s *Server) synchronizeTimers(loadCount uint64) {
+	s.synchronizedLoadCount.Store(loadCount)
+	if s.directory.featureLevel.Load() == 2 {
+		command := &statepb.Command{Operation: &statepb.Command_UpdateSettings{UpdateSettings: &apiv1.Settings{}}}
+		s.proposeAndNotify(command, func(err error) {
+			if err != nil {
+				s.synchronizedLoadCount.Store(0)
+			}
+		})
 	}
 }
 
@@ -112,18 +129,18 @@ func (s *Server) proposeTick(term uint64) {
 		return
 	}
 	tick := &statepb.Tick{Term: term, MonotonicMs: uint64(time.Since(s.startTime).Milliseconds()), UnixMs: time.Now().UnixMilli()}
-	s.proposeAndNotify(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}}, func() {
+	s.proposeAndNotify(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}}, func(error) {
 		s.pendingTickTerm.CompareAndSwap(term, 0)
 	})
 }
 
 // proposeInBackground ignores a failure, because a later command or an expiry replaces a lost one.
 func (s *Server) proposeInBackground(command *statepb.Command) {
-	s.proposeAndNotify(command, func() {})
+	s.proposeAndNotify(command, func(error) {})
 }
 
 // proposeAndNotify calls onDone when the proposal has been applied or has failed.
-func (s *Server) proposeAndNotify(command *statepb.Command, onDone func()) {
+func (s *Server) proposeAndNotify(command *statepb.Command, onDone func(error)) {
 	proposalTime := time.Now()
 	encoded, err := proto.Marshal(command)
 	if err == nil {
@@ -134,12 +151,12 @@ func (s *Server) proposeAndNotify(command *statepb.Command, onDone func()) {
 					s.lastAppliedPromptly.Store(s.lastApplied.Load())
 				}
 			}
-			onDone()
+			onDone(err)
 		})
 	}
 	if err != nil {
 		s.logger.Debug("a periodic proposal was not accepted", "error", err)
-		onDone()
+		onDone(err)
 	}
 }
 

@@ -67,11 +67,15 @@ type Server struct {
 	modelChunks                        modelChunkCache
 	// validationSlots and proposedBodyBytes queue the large deltas that have arrived.
 	validationSlots, proposedBodyBytes *semaphore.Weighted
+	// downloadReadSlots bounds the responses that have been read but are not yet counted in downloadPool.
+	downloadReadSlots *semaphore.Weighted
 
 	// lastApplied is when a proposal of this node was last applied, in nanoseconds since startTime; 0 before the first.
 	lastApplied atomic.Int64
 	// lastAppliedPromptly is the same for periodic proposals that took less than half of stallTimeout.
 	lastAppliedPromptly atomic.Int64
+	// synchronizedLoadCount is the directory's loadCount at the last synchronizeTimers.
+	synchronizedLoadCount atomic.Uint64
 	// pendingTickTerm is the term of the tick in flight, or 0.
 	pendingTickTerm atomic.Uint64
 	canServe        atomic.Bool
@@ -93,6 +97,7 @@ func New(config Config) *Server {
 		downloadPool:      newMemoryPool("downloads", 4<<20, 256<<20),
 		validationSlots:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		proposedBodyBytes: semaphore.NewWeighted(maxProposedBodyBytes),
+		downloadReadSlots: semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0), maxDownloadReadCount))),
 	}
 	server.metrics = newMetrics(config.Registerer, server)
 	return server

@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -46,13 +45,10 @@ func (m *StateMachine) Load(store kv.Reader) error {
 // Apply implements replica.StateMachine. Each result is a state.Result.
 func (m *StateMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() error) ([]any, error) {
 	commands := make([]*statepb.Command, len(encoded))
-	err := parallel.RunRanges(len(encoded), commandsPerWorker, func(index int) (err error) {
-		commands[index], err = state.DecodeCommand(encoded[index])
-		return err
+	_ = parallel.RunRanges(len(encoded), commandsPerWorker, func(index int) error {
+		commands[index], _ = state.DecodeCommand(encoded[index]) // Every node refuses an entry that does not decode.
+		return nil
 	})
-	if err != nil {
-		return nil, fmt.Errorf("decode a command of the log: %w", err)
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	results, changes, err := m.machine.Apply(batch, commands)

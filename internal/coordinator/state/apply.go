@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -53,33 +51,18 @@ type transaction struct {
 	// queuedUpdates wait for startQueuedUpdates, and have queuedWeightCount weights.
 	queuedUpdates     []*pendingUpdate
 	queuedWeightCount int
+	// committedWeightCount is the arithmetic that the current command has caused. See admitCommit.
+	committedWeightCount int
+	// hasPostponedCommit tells advanceMix that admitCommit has refused its mix.
+	hasPostponedCommit bool
 	// prefetchSum keeps the compiler from removing the loads of prefetchMixes. Nothing reads it.
 	prefetchSum uint64
 	// err is the first storage or encoding error.
 	err error
 }
 
-// EncodeCommand refuses a string that is not UTF-8, on which DecodeCommand would stop every node. The faster MarshalVT
-// omits that check, which an upload does not need: its only string is an enrolled studio's ID.
-func EncodeCommand(command *statepb.Command) ([]byte, error) {
-	if command.GetUpload() != nil {
-		return command.MarshalVT()
-	}
-	return proto.Marshal(command)
-}
-
-// DecodeCommand decodes an entry of the log. An upload aliases data, because Apply keeps no part of it in memory.
-func DecodeCommand(data []byte) (*statepb.Command, error) {
-	command := new(statepb.Command)
-	err := command.UnmarshalVTUnsafe(data)
-	if command.GetUpload() == nil {
-		command = new(statepb.Command)
-		err = proto.Unmarshal(data, command)
-	}
-	return command, err
-}
-
 // Apply applies commands in order and writes their effects to batch. After an error the machine must be discarded.
+// A nil command stands for an entry that does not decode, and is refused.
 func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, Changes, error) {
 	t := &transaction{Machine: m, batch: batch}
 	results := make([]Result, len(commands))
@@ -87,7 +70,11 @@ func (m *Machine) Apply(batch kv.Batch, commands []*statepb.Command) ([]Result, 
 		if index%prefetchCount == 0 {
 			t.prefetchMixes(commands[index:min(index+prefetchCount, len(commands))])
 		}
-		t.commandIndex, t.administrator = index, command.Administrator
+		if command == nil {
+			results[index].Refusal = newUndecodableRefusal()
+			continue
+		}
+		t.commandIndex, t.administrator, t.committedWeightCount = index, command.Administrator, 0
 		err := t.applyAtRevision(command, &results[index])
 		if results[index].Refusal = apiv1.FindRefusal(err); results[index].Refusal == nil {
 			t.recordError(err)

@@ -37,6 +37,7 @@ func (t *transaction) applyTick(tick *statepb.Tick) {
 			t.setPresenceFlag(member, &member.Studio.IsOnline, false)
 		}
 	}
+	t.failUncomputableMixes()
 	t.advanceDueMixes()
 	t.sweepExpiredMixes()
 	if t.hasLevel2() {

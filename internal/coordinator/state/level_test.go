@@ -23,8 +23,13 @@ import (
 
 // Each line of the file is the digest of the store that commit 1dd2685 computed from a log, and then that log, in
 // hexadecimal. The logs include fields that only feature level 2 knows.
-func TestLevel1LogsReplayBitForBit(t *testing.T) {
-	file, err := os.Open("testdata/level-1-logs.gz")
+func TestLevel1LogsReplayBitForBit(t *testing.T) { requireReplayedLogs(t, "testdata/level-1-logs.gz") }
+
+// The same for commit 178d49d, with logs of runRandomWorkload and runLateWorkload.
+func TestLevel2LogsReplayBitForBit(t *testing.T) { requireReplayedLogs(t, "testdata/level-2-logs.gz") }
+
+func requireReplayedLogs(t *testing.T, path string) {
+	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	reader, err := gzip.NewReader(file)

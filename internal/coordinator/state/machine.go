@@ -42,7 +42,8 @@ type mixEntry struct {
 	pendingVersion *pendingVersion
 	// isDirty and isChanged record markDirty and markChanged. isChanged is false between batches.
 	isDirty, isChanged bool
-	// idleUntilMs is a logical time before which a tick cannot change the mix. It is not stored, and 0 is always correct.
+	// idleUntilMs is a logical time before which a tick cannot change the mix. It is not stored, and 0 is correct
+	// except for the mixes of restoreTimers.
 	idleUntilMs uint64
 }
 
@@ -70,6 +71,7 @@ func Load(store kv.Reader) (*Machine, error) {
 			return nil, err
 		}
 	}
+	machine.restoreTimers()
 	return machine, nil
 }
 

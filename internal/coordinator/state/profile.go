@@ -83,15 +83,15 @@ func (m *Machine) ListPartners(store kv.Reader, viewer string) (*apiv1.ListPartn
 }
 
 func listSharedStyles(profile *apiv1.StudioProfile, sharing *apiv1.Sharing, viewer string) (shared []*apiv1.StyleProfile) {
+	described := map[string]*apiv1.StyleProfile{}
+	for _, style := range slices.Backward(profile.Styles) {
+		described[style.Style] = style
+	}
 	for _, named := range append([]*apiv1.StyleSharing{{Sharing: sharing}}, sharing.GetStyles()...) {
 		if !named.Sharing.IsSharedWith(viewer) {
 			continue
 		}
-		style := &apiv1.StyleProfile{Style: named.Style}
-		hasName := func(other *apiv1.StyleProfile) bool { return other.Style == named.Style }
-		if index := slices.IndexFunc(profile.Styles, hasName); index >= 0 {
-			style = profile.Styles[index]
-		}
+		style := cmp.Or(described[named.Style], &apiv1.StyleProfile{Style: named.Style})
 		style.RequiresApproval = named.Sharing.RequiresApproval
 		shared = append(shared, style)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -96,10 +97,60 @@ func runSkippingWorkload(t *rapid.T) *fixture {
 	return f
 }
 
+// runLateWorkload lets time pass while members skip, pause, disconnect and miss rounds, in more mixes than may run at once.
+func runLateWorkload(t *rapid.T, level uint32) *fixture {
+	f, members := newFixture(t, 8, rapid.Uint32Range(0, 1).Draw(t, "row round count")), studioIDs[:5]
+	f.requireApplied(newRaiseLevel(level))
+	f.requireApplied(newSettings(&apiv1.Settings{MaxConcurrentMixCount: 2}))
+	const mixCount = 4
+	for index := range mixCount {
+		partners := rapid.Permutation(members[1:]).Draw(t, "partners")[:2+index%3]
+		command := newCreate(fmt.Sprint("late-", index), append([]string{"a"}, partners...)...)
+		command.GetCreateMix().HeadKey = []byte{1}
+		f.requireApplied(command)
+	}
+	// Uniform choices reach a late member with a standing skip, which rapid's bias towards small values rarely does.
+	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+	var pauses []*statepb.Command
+	for range 80 {
+		studio, mix := members[random.IntN(len(members))], 1+random.Uint64N(mixCount)
+		switch random.IntN(12) {
+		case 0, 1, 2:
+			skip := f.newSkip(studio, mix)
+			skip.GetSkip().RoundCount, skip.GetSkip().RoundCostUs = 8, 50_000
+			f.applyCommand(skip)
+		case 3:
+			f.connectStudio(studio, random.Uint32N(4)*1000)
+		case 4:
+			f.applyCommand(newPause(studio, mix, "paused"))
+			pauses = append(pauses, newPause(studio, mix, ""))
+		case 5:
+			for ; len(pauses) > 0; pauses = pauses[1:] {
+				f.applyCommand(pauses[0])
+			}
+		case 6:
+			if random.IntN(4) == 0 {
+				delete(f.backlogs, studio)
+			}
+		case 7, 8:
+			f.advanceTime(time.Duration(1+random.IntN(3)) * time.Second)
+		default:
+			for _, other := range slices.DeleteFunc(slices.Clone(members), func(other string) bool { return other == studio }) {
+				f.applyCommand(f.newUpload(other, mix, 1))
+			}
+		}
+	}
+	for _, resumption := range pauses {
+		f.applyCommand(resumption)
+	}
+	return f
+}
+
 // checkWorkloads checks a property after each kind of random workload.
 func checkWorkloads(t *testing.T, checkProperty func(*rapid.T, *fixture)) {
 	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runRandomWorkload(t, apiv1.MaxFeatureLevel)) })
 	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runSkippingWorkload(t)) })
+	rapid.Check(t, func(t *rapid.T) { checkProperty(t, runLateWorkload(t, apiv1.MaxFeatureLevel)) })
 }
 
 // deliverExpectedDeltas does what cooperating agents would do for the mix's open round.

@@ -21,6 +21,10 @@ func (mix *mixEntry) isAvailable(index int) bool {
 		!mix.getMemberRecord(index).GetIsOverdue()
 }
 
+func (mix *mixEntry) isStalled(index int) bool {
+	return mix.studios[index].Studio.IsStalled || mix.getMemberRecord(index).GetIsOverdue()
+}
+
 func (mix *mixEntry) hasOpenRound() bool {
 	return mix.Status.Round > 0 && !mix.Status.HasFinishedRounds && !mix.Status.State.IsFinal()
 }
@@ -115,7 +119,7 @@ func (t *transaction) setMemberStatus(mix *mixEntry, index int, role apiv1.Membe
 	setField(t, mix, &member.Role, role)
 	setField(t, mix, &member.IsAwaited, isAwaited)
 	setField(t, mix, &member.IsOffline, !presence.IsOnline)
-	setField(t, mix, &member.IsStalled, presence.IsStalled || mix.getMemberRecord(index).GetIsOverdue())
+	setField(t, mix, &member.IsStalled, mix.isStalled(index))
 	t.updateAbsence(mix, index)
 }
 

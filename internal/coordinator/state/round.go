@@ -13,7 +13,9 @@ import (
 func (t *transaction) advanceMix(mix *mixEntry) {
 	for !mix.Status.State.IsFinal() && t.makeTransition(mix) {
 	}
-	mix.idleUntilMs = t.findNextTimer(mix)
+	if mix.idleUntilMs = t.findNextTimer(mix); t.hasPostponedCommit {
+		mix.idleUntilMs, t.hasPostponedCommit = 0, false
+	}
 }
 
 // findNextTimer returns when the first timer of an advanced mix can expire. Progress only postpones a timer. Any other
@@ -72,6 +74,9 @@ func (t *transaction) makeTransition(mix *mixEntry) bool {
 	isOverdue := mix.HasDeadline && t.globals.NowMs >= t.computeDeadline(mix)
 	switch {
 	case deliveredCount >= mix.Status.Quorum && (isOverdue || mix.countRole(roleExpected) == 0):
+		if !t.admitCommit(mix) {
+			return false
+		}
 		mix.markLateMembers()
 		t.commitRound(mix)
 	case isOverdue:

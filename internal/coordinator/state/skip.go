@@ -77,16 +77,22 @@ func (t *transaction) trackSkipping(mix *mixEntry, index int, isSkipping bool) {
 	}
 }
 
+func (mix *mixEntry) isSkipping(index int) bool {
+	return mix.canContribute(index) && mix.Slots[index].HasAskedToSkip && !mix.hasDelivered(index)
+}
+
+// countPromptMembers counts the contributors that neither skip nor are late.
+func (mix *mixEntry) countPromptMembers() uint32 {
+	return mix.countMembers(func(index int) bool { return mix.canContribute(index) && !mix.isSkipping(index) && !mix.isLate(index) })
+}
+
 // revokeSkips recalls skipped members, the least loaded first, until the others form a quorum without a late member.
+// Below feature level 3 it counts a late member that it recalls, so that its next call recalls another. See restoreTimers.
 func (t *transaction) revokeSkips(mix *mixEntry) {
-	isSkipping := func(index int) bool { return mix.Slots[index].HasAskedToSkip && !mix.hasDelivered(index) }
-	count := mix.countMembers(func(index int) bool {
-		return mix.canContribute(index) && !isSkipping(index) && !mix.isLate(index)
-	})
-	for ; count < mix.Status.Quorum; count++ {
+	for count := mix.countPromptMembers(); count < mix.Status.Quorum; {
 		recalled, minLoadUs := -1, uint64(0)
 		for index := range mix.studios {
-			if !mix.canContribute(index) || !isSkipping(index) {
+			if !mix.isSkipping(index) {
 				continue
 			}
 			if loadUs := mix.estimateLoadUs(index); recalled < 0 || loadUs < minLoadUs {
@@ -98,6 +104,29 @@ func (t *transaction) revokeSkips(mix *mixEntry) {
 		}
 		mix.Slots[recalled].HasAskedToSkip = false
 		t.markDirty(mix)
+		if !t.HasLevel3() || !mix.isLate(recalled) {
+			count++
+		}
+	}
+}
+
+// restoreTimers keeps a loaded machine at feature level 2 from advancing a mix in which revokeSkips would recall another
+// member, because the running nodes leave that mix idle. It recomputes their timer, unless a change of presence has reset
+// it. journal/bug-restart-forks-state-after-skip.md lists what the records cannot tell.
+func (m *Machine) restoreTimers() {
+	if m.GetFeatureLevel() != 2 {
+		return
+	}
+	t := &transaction{Machine: m}
+	for _, mix := range m.liveMixes {
+		hasOutdatedPresence := func(index int) bool {
+			member, presence := mix.Status.Members[index], mix.studios[index].Studio
+			return member.IsOffline == presence.IsOnline || member.IsStalled != mix.isStalled(index)
+		}
+		if mix.hasOpenRound() && mix.countPromptMembers() < mix.Status.Quorum && mix.countMembers(mix.isSkipping) > 0 &&
+			mix.countMembers(hasOutdatedPresence) == 0 {
+			mix.idleUntilMs = t.findNextTimer(mix)
+		}
 	}
 }
 

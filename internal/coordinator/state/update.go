@@ -1,7 +1,10 @@
 package state
 
 import (
+	"context"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -10,6 +13,25 @@ import (
 
 // weightsPerWorker take about 400 µs to average, many times the cost of waking another core.
 const weightsPerWorker = 48_000
+
+// maxCommandWeightCount weights take about 0.2 s to average on one core.
+const maxCommandWeightCount = model.MaxWeightCount
+
+// vectorCapacity bounds the weights, of 4 bytes each, in the vectors of the updates that the process computes at once.
+var vectorCapacity = semaphore.NewWeighted(2 * model.MaxWeightCount)
+
+// admitCommit reports whether the current command may commit the mix's round. From feature level 3, one that lets many
+// rounds close, such as a tick, leaves those beyond maxCommandWeightCount to the following ticks.
+func (t *transaction) admitCommit(mix *mixEntry) bool {
+	if t.HasLevel3() && t.committedWeightCount >= maxCommandWeightCount {
+		t.hasPostponedCommit = true
+		return false
+	}
+	if !mix.layout.IsPerMember(mix.Status.Phase) {
+		t.committedWeightCount += mix.layout.CountSharedWeights()
+	}
+	return true
+}
 
 // pendingUpdate is the arithmetic of an averaged round. It shares no mutable state with the transaction, so other cores compute
 // it while the next commands are applied.
@@ -23,7 +45,8 @@ type pendingUpdate struct {
 
 	once                      sync.Once // guards the results below
 	payload, digest, residual []byte
-	err                       error
+	// err is an error of the store, and failure one that depends only on the inputs.
+	err, failure error
 }
 
 // inputBuffers is the memory for the inputs of one update.
@@ -74,6 +97,11 @@ func (u *pendingUpdate) waitForResult() error {
 }
 
 func (u *pendingUpdate) computeUpdate() (err error) {
+	weightCount := int64(u.layout.CountSharedWeights())
+	if err := vectorCapacity.Acquire(context.Background(), weightCount); err != nil {
+		return err
+	}
+	defer vectorCapacity.Release(weightCount)
 	buffers, round := inputBufferPool.Get().(*inputBuffers), u.round
 	defer inputBufferPool.Put(buffers)
 	round.Payloads = make([][]byte, len(u.readDeltas))
@@ -83,16 +111,16 @@ func (u *pendingUpdate) computeUpdate() (err error) {
 		}
 	}
 	if u.featureLevel < 2 {
-		u.payload, err = u.layout.AverageDeltas(u.layout.FindPhase(round.BaseVersion), round.Payloads, round.BudgetBytes)
-		return err
+		u.payload, u.failure = u.layout.AverageDeltas(u.layout.FindPhase(round.BaseVersion), round.Payloads, round.BudgetBytes)
+		return nil
 	}
 	if u.readResidual != nil {
 		if round.Residual, err = u.readResidual(&buffers.residual); err != nil {
 			return err
 		}
 	}
-	u.payload, u.residual, err = u.layout.ComputeUpdate(round)
-	return err
+	u.payload, u.residual, u.failure = u.layout.ComputeUpdate(round)
+	return nil
 }
 
 func (t *transaction) storeResidual(mix *mixEntry, update *pendingUpdate) {

@@ -2,7 +2,9 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -11,10 +13,13 @@ import (
 )
 
 const (
-	// MaxTailLength is the most updates that a mix stores after its checkpoint.
+	// MaxTailLength is the most updates that a mix stores after its checkpoint, if it has checkpoints.
 	MaxTailLength = 32
 	// minTailLength is the number of updates that stay when the older ones are folded into the checkpoint.
 	minTailLength = 8
+	// maxFoldedWeightCount weights take about 0.3 s to fold. Their checkpoint is as large as the 24 full-budget updates that
+	// it replaces.
+	maxFoldedWeightCount = 1 << 22
 )
 
 // pendingVersion is a committed round whose arithmetic is deferred, so that the mixes of a batch compute in parallel.
@@ -27,8 +32,8 @@ type pendingVersion struct {
 	receiptDigest                  uint64
 	// update is nil in a per-member phase.
 	update *pendingUpdate
-	// needsMergedUpdate is the result of mixEntry.needsMergedUpdate.
-	needsMergedUpdate bool
+	// needsMergedUpdate and needsCheckpoint each replay the versions since the checkpoint.
+	needsMergedUpdate, needsCheckpoint bool
 	// heads are the final heads of a sealed mix, which are stored outside the version.
 	heads []*apiv1.Row
 	// checkpoint is the new checkpoint, or nil if the version folds nothing.
@@ -41,7 +46,15 @@ func (t *transaction) scheduleVersion(mix *mixEntry, receipt *apiv1.Receipt) {
 	if mix.pendingVersion != nil {
 		t.finishVersions()
 	}
-	pending := &pendingVersion{mix: mix, version: &apiv1.Version{Receipt: receipt}, needsMergedUpdate: mix.needsMergedUpdate()}
+	pending := &pendingVersion{mix: mix, version: &apiv1.Version{Receipt: receipt}}
+	// From feature level 3, a large model keeps all its updates, because replaying them would stall every node at once.
+	if weightCount := mix.layout.CountCheckpointWeights(len(mix.studios)); !t.HasLevel3() || weightCount <= maxFoldedWeightCount {
+		pending.needsMergedUpdate = mix.needsMergedUpdate()
+		pending.needsCheckpoint = receipt.Version-mix.CheckpointVersion > MaxTailLength
+		if pending.needsMergedUpdate || pending.needsCheckpoint {
+			t.committedWeightCount += weightCount * int(min(receipt.Version-mix.CheckpointVersion, MaxTailLength)) / 2
+		}
+	}
 	pending.memberIndices = make([]int, 0, len(receipt.Contributions))
 	isPerMember := mix.layout.IsPerMember(receipt.Phase)
 	for _, contribution := range receipt.Contributions {
@@ -106,10 +119,13 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 		if err := p.update.waitForResult(); err != nil {
 			return fmt.Errorf("average round %d of mix %d: %w", receipt.Round, mix.Spec.Number, err)
 		}
+		if p.update.failure != nil {
+			p.recordFailure()
+		}
 		p.version.Update, receipt.UpdateDigest = p.update.payload, p.update.digest
 	}
 	if p.needsMergedUpdate {
-		if err := p.computeMergedUpdate(store); err != nil {
+		if err := p.absorbPayloadError(p.computeMergedUpdate(store)); err != nil {
 			return err
 		}
 	}
@@ -122,10 +138,40 @@ func (p *pendingVersion) computeVersion(store kv.Reader) (err error) {
 		return err
 	}
 	p.receiptDigest = computeShortDigest(p.encodedReceipt)
-	if p.encodedVersion, err = p.version.MarshalVT(); err != nil || receipt.Version-mix.CheckpointVersion <= MaxTailLength {
+	if p.encodedVersion, err = p.version.MarshalVT(); err != nil || !p.needsCheckpoint {
 		return err
 	}
-	return p.foldVersions(store)
+	return p.absorbPayloadError(p.foldVersions(store))
+}
+
+// recordFailure marks the mix for failUncomputableMixes. Ending it now would make the outcome depend on the batch.
+// The text omits the error, which may be that of any segment.
+func (p *pendingVersion) recordFailure() {
+	p.mix.Failure = cmp.Or(p.mix.Failure, fmt.Sprintf("version %d could not be computed", p.version.Receipt.Version))
+}
+
+// absorbPayloadError records a payload that the codec refuses as the mix's failure, and returns any other error.
+func (p *pendingVersion) absorbPayloadError(err error) error {
+	if apiv1.FindRefusal(err) == nil {
+		return err
+	}
+	p.recordFailure()
+	return nil
+}
+
+// failUncomputableMixes ends the mixes whose arithmetic has failed, as it has on every node.
+func (t *transaction) failUncomputableMixes() {
+	t.finishVersions()
+	var failed []*mixEntry
+	for _, live := range t.liveMixes {
+		if live.Failure != "" && !live.Status.State.IsFinal() {
+			failed = append(failed, live)
+		}
+	}
+	slices.SortFunc(failed, compareMixes)
+	for _, mix := range failed {
+		t.endMix(mix, apiv1.MixState_MIX_STATE_FAILED, mix.Failure+"; request the mix again")
+	}
 }
 
 // readWeights reads each version by its key. A scan would visit every version in the store's write buffer.
@@ -155,7 +201,11 @@ func (p *pendingVersion) foldVersions(store kv.Reader) error {
 	if err != nil {
 		return err
 	}
-	p.checkpoint = weights.EncodeCheckpoint()
+	checkpoint := weights.EncodeCheckpoint()
+	if checkpoint.SizeVT() > kv.MaxValueBytes {
+		return nil // The mix keeps its versions instead. This is possible only below feature level 3.
+	}
+	p.checkpoint = checkpoint
 	p.firstFoldedVersion, p.mix.CheckpointVersion = p.mix.CheckpointVersion+1, weights.GetVersion()
 	return nil
 }

@@ -114,9 +114,10 @@ func (t *transaction) pauseMixes(caller *studio, request *apiv1.PauseMixesReques
 	if err := checkLength("reason", len(request.Reason), maxReasonBytes); err != nil {
 		return err
 	}
+	reason := sanitizeText(request.Reason)
 	for _, number := range request.Mixes {
 		if mix := caller.liveMixes[number]; mix != nil && !mix.Status.State.IsFinal() {
-			setField(t, mix, &mix.Status.Members[mix.Spec.FindMember(caller.Studio.Id)].PauseReason, sanitizeText(request.Reason))
+			setField(t, mix, &mix.Status.Members[mix.Spec.FindMember(caller.Studio.Id)].PauseReason, reason)
 			t.advanceMix(mix)
 		}
 	}

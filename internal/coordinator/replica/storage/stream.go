@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 )
 
 // A snapshot and a backup are the same stream, a copy of every key of a store:
@@ -23,7 +25,7 @@ const (
 	streamVersion = 1
 
 	maxKeyBytes       = 64 << 10
-	maxValueBytes     = 256 << 20
+	maxValueBytes     = kv.MaxValueBytes
 	streamBufferBytes = 256 << 10
 	loadBatchBytes    = 512 << 10
 )

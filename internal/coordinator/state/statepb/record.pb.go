@@ -464,7 +464,9 @@ type MixRecord struct {
 	// The nonzero norms of the phase's latest committed deltas, oldest first.
 	RecentNorms []uint64 `protobuf:"varint,12,rep,packed,name=recent_norms,json=recentNorms,proto3" json:"recent_norms,omitempty"`
 	// Nil below feature level 2.
-	Usage         *v1.MixUsage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage *v1.MixUsage `protobuf:"bytes,13,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Why a version could not be computed. The next tick fails the mix. Earlier releases stop at such a version.
+	Failure       string `protobuf:"bytes,14,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +590,13 @@ func (x *MixRecord) GetUsage() *v1.MixUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *MixRecord) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 // MemberRecord is a member's state that outlasts a round.
@@ -1014,7 +1023,7 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x17removed_key_fingerprint\x18\x06 \x01(\fR\x15removedKeyFingerprint\x12#\n" +
 	"\rstyle_holders\x18\a \x03(\tR\fstyleHolders\x127\n" +
 	"\x17administration_revision\x18\b \x01(\x04R\x16administrationRevision\x12\x1a\n" +
-	"\binstance\x18\t \x01(\x06R\binstance\"\xc3\x04\n" +
+	"\binstance\x18\t \x01(\x06R\binstance\"\xdd\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1029,7 +1038,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	" \x03(\v2 .sketchmix.state.v1.MemberRecordR\rmemberRecords\x12 \n" +
 	"\tquorum_ms\x18\v \x01(\x04H\x00R\bquorumMs\x88\x01\x01\x12!\n" +
 	"\frecent_norms\x18\f \x03(\x04R\vrecentNorms\x12,\n" +
-	"\x05usage\x18\r \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usageB\f\n" +
+	"\x05usage\x18\r \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\x12\x18\n" +
+	"\afailure\x18\x0e \x01(\tR\afailureB\f\n" +
 	"\n" +
 	"_quorum_ms\"\xb9\x03\n" +
 	"\fMemberRecord\x12\x1b\n" +
