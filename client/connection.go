@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,8 +39,10 @@ const (
 type connection struct {
 	address string
 	// ctx ends when the connection has failed, with the reason as its cause.
-	ctx           context.Context
-	fail          context.CancelCauseFunc
+	ctx  context.Context
+	fail context.CancelCauseFunc
+	// closeSocket returns once the socket is closed.
+	closeSocket   func()
 	service       apiv1connect.CoordinatorServiceClient
 	http          *http.ClientConn
 	startTime     time.Time
@@ -72,9 +75,10 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 	}
 	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
 	socket = &countedSocket{Conn: socket, counts: &c.byteCounts}
+	conn.closeSocket = sync.OnceFunc(func() { _ = socket.Close() })
 	c.goroutines.Go(func() {
 		<-conn.ctx.Done()
-		_ = socket.Close()
+		conn.closeSocket()
 	})
 	if err := conn.performHandshake(ctx, &meteredSocket{Conn: socket, client: c, connection: conn}, c.config.TLS,
 		pingInterval); err != nil {
@@ -82,6 +86,22 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 		return nil, err
 	}
 	return conn, nil
+}
+
+// AbortConnection discards the bytes that wait in the connection's buffers, so that no part of an upload whose context has ended
+// is sent after it returns. All other calls continue on a new connection.
+func (c *Client) AbortConnection() {
+	var conn *connection
+	c.mutex.Lock()
+	if c.supervisor != nil {
+		conn = c.supervisor.connection
+	}
+	c.mutex.Unlock()
+	if conn != nil {
+		conn.isBroken.CompareAndSwap(false, conn.ctx.Err() == nil) // The node is not at fault, and may hold partial uploads.
+		conn.fail(errors.New("the connection was closed to discard an aborted upload"))
+		conn.closeSocket()
+	}
 }
 
 func (c *connection) performHandshake(

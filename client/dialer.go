@@ -19,9 +19,17 @@ import (
 
 var defaultProxyPorts = map[string]string{"http": "80", "https": "443"}
 
+// dialDirect returns a socket that discards its unsent bytes when it is closed or the process ends. The kernel would otherwise
+// go on to send an upload that was aborted.
 func dialDirect(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	return rpc.PaceSocket(socket), err
+	if err != nil {
+		return nil, err
+	}
+	if err := socket.(*net.TCPConn).SetLinger(0); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return rpc.PaceSocket(socket), nil
 }
 
 // ByteCounts are the bytes that passed through sockets.

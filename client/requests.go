@@ -27,6 +27,8 @@ type request struct {
 	digest []byte
 	skip   *apiv1.Skip
 	result chan *apiv1.Refusal
+	// ctx is the caller's. The request is not sent once it has ended.
+	ctx context.Context
 }
 
 func (r *request) getCostBytes() int { return len(r.upload.GetPayload()) + requestOverheadBytes }
@@ -91,7 +93,7 @@ func (q *requestQueue) takeBatch(limitBytes int) []*request {
 	defer q.mutex.Unlock()
 	var batch []*request
 	for ; len(q.unsentIDs) > 0 && limitBytes > 0; q.unsentIDs = q.unsentIDs[1:] {
-		if entry := q.pending[q.unsentIDs[0]]; entry != nil {
+		if entry := q.pending[q.unsentIDs[0]]; entry != nil && entry.ctx.Err() == nil {
 			batch = append(batch, entry)
 			limitBytes -= entry.getCostBytes()
 		}
@@ -125,6 +127,7 @@ func (c *Client) submitRequest(ctx context.Context, entry request) error {
 	c.pending.addCall()
 	defer c.pending.endCall(ctx)
 	supervisor := c.startSupervisor()
+	entry.ctx = ctx
 	costBytes := int64(entry.getCostBytes())
 	if c.requests.capacity.Acquire(ctx, costBytes) != nil {
 		return c.explainTimeout(ctx)

@@ -49,7 +49,12 @@ func (c *Client) uploadPayload(
 		offer: &apiv1.Offer{Header: header, SizeBytes: uint64(len(payload)), Digest: digest, ClientToken: c.token},
 	}
 	defer upload.releaseOfferSlot()
-	err := c.callWithFailover(ctx, upload.runAttempt)
+	err := c.callWithFailover(ctx, func(attemptCtx context.Context, conn *connection) error {
+		if err := ctx.Err(); err != nil {
+			return err // attemptCtx ends only some time after ctx.
+		}
+		return upload.runAttempt(attemptCtx, conn)
+	})
 	if refusal := apiv1.FindRefusal(err); err == nil || refusal != nil {
 		c.config.Observer.ObserveUploadResult(header, digest, refusal)
 	}

@@ -71,6 +71,7 @@ func checkJoinRequest(ctx context.Context, request enrollment.JoinRequest, argum
 func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string) (err error) {
 	request := o.request
 	request.Token, request.Home = strings.Join(arguments, ""), getHome(command)
+	request.MergeSharing = consent.MergeEnrolledSharing
 	request.ReportUnknownStudio = func(studio string) {
 		command.PrintErrf("Warning: --share-with names %s, which is neither a member nor invited. %s\n", studio, unknownStudioAdvice)
 	}

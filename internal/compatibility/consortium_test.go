@@ -25,6 +25,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/studio"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 // The stored data holds the node's addresses, so they are fixed. They never resolve: every connection is redirected.
@@ -107,8 +108,10 @@ func (n *runningNode) enrollStudio(id, home string) *pki.Credentials {
 	ctx := coordinatortest.NewContext(n.t)
 	invitation, err := n.admin.InviteAgain(ctx, id, time.Hour)
 	require.NoError(n.t, err)
-	credentials, err := enrollment.Join(ctx,
-		enrollment.JoinRequest{Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{Studios: studioIDs}, Dial: n.dialNode})
+	credentials, err := enrollment.Join(ctx, enrollment.JoinRequest{
+		Token: invitation.Token, Home: home, Sharing: &apiv1.Sharing{Studios: studioIDs}, Dial: n.dialNode,
+		MergeSharing: consent.MergeEnrolledSharing,
+	})
 	require.NoError(n.t, err)
 	return credentials
 }

@@ -25,6 +25,9 @@ type JoinRequest struct {
 	Token, Home string
 	// Sharing is the owner's consent. It has no default.
 	Sharing *apiv1.Sharing
+	// MergeSharing is consent.MergeEnrolledSharing, which code outside a studio must not import. Only a home that has joined
+	// before needs it.
+	MergeSharing func(home string, held, enrolled *apiv1.Sharing) (*apiv1.Sharing, error)
 	// DataDirectory holds the studio's photos and sketches. If it is empty, the home's earlier value is kept.
 	DataDirectory string
 	// AcceptsNewAuthority lets the token have another authority than the home, whose state it keeps.
@@ -54,8 +57,15 @@ func Join(ctx context.Context, request JoinRequest) (*pki.Credentials, error) {
 		return nil, err
 	}
 	// After a repeated enrollment, the home's consent may be newer than the coordinator's.
-	if !bytes.Equal(previousKey, credentials.GetIdentity().PublicKey) {
+	if profile.Sharing == nil {
 		profile.Sharing = response.GetSharing()
+	} else if !bytes.Equal(previousKey, credentials.GetIdentity().PublicKey) {
+		if request.MergeSharing == nil {
+			return nil, fmt.Errorf("home %q already has a consent, and JoinRequest.MergeSharing is nil", request.Home)
+		}
+		if profile.Sharing, err = request.MergeSharing(request.Home, profile.Sharing, response.GetSharing()); err != nil {
+			return nil, err
+		}
 	}
 	profile.Addresses = response.GetNodeAddresses()
 	if err := credentials.Save(request.Home, profile); err != nil {

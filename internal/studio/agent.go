@@ -123,9 +123,10 @@ func (a *Agent) openClient() error {
 func (a *Agent) openConsent() (err error) {
 	a.consent, err = consent.Open(consent.Config{
 		Home: a.config.Home, Credentials: a.credentials, Client: a.client, Logger: a.logger, BuildProfile: a.buildProfile,
+		PrepareChange: func(previous, next consent.State) error { return a.mixes.PrepareConsentChange(previous, next) },
 		OnChange: func() {
 			a.compute.Styles.HandleSharingChange()
-			a.mixes.ReconcileMixes()
+			a.mixes.EnforceOwnerDecisions()
 		},
 	})
 	return err

@@ -22,7 +22,7 @@ func (a *Agent) openCompute() (err error) {
 			a.mixes.ReconcileMixes()
 			a.consent.RequestPublication()
 		},
-		OnModelDisabled: func(name string) { a.mixes.LeaveModelMixes(name) },
+		OnModelDisabled: func(name string) error { return a.mixes.LeaveModelMixes(name) },
 	}
 	if a.config.SlotCount != 0 {
 		config.Limits.SlotCount = new(uint32(a.config.SlotCount))

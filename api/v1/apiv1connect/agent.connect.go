@@ -169,7 +169,7 @@ type AgentServiceClient interface {
 	// FinishMix drops the named members, so that the mix ends as PARTIAL.
 	FinishMix(context.Context, *connect.Request[v1.FinishMixRequest]) (*connect.Response[v1.LocalMix], error)
 	RenameMix(context.Context, *connect.Request[v1.RenameMixRequest]) (*connect.Response[v1.LocalMix], error)
-	// DeleteMix deletes an ended mix's generator and hides the mix.
+	// DeleteMix deletes an ended mix's generator and hides the mix. It waits up to 5 s for the coordinator to record that.
 	DeleteMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.EmptyResponse], error)
 	// ExportGenerator returns the generator as a safetensors file of at most 64 MiB.
 	ExportGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest]) (*connect.Response[v1.ExportGeneratorResponse], error)
@@ -831,7 +831,7 @@ type AgentServiceHandler interface {
 	// FinishMix drops the named members, so that the mix ends as PARTIAL.
 	FinishMix(context.Context, *connect.Request[v1.FinishMixRequest]) (*connect.Response[v1.LocalMix], error)
 	RenameMix(context.Context, *connect.Request[v1.RenameMixRequest]) (*connect.Response[v1.LocalMix], error)
-	// DeleteMix deletes an ended mix's generator and hides the mix.
+	// DeleteMix deletes an ended mix's generator and hides the mix. It waits up to 5 s for the coordinator to record that.
 	DeleteMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.EmptyResponse], error)
 	// ExportGenerator returns the generator as a safetensors file of at most 64 MiB.
 	ExportGenerator(context.Context, *connect.Request[v1.ExportGeneratorRequest]) (*connect.Response[v1.ExportGeneratorResponse], error)

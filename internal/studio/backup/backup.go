@@ -187,7 +187,7 @@ func installIdentity(staging, home string) (bool, error) {
 		return false, err
 	}
 	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
-	for _, pattern := range []string{"deleted-mixes.json", "own-styles.json", "revisions-*.json", "style-definitions.json"} {
+	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json", "style-definitions.json"} {
 		err = errors.Join(err, mergeFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
 	}
 	// A home that has kept its key has also kept its settings, and lacks a model's file because the model was disabled.

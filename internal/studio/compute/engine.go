@@ -59,7 +59,7 @@ type Config struct {
 	// OnChange is called on a goroutine of the engine when a style, a model or a result of ExplainDelay may have changed.
 	OnChange func()
 	// OnModelDisabled aborts the model's training and uploads before it returns.
-	OnModelDisabled func(name string)
+	OnModelDisabled func(name string) error
 }
 
 // Engine is a studio's compute. It is safe for concurrent use, and holds no lock that its methods for mixes take while it

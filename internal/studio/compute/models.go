@@ -96,6 +96,5 @@ func (e *Engine) DisableModel(name string) error {
 		return err
 	}
 	e.removeExternalModel(name)
-	e.config.OnModelDisabled(name)
-	return nil
+	return e.config.OnModelDisabled(name)
 }

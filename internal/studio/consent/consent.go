@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -15,13 +14,8 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
-	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
-
-// PendingSharingFile exists in the identity directory while the coordinator may not have the owner's latest consent. The
-// agent widens the coordinator's copy only then, so that an agent restored from an old backup cannot undo a withdrawal.
-const PendingSharingFile = "sharing-pending"
 
 // State is the owner's decision, which the agent enforces whatever the coordinator asks. It is immutable.
 type State struct {
@@ -36,8 +30,8 @@ type State struct {
 type Decision struct {
 	// Refusal, if set, is why the studio leaves the mix. The coordinator and the cohort read it.
 	Refusal string
-	// IsApprovalPending is set if the coordinator may have started the mix without the approval that the owner requires.
-	IsApprovalPending bool
+	// RequiresApproval is set if the studio takes part only with its owner's approval of this mix.
+	RequiresApproval bool
 }
 
 // DecideMix applies the consent of studio to a mix of which it is a member.
@@ -52,7 +46,7 @@ func (s State) DecideMix(studio string, spec *apiv1.MixSpec) Decision {
 	case isRequester:
 		return Decision{}
 	}
-	return Decision{IsApprovalPending: s.IsPending && style.GetRequiresApproval()}
+	return Decision{RequiresApproval: style.GetRequiresApproval()}
 }
 
 // Config holds the dependencies of a Registry.
@@ -61,6 +55,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	Client      *client.Client
 	Logger      *slog.Logger
+	// PrepareChange runs before next is stored. Its error prevents the change.
+	PrepareChange func(previous, next State) error
 	// OnChange aborts, before it returns, all training and uploads that DecideMix now forbids.
 	OnChange func()
 	// BuildProfile returns a new profile with the studio's models, its key, and the revisions of all its styles.
@@ -74,14 +70,10 @@ type Registry struct {
 	consentTrigger, profileTrigger chan struct{}
 	// published belongs to RunSynchronizationLoop. It is the profile last sent, or nil before the first synchronization.
 	published *apiv1.StudioProfile
-	// mutex orders the changes of state, of descriptions and of their files. Config.OnChange is called with it held.
+	// mutex orders the changes of state, of descriptions and of their files. Config's callbacks are called with it held.
 	mutex        sync.Mutex
 	state        atomic.Pointer[State]
 	descriptions atomic.Pointer[descriptions]
-}
-
-func getPendingSharingPath(home string) string {
-	return filepath.Join(pki.GetIdentityDirectory(home), PendingSharingFile)
 }
 
 // Open reads the consent from the studio's home.
@@ -105,14 +97,6 @@ func (r *Registry) readSharing() *apiv1.Sharing {
 	return &apiv1.Sharing{}
 }
 
-// StoreSharing stores an owner's decision in home, for the agent to send to the coordinator.
-func StoreSharing(home string, credentials *pki.Credentials, sharing *apiv1.Sharing) error {
-	if err := atomicfile.WriteFile(getPendingSharingPath(home), nil); err != nil {
-		return err
-	}
-	return credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing })
-}
-
 // GetState returns the current consent.
 func (r *Registry) GetState() State { return *r.state.Load() }
 
@@ -122,33 +106,49 @@ func (r *Registry) DecideMix(spec *apiv1.MixSpec) Decision {
 }
 
 // UpdateSharing applies update to a copy of the consent. Unless update fails, it stores and enforces the result, and has it
-// sent to the coordinator.
-func (r *Registry) UpdateSharing(update func(*apiv1.Sharing) error) error {
+// sent to the coordinator. Whatever update widens counts as the owner's choice, and so do the lists of statedStyles.
+func (r *Registry) UpdateSharing(update func(*apiv1.Sharing) error, statedStyles ...string) error {
+	return r.updateSharing(update, choices{Lists: statedStyles})
+}
+
+func (r *Registry) updateSharing(update func(*apiv1.Sharing) error, stated choices) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	sharing := proto.CloneOf(r.readSharing())
+	previous := r.readSharing()
+	sharing := proto.CloneOf(previous)
 	if err := update(sharing); err != nil {
 		return err
 	}
-	return r.storeConsent(sharing)
+	return r.storeConsent(sharing, stated.mergeChoices(findChoices(previous, sharing)))
 }
 
 // ReloadSharing adopts a consent that `studio join` has stored while the agent runs.
 func (r *Registry) ReloadSharing() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.reloadSharing()
+}
+
+// reloadSharing requires mutex.
+func (r *Registry) reloadSharing() error {
 	if stored := r.readSharing(); !proto.Equal(stored, r.GetState().Sharing) {
-		return r.storeConsent(stored)
+		return r.storeConsent(stored, choices{})
 	}
 	return nil
 }
 
 // storeConsent requires mutex.
-func (r *Registry) storeConsent(sharing *apiv1.Sharing) error {
-	if err := StoreSharing(r.config.Home, r.config.Credentials, sharing); err != nil {
+func (r *Registry) storeConsent(sharing *apiv1.Sharing, added choices) error {
+	next := State{Sharing: sharing, IsPending: true}
+	err := r.config.PrepareChange(r.GetState(), next)
+	if err == nil {
+		err = storeSharing(r.config.Home, r.config.Credentials, sharing, added)
+	}
+	if err != nil {
+		r.config.OnChange() // PrepareChange may have left mixes.
 		return err
 	}
-	r.applyConsent(State{Sharing: sharing, IsPending: true})
+	r.applyConsent(next)
 	r.RequestSynchronization()
 	return nil
 }

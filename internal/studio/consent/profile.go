@@ -78,10 +78,10 @@ func (r *Registry) UpdatePolicy(change *apiv1.StudioPolicy) error {
 	if change.ForbidsUnsharedRequests == nil {
 		return nil
 	}
-	return r.UpdateSharing(func(sharing *apiv1.Sharing) error {
+	return r.updateSharing(func(sharing *apiv1.Sharing) error {
 		sharing.ForbidsPrivateRequests = change.GetForbidsUnsharedRequests()
 		return nil
-	})
+	}, choices{Policy: !change.GetForbidsUnsharedRequests()})
 }
 
 func (r *Registry) updateDescriptions(change *apiv1.StudioPolicy) error {

@@ -2,10 +2,7 @@ package consent
 
 import (
 	"context"
-	"os"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -48,13 +45,10 @@ func (r *Registry) WaitForConfirmation(ctx context.Context) bool {
 	return !state.IsPending
 }
 
-// synchronizeConsent leaves the agent and the coordinator with one consent. Without a pending change, the two differ only
-// if one was restored from a backup. Either may be the outdated one, so both get what both allow.
+// synchronizeConsent leaves the agent and the coordinator with one consent. Apart from the owner's pending choices, either
+// may be the outdated one, as after a restore or a new enrollment, so both get what both allow.
 func (r *Registry) synchronizeConsent(ctx context.Context) error {
 	remote, err := r.config.Client.GetSharing(ctx)
-	if err == nil {
-		err = r.ReloadSharing() // The call may have waited for a new enrollment.
-	}
 	if err == nil {
 		err = r.narrowConsent(remote.GetSharing())
 	}
@@ -67,13 +61,22 @@ func (r *Registry) synchronizeConsent(ctx context.Context) error {
 func (r *Registry) narrowConsent(remote *apiv1.Sharing) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err := r.reloadSharing(); err != nil { // The call that returned remote may have waited for a new enrollment.
+		return err
+	}
 	held := r.GetState()
-	if held.IsPending || proto.Equal(intersectSharing(held.Sharing, held.Sharing), intersectSharing(remote, remote)) {
+	pending, err := readChoices(r.config.Home, held.Sharing)
+	if err != nil {
+		return err
+	}
+	merged := pending.mergeSharing(held.Sharing, remote)
+	isHeld := isEquivalent(merged, held.Sharing)
+	if isHeld && (held.IsPending || isEquivalent(merged, remote)) {
 		return nil
 	}
-	r.config.Logger.Warn("the agent and the coordinator had different consents, and now share only what both allowed; "+
-		"check `sketchmix studio status`", "agent", held.Sharing, "coordinator", remote)
-	return r.storeConsent(intersectSharing(held.Sharing, remote))
+	r.config.Logger.Warn("the agent and the coordinator had different consents, and now share only what both allowed or the "+
+		"owner has chosen since; check `sketchmix studio status`", "agent", held.Sharing, "coordinator", remote)
+	return r.storeConsent(merged, choices{})
 }
 
 // pushConsent sends the consent until the coordinator has the latest one.
@@ -97,10 +100,10 @@ func (r *Registry) pushConsent(ctx context.Context) error {
 func (r *Registry) confirmConsent(sent State) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.GetState() != sent {
-		return nil
+	if err := r.reloadSharing(); err != nil || r.GetState() != sent {
+		return err
 	}
-	if err := os.Remove(getPendingSharingPath(r.config.Home)); err != nil {
+	if err := removeChoices(r.config.Home); err != nil {
 		return err
 	}
 	r.applyConsent(State{Sharing: sent.Sharing})

@@ -82,7 +82,12 @@ func (d *Detector) getOwnMember(record *storepb.MixRecord) *apiv1.MemberStatus {
 }
 
 func needsApproval(member *apiv1.MemberStatus) bool {
-	return member.GetNeedsApproval() || member.GetPauseReason() == mixes.ReasonKeyChanged
+	return member.GetNeedsApproval() || isPausedForApproval(member)
+}
+
+// isPausedForApproval is false once the mix has ended.
+func isPausedForApproval(member *apiv1.MemberStatus) bool {
+	return member.GetPauseReason() == mixes.ReasonKeyChanged || member.GetPauseReason() == mixes.ReasonNotApproved
 }
 
 // classifyChange returns the kind of event that a change of a mix is, or "".
@@ -92,6 +97,8 @@ func (d *Detector) classifyChange(previous, current *storepb.MixRecord) string {
 	case previous.GetMix().GetStatus().GetState().IsFinal() || current.GetIsVetoed() || !previousMember.IsActive():
 		return ""
 	case (needsApproval(member) && state.IsFinal()) || (needsApproval(cmp.Or(previousMember, member)) && !member.IsActive()):
+		return kindApprovalExpired
+	case isPausedForApproval(previousMember) && state.IsFinal() && current.GetDisclosure() < apiv1.Disclosure_DISCLOSURE_DELTAS:
 		return kindApprovalExpired
 	case previous == nil && state.IsFinal():
 		return "" // The record is copied from the coordinator's history.

@@ -10,6 +10,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -52,7 +53,7 @@ func (s *agentService) SetSharing(
 	if change.GetIsDryRun() {
 		return buildResponse(response, applyChange(proto.CloneOf(s.consent.GetState().Sharing)))
 	}
-	if err := s.consent.UpdateSharing(applyChange); err != nil {
+	if err := s.consent.UpdateSharing(applyChange, style); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
@@ -65,7 +66,8 @@ func (s *agentService) SetSharing(
 func (s *Server) listForbiddenMixes(ctx context.Context, state consent.State) (views []*apiv1.LocalMix, err error) {
 	err = s.visitLiveRecords(func(record *storepb.MixRecord) error {
 		mix := record.GetMix()
-		if s.getOwnMember(mix).IsActive() && !record.GetIsVetoed() && state.DecideMix(s.studio, mix.GetSpec()).Refusal != "" {
+		if s.getOwnMember(mix).IsActive() && !mixes.IsLocal(mix.GetSpec()) && state.DecideMix(s.studio, mix.GetSpec()).Refusal != "" &&
+			s.mixes.GetProgress(getMixNumber(record)).Departure == "" {
 			views = append(views, s.buildView(getCaller(ctx), record))
 		}
 		return nil

@@ -195,5 +195,7 @@ func (s *agentService) DeleteMix(ctx context.Context, request *selectorRequest) 
 	if err := cmp.Or(err, checkEnded(record)); err != nil {
 		return nil, err
 	}
-	return buildResponse(&apiv1.EmptyResponse{}, s.mixes.DeleteMix(getMixNumber(record)))
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	return buildResponse(&apiv1.EmptyResponse{}, s.mixes.DeleteMix(ctx, getMixNumber(record)))
 }

@@ -30,9 +30,10 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 	view := &apiv1.LocalMix{
 		Mix: record.GetMix(), Name: record.GetName(), Generator: mixes.GetCurrentGenerator(record), Styles: mixes.ListStyles(record),
 		RepeatedMix: record.GetRepeatedMix(), Disclosure: s.measureDisclosure(record), IsVetoed: record.GetIsVetoed(),
-		IsChangeable:  s.hasRequested(caller, record) || (caller.IsOwner && s.isRequester(spec)),
-		NeedsApproval: (s.isApprovalRequested(record) || progress.HasKeyChanged) && !status.GetState().IsFinal(),
-		HasPreview:    progress.Preview != nil, EtaMs: progress.RemainingMs,
+		IsChangeable: s.hasRequested(caller, record) || (caller.IsOwner && s.isRequester(spec)),
+		NeedsApproval: (s.isApprovalRequested(record) || progress.HasKeyChanged || progress.IsApprovalPending) &&
+			progress.Departure == "" && !status.GetState().IsFinal(),
+		HasPreview: progress.Preview != nil, EtaMs: progress.RemainingMs,
 	}
 	if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && !mixes.IsLocal(spec) {
 		view.PlannedRoundCount = layout.ResolvePlan(spec).GetRoundCount()

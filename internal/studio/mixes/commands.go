@@ -20,8 +20,9 @@ func (r *Runner) RenameMix(number uint64, name string) error {
 	return errors.Join(err, r.store.Sync())
 }
 
-// DeleteMix deletes an ended mix and its generator.
-func (r *Runner) DeleteMix(number uint64) error {
+// DeleteMix deletes an ended mix and its generator. It then waits, until ctx ends, for the coordinator to record the deletion,
+// which only then outlasts the loss of the whole home. The runner repeats an unconfirmed one.
+func (r *Runner) DeleteMix(ctx context.Context, number uint64) error {
 	err := r.UpdateRecord(number, func(record *storepb.MixRecord) error {
 		if mix := record.GetMix(); !mix.GetStatus().GetState().IsFinal() {
 			return apiv1.NewInvalidRequest("mix %q has not ended; cancel it first with `sketchmix mix cancel`",
@@ -29,8 +30,13 @@ func (r *Runner) DeleteMix(number uint64) error {
 		}
 		return r.addDeletion(record.GetMix().GetSpec())
 	})
-	lifecycle.SendTrigger(r.historyTrigger)
-	return errors.Join(err, r.store.Sync())
+	if err := errors.Join(err, r.store.Sync()); err != nil {
+		return err
+	}
+	if r.sendDeletion(ctx, number) != nil {
+		lifecycle.SendTrigger(r.historyTrigger)
+	}
+	return nil
 }
 
 // VetoMix stores a veto durably and stops the mix's uploads. It returns the request that tells the coordinator, which the
@@ -38,50 +44,65 @@ func (r *Runner) DeleteMix(number uint64) error {
 func (r *Runner) VetoMix(number uint64) (*apiv1.DropMembersRequest, error) {
 	err := r.UpdateRecord(number, func(record *storepb.MixRecord) error {
 		record.IsVetoed = true
-		return nil
+		return r.updateOwnerDecisions(func(decisions ownerDecisions) { decisions.addDeparture(record.GetMix().GetSpec(), reasonVetoed) })
 	})
+	r.EnforceOwnerDecisions()
 	if err := errors.Join(err, r.store.Sync()); err != nil {
 		return nil, err
 	}
-	r.ReconcileMixes()
 	return &apiv1.DropMembersRequest{Mix: number, Studios: []string{r.studio}, Reason: string(reasonVetoed)}, nil
 }
 
-// EndLiveMixes fails all live mixes, after the studio has left the consortium.
+// EndLiveMixes durably fails all live mixes, after the studio has left the consortium.
 func (r *Runner) EndLiveMixes(reason string) (err error) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	for _, mix := range r.liveMixes {
 		if !IsLocal(mix.spec) {
 			err = errors.Join(err, r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reason))
 		}
 	}
-	return err
+	r.mutex.Unlock()
+	return errors.Join(err, r.store.Sync())
 }
 
-// LeaveModelMixes makes the studio leave the live mixes of a model that its owner has disabled.
-func (r *Runner) LeaveModelMixes(modelName string) {
+// LeaveModelMixes makes the studio leave, permanently, the live mixes of a model that its owner has disabled.
+func (r *Runner) LeaveModelMixes(modelName string) error {
+	defer r.EnforceOwnerDecisions()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, mix := range r.liveMixes {
-		if mix.spec.GetRequest().GetModel() == modelName {
-			mix.isModelDisabled = true
-			mix.reconcileWork()
+	return r.updateOwnerDecisions(func(decisions ownerDecisions) {
+		for _, mix := range r.liveMixes {
+			if mix.getModelName() == modelName {
+				decisions.addDeparture(mix.spec, reasonModelDisabled)
+			}
 		}
-	}
+	})
 }
 
-// ApproveMix approves another studio's mix. If its requester's key has changed, the new key is pinned.
+// ApproveMix stores the approval of another studio's mix durably, and tells the coordinator. If the requester's key has changed,
+// the new key is pinned.
 func (r *Runner) ApproveMix(ctx context.Context, number uint64) (*apiv1.Mix, error) {
-	r.mutex.Lock()
-	mix := r.liveMixes[number]
-	hasKeyChanged := mix != nil && mix.hasKeyChanged()
-	r.mutex.Unlock()
-	if hasKeyChanged {
-		if err := r.config.Keyring.PinKey(mix.spec); err != nil {
-			return nil, err
-		}
-		r.ReconcileMixes()
+	if err := r.storeApproval(number); err != nil {
+		return nil, err
 	}
+	r.ReconcileMixes()
 	return r.client.ApproveMix(ctx, number)
+}
+
+func (r *Runner) storeApproval(number uint64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	mix := r.liveMixes[number]
+	if mix == nil {
+		return nil
+	}
+	if departure, _ := mix.getOwnerDecision(); departure != "" {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE, "studio %q has left mix %d: %s", r.studio, number, departure)
+	}
+	if mix.hasKeyChanged() {
+		if err := r.config.Keyring.PinKey(mix.spec); err != nil {
+			return err
+		}
+	}
+	return r.updateOwnerDecisions(func(decisions ownerDecisions) { decisions.addApproval(mix.spec) })
 }

@@ -26,6 +26,9 @@ const (
 // ReasonKeyChanged is the pause_reason of a mix that waits for ApproveMix although the coordinator requires no approval.
 const ReasonKeyChanged = "the requester's key has changed, so its owner must approve the mix"
 
+// ReasonNotApproved is the pause_reason of a mix that the coordinator has started without the approval that the owner requires.
+const ReasonNotApproved = "its owner has not approved this mix yet"
+
 // minPreviewRemainingTime is the remaining time of the averaged rounds from which a preview is worth its cost: one more head
 // per member, and a short training at the requester.
 const minPreviewRemainingTime = 15 * time.Second
@@ -62,7 +65,7 @@ type mixInputs struct {
 	isBuiltIn bool
 	// ownerRefusal is the reason of a veto, a withdrawn consent or a disabled model.
 	ownerRefusal string
-	// isApprovalPending is set if the coordinator may not know yet that the owner requires approval.
+	// isApprovalPending is set if the owner requires approval and the agent has no record of it.
 	isApprovalPending bool
 	// blockingReason forbids all work, and delayReason only explains why work does not advance.
 	blockingReason, delayReason string
@@ -72,6 +75,12 @@ type mixInputs struct {
 	hasTrained, hasSentHead bool
 	// partnerHeadCount is the number of active partners whose head the requester holds.
 	partnerHeadCount int
+}
+
+// hasFinishedUploads reports whether the studio is a partner of which the mix needs nothing more.
+func (i mixInputs) hasFinishedUploads() bool {
+	return i.memberIndex != 0 &&
+		(i.status.GetHasFinishedRounds() || (i.spec.IsSealed() && i.status.GetMembers()[i.memberIndex].GetRowCount() > 0))
 }
 
 // decision is what the studio does for a mix. The zero value is nothing.
@@ -91,14 +100,16 @@ func decideWork(inputs mixInputs) decision {
 		return decision{}
 	case inputs.ownerRefusal != "":
 		return decision{work: workKey{kind: workWithdrawal}, reason: inputs.ownerRefusal}
-	case !isRequester && (status.GetHasFinishedRounds() || (inputs.spec.IsSealed() && member.GetRowCount() > 0)):
+	case inputs.hasFinishedUploads():
 		return decision{}
 	case inputs.isBuiltIn && !inputs.spec.IsSealed() && !IsLocal(inputs.spec):
 		return decision{work: workKey{kind: workWithdrawal}, reason: reasonUnsealed}
 	case inputs.blockingReason != "":
 		return decision{reason: inputs.blockingReason}
-	case !isRequester && (member.GetNeedsApproval() || inputs.isApprovalPending):
+	case !isRequester && member.GetNeedsApproval():
 		return decision{}
+	case inputs.isApprovalPending:
+		return decision{reason: ReasonNotApproved}
 	}
 	return decision{work: selectWork(inputs), preview: selectPreview(inputs), reason: inputs.delayReason}
 }

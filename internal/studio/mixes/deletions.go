@@ -85,19 +85,20 @@ func (r *Runner) sendDeletions(ctx context.Context) error {
 	numbers := r.deletions.Mixes
 	r.mutex.Unlock()
 	for _, number := range numbers {
-		record, err := r.store.GetMix(number)
-		if err == nil && record.GetIsDeleted() && !IsLocal(record.GetMix().GetSpec()) && !record.GetMix().GetStatus().GetIsDeleted() {
-			err = r.sendDeletion(ctx, number)
-		}
-		if err != nil {
+		if err := r.sendDeletion(ctx, number); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// sendDeletion does nothing unless the mix is deleted and the coordinator has yet to confirm that.
 func (r *Runner) sendDeletion(ctx context.Context, number uint64) error {
-	_, err := r.client.DeleteMix(ctx, number)
+	record, err := r.store.GetMix(number)
+	if err != nil || !record.GetIsDeleted() || IsLocal(record.GetMix().GetSpec()) || record.GetMix().GetStatus().GetIsDeleted() {
+		return err
+	}
+	_, err = r.client.DeleteMix(ctx, number)
 	if err != nil && apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN {
 		return err
 	}

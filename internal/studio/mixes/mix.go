@@ -32,8 +32,7 @@ type liveMix struct {
 	codec   Codec
 	weights Weights
 	// modelProblem is the reason for which the weights are missing or do not advance.
-	modelProblem    string
-	isModelDisabled bool
+	modelProblem string
 
 	record *storepb.MixRecord
 	// isCurrent is as in mixInputs, and resumeVersion is the version of the first such status.
@@ -50,6 +49,8 @@ type liveMix struct {
 	hasWorkFailed bool
 	// uploads holds the UploadDelta calls in progress.
 	uploads map[*openUpload]struct{}
+	// unansweredUploads also holds the aborted ones, whose bytes may still wait in the connection's buffers.
+	unansweredUploads map[*openUpload]struct{}
 	// skipRound is the latest round for which a skip was requested.
 	skipRound       uint32
 	sentPauseReason string
@@ -72,7 +73,9 @@ func (r *Runner) addLiveMix(record *storepb.MixRecord) *liveMix {
 	mix := &liveMix{
 		runner: r, spec: spec, memberIndex: spec.FindMember(r.studio), record: record, isCurrent: IsLocal(spec),
 		changed: make(chan struct{}), cancelWork: func() {}, cancelPreview: func() {}, uploads: map[*openUpload]struct{}{},
+		unansweredUploads: map[*openUpload]struct{}{},
 	}
+	record.IsVetoed = record.GetIsVetoed() || r.decisions.getDeparture(spec) == reasonVetoed
 	mix.ctx, mix.cancel = context.WithCancel(r.group.GetContext())
 	mix.openModel()
 	r.liveMixes[spec.GetNumber()] = mix
@@ -149,15 +152,10 @@ func (m *liveMix) collectInputs() mixInputs {
 		delayReason:   m.explainDelay().Reason,
 		roundDuration: m.getRoundDuration(), hasTrained: len(m.training.localState) > 0, hasSentHead: m.hasSentHead,
 	}
-	if !IsLocal(m.spec) {
-		consent := runner.config.Consent.DecideMix(m.spec)
-		inputs.ownerRefusal, inputs.isApprovalPending = consent.Refusal, consent.IsApprovalPending
-	}
+	inputs.ownerRefusal, inputs.isApprovalPending = m.getOwnerDecision()
 	switch {
 	case m.record.GetIsVetoed():
 		inputs.ownerRefusal = reasonVetoed
-	case m.isModelDisabled:
-		inputs.ownerRefusal = reasonModelDisabled
 	case m.hasKeyChanged():
 		inputs.blockingReason = ReasonKeyChanged
 	case m.memberIndex == 0 && m.spec.IsSealed() && !runner.config.Keyring.CanOpenHeads(m.spec):

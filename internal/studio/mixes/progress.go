@@ -37,6 +37,10 @@ type Progress struct {
 	Problem string
 	// HasKeyChanged is set if the mix waits for ApproveMix because its requester's key is not the pinned one.
 	HasKeyChanged bool
+	// IsApprovalPending is set if it waits for ApproveMix because the consent requires that. The coordinator may not know.
+	IsApprovalPending bool
+	// Departure is the reason for which the studio has left the mix, while the coordinator still lists it as a member.
+	Departure string
 	// RemainingMs is nil if there is no estimate.
 	RemainingMs *uint64
 }
@@ -52,6 +56,9 @@ func (r *Runner) GetProgress(number uint64) Progress {
 	progress := Progress{
 		Preview: mix.preview, GeneratorFraction: mix.generatorFraction, Problem: mix.findProblem(),
 		HasKeyChanged: mix.decision.reason == ReasonKeyChanged,
+	}
+	if inputs := mix.collectInputs(); mix.getMember().IsActive() {
+		progress.IsApprovalPending, progress.Departure = inputs.isApprovalPending && !inputs.hasFinishedUploads(), inputs.ownerRefusal
 	}
 	if progress.Problem == "" {
 		progress.RemainingMs = mix.estimateRemainingMs()

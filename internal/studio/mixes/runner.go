@@ -61,12 +61,16 @@ type Runner struct {
 	// generatorMutexes order the writes of each mix's generator file. One is taken before mutex.
 	generatorMutexes [16]sync.Mutex
 
+	// enforcementMutex makes each EnforceOwnerDecisions wait for the abort of an earlier one. It is taken before mutex.
+	enforcementMutex sync.Mutex
+
 	// mutex guards the fields below, every liveMix, and each read-modify-write of a mix record.
 	mutex sync.Mutex
 	// liveMixes holds exactly the mixes whose record has no final state.
 	liveMixes map[uint64]*liveMix
 	watchers  map[*Watcher]struct{}
 	deletions deletions
+	decisions ownerDecisions
 	ownStyles ownStylesFile
 	// restartSession makes the client start again from the versions that the mixes hold.
 	restartSession context.CancelFunc
@@ -85,7 +89,7 @@ func Open(config Config) (*Runner, error) {
 		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{}, restartSession: func() {},
 	}
-	if err := errors.Join(runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
+	if err := errors.Join(runner.loadOwnerDecisions(), runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
 		return nil, err
 	}
 	return runner, runner.loadLiveMixes()

@@ -8,6 +8,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/rpc"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
 
@@ -29,6 +30,9 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 			continue
 		}
 		r.logger.Error("the coordinator refuses the session", "error", err)
+		if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil {
+			r.group.StopOnError(r.EndLiveMixes("this studio left the consortium or was removed from it"))
+		}
 		r.mutex.Lock()
 		r.isConnected, r.sessionProblem = false, err.Error()
 		r.mutex.Unlock()

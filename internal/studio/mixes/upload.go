@@ -84,13 +84,16 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 	if err := m.runner.compute.Styles.CheckSourcesOnDisk(ctx, m.getStyle(), delta.GetSources()); err != nil {
 		return 0, err
 	}
-	upload := &openUpload{}
+	upload, isAnswered := &openUpload{}, false
 	upload.ctx, upload.cancel = context.WithCancel(m.ctx)
 	defer func() {
 		upload.cancel()
 		m.runner.mutex.Lock()
 		defer m.runner.mutex.Unlock()
 		delete(m.uploads, upload)
+		if isAnswered {
+			delete(m.unansweredUploads, upload)
+		}
 	}()
 	header := &apiv1.DeltaHeader{Mix: m.spec.GetNumber(), Phase: delta.GetPhase(), StyleRevision: delta.GetRevision()}
 	err := m.runner.compute.RunOnUplink(ctx, job, len(delta.GetPayload()), func() error {
@@ -102,7 +105,7 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 				header.ComputeMs = uint64(m.computeTime.Milliseconds())
 			}
 			upload.round, upload.contributionCount = header.GetRound(), m.getMember().GetContributionCount()
-			m.uploads[upload] = struct{}{}
+			m.uploads[upload], m.unansweredUploads[upload] = struct{}{}, struct{}{}
 			return m.recordDisclosure(delta)
 		})
 		if err != nil {
@@ -113,6 +116,7 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 			return m.sendPayload(ctx, job, header, delta.GetPayload())
 		})
 	})
+	isAnswered = err == nil
 	return header.GetRound(), err
 }
 

@@ -1,0 +1,143 @@
+package consent
+
+// This file decides where the agent's consent may widen the coordinator's copy: only where the owner has chosen so.
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+const (
+	// PendingSharingFile exists in the identity directory while the coordinator may not have the owner's latest consent. It holds
+	// the owner's choices since the last confirmation. A backup omits it, so that a restored agent cannot undo a withdrawal.
+	PendingSharingFile = "sharing-pending"
+	// choicesFormatVersion follows version 1, an empty file that stood for every part of the consent.
+	choicesFormatVersion = 2
+)
+
+// choices names the parts of the consent that the owner has set since the coordinator last confirmed it.
+type choices struct {
+	FormatVersion int `json:"format_version"`
+	// Lists holds the styles whose list of studios was set, and Approvals those whose need for approval was ended.
+	Lists     []string `json:"lists,omitempty"`
+	Approvals []string `json:"approvals,omitempty"`
+	// Policy is set if forbids_private_requests was turned off.
+	Policy bool `json:"policy,omitempty"`
+}
+
+func getPendingSharingPath(home string) string {
+	return filepath.Join(pki.GetIdentityDirectory(home), PendingSharingFile)
+}
+
+// readChoices returns the pending choices of home, whose consent is held. A damaged file counts as no choice, which shares less.
+func readChoices(home string, held *apiv1.Sharing) (stored choices, err error) {
+	switch info, err := os.Stat(getPendingSharingPath(home)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return stored, nil
+	case err != nil:
+		return stored, err
+	case info.Size() == 0:
+		return choices{Lists: ListStyleNames(held), Approvals: ListStyleNames(held), Policy: true}, nil
+	}
+	err = jsonfile.ReadFile(getPendingSharingPath(home), choicesFormatVersion, &stored)
+	if _, isDamaged := errors.AsType[*json.SyntaxError](err); isDamaged {
+		return choices{}, nil
+	}
+	return stored, err
+}
+
+func removeChoices(home string) error {
+	if err := os.Remove(getPendingSharingPath(home)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return atomicfile.SyncDirectory(pki.GetIdentityDirectory(home))
+}
+
+// findChoices returns the parts in which next allows something that previous does not.
+func findChoices(previous, next *apiv1.Sharing) choices {
+	found := choices{Policy: previous.GetForbidsPrivateRequests() && !next.GetForbidsPrivateRequests()}
+	for _, style := range slices.Concat(ListStyleNames(previous), ListStyleNames(next)) {
+		before, after := previous.FindStyle(style), next.FindStyle(style)
+		isAdded := func(studio string) bool { return !before.IsSharedWith(studio) }
+		if (after.GetIsSharedWithAll() && !before.GetIsSharedWithAll()) || slices.ContainsFunc(after.GetStudios(), isAdded) {
+			found.Lists = append(found.Lists, style)
+		}
+		if before.GetRequiresApproval() && !after.GetRequiresApproval() {
+			found.Approvals = append(found.Approvals, style)
+		}
+	}
+	return found
+}
+
+func (c choices) mergeChoices(other choices) choices {
+	mergeNames := func(first, second []string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+	}
+	return choices{choicesFormatVersion, mergeNames(c.Lists, other.Lists), mergeNames(c.Approvals, other.Approvals), c.Policy || other.Policy}
+}
+
+// mergeSharing returns held in the chosen parts, and elsewhere what both held and remote allow.
+func (c choices) mergeSharing(held, remote *apiv1.Sharing) *apiv1.Sharing {
+	merged := intersectSharing(held, remote)
+	for _, style := range c.Lists {
+		chosen := ExtractStyle(held, style)
+		chosen.RequiresApproval = merged.FindStyle(style).GetRequiresApproval()
+		ReplaceStyle(merged, style, chosen)
+	}
+	for _, style := range c.Approvals {
+		chosen := ExtractStyle(merged, style)
+		chosen.RequiresApproval = held.FindStyle(style).GetRequiresApproval()
+		ReplaceStyle(merged, style, chosen)
+	}
+	if c.Policy {
+		merged.ForbidsPrivateRequests = held.GetForbidsPrivateRequests()
+	}
+	return merged
+}
+
+// storeSharing stores sharing in home as pending, and adds to the pending choices. The choices are written last, so that after a
+// crash they never apply to the previous consent.
+func storeSharing(home string, credentials *pki.Credentials, sharing *apiv1.Sharing, added choices) error {
+	stored, err := readChoices(home, credentials.GetProfile().Sharing)
+	if err == nil {
+		err = credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing })
+	}
+	if err != nil {
+		return err
+	}
+	return jsonfile.WriteFile(getPendingSharingPath(home), stored.mergeChoices(added))
+}
+
+// StoreSharing stores an owner's decision in home, for the agent to send to the coordinator.
+func StoreSharing(home string, credentials *pki.Credentials, sharing *apiv1.Sharing) error {
+	return storeSharing(home, credentials, sharing, findChoices(credentials.GetProfile().Sharing, sharing))
+}
+
+// MergeEnrolledSharing returns the consent of a home that held one and has enrolled a new key. enrolled is the coordinator's
+// answer, whose list for the default style the owner has just stated. It widens nothing else.
+func MergeEnrolledSharing(home string, held, enrolled *apiv1.Sharing) (*apiv1.Sharing, error) {
+	pending, err := readChoices(home, held)
+	if err != nil {
+		return nil, err
+	}
+	merged := pending.mergeSharing(held, enrolled)
+	merged.IsSharedWithAll, merged.Studios = enrolled.GetIsSharedWithAll(), enrolled.GetStudios()
+	merged.RequiresApproval = merged.GetRequiresApproval() || enrolled.GetRequiresApproval()
+	return merged, nil
+}
+
+// isEquivalent reports whether two consents allow the same.
+func isEquivalent(first, second *apiv1.Sharing) bool {
+	return proto.Equal(intersectSharing(first, first), intersectSharing(second, second))
+}

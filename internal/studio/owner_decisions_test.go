@@ -1,0 +1,260 @@
+package studio
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+)
+
+func newApprovalSharing() *apiv1.Sharing {
+	return &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true}
+}
+
+func (s *testStudio) waitForEvent(kind string) {
+	coordinatortest.WaitUntil(s.t, "there is an event "+kind, func() bool {
+		return slices.ContainsFunc(callAgent(s, s.api.ListEvents, &apiv1.ListEventsRequest{}).GetEvents(),
+			func(event *apiv1.StudioEvent) bool { return event.GetKind() == kind })
+	})
+}
+
+func (s *testStudio) requireNoUpload() {
+	s.t.Helper()
+	deltas, _ := s.readLedger()
+	require.Empty(s.t, deltas)
+}
+
+func (s *testStudio) removeState() {
+	s.stopAgent()
+	require.NoError(s.t, os.RemoveAll(pki.GetStateDirectory(s.config.Home)))
+}
+
+func TestAgentRequiresTheApprovalThatTheCoordinatorLacks(t *testing.T) {
+	for _, outcome := range []string{"approved", "cancelled"} {
+		t.Run(outcome, func(t *testing.T) {
+			_, studios := enrollStudios(t, 2)
+			requester, member := studios[0], studios[1]
+			credentials, err := pki.OpenCredentials(member.config.Home)
+			require.NoError(t, err)
+			require.NoError(t, consent.StoreSharing(member.config.Home, credentials, newApprovalSharing()))
+			startAgents(requester)
+			selector := getNumberSelector(requester.createMix("coats", "b"))
+			startAgents(member)
+			requester.waitForPause("coats", 1, mixes.ReasonNotApproved)
+			member.waitForEvent("approval_requested")
+			member.stopAgent()
+			startAgents(member)
+			require.True(t, callAgent(member, member.api.GetMix, selector).GetNeedsApproval())
+			member.requireNoUpload()
+			if outcome == "cancelled" {
+				callAgent(requester, requester.api.CancelMix, selector)
+				member.waitForEvent("approval_expired")
+				return
+			}
+			callAgent(member, member.api.ApproveMix, selector)
+			requester.requireFinalState("coats", stateComplete)
+		})
+	}
+}
+
+func TestRequiringApprovalHoldsOnlyAMixWithoutADelta(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	blocker := newBarrier()
+	var roundCount atomic.Int32
+	member.trainer.roundHook = func(ctx context.Context, _ *apiv1.RoundTask, _ *apiv1.RoundResult) error {
+		if roundCount.Add(1) == 1 {
+			return nil
+		}
+		return blocker.waitUntilOpen(ctx)
+	}
+	startAgents(studios...)
+	requester.createMix("started", "b")
+	blocker.waitUntilReached(t)
+	held := getNumberSelector(requester.createMix("held", "b"))
+	member.waitForMix(held.GetMix(), "is known", func(*apiv1.LocalMix) bool { return true })
+	member.setSharing(newApprovalSharing())
+	close(blocker.opened)
+	requester.requireFinalState("started", stateComplete)
+	requester.waitForPause("held", 1, mixes.ReasonNotApproved)
+	deltas, _ := member.readLedger()
+	require.Len(t, deltas, testRoundCount)
+}
+
+func TestApprovalOutlastsLostStateAndAnUpgrade(t *testing.T) {
+	for _, fault := range []string{"lost state", "upgrade"} {
+		t.Run(fault, func(t *testing.T) {
+			_, studios := enrollStudios(t, 2)
+			requester, member := studios[0], studios[1]
+			blocker := member.blockRounds(0)
+			startAgents(studios...)
+			member.setSharing(newApprovalSharing())
+			selector := getNumberSelector(requester.createMix("coats", "b"))
+			member.waitForMix(selector.GetMix(), "needs approval", (*apiv1.LocalMix).GetNeedsApproval)
+			callAgent(member, member.api.ApproveMix, selector)
+			blocker.waitUntilReached(t)
+			if member.stopAgent(); fault == "upgrade" {
+				require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(member.config.Home), "mix-decisions.json")))
+			} else {
+				member.removeState()
+			}
+			close(blocker.opened)
+			startAgents(member)
+			requester.requireFinalState("coats", stateComplete)
+		})
+	}
+}
+
+func TestOfflineDepartureOutlastsLostState(t *testing.T) {
+	for reason, leaveMix := range map[string]func(*testing.T, *testStudio){
+		"vetoed": func(t *testing.T, member *testStudio) {
+			_, err := member.agent.mixes.VetoMix(1)
+			require.NoError(t, err)
+		},
+		"does not share": func(t *testing.T, member *testStudio) {
+			for _, isShared := range []bool{false, true} {
+				require.NoError(t, member.agent.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
+					sharing.IsSharedWithAll = isShared
+					return nil
+				}))
+			}
+		},
+		"disabled the model": func(t *testing.T, member *testStudio) {
+			require.NoError(t, member.agent.mixes.LeaveModelMixes(testModelName))
+		},
+	} {
+		t.Run(reason, func(t *testing.T) {
+			cluster, studios := enrollStudios(t, 2)
+			requester, member := studios[0], studios[1]
+			blocker := member.blockRounds(0)
+			startAgents(studios...)
+			requester.createMix("coats", "b")
+			blocker.waitUntilReached(t)
+			cluster.StopNode("node-1")
+			leaveMix(t, member)
+			member.removeState()
+			close(blocker.opened)
+			cluster.StartNode("node-1")
+			startAgents(member)
+			require.Contains(t, requester.requireFinalState("coats", stateFailed).GetExplanation(), reason)
+			member.requireNoUpload()
+		})
+	}
+}
+
+// blockingObserver holds each upload just before it is written to the connection.
+type blockingObserver struct {
+	client.NopObserver
+	studio  *testStudio
+	blocker *barrier
+}
+
+func (o *blockingObserver) ObserveUploadSent(*apiv1.DeltaHeader, []byte) {
+	_ = o.blocker.waitUntilOpen(o.studio.ctx)
+}
+
+// connectionCounter counts the sessions that a log reports.
+type connectionCounter struct{ atomic.Int32 }
+
+func (c *connectionCounter) Write(line []byte) (int, error) {
+	c.Add(int32(strings.Count(string(line), "connected to the coordinator")))
+	return len(line), nil
+}
+
+func TestVetoDiscardsAnUploadThatTheConnectionHolds(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	observer := &blockingObserver{studio: member, blocker: newBarrier()}
+	connections := &connectionCounter{}
+	member.config.Observer, member.config.Logger = observer, slog.New(slog.NewTextHandler(connections, nil))
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	observer.blocker.waitUntilReached(t)
+	_, err := member.agent.mixes.VetoMix(1)
+	require.NoError(t, err)
+	close(observer.blocker.opened)
+	requester.requireFinalState("coats", stateFailed)
+	coordinatortest.WaitUntil(t, "the agent has replaced its connection", func() bool { return connections.Load() > 1 })
+}
+
+func TestRestoredAgentWidensOnlyWhatItsOwnerSets(t *testing.T) {
+	cluster, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	oldHome := copyDirectory(t, studio.config.Home)
+	startAgents(studio)
+	studio.setSharing(&apiv1.Sharing{RequiresApproval: true})
+	studio.stopAgent()
+
+	cluster.StopNode("node-1")
+	studio.config.Home = oldHome
+	studio.startAgent()
+	require.NoError(t, studio.agent.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
+		consent.ReplaceStyle(sharing, "flats", &apiv1.Sharing{IsSharedWithAll: true})
+		return nil
+	}))
+	cluster.StartNode("node-1")
+	require.True(t, studio.agent.consent.WaitForConfirmation(studio.ctx))
+	sharing := callAgent(studio, studio.api.ListPartners, &apiv1.ListPartnersRequest{}).GetSharing()
+	require.True(t, consent.IsPrivate(sharing, ""))
+	require.True(t, sharing.GetRequiresApproval())
+	require.False(t, consent.IsPrivate(sharing, "flats"))
+}
+
+func TestCoordinatorKnowsOfADeletionWhenTheCallReturns(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(requester)
+	selector := getNumberSelector(requester.createMix("coats", "b"))
+	callAgent(requester, requester.api.CancelMix, selector)
+	require.NoError(t, requester.agent.mixes.DeleteMix(requester.ctx, 1))
+	record, err := requester.agent.store.GetMix(1)
+	require.NoError(t, err)
+	require.True(t, record.GetMix().GetStatus().GetIsDeleted())
+}
+
+func TestLeavingEndsMixesDurably(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, disk := studios[0], vfs.NewCrashableMem()
+	requester.config.fileSystem = disk
+	require.NoError(t, os.MkdirAll(pki.GetStateDirectory(requester.config.Home), 0o700))
+	startAgents(requester)
+	requester.createMix("coats", "b")
+	_, err := requester.api.Leave(requester.ctx, connect.NewRequest(&apiv1.LeaveRequest{}))
+	require.NoError(t, err)
+	requester.config.fileSystem = disk.CrashClone(vfs.CrashCloneCfg{})
+	requester.stopAgent()
+	cluster.StopNode("node-1")
+	requester.startAgent()
+	mix := callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"})
+	require.Equal(t, stateFailed, mix.GetMix().GetStatus().GetState())
+}
+
+func TestAgentEndsItsMixesWhenItLearnsThatTheStudioHasLeft(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(requester)
+	requester.createMix("coats", "b")
+	requester.stopAgent()
+	credentials, err := pki.OpenCredentials(requester.config.Home)
+	require.NoError(t, err)
+	studio := coordinatortest.Studio{Config: client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS()}}
+	_, err = studio.NewClient(t).Leave(requester.ctx)
+	require.NoError(t, err)
+	requester.startAgent()
+	require.Contains(t, requester.requireFinalState("coats", stateFailed).GetExplanation(), "left the consortium")
+}

@@ -1,0 +1,13 @@
+# A join undid a withdrawal
+
+consent/02 = operator/10 = consent/21 = consent/16. Found by an independent tester (a model).
+
+- **Symptom.** After a revocation, a removal or a new authority, `studio join` shared a withdrawn style again, or dropped the policy
+  and the named styles' approval.
+- **Cause.** With a new key, the join replaced the home's consent by the coordinator's.
+- **Fix.** It takes what both allow. Only the default style's list, which the command states, and the owner's pending choices are
+  exempt.
+- **Failed attempt.** Importing the consent package from `enrollment` broke the rule that the coordinator's packages import
+  nothing of a studio, so the command passes the merge function.
+- **Test.** `TestJoiningAgainKeepsTheRestrictionsThatTheCoordinatorLacks`, `TestEnrollmentKeepsOnlyPendingChoicesOfNamedStyles`.
+- **Cost.** None. The coordinator's copy stays wider until the agent connects, and the agent refuses such mixes meanwhile.
