@@ -2,9 +2,9 @@ package drawing
 
 import (
 	"bytes"
-	"encoding/xml"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"image"
 	"image/draw"
@@ -62,7 +62,9 @@ func TestCachedPhotoIsDrawnOnlyForItsOwner(t *testing.T) {
 	drawPhoto := func(accessErr error) *apiv1.Sketch {
 		sketches, err := generator.DrawSketches(t.Context(), &apiv1.DrawRequest{PhotoIds: []string{"coat"}}, PhotoSource{
 			Cache: cache, CheckFile: func(string) error { return accessErr },
-			VisitFile: func(_ context.Context, _ string, visit func([]byte) error) error { return cmp.Or(accessErr, visit(photo)) },
+			VisitFile: func(_ context.Context, _ string, visit func([]byte) error) error {
+				return cmp.Or(accessErr, visit(photo))
+			},
 		})
 		require.NoError(t, err)
 		return sketches[0]
