@@ -171,9 +171,12 @@ type MixRequest struct {
 	// use a model with momentum. Feature level 2.
 	HeadKey []byte `protobuf:"bytes,6,opt,name=head_key,json=headKey,proto3" json:"head_key,omitempty"`
 	// Number of averaged rounds, at most that of the manifest, whose phases shrink in proportion. 0 selects the manifest's.
-	RoundCount    uint32 `protobuf:"varint,7,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoundCount uint32 `protobuf:"varint,7,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// Present if the requester's share is divided among several of its styles: their names and weights, encrypted so that only
+	// the requester can read them, in at most 4,096 bytes. Dropped below feature level 3.
+	SealedOwnStyles []byte `protobuf:"bytes,8,opt,name=sealed_own_styles,json=sealedOwnStyles,proto3" json:"sealed_own_styles,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MixRequest) Reset() {
@@ -253,6 +256,13 @@ func (x *MixRequest) GetRoundCount() uint32 {
 		return x.RoundCount
 	}
 	return 0
+}
+
+func (x *MixRequest) GetSealedOwnStyles() []byte {
+	if x != nil {
+		return x.SealedOwnStyles
+	}
+	return nil
 }
 
 // Share is one member's part of a blend.
@@ -1220,7 +1230,7 @@ var File_api_v1_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\xda\x01\n" +
+	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\x86\x02\n" +
 	"\n" +
 	"MixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1230,7 +1240,8 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\bdesigner\x18\x05 \x01(\tR\bdesigner\x12\x19\n" +
 	"\bhead_key\x18\x06 \x01(\fR\aheadKey\x12\x1f\n" +
 	"\vround_count\x18\a \x01(\rR\n" +
-	"roundCount\"T\n" +
+	"roundCount\x12*\n" +
+	"\x11sealed_own_styles\x18\b \x01(\fR\x0fsealedOwnStyles\"T\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1d\n" +
 	"\n" +

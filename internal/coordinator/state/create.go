@@ -15,7 +15,9 @@ const (
 	maxDesignerBytes = 128
 	// maxHeadKeyBytes admits the post-quantum keys of HPKE.
 	maxHeadKeyBytes = 2048
-	maxWeightPpm    = 1_000_000
+	// maxSealedOwnStylesBytes holds 32 styles with the longest names.
+	maxSealedOwnStylesBytes = 4096
+	maxWeightPpm            = 1_000_000
 	// queueRetryMs is the retry hint for a requester whose queue is full.
 	queueRetryMs = 60_000
 )
@@ -87,6 +89,12 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 		isListed[share.Studio] = true
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: share.Studio, WeightPpm: share.WeightPpm})
 	}
+	if m.HasLevel3() {
+		request.SealedOwnStyles = received.SealedOwnStyles
+		if err := checkLength("sealed_own_styles", len(request.SealedOwnStyles), maxSealedOwnStylesBytes); err != nil {
+			return nil, err
+		}
+	}
 	if m.hasLevel2() {
 		return request, copyLevel2Fields(request, received)
 	}
@@ -114,6 +122,9 @@ func (t *transaction) findRepeatedMix(request *apiv1.MixRequest, number uint64) 
 	existing, _, err := t.findMix(t.batch, request.Cohort[0].Studio, number)
 	if err != nil && apiv1.FindRefusal(err) == nil {
 		return nil, err
+	}
+	if existing != nil && existing.Spec.FeatureLevel < 3 {
+		request.SealedOwnStyles = nil // The first attempt lost the field.
 	}
 	if existing == nil || !proto.Equal(existing.Spec.Request, request) {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,

@@ -23,6 +23,7 @@ func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) 
 	if added.DefaultStyle, err = s.resolveStyle(request.Msg.GetDefaultStyle()); err != nil {
 		return nil, err
 	}
+	added.PredecessorMixes = s.mixes.ListUnansweredIDs(added.Name)
 	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
 		if s.hasRequested(added, record) {
 			added.PredecessorMixes = append(added.PredecessorMixes, record.GetMix().GetSpec().GetRequest().GetId())

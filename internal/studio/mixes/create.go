@@ -6,21 +6,18 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"io/fs"
-	"maps"
-	"path/filepath"
+	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/jsonfile"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-const ownStylesFormatVersion = 1
+// weightTolerance exceeds the rounding error of a weight that is normalized again, and is far below one part per million.
+const weightTolerance = 1e-9
 
 // Request is a designer's request for a mix.
 type Request struct {
@@ -32,34 +29,12 @@ type Request struct {
 	RepeatedMix uint64
 }
 
-// ownStylesFile holds MixRecord.own_styles by mix ID. It is in the identity directory, because a lost generator is trained
-// again from the coordinator's copy of the mix, which would give another blend without them.
-type ownStylesFile struct {
-	FormatVersion int                              `json:"format_version"`
-	Mixes         map[string][]*apiv1.StudioWeight `json:"mixes"`
-}
-
-func (r *Runner) getOwnStylesPath() string {
-	return filepath.Join(pki.GetIdentityDirectory(r.config.Home), "own-styles.json")
-}
-
-func (r *Runner) loadOwnStyles() error {
-	r.ownStyles = ownStylesFile{FormatVersion: ownStylesFormatVersion, Mixes: map[string][]*apiv1.StudioWeight{}}
-	if err := jsonfile.ReadFile(r.getOwnStylesPath(), ownStylesFormatVersion, &r.ownStyles); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
-
 // CreateMix creates and records a mix. A repeated request returns the same mix.
 func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, error) {
 	request.Mix, request.OwnStyles = proto.CloneOf(request.Mix), normalizeOwnStyles(request.OwnStyles)
 	mix, err := r.registerRequest(request)
 	if mix == nil && err == nil {
-		request.Mix.HeadKey = r.config.Keyring.GetPublicKey()
-		if mix, err = r.client.CreateMix(ctx, request.Mix); err == nil {
-			err = r.RecordResponse(mix)
-		}
+		mix, err = r.sendRequest(ctx, request)
 	}
 	if err != nil || (request.Name == "" && request.RepeatedMix == 0) {
 		return mix, err
@@ -75,6 +50,32 @@ func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, er
 		return nil
 	})
 	return mix, errors.Join(err, r.store.Sync())
+}
+
+func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix, err error) {
+	request.Mix.HeadKey = r.config.Keyring.GetPublicKey()
+	if request.Mix.SealedOwnStyles, err = r.config.Keyring.SealOwnStyles(request.Mix.GetId(), request.OwnStyles); err != nil {
+		return nil, err
+	}
+	r.ownStyles.unansweredRequests.Store(request.Mix, nil)
+	mix, err := r.client.CreateMix(ctx, request.Mix)
+	if err == nil {
+		err = r.RecordResponse(mix)
+	}
+	if err == nil || apiv1.FindRefusal(err) != nil {
+		r.ownStyles.unansweredRequests.Delete(request.Mix)
+	}
+	return mix, err
+}
+
+// ListUnansweredIDs returns the IDs of this process's requests for designer that may have created a mix that is not recorded yet.
+func (r *Runner) ListUnansweredIDs(designer string) (ids []string) {
+	for key := range r.ownStyles.unansweredRequests.Range {
+		if request := key.(*apiv1.MixRequest); request.GetDesigner() == designer {
+			ids = append(ids, request.GetId())
+		}
+	}
+	return ids
 }
 
 func normalizeOwnStyles(requested []*apiv1.StudioWeight) (normalized []*apiv1.StudioWeight) {
@@ -95,41 +96,44 @@ func normalizeOwnStyles(requested []*apiv1.StudioWeight) (normalized []*apiv1.St
 }
 
 func areOwnStylesEqual(first, second []*apiv1.StudioWeight) bool {
-	return slices.EqualFunc(first, second, func(first, second *apiv1.StudioWeight) bool { return proto.Equal(first, second) })
+	return slices.EqualFunc(first, second, func(first, second *apiv1.StudioWeight) bool {
+		return first.GetStyle() == second.GetStyle() && math.Abs(first.GetWeight()-second.GetWeight()) <= weightTolerance
+	})
 }
 
-// registerRequest returns the mix of a local request. Of any other, it stores the part that the coordinator does not.
+// isSameRequest ignores the fields that the agent and the coordinator add.
+func isSameRequest(record *storepb.MixRecord, request Request) bool {
+	recorded, requested := proto.CloneOf(record.GetMix().GetSpec().GetRequest()), proto.CloneOf(request.Mix)
+	for _, compared := range []*apiv1.MixRequest{recorded, requested} {
+		compared.HeadKey, compared.SealedOwnStyles = nil, nil
+		compared.BudgetBytes = cmp.Or(compared.GetBudgetBytes(), apiv1.MaxBudgetBytes)
+	}
+	return proto.Equal(recorded, requested) && areOwnStylesEqual(record.GetOwnStyles(), request.OwnStyles) && !IsBlendLost(record)
+}
+
+// registerRequest returns the mix of a local request or of a known ID, which a restored coordinator may have forgotten. Of any
+// other request, it stores the own styles.
 func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	id, isLocal := request.Mix.GetId(), len(request.Mix.GetCohort()) == 1
+	id := request.Mix.GetId()
 	number, findErr := r.store.FindMix(id)
 	existing, err := r.store.GetMix(number)
-	existingSpec := existing.GetMix().GetSpec()
 	switch {
 	case findErr != nil || err != nil:
 		return nil, errors.Join(findErr, err)
-	case existing != nil && (!areOwnStylesEqual(existing.GetOwnStyles(), request.OwnStyles) ||
-		((isLocal || IsLocal(existingSpec)) && !proto.Equal(existingSpec.GetRequest(), request.Mix))):
+	case existing != nil && !isSameRequest(existing, request):
 		return nil, apiv1.NewRefusal(
 			apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,
 			"mix ID %q belongs to another request; choose another ID",
 			id,
 		)
-	case isLocal && existing != nil:
+	case existing != nil:
 		return existing.GetMix(), nil
-	case isLocal:
+	case len(request.Mix.GetCohort()) == 1:
 		return r.createLocalMix(request)
-	case areOwnStylesEqual(r.ownStyles.Mixes[id], request.OwnStyles):
-		return nil, nil
 	}
-	next := ownStylesFile{FormatVersion: ownStylesFormatVersion, Mixes: maps.Clone(r.ownStyles.Mixes)}
-	next.Mixes[id] = request.OwnStyles
-	if err := jsonfile.WriteFile(r.getOwnStylesPath(), next); err != nil {
-		return nil, err
-	}
-	r.ownStyles = next
-	return nil, nil
+	return nil, r.storeOwnStyles(request)
 }
 
 // createLocalMix requires the mutex.
@@ -159,6 +163,9 @@ func (r *Runner) createLocalMix(request Request) (*apiv1.Mix, error) {
 				Members:           []*apiv1.MemberStatus{{}},
 			},
 		},
+	}
+	if err := r.writeLocalMixFile(record); err != nil {
+		return nil, err
 	}
 	mix := r.addLiveMix(record)
 	defer mix.reconcileWork()

@@ -28,6 +28,9 @@ func (r *Runner) isRequester(spec *apiv1.MixSpec) bool { return spec.GetRequeste
 
 // loadLiveMixes restores the stored live mixes. None of them works until the session reports its current status.
 func (r *Runner) loadLiveMixes() error {
+	if err := r.reconcileLocalMixes(); err != nil {
+		return err
+	}
 	records, err := r.store.ListLiveMixes()
 	if err != nil {
 		return err
@@ -72,7 +75,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	}
 	record := &storepb.MixRecord{}
 	if r.isRequester(latest.GetSpec()) {
-		record.OwnStyles = r.ownStyles.Mixes[latest.GetSpec().GetRequest().GetId()]
+		record.OwnStyles = r.findOwnStyles(latest.GetSpec())
 	}
 	if mix != nil {
 		// The client has merged only the statuses of this process.
@@ -83,6 +86,9 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		r.compute.SetForecast(number, nil)
 	} else if stored, err := r.store.GetMix(number); stored != nil && !isSameMix(stored.GetMix().GetSpec(), latest.GetSpec()) {
 		return nil, errNumberReused
+	} else if latest.GetStatus().GetIsDeleted() && stored != nil && !stored.GetIsDeleted() {
+		stored.Mix.Status.IsDeleted = true // The record is of a backup.
+		return nil, r.saveRecord(stored)
 	} else if stored != nil || err != nil {
 		return nil, err
 	}
@@ -101,7 +107,15 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 func (r *Runner) endLocally(mix *liveMix, state apiv1.MixState, reason string) error {
 	status := proto.CloneOf(mix.getStatus())
 	status.State, status.Reason, status.EndedUnixMs = state, reason, time.Now().UnixMilli()
-	_, err := r.trackMix(&apiv1.Mix{Spec: mix.spec, Status: status})
+	ended := &apiv1.Mix{Spec: mix.spec, Status: status}
+	if IsLocal(mix.spec) && r.liveMixes[mix.spec.GetNumber()] == mix {
+		record := proto.CloneOf(mix.record)
+		record.Mix = ended
+		if err := r.writeLocalMixFile(record); err != nil {
+			return err
+		}
+	}
+	_, err := r.trackMix(ended)
 	return err
 }
 

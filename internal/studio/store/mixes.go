@@ -70,27 +70,38 @@ func (s *Store) setMix(database *pebble.DB, writer pebble.Writer, record *storep
 const (
 	FirstLocalMix = 1_000_000_001
 	LastLocalMix  = 1_999_999_999
+	// maxLocalMixGap leaves room for more than 10,000 processes that create a local mix.
+	maxLocalMixGap = 20_000
 )
 
 func makeLocalMixRange() keyRange {
 	return keyRange{lower: makeKey(prefixMix, FirstLocalMix), upper: makeKey(prefixMix, LastLocalMix+1), isReversed: true}
 }
 
-// FindNextLocalMix returns the number above those of all recorded local mixes. The first one is random, so that the mixes of a
-// new store differ in number from those of a lost one, whose backup, generators or deletions may return.
+// FindNextLocalMix returns a number above those of all recorded local mixes. The first one is random, and the first one of each
+// process skips a random distance. So the mixes of a new or restored store differ in number from those of a lost one, whose
+// backup, generators or deletions may return.
 func (s *Store) FindNextLocalMix() (uint64, error) {
 	next := FirstLocalMix + rand.Uint64N((LastLocalMix-FirstLocalMix)/10*9)
 	err := s.visitRange(makeLocalMixRange(), func(key, _ []byte) error {
 		next = binary.BigEndian.Uint64(key[1:]) + 1
 		return ErrStop
 	})
+	if !s.hasNumberedLocalMix.Swap(true) {
+		next += rand.Uint64N(min(maxLocalMixGap, (LastLocalMix-next)/100) + 1)
+	}
 	return next, err
+}
+
+// VisitLocalMixes visits the records of the mixes that have no coordinator, newest first.
+func (s *Store) VisitLocalMixes(visit func(*storepb.MixRecord) error) error {
+	return visitMessages(s, makeLocalMixRange(), visit)
 }
 
 // VisitMixes visits all mix records, newest first: the coordinator's by number, and the local ones between them by time.
 func (s *Store) VisitMixes(visit func(*storepb.MixRecord) error) error {
 	var localRecords []*storepb.MixRecord
-	err := visitMessages(s, makeLocalMixRange(), func(record *storepb.MixRecord) error {
+	err := s.VisitLocalMixes(func(record *storepb.MixRecord) error {
 		localRecords = append(localRecords, record)
 		return nil
 	})

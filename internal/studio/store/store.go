@@ -67,6 +67,8 @@ type Store struct {
 	writeCount, syncedCount atomic.Uint64
 	// sequence is that of the latest envelope.
 	sequence atomic.Uint64
+	// hasNumberedLocalMix is set by the first FindNextLocalMix.
+	hasNumberedLocalMix atomic.Bool
 
 	// mutex guards database. Each use of the database holds a read lock, and its replacement the write lock.
 	mutex    sync.RWMutex

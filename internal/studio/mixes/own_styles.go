@@ -1,0 +1,90 @@
+package mixes
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// ownStylesFormatVersion 2 adds Requests.
+const ownStylesFormatVersion = 2
+
+// ownStylesFile holds MixRecord.own_styles for the mixes whose requests have no sealed_own_styles. It is in the identity
+// directory, because a lost generator is trained again from the coordinator's copy of the mix.
+type ownStylesFile struct {
+	FormatVersion int `json:"format_version"`
+	// Mixes holds the requests of format version 1, by mix ID.
+	Mixes map[string][]*apiv1.StudioWeight `json:"mixes"`
+	// Requests has the keys of formatRequestKey. It serves a cluster below feature level 3.
+	Requests map[string][]*apiv1.StudioWeight `json:"requests"`
+
+	// unansweredRequests is not stored. Its keys have the type *apiv1.MixRequest.
+	unansweredRequests sync.Map
+}
+
+// formatRequestKey distinguishes the requests that compete for one ID.
+func formatRequestKey(request *apiv1.MixRequest) string {
+	key := fmt.Sprintf("%s %s %q", request.GetId(), request.GetModel(), request.GetDesigner())
+	for _, share := range request.GetCohort() {
+		key += fmt.Sprintf(" %s/%s=%d", share.GetStudio(), share.GetStyle(), share.GetWeightPpm())
+	}
+	return key
+}
+
+func (r *Runner) getOwnStylesPath() string {
+	return filepath.Join(pki.GetIdentityDirectory(r.config.Home), "own-styles.json")
+}
+
+func (r *Runner) loadOwnStyles() error {
+	if err := jsonfile.ReadFile(r.getOwnStylesPath(), ownStylesFormatVersion, &r.ownStyles); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// storeOwnStyles requires the mutex.
+func (r *Runner) storeOwnStyles(request Request) error {
+	key := formatRequestKey(request.Mix)
+	stored, isStored := r.ownStyles.Requests[key]
+	// An empty entry hides one of format version 1 that an abandoned request has left.
+	if areOwnStylesEqual(stored, request.OwnStyles) && (isStored || len(r.ownStyles.Mixes[request.Mix.GetId()]) == 0) {
+		return nil
+	}
+	requests := map[string][]*apiv1.StudioWeight{}
+	maps.Copy(requests, r.ownStyles.Requests)
+	requests[key] = request.OwnStyles
+	err := jsonfile.WriteFile(r.getOwnStylesPath(),
+		&ownStylesFile{FormatVersion: ownStylesFormatVersion, Mixes: r.ownStyles.Mixes, Requests: requests})
+	if err == nil {
+		r.ownStyles.Requests = requests
+	}
+	return err
+}
+
+// findOwnStyles returns MixRecord.own_styles of a mix that this studio has requested. The caller holds the mutex.
+func (r *Runner) findOwnStyles(spec *apiv1.MixSpec) []*apiv1.StudioWeight {
+	request := spec.GetRequest()
+	stored, isStored := r.ownStyles.Requests[formatRequestKey(request)]
+	switch {
+	case len(request.GetSealedOwnStyles()) > 0:
+		return r.config.Keyring.OpenOwnStyles(spec)
+	case !isStored:
+		return r.ownStyles.Mixes[request.GetId()]
+	case spec.GetFeatureLevel() < 3:
+		return stored
+	}
+	return nil
+}
+
+// IsBlendLost reports whether the requester's share is divided among styles that its agent cannot decrypt.
+func IsBlendLost(record *storepb.MixRecord) bool {
+	return len(record.GetMix().GetSpec().GetRequest().GetSealedOwnStyles()) > 0 && len(record.GetOwnStyles()) == 0
+}

@@ -1,0 +1,143 @@
+package studio
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+)
+
+var partnerBlend = map[string]float64{"a/anna": 0.6, "a/ben": 0.2, "b": 0.2}
+
+func newPartnerRequest() mixes.Request {
+	return newOwnStylesRequest(&apiv1.Share{Studio: "b", WeightPpm: 200_000})
+}
+
+// restartWithout restarts the agent without its state directory and without identityFiles.
+func (s *testStudio) restartWithout(identityFiles ...string) {
+	s.stopAgent()
+	require.NoError(s.t, os.RemoveAll(pki.GetStateDirectory(s.config.Home)))
+	for _, name := range identityFiles {
+		require.NoError(s.t, os.RemoveAll(filepath.Join(pki.GetIdentityDirectory(s.config.Home), name)))
+	}
+	startAgents(s)
+}
+
+// abandonRequest registers request, and ends it before the coordinator answers.
+func (s *testStudio) abandonRequest(request mixes.Request) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	cancel()
+	_, err := s.agent.mixes.CreateMix(ctx, request)
+	require.Error(s.t, err)
+}
+
+func TestBlendThatIsNewerThanTheBackupReturnsOrIsReportedAsLost(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	_, err := requester.agent.mixes.CreateMix(requester.ctx, newPartnerRequest())
+	require.NoError(t, err)
+	requester.requireBlend("coats", partnerBlend)
+	requester.restartWithout("own-styles.json")
+	requester.requireBlend("coats", partnerBlend)
+
+	requester.restartWithout("own-styles.json", filepath.Base(sealing.GetKeyringPath("")))
+	require.Nil(t, requester.requireFinalState("coats", stateComplete).GetGenerator())
+	_, err = requester.api.RepeatMix(requester.ctx, connect.NewRequest(&apiv1.RepeatMixRequest{Mix: "coats", Id: "again"}))
+	require.ErrorContains(t, err, "blend")
+}
+
+func TestAbandonedRequestDoesNotChangeTheBlendOfItsID(t *testing.T) {
+	cluster, requester := startStudiosWithOwnStyles(t)
+	requester.agent.compute.SetSuspended(true)
+	_, err := requester.agent.mixes.CreateMix(requester.ctx, newPartnerRequest())
+	require.NoError(t, err)
+	// The agent now knows as little of the accepted request as while its answer is on the way.
+	cluster.StopNode("node-1")
+	requester.stopAgent()
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
+	requester.startAgent()
+	other := newPartnerRequest()
+	other.OwnStyles[0].Weight = 1
+	requester.abandonRequest(other)
+	cluster.StartNode("node-1")
+	requester.requireBlend("coats", partnerBlend)
+}
+
+func TestLocalMixesSurviveALostStateDirectory(t *testing.T) {
+	_, studio := startStudiosWithOwnStyles(t)
+	createMix := func(id string) uint64 {
+		request := newOwnStylesRequest()
+		request.Mix.Id = id
+		created, err := studio.agent.mixes.CreateMix(studio.ctx, request)
+		require.NoError(t, err)
+		return created.GetSpec().GetNumber()
+	}
+	blend := map[string]float64{"a/anna": 0.75, "a/ben": 0.25}
+	for _, id := range []string{"kept", "deleted"} {
+		createMix(id)
+		studio.requireBlend(id, blend)
+	}
+	callAgent(studio, studio.api.DeleteMix, &apiv1.MixSelector{Mix: "deleted"})
+	studio.agent.compute.SetSuspended(true)
+	cancelled := createMix("cancelled")
+	callAgent(studio, studio.api.CancelMix, &apiv1.MixSelector{Mix: "cancelled"})
+
+	studio.restartWithout()
+	studio.requireBlend("kept", blend)
+	studio.requireFinalState("cancelled", apiv1.MixState_MIX_STATE_CANCELLED)
+	require.Len(t, callAgent(studio, studio.api.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes(), 2)
+	require.Greater(t, createMix("later"), cancelled)
+}
+
+func TestIDOfAMixThatARestoredClusterLacksCreatesNoSecondMix(t *testing.T) {
+	cluster, studios := enrollStudios(t, 3)
+	requester := studios[0]
+	startAgents(studios...)
+	restore := backUpCluster(t, cluster)
+	expected := requester.createMix("coats", "b").GetMix().GetSpec().GetNumber()
+	requester.requireFinalState("coats", stateComplete)
+	restore()
+	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(newCreateRequest("coats", "c")))
+	require.ErrorContains(t, err, "another request")
+	require.Equal(t, expected, requester.createMix("coats", "b").GetMix().GetSpec().GetNumber())
+}
+
+func TestCoordinatorsDeletionAppliesToARestoredRecord(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	number := requester.requireFinalState("coats", stateComplete).GetMix().GetSpec().GetNumber()
+	deleted, err := requester.agent.client.DeleteMix(requester.ctx, number)
+	require.NoError(t, err)
+	require.NoError(t, requester.agent.mixes.RecordResponse(deleted))
+	require.Empty(t, callAgent(requester, requester.api.ListMixes, &apiv1.ListLocalMixesRequest{}).GetMixes())
+	require.False(t, requester.agent.store.HasGeneratorFile(number))
+}
+
+func TestAddedAccountDoesNotOwnItsPredecessorsUnansweredRequest(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	request := newPartnerRequest()
+	request.Mix.Designer = "maria"
+	requester.abandonRequest(request)
+	token := callAgent(requester, requester.api.AddAccount, &apiv1.Account{Name: "maria"}).GetToken()
+	// The request that was on the way reaches the coordinator.
+	request.Mix.HeadKey = requester.agent.keyring.GetPublicKey()
+	_, err := requester.agent.client.CreateMix(requester.ctx, request.Mix)
+	require.NoError(t, err)
+	requester.requireFinalState("coats", stateComplete)
+	statusCode, body := requester.postWithToken(requester.ctx, apiv1connect.AgentServiceDeleteMixProcedure, token,
+		strings.NewReader(`{"mix": "coats"}`))
+	require.NotEqual(t, http.StatusOK, statusCode)
+	require.Contains(t, string(body), "another account")
+}
