@@ -28,6 +28,8 @@ type audit struct {
 	seenDeltas map[string]map[string]bool
 	// violations holds "source: field" of each unexplained value.
 	violations map[string]bool
+	// hasSeenMergedUpdate is set once a message has held a merged update.
+	hasSeenMergedUpdate bool
 }
 
 func newAudit(t *testing.T, definition *apiv1.Model, texts ...string) *audit {
@@ -94,6 +96,7 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 	case strings.HasSuffix(string(field.Name()), "_fingerprint"):
 		return len(value.Bytes()) == sha256.Size
 	}
+	a.hasSeenMergedUpdate = a.hasSeenMergedUpdate || field.Name() == "merged_update"
 	if a.deltas[string(value.Bytes())] {
 		a.seenDeltas[source][string(value.Bytes())] = true
 	}

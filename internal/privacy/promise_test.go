@@ -40,6 +40,8 @@ type tampering struct {
 	failsOnce bool
 	// vetoesMix makes every task fail with privateText, and then the owner veto the mix, which ends as partial.
 	vetoesMix bool
+	// vetoesAfterRounds delays that veto until the last averaged round, which then has a merged update.
+	vetoesAfterRounds bool
 }
 
 // recordingTrainer is the built-in trainer of one agent.
@@ -125,6 +127,12 @@ func auditMix(t *testing.T, nodeCount int, tamperings ...tampering) *audit {
 				mix := studiotest.CallMethod(t, agents[0].GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix()
 				return mix.GetStatus().GetMembers()[index].GetPauseReason() != ""
 			})
+			if trainer.vetoesAfterRounds {
+				coordinatortest.WaitUntil(t, "the averaged rounds have ended", func() bool {
+					mix := studiotest.CallMethod(t, agents[0].GetMix, &apiv1.MixSelector{Mix: "coats"})
+					return mix.GetMix().GetStatus().GetIsCatchUp()
+				})
+			}
 			studiotest.CallMethod(t, agents[index].VetoMix, &apiv1.MixSelector{Mix: "1"})
 			expectedState = apiv1.MixState_MIX_STATE_PARTIAL
 		}
@@ -169,7 +177,10 @@ func TestPromise5CoordinatorGetsOnlySchemaFieldsDeltasAndSealedHeads(t *testing.
 	for name, testCase := range map[string]struct {
 		thirdMember tampering
 		headCount   int
-	}{"complete": {tampering{failsOnce: true}, 3}, "partial": {tampering{vetoesMix: true}, 2}} {
+	}{
+		"complete": {tampering{failsOnce: true}, 3}, "partial": {tampering{vetoesMix: true}, 2},
+		"merged": {tampering{vetoesMix: true, vetoesAfterRounds: true}, 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			result := auditMix(t, 3, tampering{}, tampering{}, testCase.thirdMember)
@@ -179,6 +190,9 @@ func TestPromise5CoordinatorGetsOnlySchemaFieldsDeltasAndSealedHeads(t *testing.
 			require.GreaterOrEqual(t, len(result.seenDeltas[sourceRequest]), quorum*int(roundCount)+testCase.headCount)
 			require.GreaterOrEqual(t, len(result.seenDeltas[sourceLog]), quorum*int(roundCount)+testCase.headCount)
 			require.Len(t, result.seenDeltas[sourceState], testCase.headCount)
+			if testCase.thirdMember.vetoesAfterRounds {
+				require.True(t, result.hasSeenMergedUpdate)
+			}
 		})
 	}
 }

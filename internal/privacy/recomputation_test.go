@@ -91,6 +91,11 @@ func (r *recomputation) recomputeMix(receipts []*apiv1.Receipt, received [][]byt
 		if version == nil {
 			return
 		}
+		if len(receipt.GetMergedUpdateDigest()) > 0 {
+			merged, err := weights.ComputeMergedUpdate(version.GetUpdate())
+			require.NoError(r.t, err)
+			r.explainValues(merged)
+		}
 		require.NoError(r.t, weights.ApplyVersion(version))
 		checkpoint := weights.EncodeCheckpoint()
 		r.explainValues(weights.GetHash(), version.GetUpdate(), checkpoint.GetShared(), checkpoint.GetVelocity())
