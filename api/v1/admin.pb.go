@@ -1674,7 +1674,9 @@ type ReplicaStatus struct {
 	MembershipIndex uint64           `protobuf:"varint,5,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	Members         []*ReplicaMember `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// Empty while the node has no leader.
-	Leader        string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	// A LogSummary of the peer protocol, in JSON. Empty on a node of a release without AcceptRecovery.
+	LogSummary    []byte `protobuf:"bytes,8,opt,name=log_summary,json=logSummary,proto3" json:"log_summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1758,6 +1760,13 @@ func (x *ReplicaStatus) GetLeader() string {
 	return ""
 }
 
+func (x *ReplicaStatus) GetLogSummary() []byte {
+	if x != nil {
+		return x.LogSummary
+	}
+	return nil
+}
+
 type ReplicaMember struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1837,32 +1846,29 @@ func (x *ReplicaMember) GetDegradation() string {
 	return ""
 }
 
-// OverrideRecoveryRequest asserts that missing_nodes are down, and that no other node's disk is an old copy.
-type OverrideRecoveryRequest struct {
+// AcceptRecoveryRequest asserts that the plan's missing nodes are down, and that no other node's disk is an old copy.
+type AcceptRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// From the ReplicaStatus that the administrator saw.
-	Incarnation  uint64   `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	MissingNodes []string `protobuf:"bytes,2,rep,name=missing_nodes,json=missingNodes,proto3" json:"missing_nodes,omitempty"`
-	// The voters that leave the quorum, if the others are no majority.
-	RetiredRaftIds []uint64 `protobuf:"varint,3,rep,packed,name=retired_raft_ids,json=retiredRaftIds,proto3" json:"retired_raft_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A RecoveryPlan of the peer protocol, in JSON.
+	Plan          []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OverrideRecoveryRequest) Reset() {
-	*x = OverrideRecoveryRequest{}
+func (x *AcceptRecoveryRequest) Reset() {
+	*x = AcceptRecoveryRequest{}
 	mi := &file_api_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OverrideRecoveryRequest) String() string {
+func (x *AcceptRecoveryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OverrideRecoveryRequest) ProtoMessage() {}
+func (*AcceptRecoveryRequest) ProtoMessage() {}
 
-func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
+func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_api_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1874,53 +1880,84 @@ func (x *OverrideRecoveryRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OverrideRecoveryRequest.ProtoReflect.Descriptor instead.
-func (*OverrideRecoveryRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use AcceptRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRecoveryRequest) Descriptor() ([]byte, []int) {
 	return file_api_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
-func (x *OverrideRecoveryRequest) GetIncarnation() uint64 {
+func (x *AcceptRecoveryRequest) GetPlan() []byte {
 	if x != nil {
-		return x.Incarnation
+		return x.Plan
+	}
+	return nil
+}
+
+type StartRecoveryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The term of the accepted plan.
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartRecoveryRequest) Reset() {
+	*x = StartRecoveryRequest{}
+	mi := &file_api_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartRecoveryRequest) ProtoMessage() {}
+
+func (x *StartRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*StartRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *StartRecoveryRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
 
-func (x *OverrideRecoveryRequest) GetMissingNodes() []string {
-	if x != nil {
-		return x.MissingNodes
-	}
-	return nil
-}
-
-func (x *OverrideRecoveryRequest) GetRetiredRaftIds() []uint64 {
-	if x != nil {
-		return x.RetiredRaftIds
-	}
-	return nil
-}
-
-type OverrideRecoveryResponse struct {
+type RecoveryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OverrideRecoveryResponse) Reset() {
-	*x = OverrideRecoveryResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+func (x *RecoveryResponse) Reset() {
+	*x = RecoveryResponse{}
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OverrideRecoveryResponse) String() string {
+func (x *RecoveryResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OverrideRecoveryResponse) ProtoMessage() {}
+func (*RecoveryResponse) ProtoMessage() {}
 
-func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,9 +1968,9 @@ func (x *OverrideRecoveryResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OverrideRecoveryResponse.ProtoReflect.Descriptor instead.
-func (*OverrideRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+// Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
+func (*RecoveryResponse) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type AddNodeRequest struct {
@@ -1949,7 +1986,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[29]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +1998,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[29]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2011,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -2016,7 +2053,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2065,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2078,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2067,7 +2104,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2116,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2129,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -2112,7 +2149,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2161,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2174,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -2155,7 +2192,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[33]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2204,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[33]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2217,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type GetBackupRequest struct {
@@ -2191,7 +2228,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[34]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2240,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[34]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2253,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type GetBackupResponse struct {
@@ -2228,7 +2265,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[35]
+	mi := &file_api_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2277,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[35]
+	mi := &file_api_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2290,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -2384,7 +2421,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	" \x01(\x03R\x06unixMs\x125\n" +
 	"\areplica\x18\v \x01(\v2\x1b.sketchmix.v1.ReplicaStatusR\areplica\x12\x1a\n" +
 	"\bwarnings\x18\x1e \x03(\tR\bwarnings\x12-\n" +
-	"\x13last_backup_unix_ms\x18\x1f \x01(\x03R\x10lastBackupUnixMs\"\x8a\x02\n" +
+	"\x13last_backup_unix_ms\x18\x1f \x01(\x03R\x10lastBackupUnixMs\"\xab\x02\n" +
 	"\rReplicaStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2393,18 +2430,20 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12)\n" +
 	"\x10membership_index\x18\x05 \x01(\x04R\x0fmembershipIndex\x125\n" +
 	"\amembers\x18\x06 \x03(\v2\x1b.sketchmix.v1.ReplicaMemberR\amembers\x12\x16\n" +
-	"\x06leader\x18\a \x01(\tR\x06leader\"\x9c\x01\n" +
+	"\x06leader\x18\a \x01(\tR\x06leader\x12\x1f\n" +
+	"\vlog_summary\x18\b \x01(\fR\n" +
+	"logSummary\"\x9c\x01\n" +
 	"\rReplicaMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x12 \n" +
-	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\x8a\x01\n" +
-	"\x17OverrideRecoveryRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12#\n" +
-	"\rmissing_nodes\x18\x02 \x03(\tR\fmissingNodes\x12(\n" +
-	"\x10retired_raft_ids\x18\x03 \x03(\x04R\x0eretiredRaftIds\"\x1a\n" +
-	"\x18OverrideRecoveryResponse\"\xa2\x01\n" +
+	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"+\n" +
+	"\x15AcceptRecoveryRequest\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\fR\x04plan\"*\n" +
+	"\x14StartRecoveryRequest\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\x12\n" +
+	"\x10RecoveryResponse\"\xa2\x01\n" +
 	"\x0eAddNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12!\n" +
@@ -2432,7 +2471,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x1bAUDIT_ACTION_REGISTER_MODEL\x10\a\x12\x18\n" +
 	"\x14AUDIT_ACTION_RESTORE\x10\b\x12#\n" +
 	"\x1fAUDIT_ACTION_REVOKE_CERTIFICATE\x10\x14\x12\x15\n" +
-	"\x11AUDIT_ACTION_LOST\x10\x152\xd7\v\n" +
+	"\x11AUDIT_ACTION_LOST\x10\x152\xa0\f\n" +
 	"\fAdminService\x12R\n" +
 	"\vGetRevision\x12 .sketchmix.v1.GetRevisionRequest\x1a!.sketchmix.v1.GetRevisionResponse\x12C\n" +
 	"\x06Invite\x12\x1b.sketchmix.v1.InviteRequest\x1a\x1c.sketchmix.v1.InviteResponse\x12Q\n" +
@@ -2447,8 +2486,9 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12\".sketchmix.v1.GetNodeStatusRequest\x1a\x18.sketchmix.v1.NodeStatus\x12I\n" +
 	"\aAddNode\x12\x1c.sketchmix.v1.AddNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12O\n" +
 	"\n" +
-	"RemoveNode\x12\x1f.sketchmix.v1.RemoveNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12a\n" +
-	"\x10OverrideRecovery\x12%.sketchmix.v1.OverrideRecoveryRequest\x1a&.sketchmix.v1.OverrideRecoveryResponse\x12g\n" +
+	"RemoveNode\x12\x1f.sketchmix.v1.RemoveNodeRequest\x1a .sketchmix.v1.MembershipResponse\x12U\n" +
+	"\x0eAcceptRecovery\x12#.sketchmix.v1.AcceptRecoveryRequest\x1a\x1e.sketchmix.v1.RecoveryResponse\x12S\n" +
+	"\rStartRecovery\x12\".sketchmix.v1.StartRecoveryRequest\x1a\x1e.sketchmix.v1.RecoveryResponse\x12g\n" +
 	"\x12InstallCertificate\x12'.sketchmix.v1.InstallCertificateRequest\x1a(.sketchmix.v1.InstallCertificateResponse\x12N\n" +
 	"\tGetBackup\x12\x1e.sketchmix.v1.GetBackupRequest\x1a\x1f.sketchmix.v1.GetBackupResponse0\x01\x12A\n" +
 	"\tGetRoster\x12\x1e.sketchmix.v1.GetRosterRequest\x1a\x14.sketchmix.v1.Roster\x12d\n" +
@@ -2467,7 +2507,7 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
 	(*GetRosterRequest)(nil),           // 1: sketchmix.v1.GetRosterRequest
@@ -2497,49 +2537,50 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*NodeStatus)(nil),                 // 25: sketchmix.v1.NodeStatus
 	(*ReplicaStatus)(nil),              // 26: sketchmix.v1.ReplicaStatus
 	(*ReplicaMember)(nil),              // 27: sketchmix.v1.ReplicaMember
-	(*OverrideRecoveryRequest)(nil),    // 28: sketchmix.v1.OverrideRecoveryRequest
-	(*OverrideRecoveryResponse)(nil),   // 29: sketchmix.v1.OverrideRecoveryResponse
-	(*AddNodeRequest)(nil),             // 30: sketchmix.v1.AddNodeRequest
-	(*RemoveNodeRequest)(nil),          // 31: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 32: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 33: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 34: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 35: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 36: sketchmix.v1.GetBackupResponse
-	nil,                                // 37: sketchmix.v1.Roster.HistoriesEntry
-	nil,                                // 38: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Studio)(nil),                     // 39: sketchmix.v1.Studio
-	(*Settings)(nil),                   // 40: sketchmix.v1.Settings
-	(*Mix)(nil),                        // 41: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 42: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 43: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 44: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 45: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 46: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 47: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 48: sketchmix.v1.ListMixesResponse
+	(*AcceptRecoveryRequest)(nil),      // 28: sketchmix.v1.AcceptRecoveryRequest
+	(*StartRecoveryRequest)(nil),       // 29: sketchmix.v1.StartRecoveryRequest
+	(*RecoveryResponse)(nil),           // 30: sketchmix.v1.RecoveryResponse
+	(*AddNodeRequest)(nil),             // 31: sketchmix.v1.AddNodeRequest
+	(*RemoveNodeRequest)(nil),          // 32: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 33: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 34: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 35: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 36: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 37: sketchmix.v1.GetBackupResponse
+	nil,                                // 38: sketchmix.v1.Roster.HistoriesEntry
+	nil,                                // 39: sketchmix.v1.Overview.EndedMixCountsEntry
+	(*Studio)(nil),                     // 40: sketchmix.v1.Studio
+	(*Settings)(nil),                   // 41: sketchmix.v1.Settings
+	(*Mix)(nil),                        // 42: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 43: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 44: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 45: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 46: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 47: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 48: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 49: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	39, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
+	40, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
 	3,  // 1: sketchmix.v1.Roster.merged_rosters:type_name -> sketchmix.v1.RosterPosition
-	37, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
+	38, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
 	24, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
 	5,  // 4: sketchmix.v1.Roster.address_changes:type_name -> sketchmix.v1.NodeAddressChange
 	24, // 5: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
 	24, // 6: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
-	40, // 7: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	41, // 7: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
 	0,  // 8: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	40, // 9: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	41, // 9: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
 	16, // 10: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	39, // 11: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	41, // 12: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	38, // 13: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	40, // 14: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	42, // 15: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	40, // 11: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	42, // 12: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	39, // 13: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	41, // 14: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	43, // 15: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
 	24, // 16: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	41, // 17: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	42, // 18: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	43, // 19: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	42, // 17: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	43, // 18: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	44, // 19: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
 	24, // 20: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
 	26, // 21: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
 	27, // 22: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
@@ -2550,39 +2591,41 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	13, // 27: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
 	13, // 28: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
 	10, // 29: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	44, // 30: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	45, // 30: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
 	19, // 31: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	45, // 32: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	46, // 33: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	46, // 32: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	47, // 33: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
 	17, // 34: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
 	23, // 35: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	30, // 36: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	31, // 37: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	28, // 38: sketchmix.v1.AdminService.OverrideRecovery:input_type -> sketchmix.v1.OverrideRecoveryRequest
-	33, // 39: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	35, // 40: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 41: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 42: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 43: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 44: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 45: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	47, // 46: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	40, // 47: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 48: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 49: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	48, // 50: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	22, // 51: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 52: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	25, // 53: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	32, // 54: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	32, // 55: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	29, // 56: sketchmix.v1.AdminService.OverrideRecovery:output_type -> sketchmix.v1.OverrideRecoveryResponse
-	34, // 57: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	36, // 58: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 59: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 60: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	43, // [43:61] is the sub-list for method output_type
-	25, // [25:43] is the sub-list for method input_type
+	31, // 36: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	32, // 37: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	28, // 38: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
+	29, // 39: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	34, // 40: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	36, // 41: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 42: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 43: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 44: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 45: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 46: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	48, // 47: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	41, // 48: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 49: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 50: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	49, // 51: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	22, // 52: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 53: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	25, // 54: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	33, // 55: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	33, // 56: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	30, // 57: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	30, // 58: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	35, // 59: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	37, // 60: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 61: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 62: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	44, // [44:63] is the sub-list for method output_type
+	25, // [25:44] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
 	25, // [25:25] is the sub-list for extension extendee
 	0,  // [0:25] is the sub-list for field type_name
@@ -2603,7 +2646,7 @@ func file_api_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

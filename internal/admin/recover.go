@@ -1,78 +1,133 @@
 package admin
 
 import (
-	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
-// recoveryPollInterval is far below the 30 s after which a node forgets an override.
-const recoveryPollInterval = 250 * time.Millisecond
+const (
+	// recoveryPollInterval is far below protocol.WaiverDuration.
+	recoveryPollInterval    = 250 * time.Millisecond
+	recoveriesFormatVersion = 1
+)
 
 // ErrRecoveryNotNeeded reports that the cluster has a leader.
 var ErrRecoveryNotNeeded = errors.New("the cluster has a leader and needs no recovery")
 
-// Survivor is a node that answers, with what it holds.
-type Survivor struct {
-	pki.Node
-	Replica *apiv1.ReplicaStatus
-	members []*apiv1.NodeAddress
-}
-
 // RecoveryPlan says how the survivors can serve without the missing nodes.
 type RecoveryPlan struct {
-	Survivors    []Survivor
-	MissingNames []string
-	// RetiredNames are the voters that leave the quorum, because the survivors with data are no majority.
-	RetiredNames []string
-	// MayLoseWrites reports that the retired voters could have committed entries without any survivor.
-	MayLoseWrites bool
-	retiredIDs    []uint64
+	protocol.RecoveryPlan
+	// nodes holds the addresses of the survivors that have data.
+	nodes []pki.Node
+}
+
+// recoveriesFile lists every recovery that this home has started.
+type recoveriesFile struct {
+	FormatVersion int                       `json:"format_version"`
+	Recoveries    []protocol.RecoveryRecord `json:"recoveries"`
+}
+
+// survivor is a node that answers.
+type survivor struct {
+	pki.Node
+	status *apiv1.NodeStatus
 }
 
 // PlanRecovery inspects a cluster that has no leader. It changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
-	survivors := c.listSurvivors(ctx, c.credentials.GetProfile().Nodes)
-	if len(survivors) > 0 {
-		// The profile can predate a change of membership.
-		survivors = c.listSurvivors(ctx, decodeNodes(findLatestMembership(survivors).members))
+	survivors := c.findSurvivors(ctx)
+	if slices.ContainsFunc(survivors, func(node survivor) bool { return node.status.GetReplica().GetLeader() != "" }) {
+		return nil, ErrRecoveryNotNeeded
 	}
-	return buildRecoveryPlan(survivors)
+	plan := new(RecoveryPlan)
+	var summaries []protocol.LogSummary
+	for _, node := range survivors {
+		summary, err := node.decodeSummary()
+		if err != nil {
+			return nil, err
+		}
+		if summaries = append(summaries, summary); summary.HasData() {
+			plan.nodes = append(plan.nodes, node.Node)
+		}
+	}
+	records, err := c.readRecoveries()
+	if err == nil {
+		plan.RecoveryPlan, err = protocol.BuildRecoveryPlan(summaries, records, time.Now())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return plan, nil
 }
 
-func (c *Client) listSurvivors(ctx context.Context, nodes []pki.Node) []Survivor {
+// findSurvivors asks the nodes of the profile, which can predate a change of membership, and all that those know of.
+func (c *Client) findSurvivors(ctx context.Context) (survivors []survivor) {
+	isAsked := map[pki.Node]bool{}
+	for candidates := c.credentials.GetProfile().Nodes; len(candidates) > 0; {
+		for _, node := range candidates {
+			isAsked[node] = true
+		}
+		survivors, candidates = append(survivors, c.listSurvivors(ctx, candidates)...), nil
+		for _, known := range survivors {
+			for _, node := range decodeNodes(known.status.GetMembers()) {
+				isSurvivor := slices.ContainsFunc(survivors, func(other survivor) bool { return other.Name == node.Name })
+				if !isAsked[node] && !isSurvivor && findNode(candidates, node.Name) < 0 {
+					candidates = append(candidates, node)
+				}
+			}
+		}
+	}
+	slices.SortFunc(survivors, func(left, right survivor) int { return strings.Compare(left.Name, right.Name) })
+	return survivors
+}
+
+func (c *Client) listSurvivors(ctx context.Context, nodes []pki.Node) []survivor {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
-	survivors := make([]Survivor, len(nodes))
+	survivors := make([]survivor, len(nodes))
 	var group sync.WaitGroup
 	for i, node := range nodes {
 		group.Go(func() {
 			_ = c.callNode(node, c.credentials.GetNodeClientTLS(node.Name), func(service apiv1connect.AdminServiceClient) error {
 				status, err := getNodeStatus(ctx, service)
-				survivors[i] = Survivor{Node: node, Replica: status.GetReplica(), members: status.GetMembers()}
+				survivors[i] = survivor{Node: node, status: status}
 				return err
 			})
 		})
 	}
 	group.Wait()
-	return slices.DeleteFunc(survivors, func(survivor Survivor) bool { return survivor.Replica == nil })
+	return slices.DeleteFunc(survivors, func(node survivor) bool { return node.status == nil })
 }
 
-func findLatestMembership(survivors []Survivor) Survivor {
-	return slices.MaxFunc(survivors, func(left, right Survivor) int {
-		return cmp.Compare(left.Replica.GetMembershipIndex(), right.Replica.GetMembershipIndex())
-	})
+func (s survivor) decodeSummary() (summary protocol.LogSummary, err error) {
+	encoded := s.status.GetReplica().GetLogSummary()
+	if len(encoded) == 0 {
+		return summary, fmt.Errorf("node %q runs the older release %q: restart it with this one, and repeat the command",
+			s.Name, s.status.GetRelease())
+	}
+	if err := json.Unmarshal(encoded, &summary); err != nil {
+		return summary, fmt.Errorf("decode the status of node %q: %w", s.Name, err)
+	}
+	summary.Name = s.Name
+	return summary, nil
 }
 
 func findReplicaMember(replica *apiv1.ReplicaStatus, name string) *apiv1.ReplicaMember {
@@ -84,53 +139,80 @@ func findReplicaMember(replica *apiv1.ReplicaStatus, name string) *apiv1.Replica
 	return nil
 }
 
-func buildRecoveryPlan(survivors []Survivor) (*RecoveryPlan, error) {
-	errNoData := errors.New("no voter with data answers: start the nodes, or restore a backup with `sketchmix cluster restore`")
-	if len(survivors) == 0 {
-		return nil, errNoData
+func (c *Client) getRecoveriesPath() string {
+	return filepath.Join(pki.GetIdentityDirectory(c.home), "recoveries.json")
+}
+
+func (c *Client) readRecoveries() ([]protocol.RecoveryRecord, error) {
+	var stored recoveriesFile
+	if err := jsonfile.ReadFile(c.getRecoveriesPath(), recoveriesFormatVersion, &stored); !errors.Is(err, fs.ErrNotExist) {
+		return stored.Recoveries, err
 	}
-	if slices.ContainsFunc(survivors, func(survivor Survivor) bool { return survivor.Replica.GetLeader() != "" }) {
-		return nil, ErrRecoveryNotNeeded
-	}
-	plan := &RecoveryPlan{Survivors: survivors}
-	voterCount, lostActiveCount := 0, 0
-	for _, member := range findLatestMembership(survivors).Replica.GetMembers() {
-		index := slices.IndexFunc(survivors, func(survivor Survivor) bool { return survivor.Name == member.GetName() })
-		if index < 0 && member.GetRaftId() != 0 {
-			plan.MissingNames = append(plan.MissingNames, member.GetName())
-		}
-		if !member.GetIsVoter() {
-			continue
-		}
-		if voterCount++; index < 0 || survivors[index].Replica.GetLastIndex() == 0 {
-			plan.RetiredNames, plan.retiredIDs = append(plan.RetiredNames, member.GetName()), append(plan.retiredIDs,
-				member.GetRaftId())
-			if !member.GetIsSuspended() {
-				lostActiveCount++
-			}
-		}
-	}
-	switch survivingCount := voterCount - len(plan.retiredIDs); {
-	case survivingCount == 0:
-		return nil, errNoData
-	case survivingCount > voterCount/2:
-		plan.RetiredNames, plan.retiredIDs = nil, nil
-	}
-	plan.MayLoseWrites = lostActiveCount > voterCount/2
-	return plan, nil
+	return nil, nil
 }
 
 // RecoverCluster asserts that the plan's missing nodes are down and that no survivor's disk is an old copy, and returns once
-// a survivor serves. It fails if a survivor has restarted since the plan was made.
+// a survivor serves. It changes nothing unless every survivor is still as the plan describes it.
 func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
+	err := c.distributePlan(ctx, plan)
+	if err == nil {
+		err = c.recordRecovery(plan)
+	}
+	if err == nil {
+		err = c.distributePlan(ctx, plan) // The write may have outlasted the first acceptance.
+	}
+	if err != nil {
+		return fmt.Errorf("no node was changed: %w", err)
+	}
+	if err := c.runPlan(ctx, plan); err != nil && plan.Replacement != nil {
+		return fmt.Errorf("the recovery may have taken effect on node %q, so start no missing node until the cluster serves: %w",
+			plan.Source.Name, err)
+	} else if err != nil {
+		return err
+	}
+	return nil
+}
+
+// distributePlan returns once every survivor with data has accepted the plan, and at least half of the acceptance remains.
+func (c *Client) distributePlan(ctx context.Context, plan *RecoveryPlan) error {
+	encoded, err := json.Marshal(plan.RecoveryPlan)
+	for isRecent := false; err == nil && !isRecent; {
+		startTime := time.Now()
+		err = c.callNodes(ctx, plan.nodes, func(ctx context.Context, service apiv1connect.AdminServiceClient) error {
+			_, err := service.AcceptRecovery(ctx, connect.NewRequest(&apiv1.AcceptRecoveryRequest{Plan: encoded}))
+			return err
+		})
+		isRecent = time.Since(startTime) < protocol.AcceptanceDuration/2
+	}
+	return err
+}
+
+func (c *Client) recordRecovery(plan *RecoveryPlan) error {
+	records, err := c.readRecoveries()
+	if err == nil {
+		records = append(records, plan.BuildRecord(time.Now()))
+		err = jsonfile.WriteFile(c.getRecoveriesPath(), recoveriesFile{recoveriesFormatVersion, records})
+	}
+	if err != nil {
+		return fmt.Errorf("record the recovery in the administrator's home, which must be writable: %w", err)
+	}
+	return nil
+}
+
+func (c *Client) runPlan(ctx context.Context, plan *RecoveryPlan) error {
+	starters := slices.DeleteFunc(slices.Clone(plan.nodes), func(node pki.Node) bool {
+		return !slices.Contains(plan.ListStarters(), node.Name)
+	})
 	for {
-		for _, survivor := range plan.Survivors {
-			if survivor.Replica.GetLastIndex() == 0 {
-				continue
-			}
-			if canServe, err := c.overrideRecovery(ctx, survivor, plan); err != nil {
-				return fmt.Errorf("recover node %q: %w", survivor.Name, err)
-			} else if canServe {
+		err := c.callNodes(ctx, starters, func(ctx context.Context, service apiv1connect.AdminServiceClient) error {
+			_, err := service.StartRecovery(ctx, connect.NewRequest(&apiv1.StartRecoveryRequest{Term: plan.Term}))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, node := range c.listSurvivors(ctx, plan.nodes) {
+			if summary, err := node.decodeSummary(); err == nil && plan.IsCompleteOn(summary) && node.status.GetCanServe() {
 				return nil
 			}
 		}
@@ -141,17 +223,23 @@ func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
 	}
 }
 
-func (c *Client) overrideRecovery(ctx context.Context, survivor Survivor, plan *RecoveryPlan) (canServe bool, err error) {
-	request := connect.NewRequest(&apiv1.OverrideRecoveryRequest{
-		Incarnation: survivor.Replica.GetIncarnation(), MissingNodes: plan.MissingNames, RetiredRaftIds: plan.retiredIDs,
-	})
-	config := c.credentials.GetNodeClientTLS(survivor.Name)
-	err = c.callNode(survivor.Node, config, func(service apiv1connect.AdminServiceClient) error {
-		status, err := getNodeStatus(ctx, service)
-		if canServe = status.GetCanServe(); err == nil && !canServe {
-			_, err = service.OverrideRecovery(ctx, request)
-		}
-		return err
-	})
-	return canServe, err
+// callNodes calls all nodes at once, and returns the first error.
+func (c *Client) callNodes(
+	ctx context.Context, nodes []pki.Node, call func(context.Context, apiv1connect.AdminServiceClient) error,
+) error {
+	ctx, cancel := context.WithTimeout(ctx, protocol.WaiverDuration)
+	defer cancel()
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error {
+			err := c.callNode(node, c.credentials.GetNodeClientTLS(node.Name), func(service apiv1connect.AdminServiceClient) error {
+				return call(ctx, service)
+			})
+			if err != nil {
+				return fmt.Errorf("recover node %q: %w", node.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }

@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -47,7 +48,7 @@ func TestSurvivorsServeAfterTheRecoveryCommand(t *testing.T) {
 			require.Contains(t, strings.Join(cluster.Admin.GetClusterStatus(ctx).Warnings, "\n"), "sketchmix cluster recover")
 			require.Equal(t, testCase.missingNames, plan.MissingNames)
 			require.Equal(t, testCase.retiredNames, plan.RetiredNames)
-			require.Equal(t, testCase.retiredNames != nil, plan.MayLoseWrites)
+			require.Equal(t, testCase.retiredNames != nil, len(plan.Risks) > 0)
 
 			require.NoError(t, cluster.Admin.RecoverCluster(ctx, plan))
 			settings, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{})
@@ -80,4 +81,59 @@ func TestConcurrentRemovalsLeaveAHealthyMajority(t *testing.T) {
 	_, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{OfflineTimeoutMs: 12_345})
 	require.NoError(t, err)
 	cluster.StopRemovedNode(cluster.Nodes[removedIndex].Name)
+}
+
+func waitForPlan(t *testing.T, cluster *coordinatortest.Cluster, survivorCount int) (plan *admin.RecoveryPlan) {
+	ctx := coordinatortest.NewContext(t)
+	coordinatortest.WaitUntil(t, "the survivors answer", func() bool {
+		var err error
+		plan, err = cluster.Admin.PlanRecovery(ctx)
+		return err == nil && len(plan.Survivors) == survivorCount
+	})
+	return plan
+}
+
+func TestHomeRemembersARecoveryThatTheSurvivorsPredate(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	for _, node := range cluster.Nodes {
+		cluster.StopNode(node.Name)
+	}
+	cluster.StartNode("node-3")
+	plan := waitForPlan(t, cluster, 1)
+	cluster.StopNode("node-3")
+	cluster.StartNode("node-3")
+	first := waitForPlan(t, cluster, 1)
+	require.ErrorContains(t, cluster.Admin.RecoverCluster(ctx, plan), "no node was changed")
+	require.NoError(t, cluster.Admin.RecoverCluster(ctx, first))
+	cluster.StopNode("node-3")
+
+	cluster.StartNode("node-1")
+	second := waitForPlan(t, cluster, 1)
+	require.Contains(t, strings.Join(second.Risks, "\n"), "only [node-3] may hold writes")
+	require.Greater(t, second.Term, first.Term)
+}
+
+func TestNodeWithStateFromBeforeAGrowthWaitsForTheNewMembers(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	state, oldState := pki.GetStateDirectory(cluster.GetHome("node-1")), t.TempDir()
+	cluster.StopNode("node-1")
+	require.NoError(t, os.CopyFS(oldState, os.DirFS(state)))
+	cluster.StartNode("node-1")
+	for _, name := range []string{"node-2", "node-3"} {
+		require.NoError(t, cluster.Admin.AddNode(ctx, cluster.ReserveNode(name), cluster.Directory))
+		cluster.StartNode(name)
+		cluster.WaitUntilServing(name)
+	}
+	for _, name := range []string{"node-1", "node-2", "node-3"} {
+		cluster.StopNode(name)
+	}
+	require.NoError(t, errors.Join(os.RemoveAll(state), os.CopyFS(state, os.DirFS(oldState))))
+	cluster.StartNode("node-1")
+	coordinatortest.WaitUntil(t, "the node waits for the new members", func() bool {
+		status, _ := cluster.Admin.GetNodeStatus(ctx, "node-1")
+		require.False(t, status.GetCanServe())
+		return slices.Contains(status.GetAwaitedNodes(), "node-2")
+	})
 }

@@ -54,7 +54,7 @@ It shows what each survivor holds and what you assert, and asks before it change
 
 func describeRecovery(plan *admin.RecoveryPlan, isChanged bool) outcome {
 	return outcome{
-		"is_changed": isChanged, "may_have_lost_writes": plan.MayLoseWrites,
+		"is_changed": isChanged, "may_have_lost_writes": len(plan.Risks) > 0,
 		"missing_nodes": append([]string{}, plan.MissingNames...), "retired_nodes": append([]string{}, plan.RetiredNames...),
 	}
 }
@@ -77,11 +77,13 @@ func confirmRecovery(ctx context.Context, command *cobra.Command) bool {
 func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) error {
 	var rows [][]any
 	for _, survivor := range plan.Survivors {
-		replica, state := survivor.Replica, "survivor"
-		if replica.GetLastIndex() == 0 {
+		state := "survivor"
+		if !survivor.HasData() {
 			state = "empty"
+		} else if survivor.Name == plan.Source.Name {
+			state = "most current"
 		}
-		rows = append(rows, []any{survivor.Name, state, replica.GetLastTerm(), replica.GetLastIndex(), replica.GetCommitIndex()})
+		rows = append(rows, []any{survivor.Name, state, survivor.Last.Term, survivor.Last.Index, survivor.CommitIndex})
 	}
 	for _, name := range plan.MissingNames {
 		rows = append(rows, []any{name, "missing", "-", "-", "-"})
@@ -94,13 +96,14 @@ func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) error {
 		fmt.Fprintf(output, "- The missing nodes (%s) are stopped, and not just cut off.\n",
 			strings.Join(plan.MissingNames, ", "))
 	}
+	fmt.Fprintln(output, "- No other administrator's home has recovered the cluster without these survivors.")
 	if len(plan.RetiredNames) > 0 {
-		fmt.Fprintf(output, "- The survivors, which are no majority, replace the data of %s. Start such a node only where it "+
+		fmt.Fprintf(output, "- The survivors replace the data of %s. Start such a node only where it "+
 			"reaches a survivor.\n", strings.Join(plan.RetiredNames, ", "))
 	}
-	if plan.MayLoseWrites {
-		fmt.Fprintln(output,
-			"\nWARNING: the lost nodes were a majority. Whatever they acknowledged without a survivor WILL BE LOST.")
+	if len(plan.Risks) > 0 {
+		fmt.Fprintf(output, "\nWARNING: %s. Whatever was acknowledged after index %d of %s WILL BE LOST.\n",
+			strings.Join(plan.Risks, ", and "), plan.Source.Last.Index, plan.Source.Name)
 	} else {
 		fmt.Fprintln(output, "\nIf that is true, the survivors hold every acknowledged write.")
 	}

@@ -60,6 +60,8 @@ type node struct {
 	replica      *replica.Node
 	server       *server.Server
 	backups      *backup.Scheduler
+	// knownMembership is the content of the home's membership file.
+	knownMembership replica.KnownMembership
 	// replacedNodes has as keys the addresses at which a node of a replaced cluster answers.
 	replacedNodes sync.Map
 	// statusChanged holds a value while a change of the replica's status has not been handled.
@@ -112,18 +114,22 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 	for _, member := range profile.Nodes {
 		seeds = append(seeds, replica.Peer(member))
 	}
+	if n.knownMembership, err = readKnownMembership(n.config.Home); err != nil {
+		return err
+	}
 	n.replica, err = replica.Open(replica.Config{
-		Name:          n.credentials.GetIdentity().Name,
-		DataDirectory: pki.GetStateDirectory(n.config.Home),
-		Seeds:         seeds,
-		Listener:      listener,
-		Dial:          n.config.Dial,
-		ServerTLS:     n.credentials.GetServerTLS(),
-		GetClientTLS:  n.credentials.GetNodeClientTLS,
-		GetPeerName:   pki.GetNodeName,
-		StateMachine:  n.stateMachine,
-		Logger:        n.config.Logger,
-		ResolvePeer:   func(peer replica.Peer) replica.Peer { return replica.Peer(profile.ResolveNode(pki.Node(peer))) },
+		KnownMembership: n.knownMembership,
+		Name:            n.credentials.GetIdentity().Name,
+		DataDirectory:   pki.GetStateDirectory(n.config.Home),
+		Seeds:           seeds,
+		Listener:        listener,
+		Dial:            n.config.Dial,
+		ServerTLS:       n.credentials.GetServerTLS(),
+		GetClientTLS:    n.credentials.GetNodeClientTLS,
+		GetPeerName:     pki.GetNodeName,
+		StateMachine:    n.stateMachine,
+		Logger:          n.config.Logger,
+		ResolvePeer:     func(peer replica.Peer) replica.Peer { return replica.Peer(profile.ResolveNode(pki.Node(peer))) },
 		OnStatusChange: func(replica.Status) {
 			select {
 			case n.statusChanged <- struct{}{}:
@@ -193,6 +199,7 @@ func (n *node) storeMembers(ctx context.Context) {
 			return
 		}
 		status := n.replica.GetStatus()
+		n.storeKnownMembership(status)
 		var nodes []pki.Node
 		for _, member := range status.Members {
 			nodes = append(nodes, pki.Node(member.Peer))

@@ -68,9 +68,12 @@ const (
 	AdminServiceAddNodeProcedure = "/sketchmix.v1.AdminService/AddNode"
 	// AdminServiceRemoveNodeProcedure is the fully-qualified name of the AdminService's RemoveNode RPC.
 	AdminServiceRemoveNodeProcedure = "/sketchmix.v1.AdminService/RemoveNode"
-	// AdminServiceOverrideRecoveryProcedure is the fully-qualified name of the AdminService's
-	// OverrideRecovery RPC.
-	AdminServiceOverrideRecoveryProcedure = "/sketchmix.v1.AdminService/OverrideRecovery"
+	// AdminServiceAcceptRecoveryProcedure is the fully-qualified name of the AdminService's
+	// AcceptRecovery RPC.
+	AdminServiceAcceptRecoveryProcedure = "/sketchmix.v1.AdminService/AcceptRecovery"
+	// AdminServiceStartRecoveryProcedure is the fully-qualified name of the AdminService's
+	// StartRecovery RPC.
+	AdminServiceStartRecoveryProcedure = "/sketchmix.v1.AdminService/StartRecovery"
 	// AdminServiceInstallCertificateProcedure is the fully-qualified name of the AdminService's
 	// InstallCertificate RPC.
 	AdminServiceInstallCertificateProcedure = "/sketchmix.v1.AdminService/InstallCertificate"
@@ -106,8 +109,10 @@ type AdminServiceClient interface {
 	// AddNode admits a node, which then joins with an empty state directory.
 	AddNode(context.Context, *connect.Request[v1.AddNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
-	// OverrideRecovery makes the node that is called proceed without missing nodes. It lapses after 30 seconds.
-	OverrideRecovery(context.Context, *connect.Request[v1.OverrideRecoveryRequest]) (*connect.Response[v1.OverrideRecoveryResponse], error)
+	// AcceptRecovery makes the node that is called check a plan of `cluster recover`, and keep its log unchanged for 5 seconds.
+	AcceptRecovery(context.Context, *connect.Request[v1.AcceptRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error)
+	// StartRecovery starts the accepted plan on the node that is called. Every survivor with data must have accepted it.
+	StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error)
 	// InstallCertificate replaces the certificate of the node that is called.
 	InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error)
 	// GetBackup streams a checksummed copy of the replicated state.
@@ -206,10 +211,16 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 			connect.WithClientOptions(opts...),
 		),
-		overrideRecovery: connect.NewClient[v1.OverrideRecoveryRequest, v1.OverrideRecoveryResponse](
+		acceptRecovery: connect.NewClient[v1.AcceptRecoveryRequest, v1.RecoveryResponse](
 			httpClient,
-			baseURL+AdminServiceOverrideRecoveryProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("OverrideRecovery")),
+			baseURL+AdminServiceAcceptRecoveryProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("AcceptRecovery")),
+			connect.WithClientOptions(opts...),
+		),
+		startRecovery: connect.NewClient[v1.StartRecoveryRequest, v1.RecoveryResponse](
+			httpClient,
+			baseURL+AdminServiceStartRecoveryProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("StartRecovery")),
 			connect.WithClientOptions(opts...),
 		),
 		installCertificate: connect.NewClient[v1.InstallCertificateRequest, v1.InstallCertificateResponse](
@@ -254,7 +265,8 @@ type adminServiceClient struct {
 	getNodeStatus      *connect.Client[v1.GetNodeStatusRequest, v1.NodeStatus]
 	addNode            *connect.Client[v1.AddNodeRequest, v1.MembershipResponse]
 	removeNode         *connect.Client[v1.RemoveNodeRequest, v1.MembershipResponse]
-	overrideRecovery   *connect.Client[v1.OverrideRecoveryRequest, v1.OverrideRecoveryResponse]
+	acceptRecovery     *connect.Client[v1.AcceptRecoveryRequest, v1.RecoveryResponse]
+	startRecovery      *connect.Client[v1.StartRecoveryRequest, v1.RecoveryResponse]
 	installCertificate *connect.Client[v1.InstallCertificateRequest, v1.InstallCertificateResponse]
 	getBackup          *connect.Client[v1.GetBackupRequest, v1.GetBackupResponse]
 	getRoster          *connect.Client[v1.GetRosterRequest, v1.Roster]
@@ -326,9 +338,14 @@ func (c *adminServiceClient) RemoveNode(ctx context.Context, req *connect.Reques
 	return c.removeNode.CallUnary(ctx, req)
 }
 
-// OverrideRecovery calls sketchmix.v1.AdminService.OverrideRecovery.
-func (c *adminServiceClient) OverrideRecovery(ctx context.Context, req *connect.Request[v1.OverrideRecoveryRequest]) (*connect.Response[v1.OverrideRecoveryResponse], error) {
-	return c.overrideRecovery.CallUnary(ctx, req)
+// AcceptRecovery calls sketchmix.v1.AdminService.AcceptRecovery.
+func (c *adminServiceClient) AcceptRecovery(ctx context.Context, req *connect.Request[v1.AcceptRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error) {
+	return c.acceptRecovery.CallUnary(ctx, req)
+}
+
+// StartRecovery calls sketchmix.v1.AdminService.StartRecovery.
+func (c *adminServiceClient) StartRecovery(ctx context.Context, req *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error) {
+	return c.startRecovery.CallUnary(ctx, req)
 }
 
 // InstallCertificate calls sketchmix.v1.AdminService.InstallCertificate.
@@ -374,8 +391,10 @@ type AdminServiceHandler interface {
 	// AddNode admits a node, which then joins with an empty state directory.
 	AddNode(context.Context, *connect.Request[v1.AddNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
 	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.MembershipResponse], error)
-	// OverrideRecovery makes the node that is called proceed without missing nodes. It lapses after 30 seconds.
-	OverrideRecovery(context.Context, *connect.Request[v1.OverrideRecoveryRequest]) (*connect.Response[v1.OverrideRecoveryResponse], error)
+	// AcceptRecovery makes the node that is called check a plan of `cluster recover`, and keep its log unchanged for 5 seconds.
+	AcceptRecovery(context.Context, *connect.Request[v1.AcceptRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error)
+	// StartRecovery starts the accepted plan on the node that is called. Every survivor with data must have accepted it.
+	StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error)
 	// InstallCertificate replaces the certificate of the node that is called.
 	InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error)
 	// GetBackup streams a checksummed copy of the replicated state.
@@ -470,10 +489,16 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceOverrideRecoveryHandler := connect.NewUnaryHandler(
-		AdminServiceOverrideRecoveryProcedure,
-		svc.OverrideRecovery,
-		connect.WithSchema(adminServiceMethods.ByName("OverrideRecovery")),
+	adminServiceAcceptRecoveryHandler := connect.NewUnaryHandler(
+		AdminServiceAcceptRecoveryProcedure,
+		svc.AcceptRecovery,
+		connect.WithSchema(adminServiceMethods.ByName("AcceptRecovery")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceStartRecoveryHandler := connect.NewUnaryHandler(
+		AdminServiceStartRecoveryProcedure,
+		svc.StartRecovery,
+		connect.WithSchema(adminServiceMethods.ByName("StartRecovery")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceInstallCertificateHandler := connect.NewUnaryHandler(
@@ -528,8 +553,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceAddNodeHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveNodeProcedure:
 			adminServiceRemoveNodeHandler.ServeHTTP(w, r)
-		case AdminServiceOverrideRecoveryProcedure:
-			adminServiceOverrideRecoveryHandler.ServeHTTP(w, r)
+		case AdminServiceAcceptRecoveryProcedure:
+			adminServiceAcceptRecoveryHandler.ServeHTTP(w, r)
+		case AdminServiceStartRecoveryProcedure:
+			adminServiceStartRecoveryHandler.ServeHTTP(w, r)
 		case AdminServiceInstallCertificateProcedure:
 			adminServiceInstallCertificateHandler.ServeHTTP(w, r)
 		case AdminServiceGetBackupProcedure:
@@ -599,8 +626,12 @@ func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *connect.Req
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.RemoveNode is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) OverrideRecovery(context.Context, *connect.Request[v1.OverrideRecoveryRequest]) (*connect.Response[v1.OverrideRecoveryResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.OverrideRecovery is not implemented"))
+func (UnimplementedAdminServiceHandler) AcceptRecovery(context.Context, *connect.Request[v1.AcceptRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.AcceptRecovery is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) StartRecovery(context.Context, *connect.Request[v1.StartRecoveryRequest]) (*connect.Response[v1.RecoveryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AdminService.StartRecovery is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) InstallCertificate(context.Context, *connect.Request[v1.InstallCertificateRequest]) (*connect.Response[v1.InstallCertificateResponse], error) {

@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"context"
+	"encoding/json"
 
 	"connectrpc.com/connect"
 
@@ -10,21 +11,30 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
-// OverrideRecovery implements AdminService.
-func (s *Server) OverrideRecovery(
-	ctx context.Context, request *connect.Request[apiv1.OverrideRecoveryRequest],
-) (*connect.Response[apiv1.OverrideRecoveryResponse], error) {
-	err := s.config.Node.OverrideRecovery(ctx, replica.Override{
-		Incarnation: request.Msg.GetIncarnation(), MissingNames: request.Msg.GetMissingNodes(),
-		RetiredIDs: request.Msg.GetRetiredRaftIds(),
-	})
-	return buildResponse(&apiv1.OverrideRecoveryResponse{}, refuseInvalid(err))
+// AcceptRecovery implements AdminService.
+func (s *Server) AcceptRecovery(
+	ctx context.Context, request *connect.Request[apiv1.AcceptRecoveryRequest],
+) (*connect.Response[apiv1.RecoveryResponse], error) {
+	var plan replica.RecoveryPlan
+	err := json.Unmarshal(request.Msg.GetPlan(), &plan)
+	if err == nil {
+		err = s.config.Node.AcceptRecovery(ctx, plan)
+	}
+	return buildResponse(&apiv1.RecoveryResponse{}, refuseInvalid(err))
+}
+
+// StartRecovery implements AdminService.
+func (s *Server) StartRecovery(
+	ctx context.Context, request *connect.Request[apiv1.StartRecoveryRequest],
+) (*connect.Response[apiv1.RecoveryResponse], error) {
+	return buildResponse(&apiv1.RecoveryResponse{}, refuseInvalid(s.config.Node.StartRecovery(ctx, request.Msg.GetTerm())))
 }
 
 func encodeReplicaStatus(status replica.Status) *apiv1.ReplicaStatus {
+	summary, _ := json.Marshal(status.Log) // Its type cannot fail to encode.
 	encoded := &apiv1.ReplicaStatus{
 		Incarnation: status.Incarnation, LastTerm: status.LastTerm, LastIndex: status.LastIndex, CommitIndex: status.CommitIndex,
-		MembershipIndex: status.MembershipIndex, Leader: status.LeaderName,
+		MembershipIndex: status.MembershipIndex, Leader: status.LeaderName, LogSummary: summary,
 	}
 	for _, member := range status.Members {
 		encoded.Members = append(encoded.Members, &apiv1.ReplicaMember{

@@ -27,8 +27,10 @@ type (
 	Status = protocol.Status
 	// MemberStatus describes one member as a node sees it.
 	MemberStatus = protocol.MemberStatus
-	// Override is the administrator's assertion with which a node recovers without its missing peers.
-	Override = protocol.Override
+	// RecoveryPlan says how the survivors serve without the missing nodes.
+	RecoveryPlan = protocol.RecoveryPlan
+	// KnownMembership is a committed membership of a cluster.
+	KnownMembership = protocol.KnownMembership
 )
 
 const (
@@ -66,6 +68,8 @@ type Config struct {
 	Name, DataDirectory string
 	// Seeds are the peers to contact when DataDirectory is empty.
 	Seeds []Peer
+	// KnownMembership is the latest Status.Log.Committed of an earlier run, if the caller keeps it outside DataDirectory.
+	KnownMembership KnownMembership
 	// Listener is the plain TCP peer port. Run closes it.
 	Listener net.Listener
 	// Dial opens a plain TCP connection to a peer address. Nil selects net.Dialer.
@@ -78,7 +82,7 @@ type Config struct {
 	StateMachine StateMachine
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
-	// OnStatusChange, if set, is called when the leader, CanServe, or a member's role or health changes. It must not block.
+	// OnStatusChange, if set, is called when the leader, CanServe, the membership or a member's health changes. It must not block.
 	OnStatusChange func(Status)
 	// ResolvePeer, if set, replaces the addresses of a member wherever this node dials or reports them.
 	ResolvePeer func(Peer) Peer

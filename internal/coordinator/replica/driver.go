@@ -50,8 +50,8 @@ func newDriver(node *Node) *driver {
 	return &driver{
 		node: node,
 		core: protocol.NewCore(protocol.Config{
-			Name: config.Name, Seeds: config.Seeds, Logger: config.Logger, Retention: config.retention,
-			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			Name: config.Name, Seeds: config.Seeds, KnownMembership: config.KnownMembership, Logger: config.Logger,
+			Retention: config.retention, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}),
 		inputs:      make(chan func(*protocol.Core), maxQueuedInputs),
 		failure:     make(chan error, 1),
@@ -62,7 +62,7 @@ func newDriver(node *Node) *driver {
 }
 
 func (d *driver) getStorageOptions() storage.Options {
-	config := d.node.config
+	config := &d.node.config
 	return storage.Options{
 		FS: config.fs, Directory: config.DataDirectory, SegmentBytes: segmentBytes, Logger: config.Logger,
 		OnBackgroundError: func(err error) { offerError(d.failure, fmt.Errorf("the state store failed: %w", err)) },

@@ -35,6 +35,8 @@ type Node struct {
 	isDiverged    atomic.Bool
 	// driver is replaced when the node discards its data and rejoins.
 	driver atomic.Pointer[driver]
+	// planDeadline ends the time in which the accepted recovery plan may be started or renewed. The event loop owns it.
+	planDeadline time.Time
 
 	// mutex guards submissions and isStopped.
 	mutex       sync.Mutex
@@ -120,6 +122,7 @@ func (n *Node) discardData(cause error) error {
 		return errors.Join(cause, err)
 	}
 	n.config.Logger.Error("moved the data aside and will copy it from the leader", "cause", cause, "moved_to", path)
+	n.SetMetadata(nil)
 	return n.openDriver()
 }
 
@@ -157,7 +160,7 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 func isDataUnusable(err error) bool {
-	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, protocol.ErrSuperseded)
+	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, protocol.ErrSuperseded) || errors.Is(err, protocol.ErrForked)
 }
 
 func (n *Node) runDrivers(ctx context.Context) error {
@@ -166,6 +169,8 @@ func (n *Node) runDrivers(ctx context.Context) error {
 		if !isDataUnusable(err) || errors.Is(err, errStorageUnresponsive) || ctx.Err() != nil {
 			return err
 		}
+		// The members may have changed since Open.
+		n.config.Seeds = n.driver.Load().core.ListPeers()
 		if err := n.discardData(err); err != nil {
 			return err
 		}
@@ -185,6 +190,7 @@ func (n *Node) SetDiverged(isDiverged bool) { n.isDiverged.Store(isDiverged) }
 func (n *Node) publishStatus(status Status) {
 	previous := n.status.Swap(&status)
 	isSame := previous.LeaderName == status.LeaderName && previous.CanServe == status.CanServe &&
+		previous.Log.ClusterID == status.Log.ClusterID && previous.Log.Committed.Position == status.Log.Committed.Position &&
 		slices.EqualFunc(previous.Members, status.Members, func(a, b MemberStatus) bool {
 			return a.Peer == b.Peer && a.Role == b.Role && a.IsHealthy == b.IsHealthy
 		})

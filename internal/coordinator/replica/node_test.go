@@ -12,9 +12,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
 )
 
@@ -193,10 +195,16 @@ func TestRestartedNodeWaitsForMissingPeerUntilOverridden(t *testing.T) {
 	})
 	require.False(t, followers[1].GetStatus().CanServe)
 
-	override := Override{MissingNames: []string{followers[0].peer.Name}}
-	require.ErrorContains(t, followers[1].OverrideRecovery(cluster.ctx, override), "has restarted")
-	override.Incarnation = followers[1].GetStatus().Incarnation
-	require.NoError(t, followers[1].OverrideRecovery(cluster.ctx, override))
+	var plan RecoveryPlan
+	cluster.waitUntil("both survivors accept a plan", func() bool {
+		var err error
+		plan, err = protocol.BuildRecoveryPlan([]protocol.LogSummary{leader.GetStatus().Log, followers[1].GetStatus().Log}, nil, time.Now())
+		require.NoError(t, err)
+		require.ErrorIs(t, leader.StartRecovery(cluster.ctx, plan.Term+1), protocol.ErrPlanNotAccepted)
+		return leader.AcceptRecovery(cluster.ctx, plan) == nil && followers[1].AcceptRecovery(cluster.ctx, plan) == nil &&
+			leader.StartRecovery(cluster.ctx, plan.Term) == nil && followers[1].StartRecovery(cluster.ctx, plan.Term) == nil
+	})
+	require.ErrorContains(t, followers[1].AcceptRecovery(cluster.ctx, RecoveryPlan{}), "has restarted")
 	cluster.requireKeyCount(3, followers[1])
 }
 
@@ -337,4 +345,24 @@ func (c smallWriteConnection) Write(data []byte) (int, error) {
 		return 0, errors.Join(net.ErrClosed, c.Close())
 	}
 	return c.Conn.Write(data)
+}
+
+func TestFirstNodeOfAGrownClusterRejoinsAfterCorruption(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, 1)
+	first := cluster.nodes[0]
+	cluster.writeKeys(first, 0, 3)
+	for range 2 {
+		added := cluster.addNode()
+		require.NoError(t, first.AddMember(cluster.ctx, added.peer, 0))
+		cluster.startNode(added)
+		cluster.waitUntilServing(added)
+	}
+	previousID := first.GetStatus().Log.ID
+	offerError(first.driver.Load().failure, storage.ErrCorrupt)
+	cluster.waitUntil("the node serves under a new Raft ID", func() bool {
+		status := first.GetStatus()
+		return status.CanServe && status.Log.ID != previousID
+	})
+	cluster.requireKeyCount(3, first)
 }

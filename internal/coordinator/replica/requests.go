@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
@@ -68,9 +69,29 @@ func (n *Node) RemoveMember(ctx context.Context, name string, baseIndex uint64) 
 	})
 }
 
-// OverrideRecovery makes this run of the node proceed without its missing peers. It lapses after 30 seconds.
-func (n *Node) OverrideRecovery(ctx context.Context, override Override) error {
-	return n.runRequest(ctx, func(core *protocol.Core, request *protocol.Request) { core.OverrideRecovery(request, override) })
+// AcceptRecovery is the first step of an administrator's recovery. It lapses after protocol.AcceptanceDuration.
+func (n *Node) AcceptRecovery(ctx context.Context, plan RecoveryPlan) error {
+	return n.runRequest(ctx, func(core *protocol.Core, request *protocol.Request) {
+		err := core.AcceptRecovery(plan)
+		if err == nil {
+			n.planDeadline = time.Now().Add(protocol.AcceptanceDuration)
+		}
+		core.CompleteRequest(request, err)
+	})
+}
+
+// StartRecovery is the second step. Every survivor with data must have accepted the plan of that term.
+func (n *Node) StartRecovery(ctx context.Context, term uint64) error {
+	return n.runRequest(ctx, func(core *protocol.Core, request *protocol.Request) {
+		// The Core counts no ticks while the process is paused, and the command may have been abandoned meanwhile.
+		err := protocol.ErrPlanNotAccepted
+		if time.Now().Before(n.planDeadline) {
+			if err = core.StartRecovery(term); err == nil {
+				n.planDeadline = time.Now().Add(protocol.WaiverDuration)
+			}
+		}
+		core.CompleteRequest(request, err)
+	})
 }
 
 // TransferLeadership makes the named node the leader. On the leader, an empty name selects the most current follower.

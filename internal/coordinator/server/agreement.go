@@ -58,6 +58,8 @@ func (h *hashHistory) compareHash(other *statepb.StateHash) (isKnown, isEqual bo
 
 // peerComparison is the comparison of this node's state with that of one peer.
 type peerComparison struct {
+	// raftID is that of the data directory whose hashes were compared.
+	raftID uint64
 	// pending is a hash of the peer whose tick this node has not applied yet.
 	pending *statepb.StateHash
 	// isEqual is the result at tickCount, which is 0 before the first.
@@ -71,11 +73,18 @@ type divergenceDetector map[string]peerComparison
 // findDifferingPeers returns the peers whose state differs, unless this node and those that agree with it outnumber them.
 func (d divergenceDetector) findDifferingPeers(status replica.Status, history *hashHistory) (differing []string) {
 	agreeingCount, ownTickCount := 1, history.getLatest().GetTickCount()
+	if status.HasNoData {
+		clear(d) // The results describe a state that this node has discarded.
+	}
 	for _, member := range status.Members {
-		if member.Name == status.Name {
+		// A member without a Raft ID holds no state of this history. A recovery may have retired it.
+		if member.Name == status.Name || member.ID == 0 {
 			continue
 		}
 		comparison, announced := d[member.Name], decodeAnnouncement(member.Metadata).GetStateHash()
+		if comparison.raftID != member.ID {
+			comparison = peerComparison{raftID: member.ID}
+		}
 		for _, hash := range []*statepb.StateHash{comparison.pending, announced} {
 			if isKnown, isEqual := history.compareHash(hash); isKnown {
 				comparison.tickCount, comparison.isEqual = hash.GetTickCount(), isEqual
@@ -113,8 +122,9 @@ func (s *Server) compareStates(status replica.Status, detector divergenceDetecto
 	}
 	divergence := ""
 	if differing := detector.findDifferingPeers(status, &s.stateMachine.hashes); len(differing) > 0 {
-		divergence = fmt.Sprintf("the state of node %q differs from that of %s; install the release that they run, and give the node "+
-			"a new home with `sketchmix cluster replace`", status.Name, strings.Join(differing, ", "))
+		divergence = fmt.Sprintf("the state of node %q differs from that of %s; keep the home of every node, because either state "+
+			"may be the right one, and install the same release on all. Only while `sketchmix cluster status` shows a healthy majority "+
+			"without this node, give it a new home with `sketchmix cluster replace`", status.Name, strings.Join(differing, ", "))
 	}
 	if divergence != s.GetDivergence() {
 		s.divergence.Store(divergence)

@@ -111,20 +111,21 @@ func (s *scenario) slowDownOneDisk() {
 func (s *scenario) overrideRecovery(missing, survivors []*node) {
 	s.advanceTime(resumeTimeout)
 	for _, survivor := range survivors {
-		status := survivor.process.core.GetStatus()
-		if status.CanServe {
+		if status := survivor.process.core.GetStatus(); status.CanServe {
 			s.failRun("%s serves although a missing node may hold a write that it lacks", status.Name)
 		}
-		override := protocol.Override{Incarnation: status.Incarnation}
-		for _, member := range status.Members {
-			if !slices.Contains(missing, s.findNode(member.Name)) {
-				continue
-			}
-			if override.MissingNames = append(override.MissingNames, member.Name); len(missing) > len(survivors) {
-				override.RetiredIDs, s.findNode(member.Name).hasLostData = append(override.RetiredIDs, member.ID), true
-			}
-		}
-		survivor.process.core.OverrideRecovery(&protocol.Request{OnDone: func(_ any, err error) { s.requireNoError(err) }}, override)
+	}
+	plan := s.planRecovery(survivors, nil)
+	require.Len(s.t, plan.MissingNames, len(missing))
+	require.Equal(s.t, len(missing) > len(survivors), plan.Replacement != nil)
+	for _, name := range plan.RetiredNames {
+		s.findNode(name).hasLostData = true
+	}
+	for _, survivor := range survivors {
+		s.requireNoError(survivor.process.core.AcceptRecovery(plan))
+	}
+	for _, name := range plan.ListStarters() {
+		s.requireNoError(s.findNode(name).process.core.StartRecovery(plan.Term))
 	}
 	s.requireServing(resumeTimeout, survivors...)
 }

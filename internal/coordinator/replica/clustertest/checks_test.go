@@ -15,6 +15,11 @@ import (
 // chainKey is outside the key space of the state machine. Its value is the command count and the hash of all commands.
 var chainKey = []byte("\xffchain")
 
+// buildProposalKey returns the key that a proposal sets when it is applied.
+func buildProposalKey(id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte("\xffproposal"), id)
+}
+
 // history is what an omniscient observer has seen. Every node must agree with it forever.
 type history struct {
 	entryHashes map[uint64]uint64
@@ -38,14 +43,14 @@ func newHistory() history {
 
 func (s *simulation) checkCommittedEntry(p *process, entry *raftpb.Entry) {
 	hash := hashBytes(entry.GetTerm(), entry.GetData())
-	if known, isKnown := s.history.entryHashes[entry.GetIndex()]; isKnown && known != hash {
+	if known, isKnown := s.history.entryHashes[entry.GetIndex()]; isKnown && known != hash && !s.allowsForks {
 		s.failRun("lost commit: %s applies a different entry at index %d", p.peer.Name, entry.GetIndex())
 	}
 	s.history.entryHashes[entry.GetIndex()] = hash
 }
 
 func (s *simulation) checkLeaderUniqueness(p *process, message *raftpb.Message) {
-	if message.GetType() != raftpb.MsgApp && message.GetType() != raftpb.MsgHeartbeat {
+	if message.GetType() != raftpb.MsgApp && message.GetType() != raftpb.MsgHeartbeat || s.allowsForks && !s.keepsKnownMembership {
 		return
 	}
 	switch known := s.history.leaders[message.GetTerm()]; known {
@@ -77,7 +82,7 @@ func (m *checkedMachine) Load(store kv.Reader) error {
 		return err
 	}
 	m.store, m.commandCount = store, 0
-	if value != nil {
+	if value != nil && !m.simulation.allowsForks {
 		m.commandCount = binary.BigEndian.Uint64(value)
 		if m.simulation.history.chain[m.commandCount] != binary.BigEndian.Uint64(value[8:]) {
 			m.simulation.failRun("divergence: a store with %d commands differs from the history", m.commandCount)
@@ -101,7 +106,9 @@ func (m *checkedMachine) Apply(batch kv.Batch, encoded [][]byte, commit func() e
 	}
 	results := make([]any, len(encoded))
 	for i, data := range encoded {
-		m.extendChain(data)
+		if batch.Set(buildProposalKey(binary.BigEndian.Uint64(data)), []byte{1}); !m.simulation.allowsForks {
+			m.extendChain(data)
+		}
 		results[i] = commandResult{Result: stateResults[i], proposalID: binary.BigEndian.Uint64(data), commandCount: m.commandCount}
 	}
 	batch.Set(
@@ -126,7 +133,7 @@ func (m *checkedMachine) extendChain(command []byte) {
 
 // checkRealTimeOrder requires that a reply reflects everything that any client knew when the request began.
 func (s *simulation) checkRealTimeOrder(kind string, requiredCount, commandCount uint64) {
-	if commandCount < requiredCount {
+	if commandCount < requiredCount && !s.allowsForks {
 		s.failRun("stale %s: it reflects %d commands, and %d were acknowledged before it began", kind, commandCount, requiredCount)
 	}
 	s.history.observedCount = max(s.history.observedCount, commandCount)

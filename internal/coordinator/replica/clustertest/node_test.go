@@ -32,7 +32,8 @@ type node struct {
 	fs         *vfs.MemFS
 	process    *process
 	// oldDisks are earlier copies of fs.
-	oldDisks []*vfs.MemFS
+	oldDisks        []*vfs.MemFS
+	knownMembership protocol.KnownMembership
 	// hasLostData holds from the loss of durable data until the node has recovered. At most a minority may have it.
 	hasLostData                   bool
 	isRemoved                     bool
@@ -60,17 +61,21 @@ type process struct {
 	isDrainScheduled   bool
 }
 
+func (s *simulation) addMachine() {
+	name := fmt.Sprint("node-", len(s.nodes)+1)
+	peer := protocol.Peer{Name: name, PeerAddress: name}
+	s.nodes, s.peers = append(s.nodes, &node{
+		simulation:   s,
+		peer:         peer,
+		fs:           vfs.NewCrashableMem(),
+		tickInterval: protocol.TickInterval,
+		diskLatency:  pickValue(s, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
+	}), append(s.peers, peer)
+}
+
 func (s *simulation) createNodes(memberCount int) {
-	for i := range memberCount + 1 {
-		name := fmt.Sprint("node-", i+1)
-		s.nodes = append(s.nodes, &node{
-			simulation:   s,
-			peer:         protocol.Peer{Name: name, PeerAddress: name},
-			fs:           vfs.NewCrashableMem(),
-			tickInterval: protocol.TickInterval,
-			diskLatency:  pickValue(s, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
-		})
-		s.peers = append(s.peers, s.nodes[i].peer)
+	for range memberCount + 1 {
+		s.addMachine()
 	}
 	for _, node := range s.nodes[:memberCount] {
 		options := node.buildOptions(node.fs)
@@ -116,6 +121,7 @@ func (n *node) startProcess() {
 	p.core = protocol.NewCore(protocol.Config{
 		Name:            n.peer.Name,
 		Seeds:           s.peers,
+		KnownMembership: n.knownMembership,
 		Logger:          s.newLogger(n.peer.Name),
 		Retention:       s.retention,
 		SuspensionDelay: s.suspensionDelay,
@@ -157,7 +163,8 @@ func (p *process) handleFailure(err error) {
 	switch {
 	case errors.Is(err, protocol.ErrRemoved) && (p.node == s.faults.removalTarget || p.isRemoved):
 		p.stopProcess()
-	case (errors.Is(err, storage.ErrCorrupt) || errors.Is(err, protocol.ErrSuperseded)) && p.hasLostData:
+	case (errors.Is(err, storage.ErrCorrupt) || errors.Is(err, protocol.ErrSuperseded)) && p.hasLostData,
+		(errors.Is(err, protocol.ErrForked) || errors.Is(err, protocol.ErrSuperseded)) && s.allowsForks:
 		s.recordEvent("data moved aside", p.peer.Name, err)
 		p.stopProcess()
 		_, err = storage.DiscardReplica(p.getOptions())
@@ -229,6 +236,7 @@ func (p *process) performEffects(effects protocol.Effects) {
 	}
 	if effects.IsStatusChanged {
 		p.connectedPeers = p.core.ListPeers()
+		p.storeKnownMembership()
 	}
 	for _, message := range effects.SnapshotMessages {
 		s.sendSnapshot(p, message)
@@ -264,6 +272,13 @@ func (p *process) performEffects(effects protocol.Effects) {
 	}
 	if effects.Err != nil {
 		p.handleFailure(effects.Err)
+	}
+}
+
+func (p *process) storeKnownMembership() {
+	summary := p.core.GetStatus().Log
+	if _, isMember := summary.Committed.FindByID(summary.ID); isMember && p.simulation.keepsKnownMembership {
+		p.knownMembership = protocol.KnownMembership{ClusterID: summary.ClusterID, Membership: summary.Committed}
 	}
 }
 

@@ -30,12 +30,16 @@ const (
 )
 
 func TestClusterIsSafeUnderFaultsAndRecovers(t *testing.T) {
-	runSeeds(t, runSimulation)
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation { return runSimulation(t, seed, false) })
+}
+
+func TestKnownMembershipDoesNotPreventRecovery(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation { return runSimulation(t, seed, true) })
 }
 
 func TestSeedDeterminesTheWholeRun(t *testing.T) {
 	t.Parallel()
-	first, second := runSimulation(t, *firstSeed), runSimulation(t, *firstSeed)
+	first, second := runSimulation(t, *firstSeed, false), runSimulation(t, *firstSeed, false)
 	require.Equal(t, first.traceHash, second.traceHash)
 	require.Equal(t, first.history.chain, second.history.chain)
 }
@@ -77,14 +81,19 @@ type simulation struct {
 	suspensionDelay time.Duration
 	// minSharedBytes, if nonzero, makes the workload's small proposals travel as large ones do.
 	minSharedBytes int
-	network        network
-	faults         faultState
-	history        history
-	workload       workload
+	// keepsKnownMembership confines a disk fault to the data directory. Otherwise it affects the whole home.
+	keepsKnownMembership bool
+	// allowsForks replaces the checks of a single history by those of requireWrites.
+	allowsForks bool
+	network     network
+	faults      faultState
+	history     history
+	workload    workload
 }
 
-func runSimulation(t *testing.T, seed uint64) *simulation {
+func runSimulation(t *testing.T, seed uint64, keepsKnownMembership bool) *simulation {
 	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), counts: map[string]int{}, history: newHistory()}
+	s.keepsKnownMembership = keepsKnownMembership
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			t.Fatalf("panic at %v: %v\n%s", s.now, recovered, debug.Stack())

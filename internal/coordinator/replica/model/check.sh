@@ -17,11 +17,12 @@ if ! read -r tier name expected overrides < <(awk -v name="${selection%-control}
 fi
 declare -A parameters=(
   [NODES]=3 [LEARNERS]=0 [SUSPENDED]=0 [REMOVED]=0 [SUSPENSION]=0 [MEMBERSHIP]=0 [SNAPSHOTS]=0 [LATE_REPORT]=1
-  [MAX_TERM]=2 [MAX_ENTRIES]=1 [MAX_CAMPAIGNS]=1 [MAX_DISK_FAULTS]=1 [MAX_RESTARTS]=0
+  [MAX_TERM]=2 [MAX_ENTRIES]=1 [MAX_CAMPAIGNS]=1 [MAX_DISK_FAULTS]=1 [MAX_RESTARTS]=0 [SPECIFICATION]=recovery
 )
 for override in $overrides; do parameters[${override%=*}]=${override#*=}; done
 if [[ $selection != "$name" ]]; then name=$selection expected=safe tier=full parameters[REMOVED]=0; fi
 : "${parameters[VOTERS]:=${parameters[NODES]}}"
+specification=${parameters[SPECIFICATION]}.pml
 definitions=()
 for parameter in "${!parameters[@]}"; do definitions+=("-D$parameter=${parameters[$parameter]}"); done
 
@@ -29,7 +30,7 @@ build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 cp "$directory"/*.pml "$build_directory"
 cd "$build_directory"
-spin "${definitions[@]}" -o2 -a recovery.pml
+spin "${definitions[@]}" -o2 -a "$specification"
 if [[ $tier == quick ]]; then optimization=-O0 table_bits=22; else optimization=-O2 table_bits=27; fi
 cc -w "$optimization" -DSAFETY -DNOREDUCE -DNOFAIR -DHC4 -o pan pan.c
 ./pan -n -b -m5000 "-w$table_bits" >output.txt || true
@@ -43,6 +44,6 @@ else
 fi
 echo "$name: $actual, $(awk '/states, stored/ { printf "%d", $1 }' output.txt) states, $SECONDS s"
 if [[ $actual == violation && ($expected == safe || -z ${IS_QUIET:-}) ]]; then
-  spin "${definitions[@]}" -t -T -B recovery.pml | grep -v "text of failed assertion"
+  spin "${definitions[@]}" -t -T -B "$specification" | grep -v "text of failed assertion"
 fi
 [[ $actual == "$expected" ]] || { echo "$name: expected $expected" >&2; exit 1; }

@@ -3,7 +3,6 @@ package protocol
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -232,16 +231,4 @@ func TestRemovalIsRefusedOnlyIfNewerPingsShowNoHealthyMajority(t *testing.T) {
 			require.ErrorContains(t, node.effects.Completions[0].Err, "no majority")
 		}
 	}
-}
-
-func TestSoleSurvivorLeadsAlthoughItKnowsOfAMembershipBeyondItsLog(t *testing.T) {
-	node := newRestartedNode(t, "abc")
-	announced := Membership{Position: Position{Term: 3, Index: 50}, Members: slices.Clone(node.membership.Members)}
-	announced.Members[2].ID = 7
-	node.HandleMessage(Message{From: "b", ClusterID: "test", Membership: &Announcement{Membership: announced}})
-	node.OverrideRecovery(&Request{}, Override{
-		Incarnation: node.incarnation, MissingNames: []string{"b", "c"}, RetiredIDs: []uint64{2, 7},
-	})
-	node.advanceClock(ticksPerSecond)
-	require.True(t, node.GetStatus().IsLeader)
 }

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 )
 
 // This file holds every departure from the contract of go.etcd.io/raft: each message that the Core forges or alters, and
@@ -119,17 +120,21 @@ func replaceSnapshotMetadata(message *raftpb.Message, snapshot Snapshot) {
 	message.Snapshot = buildRaftSnapshot(snapshot.Checkpoint)
 }
 
-// removeRetiredFromRaftConfig shrinks the quorum without a log entry. It is safe only if the Override is true.
-func (c *Core) removeRetiredFromRaftConfig() {
-	if self, _ := c.membership.FindByID(c.identity.ID); self.IsVoter && c.isRetiring() {
-		for _, id := range c.override.RetiredIDs {
-			c.changeRaftConfig(raftpb.ConfChangeRemoveNode, id)
-		}
-	}
+// commitWithoutQuorum appends change in a term that has no leader, and commits it with everything before it. The entry and
+// the commit index reach the disk in one write. It is safe only if the assertion of the RecoveryPlan is true.
+func (c *Core) commitWithoutQuorum(change MemberChange, term uint64) {
+	// A message of two valid fields cannot fail to encode.
+	data, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), Context: encodeJSON(change)})
+	entry := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &term, Index: new(c.last.Index + 1), Data: data}
+	c.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), From: new(placeholderID), Term: &term, LogTerm: new(c.last.Term), Index: new(c.last.Index),
+		Entries: []*raftpb.Entry{entry}, Commit: entry.Index,
+	})
+	_ = c.raft.ForgetLeader()
 }
 
 // changeRaftConfig is also how committed member changes reach Raft. Their entries are no-ops to Raft that carry a
-// MemberChange, which has an effect only on the membership that it names. Each adds or removes at most one voter.
+// MemberChange, which has an effect only on the membership that it names. Each that a leader proposes adds or removes at most one voter.
 func (c *Core) changeRaftConfig(changeType raftpb.ConfChangeType, id uint64) {
 	c.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id})
 }

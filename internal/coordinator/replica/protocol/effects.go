@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 
@@ -18,6 +19,8 @@ var (
 		"this node was removed from the cluster; to use it again, add it and start it with an empty data directory")
 	// ErrSuperseded reports that the cluster knows this node under a newer Raft ID than the one on its disk.
 	ErrSuperseded = errors.New("the data directory belongs to a Raft ID that the cluster has replaced")
+	// ErrForked reports that this node has committed entries that the cluster's history does not contain.
+	ErrForked = errors.New("the data directory continues an old copy, and its later entries are not the cluster's")
 )
 
 // Identity binds a data directory to a cluster and a Raft ID.
@@ -25,8 +28,14 @@ type Identity struct {
 	ClusterID string
 	Name      string
 	ID        uint64
-	// JoinIndex is the index of a membership that includes ID. Older ones say nothing about this node.
+	// JoinTerm and JoinIndex are the position of a membership that includes ID. Older ones say nothing about this node.
+	// JoinTerm is 0 in a directory of format version 3 or less.
+	JoinTerm  uint64 `json:",omitempty"`
 	JoinIndex uint64
+}
+
+func (i Identity) isJoinedAfter(position Position) bool {
+	return cmp.Or(cmp.Compare(getEpoch(i.JoinTerm), getEpoch(position.Term)), cmp.Compare(i.JoinIndex, position.Index)) > 0
 }
 
 // HardState is the Raft state that accompanies every log write.
@@ -148,6 +157,6 @@ type Effects struct {
 	Admission *Identity
 	// IsStatusChanged reports a change of leader, membership or recovery state.
 	IsStatusChanged bool
-	// Err, if set, is ErrRemoved or ErrSuperseded, and ends this Core.
+	// Err, if set, is ErrRemoved, ErrSuperseded or ErrForked, and ends this Core.
 	Err error
 }

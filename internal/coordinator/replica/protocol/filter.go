@@ -9,7 +9,7 @@ func (c *Core) handleRaftMessage(envelope Message) {
 	message := envelope.Raft
 	sender, isMember := c.latestMembership.FindByID(message.GetFrom())
 	isAuthentic := isMember && sender.Name == envelope.From && message.GetTo() == c.identity.ID
-	if !isAuthentic || c.isRetired(sender.ID) || !c.isAllowedByRecovery(message) {
+	if !isAuthentic || c.isAwaitingPlan() || !c.isAllowedByRecovery(message) {
 		return
 	}
 	switch message.GetType() {
@@ -22,7 +22,10 @@ func (c *Core) handleRaftMessage(envelope Message) {
 		c.recordLeaderContact(message)
 		c.stepRaft(message)
 	case raftpb.MsgApp, raftpb.MsgSnap:
-		if c.recordLeaderContact(message); !c.isStalled() && !c.isBacklogged() {
+		if message.GetType() == raftpb.MsgApp && message.GetTerm() >= c.latestMembership.Position.Term {
+			c.detectFork(Position{Term: message.GetLogTerm(), Index: message.GetIndex()})
+		}
+		if c.recordLeaderContact(message); !c.isStalled() && !c.isBacklogged() && c.effects.Err == nil {
 			c.stepRaft(message)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:

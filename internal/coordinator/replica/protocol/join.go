@@ -24,7 +24,10 @@ func (c *Core) handleMessageWithoutData(message Message) {
 	if announcement.HasLeader {
 		c.election.leaderContactTick = c.tick
 	}
-	identity := &Identity{ClusterID: message.ClusterID, Name: c.config.Name, ID: self.ID, JoinIndex: membership.Position.Index}
+	identity := &Identity{
+		ClusterID: message.ClusterID, Name: c.config.Name, ID: self.ID,
+		JoinTerm: membership.Position.Term, JoinIndex: membership.Position.Index,
+	}
 	_, isCurrentID := c.latestMembership.FindByID(self.ID)
 	isLeaderless := c.tick-c.election.leaderContactTick > readmissionTimeoutTicks
 	switch {

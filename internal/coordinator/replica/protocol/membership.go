@@ -47,7 +47,13 @@ type Membership struct {
 	Version uint32 `json:",omitempty"`
 }
 
-// MemberChange sets or removes one member, so it adds or removes at most one voter.
+// KnownMembership is a committed membership of a cluster.
+type KnownMembership struct {
+	ClusterID  string     `json:"cluster_id"`
+	Membership Membership `json:"membership"`
+}
+
+// MemberChange sets or removes one member, so it adds or removes at most one voter. Only a RecoveryPlan sets all.
 type MemberChange struct {
 	// BaseIndex is the index of the membership to change. On any other membership the change has no effect,
 	// which makes duplicated and delayed requests harmless.
@@ -58,6 +64,8 @@ type MemberChange struct {
 	Version uint32 `json:",omitempty"`
 	// RequestedAfter is, in a request to join, a position that the log had reached before the request was made.
 	RequestedAfter Position `json:",omitzero"`
+	// Members, if set, replaces the members of any membership.
+	Members []Member `json:",omitempty"`
 }
 
 // FindByName returns the named member.
@@ -98,6 +106,9 @@ func (m Membership) ApplyEntry(entry *raftpb.Entry) (Membership, error) {
 
 // applyChange reports false for a change of another membership, and for one during or after which no quorum would count.
 func (m Membership) applyChange(change MemberChange) (next Membership, isEffective bool) {
+	if len(change.Members) > 0 {
+		return Membership{Members: change.Members, Version: max(m.Version, change.Version)}, true
+	}
 	members := slices.Clone(m.Members)
 	switch i := slices.IndexFunc(members, func(member Member) bool { return member.Name == change.Member.Name }); {
 	case i >= 0 && change.IsRemoval:
@@ -117,6 +128,11 @@ func (m Membership) applyChange(change MemberChange) (next Membership, isEffecti
 }
 
 func (m Membership) countVoters() int { return len(m.buildConfState().GetVoters()) }
+
+func (m Membership) countJoinedMembers() int {
+	state := m.buildConfState()
+	return len(state.GetVoters()) + len(state.GetLearners())
+}
 
 // hasMajority reports whether isMatch holds for more than half of the voters.
 func (m Membership) hasMajority(isMatch func(Member) bool) bool {

@@ -10,6 +10,9 @@ import (
 // maxMemberCount leaves room to replace two nodes of five by adding before removing.
 const maxMemberCount = 7
 
+// removalDelayTicks is how long a removal waits for a degraded or lagging voter. It outlasts a single degradation.
+const removalDelayTicks = 2 * minHoldTicks
+
 // errUndecided is returned by a plan that must be called again later.
 var errUndecided = errors.New("the operation waits for other nodes")
 
@@ -79,6 +82,10 @@ func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 	baseIndex = cmp.Or(baseIndex, c.latestMembership.Position.Index)
 	_, wasMember := c.latestMembership.FindByName(name)
 	decisionTick, isRequested := c.tick+healthTicks, false
+	isHealthy := func(other Member) bool { return c.isHealthy(other.Name) }
+	isKeepingUp := func(other Member) bool {
+		return c.isKeepingUpWithout(name, other.Name, c.getLastPing(other.Name).CommitIndex)
+	}
 	c.startOperation(request, func() (*Message, error) {
 		member, isMember := c.latestMembership.FindByName(name)
 		switch {
@@ -90,17 +97,19 @@ func (c *Core) RemoveMember(request *Request, name string, baseIndex uint64) {
 			return nil, errUndecided // The leader takes the second step.
 		case c.latestMembership.Position.Index != baseIndex:
 			return nil, ErrMembershipChanged
-		case canRemoveMember(c.latestMembership, name, func(other Member) bool { return c.isHealthy(other.Name) }):
+		case canRemoveMember(c.latestMembership, name, isKeepingUp):
 			decisionTick, isRequested = c.tick+healthTicks, true
 			return &Message{Change: &MemberChange{BaseIndex: baseIndex, Member: Member{Peer: member.Peer, IsLeaving: true}}}, nil
 		case c.tick < decisionTick:
 			// A peer's last ping can date from an election that has ended, so a refusal waits for newer ones.
 			return nil, errUndecided
+		case c.tick < decisionTick+removalDelayTicks && canRemoveMember(c.latestMembership, name, isHealthy):
+			return nil, errUndecided
 		case isRequested:
 			return nil, ErrOutcomeUnknown // The leader may have accepted the request.
 		}
-		return nil, fmt.Errorf("without %q, no majority of the %d voters is healthy; first start or remove the nodes that are down",
-			name, c.latestMembership.countVoters())
+		return nil, fmt.Errorf("without %q, no majority of the %d voters is healthy and has caught up; "+
+			"first repair or remove the nodes that are down or degraded", name, c.latestMembership.countVoters())
 	})
 }
 

@@ -4,109 +4,106 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
+
+// The administrator's recovery has two steps. First every survivor with data accepts the plan, and then takes no part in
+// Raft, so its log stays as the plan describes it. That is equivalent to a pause, and it lapses. Then the plan starts:
+//
+//   - If the survivors are a majority, each waives the reports of the missing nodes and counts suspended survivors. That is
+//     Raft without the defense against old disks, with unchanged quorums. It lapses too.
+//   - Otherwise the survivor with the most current log commits a new membership, in one write to its disk. The others
+//     learn it like any committed membership.
+//
+// So no node ever uses a quorum that its log does not describe. ../model/override.pml checks these rules.
 
 const (
-	// overrideTicks is the lifetime of an Override. The administrator's command renews it while it waits.
-	overrideTicks = 30 * ticksPerSecond
-	// retirementTermStep puts the survivors above any term that the retired nodes can have reached, so that a retired node
-	// that returns takes their membership for the newer one.
-	retirementTermStep = 1 << 20
+	// AcceptanceDuration is the time after a plan's acceptance within which it must start.
+	AcceptanceDuration = 5 * time.Second
+	// WaiverDuration is the lifetime of a waiver. The administrator's command renews it while it waits.
+	WaiverDuration = 30 * time.Second
 )
 
-// Override is the administrator's assertion that some nodes are down and that no survivor's disk is an old copy. No node
-// can verify it. If it is false, acknowledged writes can be lost.
-type Override struct {
-	// Incarnation is that of the Status that the administrator saw.
-	Incarnation uint64
-	// MissingNames are the members whose reports are waived.
-	MissingNames []string
-	// RetiredIDs leave the quorum without the consent of a majority, because the survivors are none. Their nodes stay
-	// members without a Raft ID, and discard their data if they return.
-	RetiredIDs []uint64
-}
+// ErrPlanNotAccepted reports that a recovery plan was not accepted, or too long ago.
+var ErrPlanNotAccepted = errors.New("the node has not accepted this recovery plan, or the acceptance has expired; repeat the command")
 
 type overrideState struct {
-	Override
-	expiryTick uint64
+	plan      RecoveryPlan
+	isStarted bool
+	// acceptanceExpiryTick and waiverExpiryTick end the two steps.
+	acceptanceExpiryTick, waiverExpiryTick uint64
 }
 
-// OverrideRecovery makes this run proceed without the missing nodes, and count suspended survivors meanwhile.
-func (c *Core) OverrideRecovery(request *Request, override Override) {
-	err := c.checkOverride(override)
-	if c.completeRequest(request, nil, err); err != nil {
-		return
+// AcceptRecovery checks that plan describes this node, and keeps it so for AcceptanceDuration.
+func (c *Core) AcceptRecovery(plan RecoveryPlan) error {
+	if err := c.checkPlan(plan); err != nil {
+		return err
 	}
-	if !c.isOverridden() {
-		c.config.Logger.Warn(
-			"an administrator overrode recovery",
-			"missing",
-			override.MissingNames,
-			"retired_ids",
-			override.RetiredIDs,
-		)
+	c.override = overrideState{plan: plan, acceptanceExpiryTick: c.tick + uint64(AcceptanceDuration/TickInterval)}
+	return nil
+}
+
+// StartRecovery starts the accepted plan of that term, or renews its waiver. Every survivor with data must have accepted it.
+func (c *Core) StartRecovery(term uint64) error {
+	override, plan := &c.override, c.override.plan
+	if plan.Replacement == nil && getEpoch(c.latestMembership.Position.Term) == getEpoch(plan.Term) {
+		override.isStarted = true // The other survivors have elected a leader already.
 	}
-	isFirstRetirement := len(override.RetiredIDs) > 0 && !slices.ContainsFunc(override.RetiredIDs, c.isRetired)
-	for _, member := range c.membership.Members {
-		// This log can predate the removal or readmission of a voter, whose ID the administrator therefore does not see.
-		if _, isCurrent := c.latestMembership.FindByID(member.ID); isFirstRetirement && member.IsVoter && !isCurrent {
-			override.RetiredIDs = append(slices.Clip(override.RetiredIDs), member.ID)
+	if plan.Term != term || !override.isStarted && !c.isAwaitingPlan() || !slices.Contains(plan.ListStarters(), c.config.Name) {
+		return ErrPlanNotAccepted
+	}
+	if !override.isStarted {
+		if err := c.checkPlan(plan); err != nil {
+			return err
 		}
+		override.isStarted, override.acceptanceExpiryTick = true, 0
+		c.config.Logger.Warn("an administrator overrode recovery", "missing", plan.MissingNames, "retired", plan.RetiredNames)
+		if plan.Replacement != nil {
+			c.commitWithoutQuorum(*plan.Replacement, term)
+		}
+		c.raiseTerm(term)
 	}
-	// A retirement cannot be withdrawn, because entries may have committed without the retired voters.
-	override.RetiredIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(override.RetiredIDs, c.override.RetiredIDs))))
-	c.override = overrideState{Override: override, expiryTick: c.tick + overrideTicks}
-	if isFirstRetirement {
-		c.raiseTerm((c.getTerm()/retirementTermStep + 1) * retirementTermStep)
+	if plan.Replacement == nil {
+		override.waiverExpiryTick = c.tick + uint64(WaiverDuration/TickInterval)
 	}
-	c.removeRetiredFromRaftConfig()
 	c.collectReady()
 	c.evaluateRecoveryReports()
+	return nil
 }
 
-func (c *Core) checkOverride(override Override) error {
-	switch {
-	case override.Incarnation != c.incarnation:
-		return fmt.Errorf("node %q has restarted since its state was shown; repeat the command", c.config.Name)
-	case c.raft == nil:
-		return fmt.Errorf("node %q has no data", c.config.Name)
-	case slices.Contains(override.RetiredIDs, c.identity.ID):
-		return errors.New("a node cannot retire its own Raft ID")
+func (c *Core) checkPlan(plan RecoveryPlan) error {
+	if c.raft == nil {
+		return fmt.Errorf("node %q has no data; repeat the command", c.config.Name)
 	}
-	for _, name := range override.MissingNames {
-		if c.isRunning(name) && !c.getLastPing(name).HasNoData {
-			return fmt.Errorf("node %q is not missing: node %q receives its messages", name, c.config.Name)
+	c.collectReady()
+	switch shown, _ := plan.findSurvivor(c.config.Name); {
+	case shown.Incarnation != c.incarnation:
+		return fmt.Errorf("node %q has restarted since its state was shown; repeat the command", c.config.Name)
+	case c.leaderID != 0 || shown.Last != c.last || c.getTerm() >= plan.Term || c.applies.isInstalling:
+		return fmt.Errorf("node %q has had a leader since its state was shown; repeat the command", c.config.Name)
+	case shown.Committed.Position != c.latestMembership.Position:
+		return fmt.Errorf("node %q has learned another membership since its state was shown; repeat the command", c.config.Name)
+	}
+	for _, peer := range c.ListPeers() {
+		if _, isSurvivor := plan.findSurvivor(peer.Name); !isSurvivor && c.isRunning(peer.Name) && !c.getLastPing(peer.Name).HasNoData {
+			return fmt.Errorf("node %q is not missing: node %q receives its messages", peer.Name, c.config.Name)
 		}
 	}
 	return nil
 }
 
-func (c *Core) isOverridden() bool { return c.tick < c.override.expiryTick || c.isRetiring() }
-
-func (c *Core) isRetired(id uint64) bool {
-	return id != 0 && slices.Contains(c.override.RetiredIDs, id)
+// isAwaitingPlan reports that this node has accepted a plan and has seen no effect of it. It then neither takes part in Raft
+// nor helps a returning node to recover.
+func (c *Core) isAwaitingPlan() bool {
+	return c.tick < c.override.acceptanceExpiryTick && c.latestMembership.Position.Term < c.override.plan.Term
 }
 
-// isRetiring reports that Raft's configuration lacks an ID that the applied membership still has.
-func (c *Core) isRetiring() bool {
-	return slices.ContainsFunc(c.override.RetiredIDs, func(id uint64) bool {
-		_, isMember := c.membership.FindByID(id)
-		return isMember
-	})
-}
+func (c *Core) isOverridden() bool { return c.tick < c.override.waiverExpiryTick }
 
-func (c *Core) retireLostMembers() {
-	for _, member := range c.membership.Members {
-		if c.isRetired(member.ID) {
-			c.proposeMember(Member{Peer: member.Peer})
-		}
-	}
-}
-
-// tickOverride ends the override once the ordinary rules suffice.
+// tickOverride ends the waiver once the ordinary rules suffice.
 func (c *Core) tickOverride() {
 	isServing := func(member Member) bool { return member.Stage == StageActive && c.isHealthy(member.Name) }
-	if c.tick < c.override.expiryTick && len(c.members.unapplied) == 0 && c.canServe() && c.membership.hasMajority(isServing) {
-		c.override.expiryTick = 0
+	if c.isOverridden() && len(c.members.unapplied) == 0 && c.canServe() && c.membership.hasMajority(isServing) {
+		c.override.waiverExpiryTick = 0
 	}
 }

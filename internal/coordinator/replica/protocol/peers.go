@@ -68,6 +68,17 @@ func (c *Core) ListPeers() []Peer {
 // SetMetadata sets the opaque bytes that this node's pings carry.
 func (c *Core) SetMetadata(metadata []byte) { c.metadata = metadata }
 
+// forgetReplacedMetadata drops what each member announced under a Raft ID that it does not have in next.
+func (c *Core) forgetReplacedMetadata(next Membership) {
+	for _, member := range c.latestMembership.Members {
+		current, _ := next.FindByName(member.Name)
+		if peer := c.peers[member.Name]; peer != nil && peer.ping != nil && current.ID != member.ID {
+			peer.ping = new(*peer.ping)
+			peer.ping.Metadata = nil
+		}
+	}
+}
+
 // GetPeerVersion returns the protocol version in the named node's latest ping. It is 0 for version 1.
 func (c *Core) GetPeerVersion(name string) uint32 { return c.getLastPing(name).Version }
 
@@ -91,7 +102,8 @@ func (c *Core) sendPings() {
 	for _, peer := range c.ListPeers() {
 		c.sendMessage(Message{To: peer.Name, Ping: &ping})
 		// A peer with an old membership may know none of the nodes that could answer its pings.
-		if ping.MembershipIndex > 0 && !c.isHealthy(peer.Name) {
+		isPingOverdue := c.tick+healthTicks > c.getPeer(peer.Name).pingExpiryTick+retryTicks+heartbeatTicks
+		if ping.MembershipIndex > 0 && (isPingOverdue || !c.isHealthy(peer.Name)) {
 			c.announceMembership(peer.Name, c.latestMembership)
 		}
 	}
@@ -107,7 +119,7 @@ func (c *Core) handlePing(from string, ping *Ping) {
 	peer := c.getPeer(from)
 	peer.ping, peer.pingExpiryTick, peer.isDown = ping, c.tick+healthTicks, false
 	own := c.latestMembership.Position
-	if ping.MembershipIndex < own.Index || ping.Version > 0 && ping.MembershipTerm < own.Term {
+	if ping.MembershipIndex != own.Index || ping.Version > 0 && ping.MembershipTerm != own.Term {
 		c.announceMembership(from, c.latestMembership)
 	}
 	if ping.Degradation != "" && !ping.IsLeader && from == c.getLeaderName() {

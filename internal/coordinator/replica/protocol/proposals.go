@@ -38,7 +38,7 @@ func (c *Core) Propose(request *Request) {
 }
 
 func (c *Core) canSendRequests() bool {
-	return c.recovery.phase == phaseRecovered && c.leaderID != raft.None && !c.isRetiring()
+	return c.recovery.phase == phaseRecovered && c.leaderID != raft.None && !c.lacksLatestMembership()
 }
 
 func (c *Core) sendProposals() {
@@ -139,6 +139,9 @@ func (p *proposalState) popSent() sentBatch {
 	p.sent[0], p.sent = sentBatch{}, p.sent[1:]
 	return first
 }
+
+// CompleteRequest ends a request that the driver has carried out by calling the Core.
+func (c *Core) CompleteRequest(request *Request, err error) { c.completeRequest(request, nil, err) }
 
 func (c *Core) completeRequest(request *Request, result any, err error) {
 	if !request.isDone {

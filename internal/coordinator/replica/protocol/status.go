@@ -30,7 +30,8 @@ type MemberStatus struct {
 	MatchIndex uint64
 	// ProposalAge is how long the member's oldest proposal has waited to be applied there, as of its latest ping.
 	ProposalAge time.Duration
-	// Metadata is read-only and comes from the member's latest ping, however old. It is nil before the first one.
+	// Metadata is read-only and comes from the member's latest ping, however old. It is nil before the first one, and
+	// after a change of ID until the next.
 	Metadata []byte
 }
 
@@ -50,6 +51,8 @@ type Status struct {
 	HasNoData bool
 	// Incarnation identifies this run, LastTerm is the term of the entry at LastIndex, and MembershipIndex identifies Members.
 	Incarnation, LastTerm, MembershipIndex uint64
+	// Log is what an administrator's recovery needs to know of this node.
+	Log LogSummary
 	// Degradation is the cause for which this node is much slower than its peers, or "".
 	Degradation string
 	// IsDraining reports that the node is degraded and should send its clients to a peer that is not.
@@ -73,7 +76,7 @@ func (c *Core) GetStatus() Status {
 		Name: c.config.Name, ClusterID: clusterID, LeaderName: c.getLeaderName(), IsLeader: c.isLeader(),
 		Term: c.hardState.Term, LastIndex: c.last.Index, CommitIndex: c.hardState.Commit, AppliedIndex: c.applied.Index,
 		CanServe: c.canServe(), IsRecovering: c.recovery.phase != phaseRecovered, HasNoData: c.last.Index == 0,
-		Incarnation: c.incarnation, LastTerm: c.last.Term, MembershipIndex: c.latestMembership.Position.Index,
+		Incarnation: c.incarnation, LastTerm: c.last.Term, MembershipIndex: c.latestMembership.Position.Index, Log: c.summarizeLog(),
 		Degradation: c.health.degradation, IsDraining: c.isDraining(), IsKeepingUp: c.canServe() && c.health.lag.isKeepingUp(),
 	}
 	if status.IsRecovering {

@@ -40,7 +40,7 @@ const (
 // isCounted reports whether the votes and acknowledgements of a Raft ID count according to this node's log.
 func (c *Core) isCounted(id uint64) bool {
 	if c.isOverridden() {
-		return !c.isRetired(id)
+		return true
 	}
 	isInactive := func(membership Membership) bool {
 		member, isMember := membership.FindByID(id)

@@ -35,7 +35,8 @@ const (
 	// formatVersion covers identity.json, the log, the entry payloads and the store's own keys. Version 2 adds
 	// segmentHeader.FirstSequence and logValuesKey, whose absence means the same in both. Version 3 adds suspension and
 	// the protocol version to memberships, adds kindValue, and admits commands that an older release would apply differently.
-	formatVersion = 3
+	// Version 4 adds Identity.JoinTerm, and the entry that replaces all members.
+	formatVersion = 4
 
 	replicaName         = "replica"
 	temporaryName       = "replica.tmp"
@@ -80,10 +81,11 @@ type identityFile struct {
 }
 
 func computeIdentityChecksum(identity protocol.Identity) uint32 {
-	return crc32.Checksum(
-		fmt.Appendf(nil, "%q %q %d %d", identity.ClusterID, identity.Name, identity.ID, identity.JoinIndex),
-		crcTable,
-	)
+	data := fmt.Appendf(nil, "%q %q %d %d", identity.ClusterID, identity.Name, identity.ID, identity.JoinIndex)
+	if identity.JoinTerm != 0 {
+		data = fmt.Appendf(data, " %d", identity.JoinTerm)
+	}
+	return crc32.Checksum(data, crcTable)
 }
 
 // LockDirectory creates the data directory if necessary and locks it against other processes.

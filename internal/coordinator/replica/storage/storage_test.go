@@ -135,10 +135,10 @@ func TestOpenRefusesNewerFormatAndOtherNodeWithoutCallingThemCorrupt(t *testing.
 	require.ErrorContains(t, err, `belongs to node "node-1"`)
 	require.NotErrorIs(t, err, ErrCorrupt)
 	rewriteFile(t, options.FS, "/data/replica/identity.json", func(data []byte) []byte {
-		return bytes.Replace(data, []byte(`"FormatVersion":3`), []byte(`"FormatVersion":4`), 1)
+		return bytes.Replace(data, fmt.Appendf(nil, `"FormatVersion":%d`, formatVersion), []byte(`"FormatVersion":99`), 1)
 	})
 	_, err = Open(options, testName, &setMachine{})
-	require.ErrorContains(t, err, "format version 4")
+	require.ErrorContains(t, err, "format version 99")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 

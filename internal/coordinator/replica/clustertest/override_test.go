@@ -1,0 +1,212 @@
+package clustertest
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+)
+
+const recoveryEpisodeCount = 4
+
+// Nodes fall behind, the membership changes, nodes are lost, and the administrator's command completes or is interrupted.
+// An acknowledged write may vanish only if a plan that started has named a risk, and no survivor had applied the write.
+func TestRecoveriesLoseOnlyWhatTheyAnnounce(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) *simulation {
+		s := newScenario(t, seed, []int{3, 5}[seed%2], []time.Duration{0, 300 * time.Millisecond, 300 * time.Millisecond}[seed%3])
+		s.allowsForks, s.keepsKnownMembership = true, true
+		a := &administrator{scenario: s}
+		for range recoveryEpisodeCount {
+			a.runEpisode()
+		}
+		return s.simulation
+	})
+}
+
+type administrator struct {
+	*scenario
+	records []protocol.RecoveryRecord
+}
+
+func (s *scenario) planRecovery(survivors []*node, records []protocol.RecoveryRecord) protocol.RecoveryPlan {
+	var summaries []protocol.LogSummary
+	for _, survivor := range survivors {
+		summaries = append(summaries, survivor.process.core.GetStatus().Log)
+	}
+	plan, err := protocol.BuildRecoveryPlan(summaries, records, time.Time{})
+	s.requireNoError(err)
+	return plan
+}
+
+func (n *node) hasApplied(proposalID uint64) bool {
+	if n.process.disk == nil {
+		return false
+	}
+	value, err := n.process.machine.store.Get(buildProposalKey(proposalID))
+	n.simulation.requireNoError(err)
+	return value != nil
+}
+
+// requireWrites requires that each of nodes serves, and has every acknowledged write.
+func (s *scenario) requireWrites(nodes ...*node) {
+	s.t.Helper()
+	s.requireServing(healTimeout, nodes...)
+	s.advanceTime(exchangeDuration)
+	for _, id := range slices.Sorted(maps.Keys(s.history.acknowledged)) {
+		for _, member := range nodes {
+			if !s.runUntil(resumeTimeout, func() bool { return member.hasApplied(id) }) {
+				s.failRun("lost write: %s lacks the acknowledged proposal %d", member.peer.Name, id)
+			}
+		}
+	}
+}
+
+func (s *scenario) offerWrites(nodes ...*node) {
+	for _, member := range nodes {
+		if member.process != nil {
+			s.proposeCommand(member.process, buildWrite(member), func(state.Result) {})
+		}
+	}
+}
+
+func (s *scenario) stopNodes(nodes ...*node) {
+	for _, target := range nodes {
+		s.crashNode(target, true, time.Hour)
+	}
+}
+
+func (s *scenario) startNodes(nodes ...*node) {
+	for _, target := range nodes {
+		target.startProcess()
+	}
+}
+
+func excludeNodes(nodes, excluded []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(candidate *node) bool { return slices.Contains(excluded, candidate) })
+}
+
+func (a *administrator) drawNodes(nodes []*node, count int) []*node {
+	nodes = slices.Clone(nodes)
+	a.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:count]
+}
+
+func (a *administrator) runEpisode() {
+	a.leaveNodesBehind()
+	missing := a.drawNodes(a.members, 1+a.random.IntN(len(a.members)-1))
+	survivors := excludeNodes(a.members, missing)
+	a.stopNodes(missing...)
+	a.stopNodes(a.drawNodes(survivors, a.random.IntN(len(survivors)+1))...)
+	a.healNetwork()
+	a.startNodes(survivors...)
+	if a.drawBernoulli(0.4) {
+		a.runCommand(survivors, true)
+	}
+	if a.drawBernoulli(0.8) && a.runCommand(survivors, false) && a.drawBernoulli(0.5) {
+		// The survivors are lost too, and nodes from before their recovery return.
+		a.stopNodes(survivors...)
+		survivors = a.drawNodes(missing, 1+a.random.IntN(min(len(missing), len(a.members)/2+1)))
+		a.startNodes(survivors...)
+		a.runCommand(survivors, false)
+	}
+	a.startNodes(a.members...)
+	a.requireWrites(a.members...)
+	// No quorum of an interrupted command may remain.
+	a.separateNodes(survivors, 3*time.Second, true, true)
+	a.advanceTime(2 * time.Second)
+	a.offerWrites(a.members...)
+	a.advanceTime(2 * time.Second)
+	a.requireWrites(a.members...)
+}
+
+// leaveNodesBehind cuts a minority off while the others write, suspend them and change the membership.
+func (a *administrator) leaveNodesBehind() {
+	behind := a.drawNodes(a.members, a.random.IntN(len(a.members)/2+1))
+	others := excludeNodes(a.members, behind)
+	a.separateNodes(behind, time.Hour, true, true)
+	for range a.random.IntN(4) {
+		a.advanceTime(a.drawDuration(2 * time.Second))
+		a.offerWrites(others...)
+		target := pickValue(a.simulation, others...)
+		if target.process.core.GetStatus().CanServe && a.drawBernoulli(0.5) {
+			moved := target.peer
+			moved.ClientAddress = a.now.String()
+			target.process.core.AddMember(&protocol.Request{OnDone: func(any, error) {}}, moved, 0)
+		}
+	}
+	isServing := !slices.ContainsFunc(others, func(other *node) bool { return !other.process.core.GetStatus().CanServe })
+	if target := pickValue(a.simulation, others...); isServing && len(others) > len(a.members)/2+1 && a.drawBernoulli(0.5) {
+		a.recordEvent("wipe", target.peer.Name)
+		a.stopNodes(target)
+		target.fs = vfs.NewCrashableMem()
+		target.startProcess()
+		a.advanceTime(a.drawSkewedDuration(3 * time.Second))
+		a.offerWrites(others...)
+	}
+	a.advanceTime(a.drawDuration(exchangeDuration))
+}
+
+// runCommand plays `cluster recover`, and reports whether the survivors serve afterwards.
+func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
+	a.advanceTime(resumeTimeout)
+	hasStatus := func(isMatch func(protocol.Status) bool) bool {
+		return slices.ContainsFunc(survivors, func(survivor *node) bool { return isMatch(survivor.process.core.GetStatus()) })
+	}
+	hasLeader := func() bool { return hasStatus(func(status protocol.Status) bool { return status.LeaderName != "" }) }
+	if hasLeader() || !hasStatus(func(status protocol.Status) bool { return !status.HasNoData }) {
+		return false
+	}
+	plan := a.planRecovery(survivors, a.records)
+	var steps []func() error
+	for _, survivor := range survivors {
+		if !survivor.process.core.GetStatus().HasNoData {
+			steps = append(steps, func() error { return survivor.process.core.AcceptRecovery(plan) })
+		}
+	}
+	steps = append(steps, func() error {
+		a.records = append(a.records, plan.BuildRecord(time.Time{}))
+		return nil
+	})
+	for _, name := range plan.ListStarters() {
+		steps = append(steps, func() error { return a.startPlan(plan, a.findNode(name), survivors) })
+	}
+	if isInterrupted {
+		steps = steps[:1+a.random.IntN(len(steps))]
+	}
+	for _, step := range steps {
+		a.advanceTime(a.drawSkewedDuration(exchangeDuration))
+		if err := step(); err != nil {
+			// The waivers of an interrupted command can suffice for an election.
+			if !a.runUntil(electionTimeout, hasLeader) {
+				a.failRun("the command failed: %v", err)
+			}
+			return false
+		}
+	}
+	if !isInterrupted {
+		a.requireWrites(survivors...)
+		return true
+	}
+	a.recordEvent("recovery interrupted")
+	a.advanceTime(a.drawSkewedDuration(exchangeDuration))
+	a.stopNodes(a.drawNodes(survivors, a.random.IntN(2))...)
+	a.startNodes(survivors...)
+	return false
+}
+
+func (a *administrator) startPlan(plan protocol.RecoveryPlan, starter *node, survivors []*node) error {
+	a.recordEvent("recovery started", starter.peer.Name, plan.RetiredNames, plan.Risks)
+	err := starter.process.core.StartRecovery(plan.Term)
+	if err == nil && len(plan.Risks) > 0 {
+		a.recordEvent("loss announced")
+		maps.DeleteFunc(a.history.acknowledged, func(id uint64, _ bool) bool {
+			return !slices.ContainsFunc(survivors, func(survivor *node) bool { return survivor.hasApplied(id) })
+		})
+	}
+	return err
+}

@@ -1,0 +1,225 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// termsPerEpoch exceeds the number of elections between two recoveries.
+const termsPerEpoch = 1 << 20
+
+// ErrNoSurvivor reports that no node with data takes part in a recovery.
+var ErrNoSurvivor = errors.New("no node with data answers: start the nodes, or restore a backup with `sketchmix cluster restore`")
+
+// getEpoch returns the epoch of a term. Each recovery begins one, whose history outranks those of all earlier epochs.
+func getEpoch(term uint64) uint64 { return term / termsPerEpoch }
+
+// LogSummary is what one run of a node holds.
+type LogSummary struct {
+	Name, ClusterID                    string
+	ID, Incarnation, Term, CommitIndex uint64
+	// Last is zero on a node without data.
+	Last, Applied Position
+	// Committed is the latest membership that the node knows to be committed. It can be beyond Last.
+	Committed Membership
+	// Pending are the later memberships in the node's log.
+	Pending []Membership `json:",omitempty"`
+}
+
+// HasData reports whether the node has a log.
+func (s LogSummary) HasData() bool { return s.Last.Index > 0 }
+
+func (c *Core) summarizeLog() LogSummary {
+	summary := LogSummary{
+		Name: c.config.Name, ClusterID: c.identity.ClusterID, ID: c.identity.ID, Incarnation: c.incarnation,
+		Term: c.hardState.Term, CommitIndex: c.hardState.Commit, Last: c.last, Applied: c.applied, Committed: c.latestMembership,
+	}
+	for _, membership := range c.members.unapplied {
+		if c.latestMembership.Position.IsBefore(membership.Position) {
+			summary.Pending = append(summary.Pending, membership)
+		}
+	}
+	return summary
+}
+
+// RecoveryRecord is what the administrator's home keeps of a recovery that may have taken effect.
+type RecoveryRecord struct {
+	ClusterID string    `json:"cluster_id"`
+	Term      uint64    `json:"term"`
+	Time      time.Time `json:"time"`
+	// SurvivorIDs holds, by name, the Raft IDs of the nodes that could continue its history.
+	SurvivorIDs map[string]uint64 `json:"survivor_ids"`
+}
+
+// RecoveryPlan says how the survivors serve without the missing nodes. It rests on the administrator's assertion that those
+// are down and that no survivor's disk is an old copy, which no node can verify.
+type RecoveryPlan struct {
+	// Term begins the recovery's epoch, and identifies the plan.
+	Term uint64
+	// Survivors are all nodes that answer, with or without data.
+	Survivors []LogSummary
+	// Source is the survivor with the most current log.
+	Source LogSummary
+	// MissingNames are the members that have a Raft ID and do not answer.
+	MissingNames []string
+	// Replacement is nil if the survivors are a majority with every write, and only waive the reports of the missing nodes.
+	// Otherwise Source commits it without a quorum.
+	Replacement *MemberChange
+	// RetiredNames are the members that Replacement leaves without a Raft ID. They discard their data if they return.
+	RetiredNames []string
+	// Risks are the reasons for which Source may lack acknowledged writes. Without one, the assertion proves that it has all.
+	Risks []string
+}
+
+// BuildRecoveryPlan plans the recovery of a cluster without a leader. records are those of earlier recoveries.
+func BuildRecoveryPlan(survivors []LogSummary, records []RecoveryRecord, now time.Time) (RecoveryPlan, error) {
+	// The time ranks a recovery above one that neither the survivors nor the records know of.
+	plan, epoch := RecoveryPlan{Survivors: survivors}, uint64(max(now.Unix(), 0))
+	var committed Membership
+	for _, survivor := range survivors {
+		epoch = max(epoch, getEpoch(max(survivor.Term, survivor.Committed.Position.Term))+1)
+		if survivor.HasData() && committed.Position.IsBefore(survivor.Committed.Position) {
+			committed = survivor.Committed
+		}
+	}
+	for _, survivor := range survivors {
+		if survivor.HasData() && plan.Source.HasData() && survivor.ClusterID != plan.Source.ClusterID {
+			return plan, fmt.Errorf("nodes %q and %q belong to different clusters: stop the one that a restore has replaced",
+				plan.Source.Name, survivor.Name)
+		}
+		member, _ := committed.FindByID(survivor.ID)
+		if survivor.HasData() && (plan.Source.Last.IsBefore(survivor.Last) || plan.Source.Last == survivor.Last && member.IsVoter) {
+			plan.Source = survivor
+		}
+	}
+	if !plan.Source.HasData() {
+		return plan, ErrNoSurvivor
+	}
+	for _, record := range records {
+		if record.ClusterID == plan.Source.ClusterID {
+			epoch = max(epoch, getEpoch(record.Term)+1)
+		}
+	}
+	plan.Term = epoch * termsPerEpoch
+	// A leader may have counted its quorums in any of these memberships.
+	memberships := append([]Membership{committed}, slices.DeleteFunc(slices.Clone(plan.Source.Pending), func(pending Membership) bool {
+		return !committed.Position.IsBefore(pending.Position)
+	})...)
+	plan.listMissingMembers(memberships)
+	plan.listRisks(memberships, records)
+	needsReplacement := func(membership Membership) bool {
+		source, _ := membership.FindByID(plan.Source.ID)
+		return !source.IsVoter || !membership.hasMajority(plan.isRetained)
+	}
+	// A missing node that may hold another history must be retired, even if the survivors are a majority.
+	if len(plan.Risks) > 0 || slices.ContainsFunc(memberships, needsReplacement) {
+		plan.buildReplacement(committed)
+	}
+	return plan, nil
+}
+
+func (p *RecoveryPlan) findSurvivor(name string) (LogSummary, bool) {
+	if i := slices.IndexFunc(p.Survivors, func(survivor LogSummary) bool { return survivor.Name == name }); i >= 0 {
+		return p.Survivors[i], true
+	}
+	return LogSummary{}, false
+}
+
+// isRetained reports whether a survivor has the member's data directory, and can follow the log of Source.
+func (p *RecoveryPlan) isRetained(member Member) bool {
+	survivor, _ := p.findSurvivor(member.Name)
+	return survivor.HasData() && survivor.ID == member.ID && survivor.CommitIndex <= p.Source.Last.Index
+}
+
+func (p *RecoveryPlan) listMissingMembers(memberships []Membership) {
+	for _, membership := range memberships {
+		for _, member := range membership.Members {
+			if _, isSurvivor := p.findSurvivor(member.Name); !isSurvivor && member.ID != 0 && !slices.Contains(p.MissingNames, member.Name) {
+				p.MissingNames = append(p.MissingNames, member.Name)
+			}
+		}
+	}
+}
+
+// listRisks relies on this argument. The first committed entry that Source lacks had a quorum in one of memberships, without
+// any survivor. A suspended voter was no part of it, unless it is resuming in a later one or an earlier recovery counted it.
+func (p *RecoveryPlan) listRisks(memberships []Membership, records []RecoveryRecord) {
+	isLostAndCounted := func(member Member) bool {
+		return !p.isRetained(member) && slices.ContainsFunc(memberships, func(membership Membership) bool {
+			current, isMember := membership.FindByID(member.ID)
+			return isMember && (current.Stage == StageActive || current.Stage == StageResuming)
+		})
+	}
+	if slices.ContainsFunc(memberships, func(membership Membership) bool { return membership.hasMajority(isLostAndCounted) }) {
+		p.Risks = append(p.Risks, "the lost nodes were a majority")
+	}
+	if position := memberships[0].Position; p.Source.Last.IsBefore(position) {
+		p.Risks = append(p.Risks, fmt.Sprintf("no survivor has the committed entry %d of term %d", position.Index, position.Term))
+	}
+	for _, record := range records {
+		var lostNames []string
+		for name, id := range record.SurvivorIDs {
+			if !p.isRetained(Member{Peer: Peer{Name: name}, ID: id}) {
+				lostNames = append(lostNames, name)
+			}
+		}
+		if slices.Sort(lostNames); record.ClusterID == p.Source.ClusterID && p.Source.Last.Term < record.Term && len(lostNames) > 0 {
+			p.Risks = append(p.Risks, fmt.Sprintf("every survivor predates the recovery of %s, since which only %v may hold writes",
+				record.Time.UTC().Format(time.RFC3339), lostNames))
+		}
+	}
+}
+
+func (p *RecoveryPlan) buildReplacement(committed Membership) {
+	p.Replacement = &MemberChange{Version: committed.Version}
+	members := committed.Members
+	if _, isMember := committed.FindByName(p.Source.Name); !isMember {
+		source, _ := p.Source.Committed.FindByName(p.Source.Name)
+		members = append(slices.Clone(members), source)
+	}
+	for _, member := range members {
+		next := Member{Peer: member.Peer}
+		switch {
+		case member.Name == p.Source.Name:
+			next.ID, next.IsVoter = p.Source.ID, true
+		case p.isRetained(member):
+			next.ID, next.IsVoter = member.ID, member.IsVoter
+		case member.ID != 0:
+			p.RetiredNames = append(p.RetiredNames, member.Name)
+		default:
+			next = member
+		}
+		p.Replacement.Members = append(p.Replacement.Members, next)
+	}
+}
+
+// BuildRecord returns what the administrator's home must store before the plan starts.
+func (p *RecoveryPlan) BuildRecord(now time.Time) RecoveryRecord {
+	record := RecoveryRecord{ClusterID: p.Source.ClusterID, Term: p.Term, Time: now, SurvivorIDs: map[string]uint64{}}
+	for _, survivor := range p.Survivors {
+		isReplaced := false
+		if p.Replacement != nil {
+			_, isMember := Membership{Members: p.Replacement.Members}.FindByID(survivor.ID)
+			isReplaced = !isMember
+		}
+		if survivor.HasData() && !isReplaced {
+			record.SurvivorIDs[survivor.Name] = survivor.ID
+		}
+	}
+	return record
+}
+
+// ListStarters returns the names of the survivors on which the plan is started, once all with data have accepted it.
+func (p *RecoveryPlan) ListStarters() (names []string) {
+	for _, survivor := range p.Survivors {
+		if survivor.HasData() && (p.Replacement == nil || survivor.Name == p.Source.Name) {
+			names = append(names, survivor.Name)
+		}
+	}
+	return names
+}
+
+// IsCompleteOn reports whether a node has applied an entry that a leader committed after the plan started.
+func (p *RecoveryPlan) IsCompleteOn(summary LogSummary) bool { return summary.Applied.Term > p.Term }

@@ -1,0 +1,153 @@
+package protocol
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// buildMembership makes a voter of each lowercase name, and a suspended voter of each uppercase one.
+func buildMembership(position Position, names string) Membership {
+	membership := Membership{Position: position}
+	for _, letter := range names {
+		name := string(letter | 0x20)
+		member := Member{Peer: Peer{Name: name}, ID: getMemberID(name), IsVoter: true}
+		if letter < 'a' {
+			member.Stage = StageSuspended
+		}
+		membership.Members = append(membership.Members, member)
+	}
+	return membership
+}
+
+func buildSummary(name string, last Position, memberNames string) LogSummary {
+	return LogSummary{Name: name, ID: getMemberID(name), Term: last.Term, Last: last, Committed: buildMembership(last, memberNames)}
+}
+
+func requirePlan(t *testing.T, records []RecoveryRecord, survivors ...LogSummary) RecoveryPlan {
+	plan, err := BuildRecoveryPlan(survivors, records, time.Time{})
+	require.NoError(t, err)
+	return plan
+}
+
+func TestMostCurrentLogIsTheSourceByTermAndThenIndex(t *testing.T) {
+	outdated, current := buildSummary("a", Position{3, 900}, "abc"), buildSummary("d", Position{termsPerEpoch, 40}, "cd")
+	plan := requirePlan(t, nil, outdated, current)
+	require.Equal(t, "d", plan.Source.Name)
+	require.Equal(t, []string{"c"}, plan.RetiredNames)
+	require.Empty(t, plan.Risks)
+	require.EqualValues(t, 2*termsPerEpoch, plan.Term)
+}
+
+func TestLearnerWithTheMostCurrentLogBecomesAVoter(t *testing.T) {
+	learner := buildSummary("d", Position{2, 90}, "Abcd")
+	learner.Committed.Members[3].IsVoter = false
+	plan := requirePlan(t, nil, buildSummary("a", Position{2, 20}, "abc"), learner)
+	require.Equal(t, Member{Peer: Peer{Name: "d"}, ID: 4, IsVoter: true}, plan.Replacement.Members[3])
+	require.Equal(t, Member{Peer: Peer{Name: "a"}, ID: 1, IsVoter: true}, plan.Replacement.Members[0])
+}
+
+func TestSuspendedVoterCountsAsLostIfItMayHaveVoted(t *testing.T) {
+	survivor := buildSummary("a", Position{2, 20}, "abC")
+	require.Empty(t, requirePlan(t, nil, survivor).Risks)
+
+	record := RecoveryRecord{Term: 7 * termsPerEpoch, SurvivorIDs: map[string]uint64{"c": 3}}
+	plan := requirePlan(t, []RecoveryRecord{record}, survivor, buildSummary("b", Position{2, 20}, "abC"))
+	require.Len(t, plan.Risks, 1)
+	require.Equal(t, []string{"c"}, plan.RetiredNames)
+	require.EqualValues(t, 8*termsPerEpoch, plan.Term)
+
+	survivor.Pending = []Membership{buildMembership(Position{2, 21}, "abc")}
+	survivor.Pending[0].Members[2].Stage = StageResuming
+	require.Equal(t, []string{"the lost nodes were a majority"}, requirePlan(t, nil, survivor).Risks)
+}
+
+func (n restartedNode) receiveMembership(membership Membership) {
+	n.HandleMessage(Message{From: "b", ClusterID: "test", Membership: &Announcement{Membership: membership}})
+}
+
+func TestSoleSurvivorCommitsItsMembershipAlthoughItKnowsOfOneBeyondItsLog(t *testing.T) {
+	node := newRestartedNode(t, "abc")
+	announced := buildMembership(Position{3, 50}, "abc")
+	announced.Members[2].ID = 7
+	node.receiveMembership(announced)
+	plan := requirePlan(t, nil, node.GetStatus().Log)
+	require.Contains(t, plan.Risks, "no survivor has the committed entry 50 of term 3")
+	require.ErrorIs(t, node.StartRecovery(plan.Term), ErrPlanNotAccepted)
+	require.NoError(t, node.AcceptRecovery(plan))
+	require.NoError(t, node.StartRecovery(plan.Term))
+	write := node.TakeEffects().Append
+	require.Equal(t, HardState{Term: plan.Term, Commit: 3}, write.HardState)
+	require.NoError(t, node.log.Append(write.Entries))
+	node.HandleAppended()
+	next, err := node.membership.ApplyEntry(write.Entries[0])
+	require.NoError(t, err)
+	node.HandleApplied(ApplyResult{Applied: Position{2, 2}})
+	require.Equal(t, write.Entries, node.TakeEffects().Apply.Entries)
+	node.HandleApplied(ApplyResult{Applied: next.Position, Memberships: []Membership{next}})
+	node.advanceClock(ticksPerSecond)
+	require.True(t, node.GetStatus().IsLeader)
+}
+
+func TestAcceptedPlanLapsesWithoutEffect(t *testing.T) {
+	node, last := newRestartedNode(t, "abc"), Position{2, 2}
+	node.receiveReport("b", 2, last)
+	node.receiveReport("c", 2, last)
+	plan := requirePlan(t, nil, node.GetStatus().Log)
+	require.NoError(t, node.AcceptRecovery(plan))
+	require.False(t, node.isVoteGranted("test", 3, last))
+	node.advanceClock(uint64(AcceptanceDuration / TickInterval))
+	require.ErrorIs(t, node.StartRecovery(plan.Term), ErrPlanNotAccepted)
+	require.False(t, node.GetStatus().IsLeader)
+	require.True(t, node.isVoteGranted("test", 3, last))
+}
+
+func TestNodeThatJoinedLateHeedsTheMembershipOfALaterRecovery(t *testing.T) {
+	node := newRestartedNode(t, "abc")
+	node.identity.JoinTerm, node.identity.JoinIndex = 2, 500
+	retired := buildMembership(Position{2, 40}, "abc")
+	retired.Members[0].ID = 0
+	node.receiveMembership(retired)
+	require.NoError(t, node.TakeEffects().Err)
+	retired.Position.Term = termsPerEpoch
+	node.receiveMembership(retired)
+	require.ErrorIs(t, node.TakeEffects().Err, ErrSuperseded)
+}
+
+func TestRemovalCountsNoDegradedOrLaggingVoter(t *testing.T) {
+	for name, ping := range map[string]Ping{
+		"degraded": {CanServe: true, CommitIndex: 1, Degradation: DegradedNetwork},
+		"lagging":  {CanServe: true},
+		"healthy":  {CanServe: true, CommitIndex: 1},
+	} {
+		node := newRestartedNode(t, "abc")
+		node.recovery.phase = phaseRecovered
+		runTicks := func(count uint64) {
+			for range count {
+				node.receiveRaft("test", raftpb.MsgHeartbeat, 2, Position{}, 0)
+				node.HandleMessage(Message{From: "c", ClusterID: "test", Ping: &ping})
+				node.Tick()
+			}
+		}
+		runTicks(ticksPerSecond)
+		node.RemoveMember(&Request{}, "b", 0)
+		runTicks(healthTicks + removalDelayTicks + 1)
+		isRequested := slices.ContainsFunc(node.effects.Messages, func(message Message) bool { return message.Change != nil })
+		if require.Equal(t, name == "healthy", isRequested, name); !isRequested {
+			require.ErrorContains(t, node.effects.Completions[0].Err, "no majority", name)
+		}
+	}
+}
+
+func TestMetadataOfAnEarlierRaftIDIsForgotten(t *testing.T) {
+	node := newRestartedNode(t, "abc")
+	node.HandleMessage(Message{From: "b", ClusterID: "test", Ping: &Ping{Metadata: []byte("hash")}})
+	require.NotNil(t, node.GetStatus().Members[1].Metadata)
+	readmitted := buildMembership(Position{2, 2}, "abc")
+	readmitted.Members[1].ID = 7
+	node.receiveMembership(readmitted)
+	require.Nil(t, node.GetStatus().Members[1].Metadata)
+}
