@@ -38,7 +38,8 @@ type LocalStyle struct {
 	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The import or one-time training in progress, with its remaining time; empty if there is none.
 	Activity string `protobuf:"bytes,8,opt,name=activity,proto3" json:"activity,omitempty"`
-	// The number of files that are skipped or suspect, and the first of them.
+	// The number of files that are skipped or suspect, and the first of them. Those that are held back because they belong to
+	// another style come first, and a directory of them counts once.
 	FileProblemCount uint32         `protobuf:"varint,9,opt,name=file_problem_count,json=fileProblemCount,proto3" json:"file_problem_count,omitempty"`
 	FileProblems     []*FileProblem `protobuf:"bytes,10,rep,name=file_problems,json=fileProblems,proto3" json:"file_problems,omitempty"`
 	// Two or more if the pairs form clearly different groups, and otherwise none. Only ListStyles fills them, for an owner.
@@ -447,6 +448,51 @@ func (x *RemoveStyleRequest) GetAllowsWiderSharing() bool {
 	return false
 }
 
+type ReleasePairsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Photos or directories of photos, as in LocalStyle.file_problems. Each must contain a pair that is held back.
+	Paths         []string `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasePairsRequest) Reset() {
+	*x = ReleasePairsRequest{}
+	mi := &file_api_v1_agent_studio_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasePairsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasePairsRequest) ProtoMessage() {}
+
+func (x *ReleasePairsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_agent_studio_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasePairsRequest.ProtoReflect.Descriptor instead.
+func (*ReleasePairsRequest) Descriptor() ([]byte, []int) {
+	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReleasePairsRequest) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 type SplitStyleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -458,7 +504,7 @@ type SplitStyleRequest struct {
 
 func (x *SplitStyleRequest) Reset() {
 	*x = SplitStyleRequest{}
-	mi := &file_api_v1_agent_studio_proto_msgTypes[7]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +516,7 @@ func (x *SplitStyleRequest) String() string {
 func (*SplitStyleRequest) ProtoMessage() {}
 
 func (x *SplitStyleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_studio_proto_msgTypes[7]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +529,7 @@ func (x *SplitStyleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitStyleRequest.ProtoReflect.Descriptor instead.
 func (*SplitStyleRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{7}
+	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SplitStyleRequest) GetName() string {
@@ -515,7 +561,7 @@ type StudioPolicy struct {
 
 func (x *StudioPolicy) Reset() {
 	*x = StudioPolicy{}
-	mi := &file_api_v1_agent_studio_proto_msgTypes[8]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +573,7 @@ func (x *StudioPolicy) String() string {
 func (*StudioPolicy) ProtoMessage() {}
 
 func (x *StudioPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_studio_proto_msgTypes[8]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +586,7 @@ func (x *StudioPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudioPolicy.ProtoReflect.Descriptor instead.
 func (*StudioPolicy) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{8}
+	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StudioPolicy) GetForbidsUnsharedRequests() bool {
@@ -579,7 +625,7 @@ type ComputeLimits struct {
 
 func (x *ComputeLimits) Reset() {
 	*x = ComputeLimits{}
-	mi := &file_api_v1_agent_studio_proto_msgTypes[9]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +637,7 @@ func (x *ComputeLimits) String() string {
 func (*ComputeLimits) ProtoMessage() {}
 
 func (x *ComputeLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_studio_proto_msgTypes[9]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +650,7 @@ func (x *ComputeLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeLimits.ProtoReflect.Descriptor instead.
 func (*ComputeLimits) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{9}
+	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ComputeLimits) GetIsPaused() bool {
@@ -656,7 +702,7 @@ type StudioEvent struct {
 
 func (x *StudioEvent) Reset() {
 	*x = StudioEvent{}
-	mi := &file_api_v1_agent_studio_proto_msgTypes[10]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +714,7 @@ func (x *StudioEvent) String() string {
 func (*StudioEvent) ProtoMessage() {}
 
 func (x *StudioEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_studio_proto_msgTypes[10]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +727,7 @@ func (x *StudioEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudioEvent.ProtoReflect.Descriptor instead.
 func (*StudioEvent) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{10}
+	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StudioEvent) GetSequence() uint64 {
@@ -745,7 +791,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_api_v1_agent_studio_proto_msgTypes[11]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +803,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_studio_proto_msgTypes[11]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +816,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{11}
+	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListEventsRequest) GetAfterSequence() uint64 {
@@ -799,7 +845,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_api_v1_agent_studio_proto_msgTypes[12]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +857,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_agent_studio_proto_msgTypes[12]
+	mi := &file_api_v1_agent_studio_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +870,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{12}
+	return file_api_v1_agent_studio_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListEventsResponse) GetEvents() []*StudioEvent {
@@ -878,7 +924,9 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x0esubdirectories\x18\x02 \x03(\tR\x0esubdirectories\"Z\n" +
 	"\x12RemoveStyleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
-	"\x14allows_wider_sharing\x18\x02 \x01(\bR\x12allowsWiderSharing\"H\n" +
+	"\x14allows_wider_sharing\x18\x02 \x01(\bR\x12allowsWiderSharing\"+\n" +
+	"\x13ReleasePairsRequest\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"H\n" +
 	"\x11SplitStyleRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vgroup_names\x18\x02 \x03(\tR\n" +
@@ -930,31 +978,32 @@ func file_api_v1_agent_studio_proto_rawDescGZIP() []byte {
 	return file_api_v1_agent_studio_proto_rawDescData
 }
 
-var file_api_v1_agent_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_v1_agent_studio_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_v1_agent_studio_proto_goTypes = []any{
-	(*LocalStyle)(nil),         // 0: sketchmix.v1.LocalStyle
-	(*FileProblem)(nil),        // 1: sketchmix.v1.FileProblem
-	(*StyleGroup)(nil),         // 2: sketchmix.v1.StyleGroup
-	(*ListStylesRequest)(nil),  // 3: sketchmix.v1.ListStylesRequest
-	(*ListStylesResponse)(nil), // 4: sketchmix.v1.ListStylesResponse
-	(*DefineStyleRequest)(nil), // 5: sketchmix.v1.DefineStyleRequest
-	(*RemoveStyleRequest)(nil), // 6: sketchmix.v1.RemoveStyleRequest
-	(*SplitStyleRequest)(nil),  // 7: sketchmix.v1.SplitStyleRequest
-	(*StudioPolicy)(nil),       // 8: sketchmix.v1.StudioPolicy
-	(*ComputeLimits)(nil),      // 9: sketchmix.v1.ComputeLimits
-	(*StudioEvent)(nil),        // 10: sketchmix.v1.StudioEvent
-	(*ListEventsRequest)(nil),  // 11: sketchmix.v1.ListEventsRequest
-	(*ListEventsResponse)(nil), // 12: sketchmix.v1.ListEventsResponse
-	nil,                        // 13: sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
-	(*Sharing)(nil),            // 14: sketchmix.v1.Sharing
+	(*LocalStyle)(nil),          // 0: sketchmix.v1.LocalStyle
+	(*FileProblem)(nil),         // 1: sketchmix.v1.FileProblem
+	(*StyleGroup)(nil),          // 2: sketchmix.v1.StyleGroup
+	(*ListStylesRequest)(nil),   // 3: sketchmix.v1.ListStylesRequest
+	(*ListStylesResponse)(nil),  // 4: sketchmix.v1.ListStylesResponse
+	(*DefineStyleRequest)(nil),  // 5: sketchmix.v1.DefineStyleRequest
+	(*RemoveStyleRequest)(nil),  // 6: sketchmix.v1.RemoveStyleRequest
+	(*ReleasePairsRequest)(nil), // 7: sketchmix.v1.ReleasePairsRequest
+	(*SplitStyleRequest)(nil),   // 8: sketchmix.v1.SplitStyleRequest
+	(*StudioPolicy)(nil),        // 9: sketchmix.v1.StudioPolicy
+	(*ComputeLimits)(nil),       // 10: sketchmix.v1.ComputeLimits
+	(*StudioEvent)(nil),         // 11: sketchmix.v1.StudioEvent
+	(*ListEventsRequest)(nil),   // 12: sketchmix.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),  // 13: sketchmix.v1.ListEventsResponse
+	nil,                         // 14: sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
+	(*Sharing)(nil),             // 15: sketchmix.v1.Sharing
 }
 var file_api_v1_agent_studio_proto_depIdxs = []int32{
-	14, // 0: sketchmix.v1.LocalStyle.sharing:type_name -> sketchmix.v1.Sharing
+	15, // 0: sketchmix.v1.LocalStyle.sharing:type_name -> sketchmix.v1.Sharing
 	1,  // 1: sketchmix.v1.LocalStyle.file_problems:type_name -> sketchmix.v1.FileProblem
 	2,  // 2: sketchmix.v1.LocalStyle.groups:type_name -> sketchmix.v1.StyleGroup
 	0,  // 3: sketchmix.v1.ListStylesResponse.styles:type_name -> sketchmix.v1.LocalStyle
-	13, // 4: sketchmix.v1.StudioPolicy.style_descriptions:type_name -> sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
-	10, // 5: sketchmix.v1.ListEventsResponse.events:type_name -> sketchmix.v1.StudioEvent
+	14, // 4: sketchmix.v1.StudioPolicy.style_descriptions:type_name -> sketchmix.v1.StudioPolicy.StyleDescriptionsEntry
+	11, // 5: sketchmix.v1.ListEventsResponse.events:type_name -> sketchmix.v1.StudioEvent
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -968,15 +1017,15 @@ func file_api_v1_agent_studio_proto_init() {
 		return
 	}
 	file_api_v1_studio_proto_init()
-	file_api_v1_agent_studio_proto_msgTypes[8].OneofWrappers = []any{}
 	file_api_v1_agent_studio_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_v1_agent_studio_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_agent_studio_proto_rawDesc), len(file_api_v1_agent_studio_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,7 +16,7 @@ import (
 
 func newStudioStyleCommand() *cobra.Command {
 	return newGroupCommand("style", "List and define the studio's styles", "  sketchmix studio style list",
-		newStyleAddCommand(), newStyleListCommand(), newStyleRemoveCommand(), newStyleSplitCommand())
+		newStyleAddCommand(), newStyleListCommand(), newStyleReleaseCommand(), newStyleRemoveCommand(), newStyleSplitCommand())
 }
 
 func newStyleListCommand() *cobra.Command {
@@ -42,6 +42,20 @@ func newStyleAddCommand() *cobra.Command {
 	}, func(call agentCall) error {
 		request := &apiv1.DefineStyleRequest{Name: call.arguments[0], Subdirectories: call.arguments[1:]}
 		response, err := call.agent.DefineStyle(call.ctx, connect.NewRequest(request))
+		return printResponse(call, response, err, printStyles)
+	})
+}
+
+func newStyleReleaseCommand() *cobra.Command {
+	return attachAgentQuery(&cobra.Command{
+		Use:   "release PATH...",
+		Short: "Let pairs that are held back join the style that they are in, and take its sharing",
+		Long: "The agent holds a pair back if a move, a rename or a changed definition could share it more widely.\n" +
+			"Each PATH is a photo or a directory of photos that `sketchmix studio style list` names, or one that contains it.",
+		Example: "  sketchmix studio style release photos/client-2026",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(call agentCall) error {
+		response, err := call.agent.ReleasePairs(call.ctx, connect.NewRequest(&apiv1.ReleasePairsRequest{Paths: call.arguments}))
 		return printResponse(call, response, err, printStyles)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path"
 	"path/filepath"
@@ -23,6 +24,9 @@ const (
 	// maxDefinitionBytes admits 200,000 paths of 160 bytes.
 	maxDefinitionBytes = 32 << 20
 )
+
+// syncDirectory is a variable for tests.
+var syncDirectory = atomicfile.SyncDirectory
 
 // definition is the file styles/NAME.txt. Each line is the path of a photo or of a directory of photos, relative to the data
 // set's directory or to its photos directory. Those pairs leave their style and form the style NAME.
@@ -82,6 +86,44 @@ func NewPathSet(paths []string) PathSet {
 	return set
 }
 
+// ResolvePaths is NewPathSet with one meaning for each path, and also returns which paths contain one of filePaths. If both
+// meanings do, a path is relative to the photos directory unless it is below that.
+func ResolvePaths(paths []string, filePaths iter.Seq[string]) (set PathSet, isMatched []bool) {
+	candidates, hasFile := NewPathSet(paths), map[string]bool{}
+	for filePath := range filePaths {
+		for key := normalizePath(filePath); key != "."; key = path.Dir(key) {
+			if candidates[key] != nil {
+				hasFile[key] = true
+			}
+		}
+	}
+	hasFile[StylesDirectory] = false // A path must not capture styles that are created later.
+	set, isMatched = PathSet{}, make([]bool, len(paths))
+	for index, name := range paths {
+		keys := listPathKeys(name)
+		if !strings.HasPrefix(keys[0], PhotosDirectory+"/") {
+			slices.Reverse(keys)
+		}
+		if position := slices.IndexFunc(keys, func(key string) bool { return hasFile[key] }); position >= 0 {
+			set[keys[position]], isMatched[index] = append(set[keys[position]], index), true
+		}
+	}
+	return set, isMatched
+}
+
+// listPaths returns the paths of the files of all pairs.
+func (l *Listing) listPaths() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, style := range l.Styles {
+			for _, pair := range style.pairs {
+				if !yield(pair[photoSide].path) || !yield(pair[sketchSide].path) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // hasPath reports whether name is itself one of the paths.
 func (s PathSet) hasPath(name string) bool {
 	return slices.ContainsFunc(listPathKeys(name), func(key string) bool { return len(s[key]) > 0 })
@@ -113,15 +155,12 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 		defined[index] = &Style{Name: entry.name, directory: directory}
 		lines, owners = append(lines, entry.prefixes...), append(owners, slices.Repeat([]int{index}, len(entry.prefixes))...)
 	}
-	set, isMatched := NewPathSet(lines), make([]bool, len(lines))
+	set, isMatched := ResolvePaths(lines, l.listPaths())
 	for _, source := range l.Styles {
 		source.pairs = slices.DeleteFunc(source.pairs, func(pair filePair) bool {
 			groups := set.findContainingPair(pair)
 			if len(groups) == 0 {
 				return false
-			}
-			for _, line := range slices.Concat(groups...) {
-				isMatched[line] = true
 			}
 			first, last := owners[groups[0][0]], owners[groups[0][len(groups[0])-1]]
 			if target := defined[first]; first == last {
@@ -134,17 +173,18 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 			return true
 		})
 	}
+	unresolved := NewPathSet(lines)
 	for line, owner := range owners {
 		if !isMatched[line] {
 			problem := Problem{definitions[owner].path, fmt.Sprintf("line %q matches no pair; correct or remove it", lines[line])}
-			defined[owner].problems = append(defined[owner].problems, problem)
+			defined[owner].problems, defined[owner].hasUnmatchedLine = append(defined[owner].problems, problem), true
 			if enclosing := l.findEnclosingStyle(lines[line]); enclosing != nil {
-				enclosing.unmatchedDefinition = problem.Path
+				enclosing.unmatchedDefinition = definitions[owner]
 			}
 			for _, key := range listPathKeys(lines[line]) {
-				for _, enclosingLine := range slices.Concat(set.FindContaining(key)...) {
+				for _, enclosingLine := range slices.Concat(unresolved.FindContaining(key)...) {
 					if other := owners[enclosingLine]; other != owner {
-						defined[other].unmatchedDefinition = problem.Path
+						defined[other].unmatchedDefinition = definitions[owner]
 					}
 				}
 			}
@@ -153,6 +193,8 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 	for index, entry := range definitions {
 		if entry.isValid {
 			l.Styles = append(l.Styles, defined[index])
+		} else {
+			defined[index].Name, l.invalidStyles = entry.path, append(l.invalidStyles, defined[index])
 		}
 	}
 }
@@ -181,9 +223,17 @@ func DefineStyle(ctx context.Context, directory, name string, paths []string) er
 		return fmt.Errorf("style %q needs at least one subdirectory", name)
 	}
 	lines := MakePathsRelative(directory, paths)
-	listing.applyDefinitions(directory, []definition{{name: name, prefixes: lines, isValid: true}})
-	if problems := listing.Styles[len(listing.Styles)-1].problems; len(problems) > 0 {
-		return fmt.Errorf("style %q: %s", name, strings.TrimPrefix(problems[0].Reason, "line "))
+	resolved, isMatched := ResolvePaths(lines, listing.listPaths())
+	if index := slices.Index(isMatched, false); index >= 0 {
+		return fmt.Errorf("style %q: %q matches no pair; correct or remove it", name, lines[index])
+	}
+	// A line that is relative to the data set's directory keeps its meaning when other directories appear.
+	for key, indexes := range resolved {
+		for _, index := range indexes {
+			if key != normalizePath(lines[index]) {
+				lines[index] = PhotosDirectory + "/" + strings.Trim(lines[index], `"`)
+			}
+		}
 	}
 	if index := slices.IndexFunc(lines, func(line string) bool { return strings.ContainsAny(line, "\r\n") }); index >= 0 {
 		return fmt.Errorf("path %q contains a line break; rename it", lines[index])
@@ -195,7 +245,7 @@ func DefineStyle(ctx context.Context, directory, name string, paths []string) er
 	if err := os.MkdirAll(filepath.Dir(definitionPath), 0o750); err != nil {
 		return err
 	}
-	if err := writeDefinition(definitionPath, lines); err != nil {
+	if err := errors.Join(syncDirectory(directory), writeDefinition(definitionPath, lines)); err != nil {
 		return err
 	}
 	// After a crash at this point, the pairs are in two definitions and therefore in no style.
@@ -211,9 +261,23 @@ func DefineStyle(ctx context.Context, directory, name string, paths []string) er
 
 func writeDefinition(path string, lines []string) error {
 	if len(lines) == 0 {
-		return os.Remove(path) // An empty definition would fail every scan.
+		return removeDefinition(path) // An empty definition would fail every scan.
 	}
-	return atomicfile.WriteFile(path, []byte(strings.Join(lines, "\n")+"\n"))
+	var text []byte
+	for _, line := range lines {
+		if line != strings.TrimSpace(line) {
+			line = `"` + line + `"` // readDefinition trims the spaces outside quotes.
+		}
+		text = fmt.Appendln(text, line)
+	}
+	return atomicfile.WriteFile(path, text)
+}
+
+func removeDefinition(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
 }
 
 // RemoveStyleDefinition reverts DefineStyle. The pairs return to the style in whose directories they are.
@@ -225,7 +289,7 @@ func RemoveStyleDefinition(directory, name string) error {
 	if err != nil {
 		return err
 	}
-	return os.Remove(definitionPath)
+	return removeDefinition(definitionPath)
 }
 
 // MakePathsRelative returns paths with forward slashes, and with each absolute one made relative to directory.

@@ -100,10 +100,10 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	index := &Index{Problems: slices.Clone(s.problems), Warnings: warnings}
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {
-		if s.unmatchedDefinition != "" && options.IsKnownPair != nil && pair.isComplete() &&
+		if s.unmatchedDefinition.path != "" && options.IsKnownPair != nil && pair.isComplete() &&
 			!options.IsKnownPair(pair.computeID()) {
 			pair.images[photoSide], pair.failures[photoSide] = nil, fmt.Errorf("the new pair may be a renamed one of %q, "+
-				"where a line matches no pair; correct or remove that line", s.unmatchedDefinition)
+				"where a line matches no pair; correct or remove that line", s.unmatchedDefinition.path)
 		}
 		if index.addPair(files[position], pair); pair.isComplete() {
 			distinctSketches[sketchDigests[position]] = true

@@ -28,7 +28,11 @@ func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleR
 	var lines []string
 	linesByName := map[string][]string{}
 	for _, entry := range definitions {
-		lines, linesByName[foldName(entry.name)] = append(lines, entry.prefixes...), entry.prefixes
+		// A definition with an invalid name is not stored, so it cannot take over a line.
+		if ValidateStyleName(entry.name) == nil {
+			lines = append(lines, entry.prefixes...)
+		}
+		linesByName[foldName(entry.name)] = entry.prefixes
 	}
 	listed := NewPathSet(lines)
 	hasDirectory := func(name string) bool {
@@ -37,7 +41,7 @@ func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleR
 	for _, name := range slices.Sorted(maps.Keys(previous)) {
 		unlisted := slices.DeleteFunc(slices.Clone(previous[name]), listed.hasPath)
 		if remaining := linesByName[foldName(name)]; remaining != nil && len(unlisted) > 0 {
-			unlisted = l.selectEffectiveLines(unlisted, NewPathSet(remaining))
+			unlisted = l.selectEffectiveLines(unlisted, remaining, lines)
 			for number := 1; previous[name] != nil || linesByName[name] != nil || hasDirectory(name); number++ {
 				name = fmt.Sprint("unlisted-", number)
 			}
@@ -53,14 +57,26 @@ func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleR
 	return definitions
 }
 
-// selectEffectiveLines returns the lines that contain a pair that remaining does not contain.
-func (l *Listing) selectEffectiveLines(lines []string, remaining PathSet) (selected []string) {
-	set, isSelected := NewPathSet(lines), make([]bool, len(lines))
+// selectEffectiveLines returns the removed lines of a definition without which a pair would leave it. remaining holds its other
+// lines, and listed those of all definitions.
+func (l *Listing) selectEffectiveLines(removed, remaining, listed []string) (selected []string) {
+	set, _ := ResolvePaths(slices.Concat(removed, remaining, listed), l.listPaths())
+	isSelected := make([]bool, len(removed))
 	for _, style := range l.Styles {
 		for _, pair := range style.pairs {
-			for _, index := range slices.Concat(set.findContainingPair(pair)...) {
-				if !isSelected[index] && len(remaining.findContainingPair(pair)) == 0 {
-					selected, isSelected[index] = append(selected, lines[index]), true
+			// The indexes are in order of precedence, so the first other line takes the pair from the removed ones before it.
+			indexes := slices.Concat(set.findContainingPair(pair)...)
+			isRemaining := func(index int) bool { return index >= len(removed) && index < len(removed)+len(remaining) }
+			if position := slices.IndexFunc(indexes, isRemaining); position >= 0 {
+				if successor := slices.IndexFunc(indexes, func(index int) bool { return index >= len(removed) }); successor < position {
+					indexes = indexes[:successor]
+				} else {
+					continue
+				}
+			}
+			for _, index := range indexes {
+				if index < len(removed) && !isSelected[index] {
+					selected, isSelected[index] = append(selected, removed[index]), true
 				}
 			}
 		}

@@ -30,6 +30,8 @@ type Listing struct {
 	visited           map[string]string
 	directoryStatuses directoryStatuses
 	definitions       []definition
+	// invalidStyles holds the pairs of the definitions with an invalid name. Each has the name of its file's path.
+	invalidStyles []*Style
 }
 
 // Style is the list of one style's pairs.
@@ -43,9 +45,11 @@ type Style struct {
 	problems []Problem
 	// hasUnnamedSides is set if only the content tells which file of a pair is the photo.
 	hasUnnamedSides bool
-	// unmatchedDefinition is the path of a definition with a line inside this style that matches no pair, or "". If that line's
-	// files were renamed, they are now among this style's pairs.
-	unmatchedDefinition string
+	// unmatchedDefinition has a line inside this style that matches no pair, or is the zero value. If that line's files were
+	// renamed, they are now among this style's pairs.
+	unmatchedDefinition definition
+	// hasUnmatchedLine is set if the style's own definition has such a line.
+	hasUnmatchedLine bool
 }
 
 // styleRoot is a directory with one of the layouts.
@@ -170,6 +174,11 @@ func (l *Listing) FindStyle(name string) *Style {
 	return nil
 }
 
+// HasNamedStyle reports whether the data set has a named style or a definition.
+func (l *Listing) HasNamedStyle() bool {
+	return len(l.definitions) > 0 || slices.ContainsFunc(l.Styles, func(style *Style) bool { return style.Name != DefaultStyle })
+}
+
 // ContainsPath reports whether the existing path is a directory that Scan read, or a file directly in one.
 func (l *Listing) ContainsPath(path string) bool {
 	resolved, err := resolvePath(path)
@@ -227,7 +236,7 @@ func (s *Style) GetFingerprint() string {
 			digest.Write(key[:])
 		}
 	}
-	_, _ = fmt.Fprint(digest, s.problems, s.unmatchedDefinition)
+	_, _ = fmt.Fprint(digest, s.problems, s.unmatchedDefinition.path)
 	return hex.EncodeToString(digest.Sum(nil))
 }
 

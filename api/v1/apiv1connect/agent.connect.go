@@ -110,6 +110,9 @@ const (
 	// AgentServiceRemoveStyleProcedure is the fully-qualified name of the AgentService's RemoveStyle
 	// RPC.
 	AgentServiceRemoveStyleProcedure = "/sketchmix.v1.AgentService/RemoveStyle"
+	// AgentServiceReleasePairsProcedure is the fully-qualified name of the AgentService's ReleasePairs
+	// RPC.
+	AgentServiceReleasePairsProcedure = "/sketchmix.v1.AgentService/ReleasePairs"
 	// AgentServiceListUsesProcedure is the fully-qualified name of the AgentService's ListUses RPC.
 	AgentServiceListUsesProcedure = "/sketchmix.v1.AgentService/ListUses"
 	// AgentServiceApproveMixProcedure is the fully-qualified name of the AgentService's ApproveMix RPC.
@@ -203,6 +206,8 @@ type AgentServiceClient interface {
 	DefineStyle(context.Context, *connect.Request[v1.DefineStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	SplitStyle(context.Context, *connect.Request[v1.SplitStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	// ReleasePairs lets pairs that are held back join the style in which they are, and take its sharing.
+	ReleasePairs(context.Context, *connect.Request[v1.ReleasePairsRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	// ListUses says which mixes used some pairs, and who holds what was learned from them.
 	ListUses(context.Context, *connect.Request[v1.ListUsesRequest]) (*connect.Response[v1.ListUsesResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
@@ -432,6 +437,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("RemoveStyle")),
 			connect.WithClientOptions(opts...),
 		),
+		releasePairs: connect.NewClient[v1.ReleasePairsRequest, v1.ListStylesResponse](
+			httpClient,
+			baseURL+AgentServiceReleasePairsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ReleasePairs")),
+			connect.WithClientOptions(opts...),
+		),
 		listUses: connect.NewClient[v1.ListUsesRequest, v1.ListUsesResponse](
 			httpClient,
 			baseURL+AgentServiceListUsesProcedure,
@@ -559,6 +570,7 @@ type agentServiceClient struct {
 	defineStyle       *connect.Client[v1.DefineStyleRequest, v1.ListStylesResponse]
 	splitStyle        *connect.Client[v1.SplitStyleRequest, v1.ListStylesResponse]
 	removeStyle       *connect.Client[v1.RemoveStyleRequest, v1.ListStylesResponse]
+	releasePairs      *connect.Client[v1.ReleasePairsRequest, v1.ListStylesResponse]
 	listUses          *connect.Client[v1.ListUsesRequest, v1.ListUsesResponse]
 	approveMix        *connect.Client[v1.MixSelector, v1.LocalMix]
 	vetoMix           *connect.Client[v1.MixSelector, v1.LocalMix]
@@ -736,6 +748,11 @@ func (c *agentServiceClient) RemoveStyle(ctx context.Context, req *connect.Reque
 	return c.removeStyle.CallUnary(ctx, req)
 }
 
+// ReleasePairs calls sketchmix.v1.AgentService.ReleasePairs.
+func (c *agentServiceClient) ReleasePairs(ctx context.Context, req *connect.Request[v1.ReleasePairsRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return c.releasePairs.CallUnary(ctx, req)
+}
+
 // ListUses calls sketchmix.v1.AgentService.ListUses.
 func (c *agentServiceClient) ListUses(ctx context.Context, req *connect.Request[v1.ListUsesRequest]) (*connect.Response[v1.ListUsesResponse], error) {
 	return c.listUses.CallUnary(ctx, req)
@@ -865,6 +882,8 @@ type AgentServiceHandler interface {
 	DefineStyle(context.Context, *connect.Request[v1.DefineStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	SplitStyle(context.Context, *connect.Request[v1.SplitStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error)
+	// ReleasePairs lets pairs that are held back join the style in which they are, and take its sharing.
+	ReleasePairs(context.Context, *connect.Request[v1.ReleasePairsRequest]) (*connect.Response[v1.ListStylesResponse], error)
 	// ListUses says which mixes used some pairs, and who holds what was learned from them.
 	ListUses(context.Context, *connect.Request[v1.ListUsesRequest]) (*connect.Response[v1.ListUsesResponse], error)
 	ApproveMix(context.Context, *connect.Request[v1.MixSelector]) (*connect.Response[v1.LocalMix], error)
@@ -1090,6 +1109,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("RemoveStyle")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceReleasePairsHandler := connect.NewUnaryHandler(
+		AgentServiceReleasePairsProcedure,
+		svc.ReleasePairs,
+		connect.WithSchema(agentServiceMethods.ByName("ReleasePairs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceListUsesHandler := connect.NewUnaryHandler(
 		AgentServiceListUsesProcedure,
 		svc.ListUses,
@@ -1246,6 +1271,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceSplitStyleHandler.ServeHTTP(w, r)
 		case AgentServiceRemoveStyleProcedure:
 			agentServiceRemoveStyleHandler.ServeHTTP(w, r)
+		case AgentServiceReleasePairsProcedure:
+			agentServiceReleasePairsHandler.ServeHTTP(w, r)
 		case AgentServiceListUsesProcedure:
 			agentServiceListUsesHandler.ServeHTTP(w, r)
 		case AgentServiceApproveMixProcedure:
@@ -1411,6 +1438,10 @@ func (UnimplementedAgentServiceHandler) SplitStyle(context.Context, *connect.Req
 
 func (UnimplementedAgentServiceHandler) RemoveStyle(context.Context, *connect.Request[v1.RemoveStyleRequest]) (*connect.Response[v1.ListStylesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.RemoveStyle is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ReleasePairs(context.Context, *connect.Request[v1.ReleasePairsRequest]) (*connect.Response[v1.ListStylesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sketchmix.v1.AgentService.ReleasePairs is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) ListUses(context.Context, *connect.Request[v1.ListUsesRequest]) (*connect.Response[v1.ListUsesResponse], error) {

@@ -27,6 +27,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
@@ -190,6 +191,7 @@ func installIdentity(staging, home string) (bool, error) {
 	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json", "style-definitions.json"} {
 		err = errors.Join(err, mergeFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
 	}
+	err = errors.Join(err, styles.MergeMemberships(staging, home))
 	// A home that has kept its key has also kept its settings, and lacks a model's file because the model was disabled.
 	if !bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint) {
 		for _, pattern := range []string{"descriptions.json", "limits.json", "*.model"} {

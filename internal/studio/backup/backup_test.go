@@ -34,6 +34,8 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	keyring, err := sealing.OpenKeyring(home)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "revisions-flats.json"), []byte("{}"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "style-membership.json"),
+		[]byte(`{"format_version": 1, "styles": {"7": ["client"]}}`), 0o600))
 	var archive bytes.Buffer
 	require.NoError(t, WriteArchive(&archive, home, records))
 
@@ -58,6 +60,7 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, keyring.GetPublicKey(), merged.GetPublicKey())
 	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(enrolled.Home), "revisions-flats.json"))
+	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(enrolled.Home), "style-membership.json"))
 	generator, err := openStore(t, enrolled.Home).GetGenerator(7)
 	require.NoError(t, err)
 	require.Equal(t, "generator", string(generator.GetGenerator()))

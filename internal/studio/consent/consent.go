@@ -111,6 +111,14 @@ func (r *Registry) UpdateSharing(update func(*apiv1.Sharing) error, statedStyles
 	return r.updateSharing(update, choices{Lists: statedStyles})
 }
 
+// MakeStylePrivate is UpdateSharing with WithdrawStyle.
+func (r *Registry) MakeStylePrivate(style string) error {
+	return r.UpdateSharing(func(sharing *apiv1.Sharing) error {
+		WithdrawStyle(sharing, style)
+		return nil
+	})
+}
+
 func (r *Registry) updateSharing(update func(*apiv1.Sharing) error, stated choices) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -24,6 +24,8 @@ const (
 	scanTimeout = 2 * time.Second
 	// maxFileProblemCount shows the kind of a style's problems. `dataset check` lists all.
 	maxFileProblemCount = 5
+	// maxHoldCount bounds the held photos and directories that are listed. The next ones appear as those are resolved.
+	maxHoldCount = 200
 	// groupSamplePairCount finds a group of a tenth of the pairs, in about a second.
 	groupSamplePairCount = 512
 	// groupSketchCount fills one row of a phone's screen.
@@ -36,7 +38,8 @@ type stylesResponse = connect.Response[apiv1.ListStylesResponse]
 
 // styleGroup is one of the clearly different groups in a style's pairs.
 type styleGroup struct {
-	photoPaths     []string
+	// The paths of entries are outdated after a rename.
+	entries        []dataset.Entry
 	sampleSketches [][]byte
 }
 
@@ -81,9 +84,10 @@ func (s *Server) listStyles() (listed []*apiv1.LocalStyle) {
 			Name: status.Name, PairCount: uint32(status.PairCount), Revision: s.compute.Styles.GetRevision(status.Name),
 			Sharing: consent.ExtractStyle(sharing, status.Name), SharingTag: consent.ComputeTag(sharing, status.Name),
 			Description: descriptions[status.Name], Problem: strings.ToValidUTF8(status.Problem, "?"),
-			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.FileProblems)),
+			Activity: status.Progress.Describe(), FileProblemCount: uint32(len(status.Holds) + len(status.FileProblems)),
 		}
-		for _, problem := range status.FileProblems[:min(len(status.FileProblems), maxFileProblemCount)] {
+		for _, problem := range slices.Concat(status.Holds[:min(len(status.Holds), maxHoldCount)],
+			status.FileProblems[:min(len(status.FileProblems), maxFileProblemCount)]) {
 			style.FileProblems = append(style.FileProblems, &apiv1.FileProblem{
 				Path: strings.ToValidUTF8(problem.Path, "?"), Reason: strings.ToValidUTF8(problem.Reason, "?"),
 			})
@@ -102,7 +106,7 @@ func (s *Server) findGroups(ctx context.Context, style string, pairCount int) (f
 	for _, indexes := range groups.FindGroups(pairs) {
 		var group styleGroup
 		for _, index := range indexes {
-			group.photoPaths = append(group.photoPaths, entries[index].Path)
+			group.entries = append(group.entries, entries[index])
 		}
 		for _, index := range indexes[:min(len(indexes), groupSketchCount)] {
 			var sketch bytes.Buffer
@@ -132,7 +136,7 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 		style := response.GetStyles()[i]
 		found, _ := s.findSampleGroups(ctx, style.GetName()) // An unreadable style shows as its problem.
 		for _, group := range found {
-			pairCount := uint32(len(group.photoPaths)) * style.GetPairCount() / max(1, min(style.GetPairCount(), groupSamplePairCount))
+			pairCount := uint32(len(group.entries)) * style.GetPairCount() / max(1, min(style.GetPairCount(), groupSamplePairCount))
 			style.Groups = append(style.Groups, &apiv1.StyleGroup{PairCount: pairCount, SampleSketches: group.sampleSketches})
 		}
 	}
@@ -141,13 +145,6 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 
 func (s *Server) buildStylesResponse(err error) (*stylesResponse, error) {
 	return buildResponse(&apiv1.ListStylesResponse{Styles: s.listStyles()}, err)
-}
-
-func (s *Server) withdrawStyle(name string) error {
-	return s.consent.UpdateSharing(func(sharing *apiv1.Sharing) error {
-		consent.WithdrawStyle(sharing, name)
-		return nil
-	})
 }
 
 func checkNewStyleName(name string, usedNames []string) error {
@@ -162,7 +159,7 @@ func (s *Server) definePrivateStyle(ctx context.Context, name string, paths []st
 	if err := checkNewStyleName(name, s.listStyleNames()); err != nil {
 		return err
 	}
-	if err := s.withdrawStyle(name); err != nil {
+	if err := s.consent.MakeStylePrivate(name); err != nil {
 		return err
 	}
 	return s.compute.Styles.DefineStyle(ctx, name, paths)
@@ -197,31 +194,69 @@ func (s *agentService) SplitStyle(
 		return nil, err
 	}
 	complete, err := s.findGroups(ctx, style, math.MaxInt32)
-	if err == nil && len(complete) == 0 {
-		err = apiv1.NewInvalidRequest("the sample's groups are not distinct among all pairs; define the styles by their subdirectories")
+	if err != nil {
+		return nil, err
 	}
-	pathsByName := map[string][]string{}
-	for _, group := range complete {
-		if name := names[findClosestGroup(group, shown)]; name != "" {
-			pathsByName[name] = append(pathsByName[name], group.photoPaths...)
-		}
-	}
+	pathsByName, err := assignGroups(complete, shown, names)
 	for name, paths := range pathsByName {
 		err = cmp.Or(err, s.definePrivateStyle(ctx, name, paths))
 	}
 	return s.buildStylesResponse(err)
 }
 
-func findClosestGroup(group styleGroup, candidates []styleGroup) int {
-	sharedCounts := make([]int, len(candidates))
-	for i, candidate := range candidates {
-		for _, path := range candidate.photoPaths {
-			if slices.Contains(group.photoPaths, path) {
-				sharedCounts[i]++
-			}
+// assignGroups returns the photos of the complete groups by the names of the shown ones, except for the name "". It fails
+// unless each group has a counterpart among the others, because pairs would then get a name that the owner did not give them.
+func assignGroups(complete, shown []styleGroup, names []string) (pathsByName map[string][]string, err error) {
+	errIndistinct := apiv1.NewInvalidRequest(
+		"the sample's groups are not distinct among all pairs; define the styles by their subdirectories")
+	pathsByName, completeNames := map[string][]string{}, make([]string, len(complete))
+	for index, group := range complete {
+		closest := findClosestGroup(group, shown)
+		if closest < 0 {
+			return nil, errIndistinct
+		}
+		completeNames[index] = names[closest]
+		for _, entry := range group.entries {
+			pathsByName[names[closest]] = append(pathsByName[names[closest]], entry.Path)
 		}
 	}
-	return slices.Index(sharedCounts, slices.Max(sharedCounts))
+	for index, group := range shown {
+		if closest := findClosestGroup(group, complete); closest < 0 || completeNames[closest] != names[index] {
+			return nil, errIndistinct
+		}
+	}
+	delete(pathsByName, "")
+	return pathsByName, nil
+}
+
+// findClosestGroup returns the index of the candidate that shares the most pairs with group, or -1 if none shares any.
+func findClosestGroup(group styleGroup, candidates []styleGroup) int {
+	isInGroup := map[uint64]bool{}
+	for _, entry := range group.entries {
+		isInGroup[entry.ID] = true
+	}
+	closest, maxSharedCount := -1, 0
+	for index, candidate := range candidates {
+		sharedCount := 0
+		for _, entry := range candidate.entries {
+			if isInGroup[entry.ID] {
+				sharedCount++
+			}
+		}
+		if sharedCount > maxSharedCount {
+			closest, maxSharedCount = index, sharedCount
+		}
+	}
+	return closest
+}
+
+func (s *agentService) ReleasePairs(
+	ctx context.Context, request *connect.Request[apiv1.ReleasePairsRequest],
+) (*stylesResponse, error) {
+	if len(request.Msg.GetPaths()) == 0 {
+		return nil, apiv1.NewInvalidRequest("paths is empty, expected at least one photo or directory of photos")
+	}
+	return s.buildStylesResponse(s.compute.Styles.ReleasePairs(ctx, request.Msg.GetPaths()))
 }
 
 func (s *agentService) RemoveStyle(
@@ -231,8 +266,9 @@ func (s *agentService) RemoveStyle(
 	if err != nil {
 		return nil, err
 	}
-	for _, other := range s.listStyleNames() {
-		if !request.Msg.GetAllowsWiderSharing() && consent.IsWider(s.consent.GetState().Sharing, other, style) {
+	sharing := s.consent.GetState().Sharing
+	for _, other := range consent.ListStyleNames(sharing) { // A style whose directory is absent may return.
+		if !request.Msg.GetAllowsWiderSharing() && consent.IsWider(sharing, other, style) {
 			return nil, apiv1.NewAgentError(codeSharingWouldWiden,
 				"the pairs of style %q would return to their earlier style, which may be shared more widely", style)
 		}
@@ -240,5 +276,5 @@ func (s *agentService) RemoveStyle(
 	if err := s.compute.Styles.RemoveStyle(ctx, style); err != nil {
 		return nil, err
 	}
-	return s.buildStylesResponse(s.withdrawStyle(style))
+	return s.buildStylesResponse(s.consent.MakeStylePrivate(style))
 }

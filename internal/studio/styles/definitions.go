@@ -3,7 +3,6 @@ package styles
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -33,7 +32,7 @@ func (l *Library) readDefinitions() (dataset.Definitions, error) {
 	var stored storedDefinitions
 	err := jsonfile.ReadFile(l.getDefinitionsPath(), definitionsFormatVersion, &stored)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w; check that no file styles/NAME.txt is missing, and remove %s", err, l.getDefinitionsPath())
+		return nil, addRepairAdvice(err, "no file styles/NAME.txt is missing", l.getDefinitionsPath())
 	}
 	return stored.Definitions, nil
 }
@@ -42,7 +41,7 @@ func (l *Library) writeDefinitions(definitions dataset.Definitions) error {
 	return jsonfile.WriteFile(l.getDefinitionsPath(), &storedDefinitions{definitionsFormatVersion, definitions})
 }
 
-// scanStyles scans the data set, and updates the stored definitions.
+// scanStyles scans the data set, and updates the stored definitions and membership.
 func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
 	directory, isDirectory := l.config.Data.(DirectorySource)
 	if !isDirectory {
@@ -62,6 +61,9 @@ func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
 		if err := l.writeDefinitions(current); err != nil {
 			return nil, err
 		}
+	}
+	if err := l.applyMembership(ctx, snapshot); err != nil {
+		return nil, err
 	}
 	return snapshot, nil
 }
@@ -85,7 +87,17 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 			}
 		}
 		delete(definitions, name)
-		return l.writeDefinitions(definitions)
+		if err := l.writeDefinitions(definitions); err != nil {
+			return err
+		}
+		return l.updateMembership(func(next *membership) error {
+			for _, id := range next.removeStyle(name) {
+				if next.Styles[id] == nil {
+					delete(next.Holds, id)
+				}
+			}
+			return nil
+		})
 	})
 }
 

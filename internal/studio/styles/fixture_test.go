@@ -15,10 +15,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -42,6 +44,8 @@ type fixture struct {
 	stateMutex sync.Mutex // guards the fields below
 	sharing    *apiv1.Sharing
 	tasks      []*apiv1.PretrainTask
+	// resumed, if not nil, is closed when the slots are no longer paused.
+	resumed chan struct{}
 	// pretrainHook, if set, runs before a one-time training returns.
 	pretrainHook func(ctx context.Context, reportProgress func(*apiv1.PretrainProgress)) error
 }
@@ -126,6 +130,17 @@ func (f *fixture) setSharing(sharing *apiv1.Sharing) {
 	}
 }
 
+func (f *fixture) setPaused(isPaused bool) {
+	f.stateMutex.Lock()
+	defer f.stateMutex.Unlock()
+	if isPaused && f.resumed == nil {
+		f.resumed = make(chan struct{})
+	} else if !isPaused && f.resumed != nil {
+		close(f.resumed)
+		f.resumed = nil
+	}
+}
+
 // restartLibrary returns once the library is idle.
 func (f *fixture) restartLibrary() {
 	f.stopLibrary()
@@ -133,7 +148,20 @@ func (f *fixture) restartLibrary() {
 	config := Config{
 		Home: f.home, Data: DirectorySource(f.directory), MaxScanInterval: scanInterval, GetSharing: f.getSharing,
 		RunInSlot: func(ctx context.Context, _ string, _ func() bool, work func(context.Context) error) error {
+			f.stateMutex.Lock()
+			resumed := f.resumed
+			f.stateMutex.Unlock()
+			if resumed != nil && lifecycle.WaitForTrigger(ctx, resumed) != nil {
+				return ctx.Err()
+			}
 			return work(ctx)
+		},
+		WithdrawStyle: func(name string) error {
+			f.stateMutex.Lock()
+			defer f.stateMutex.Unlock()
+			f.sharing = proto.CloneOf(f.sharing)
+			consent.WithdrawStyle(f.sharing, name)
+			return nil
 		},
 		OnChange: func() {}, Group: f.group, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	}
@@ -156,6 +184,7 @@ func (f *fixture) stopLibrary() {
 		f.group.Stop()
 		f.group.Wait()
 		f.Close()
+		f.Library = nil
 	}
 }
 

@@ -36,6 +36,8 @@ type Config struct {
 	PreparedModels []string
 	// GetSharing returns the owner's current consent. It must not call the library.
 	GetSharing func() *apiv1.Sharing
+	// WithdrawStyle durably makes a style private.
+	WithdrawStyle func(name string) error
 	// RunInSlot runs an import or a one-time training within the studio's compute limits. isAwaited, if not nil, reports
 	// without blocking whether a mix waits for the work.
 	RunInSlot func(ctx context.Context, kind string, isAwaited func() bool, work func(context.Context) error) error
@@ -53,8 +55,11 @@ type Library struct {
 	scanTrigger, changeTrigger              chan struct{}
 	startedScanCount, startedFullCheckCount atomic.Uint64
 
-	// definitionMutex orders the scans and the changes of definitions.
+	// definitionMutex orders the scans and the changes of definitions, and guards the next two fields.
 	definitionMutex sync.Mutex
+	// membership is the stored one. It is nil until it has been read, and while there is none.
+	membership *membership
+	digests    dataset.DigestCache
 	// fullCheckMutex is held during checkUnwatchedFiles, which must not delay the uploads that hold the uplink.
 	fullCheckMutex sync.Mutex
 	// changeCheckMutex makes concurrent uploads share one check for changes, and guards the two times.
@@ -145,6 +150,17 @@ func (l *Library) listStyles() (styles []*style) {
 		styles = append(styles, l.styles[name])
 	}
 	return styles
+}
+
+// listHistories returns the histories by style.
+func (l *Library) listHistories() map[string]*history {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	histories := map[string]*history{}
+	for name, target := range l.styles {
+		histories[name] = target.history
+	}
+	return histories
 }
 
 // applyUpdate calls update with the mutex held, and then reconcileWork.

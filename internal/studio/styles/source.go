@@ -24,6 +24,8 @@ type Snapshot struct {
 	RemoveDeletedImages func(cache *dataset.Cache) error
 	// listing is nil unless the pairs are in a directory.
 	listing *dataset.Listing
+	// holds describes the pairs that are held back, by style.
+	holds map[string][]dataset.Problem
 }
 
 // StyleSnapshot is one style of a Snapshot. Its methods are those of dataset.Style.

@@ -26,6 +26,8 @@ type Status struct {
 	Progress Progress
 	// FileProblems lists the files that are skipped or suspect, and the warnings of the one-time training.
 	FileProblems []dataset.Problem
+	// Holds lists the photos and directories that belong to another style, and how to release them.
+	Holds []dataset.Problem
 }
 
 // Describe returns a phrase such as "import is at 40%, about 2m0s left", or "" for the zero value.
@@ -61,6 +63,9 @@ func (l *Library) ListStyles() (statuses []Status) {
 func (l *Library) describeStyle(target *style) Status {
 	status := Status{Name: target.name, Problem: l.findDataProblem(target), Progress: target.importing.progress}
 	status.ImageSize = target.imageSize
+	if l.snapshot != nil {
+		status.Holds = l.snapshot.holds[target.name]
+	}
 	if imported := target.revision; imported != nil {
 		status.PairCount, status.DistinctSketchCount = len(imported.index.Entries), imported.index.DistinctSketchCount
 		status.DefaultModel = imported.defaultModel
@@ -168,12 +173,7 @@ func (l *Library) SelectModel(ctx context.Context, styleName string) (string, er
 // ListRevisionsWithPairs returns, by style, the revisions that had a pair at or below one of paths, which are as in
 // dataset.NewPathSet. It covers deleted and renamed pairs.
 func (l *Library) ListRevisionsWithPairs(paths []string) map[string][]uint64 {
-	l.mutex.Lock()
-	histories := map[string]*history{}
-	for name, target := range l.styles {
-		histories[name] = target.history
-	}
-	l.mutex.Unlock()
+	histories := l.listHistories()
 	if directory, isDirectory := l.config.Data.(DirectorySource); isDirectory {
 		paths = dataset.MakePathsRelative(string(directory), paths)
 	}

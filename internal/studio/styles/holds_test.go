@@ -1,0 +1,312 @@
+package styles
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+)
+
+// smallPairCount is too few pairs to train on, and enough to import.
+const smallPairCount = 3
+
+// writeDirectory writes pairs whose content and names depend on seed into a subdirectory of both sides of root.
+func (f *fixture) writeDirectory(root, subdirectory, seed string) {
+	f.writePairs(seed, smallPairCount)
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(f.t, os.MkdirAll(filepath.Join(f.directory, root, side, subdirectory), 0o700))
+		for index := range smallPairCount {
+			f.renameFile(fmt.Sprintf("%s/%s/%06d.png", seed, side, index),
+				filepath.Join(root, side, subdirectory, fmt.Sprintf("%s-%d.png", seed, index)))
+		}
+	}
+}
+
+func (f *fixture) writeDefinition(fileName string, lines ...string) {
+	require.NoError(f.t, os.MkdirAll(filepath.Join(f.directory, "styles"), 0o700))
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, "styles", fileName), []byte(strings.Join(lines, "\n")), 0o600))
+}
+
+func (f *fixture) removeFiles(name string) {
+	require.NoError(f.t, os.RemoveAll(filepath.Join(f.directory, name)))
+}
+
+func (f *fixture) shareStyles(names ...string) {
+	sharing := &apiv1.Sharing{}
+	for _, name := range names {
+		consent.ReplaceStyle(sharing, name, &apiv1.Sharing{IsSharedWithAll: true})
+	}
+	f.setSharing(sharing)
+}
+
+// listSeeds returns the seeds of writeDirectory of which the style's current revision has a pair.
+func (f *fixture) listSeeds(styleName string) (seeds []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if target := f.styles[styleName]; target != nil && target.isVerified {
+		for _, entry := range target.revision.index.Entries {
+			if seed, _, hasSeed := strings.Cut(filepath.Base(entry.Path), "-"); hasSeed {
+				seeds = append(seeds, seed)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(seeds)))
+}
+
+func (f *fixture) requireSeeds(styleName string, expected ...string) {
+	f.t.Helper()
+	for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+		observeChange()
+		require.Equal(f.t, expected, f.listSeeds(styleName))
+	}
+}
+
+// startWithClient starts the library with the shared default style, and in it the private style "client".
+func (f *fixture) startWithClient() {
+	f.writeDirectory(".", "main", "public")
+	f.writeDirectory(".", "client", "secret")
+	f.restartLibrary()
+	require.NoError(f.t, f.DefineStyle(f.t.Context(), "client", []string{"client"}))
+}
+
+func TestHeldPairsAreListedUntilTheyAreReleased(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startWithClient()
+		f.renamePair("client", "client-2026")
+		f.writeDirectory(".", "client", "next")
+		f.requireSeeds("", "public")
+		require.Equal(t, []dataset.Problem{{Path: "photos/client-2026", Reason: "3 pairs are from style client and held back " +
+			"from style (default); move the files back or correct the definition, or run " +
+			"`sketchmix studio style release \"photos/client-2026\"`"}}, f.ListStyles()[0].Holds)
+
+		// Neither an edit nor the sharing of their earlier style releases them.
+		f.shareStyles("", "client")
+		f.renameFile("sketches/000000.png", "sketches/client-2026/secret-0.png")
+		f.requireSeeds("", "public")
+
+		require.ErrorContains(t, f.ReleasePairs(t.Context(), []string{"client-2026", "main"}), `no pair at "main" is held back`)
+		f.requireSeeds("", "public")
+		require.NoError(t, f.ReleasePairs(t.Context(), []string{"client-2026"}))
+		f.requireSeeds("", "public", "secret")
+		require.Empty(t, f.ListStyles()[0].Holds)
+	})
+}
+
+func TestPairsThatWereMadePrivateDuringAPauseStayPrivate(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.writeDirectory(".", "client", "secret")
+		f.restartLibrary()
+		f.setPaused(true)
+		require.NoError(f.t, f.DefineStyle(f.t.Context(), "client", []string{"client"}))
+		f.renamePair("client", "client-2026")
+		f.restartLibrary()
+		f.setPaused(false)
+		f.requireSeeds("")
+		f.writeDefinition("client.txt", "client-2026")
+		f.requireSeeds("client", "secret")
+	})
+}
+
+func TestCorrectedLineOfTheEnclosingStyleTakesNoNestedPair(t *testing.T) {
+	for _, sharedNames := range [][]string{{"season"}, nil} {
+		runWithFixture(t, func(_ *testing.T, f *fixture) {
+			f.writeDirectory(".", "2026/catalog", "public")
+			f.writeDirectory(".", "2026/client", "secret")
+			f.writeDefinition("season.txt", "2026")
+			f.writeDefinition("client.txt", "2026/client")
+			f.shareStyles(sharedNames...)
+			f.restartLibrary()
+			f.renamePair("2026", "2026-spring")
+			f.advanceToNextScan()
+			f.writeDefinition("season.txt", "2026-spring")
+			f.requireSeeds("season", "public")
+		})
+	}
+}
+
+func TestStyleWithNoneOfItsEarlierPairsIsPrivate(t *testing.T) {
+	for _, seed := range []string{"first", "second"} {
+		for _, isAbsenceSeen := range []bool{true, false} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.writeDirectory("styles/guest", "", "first")
+				f.shareStyles("guest")
+				f.restartLibrary()
+				f.removeFiles("styles/guest")
+				if isAbsenceSeen {
+					f.restartLibrary()
+				}
+				f.writeDirectory("styles/guest", "", seed)
+				f.requireSeeds("guest", seed)
+				require.Equal(t, seed != "first", consent.IsPrivate(f.getSharing(), "guest"))
+			})
+		}
+	}
+}
+
+func TestPairsMoveWithoutAReleaseToANewOrLessSharedStyle(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.writeDirectory("styles/anna", "", "first")
+		f.writeDirectory(".", "main", "second")
+		f.restartLibrary()
+		f.renameFile("styles/anna", "styles/maria")
+		f.requireSeeds("maria", "first")
+		f.shareStyles("", "maria")
+		for _, side := range []string{"photos", "sketches"} {
+			f.renameFile(side+"/main", "styles/maria/"+side+"/main")
+		}
+		f.requireSeeds("maria", "first", "second")
+	})
+}
+
+func TestRemovedLineInsideAnotherDefinitionFormsAPrivateStyle(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.writeDirectory(".", "2026/catalog", "public")
+		f.writeDirectory(".", "2026/catalog/client", "secret")
+		f.writeDefinition("archive.txt", "2026", "2026/catalog/client")
+		f.writeDefinition("catalog.txt", "2026/catalog")
+		f.shareStyles("catalog")
+		f.restartLibrary()
+		f.writeDefinition("archive.txt", "2026")
+		f.requireSeeds("catalog", "public")
+		f.requireSeeds("unlisted-1", "secret")
+	})
+}
+
+func TestDeletedDefinitionWithAnInvalidNameReleasesNoPair(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.startWithClient()
+		f.writeDirectory(".", "other", "other")
+		f.writeDefinition("other client.txt", "other")
+		f.renameFile("styles/client.txt", "styles/client (old).txt")
+		f.advanceToNextScan()
+		f.removeFiles("styles")
+		f.requireSeeds("", "public")
+		f.requireSeeds("client", "secret")
+	})
+}
+
+func TestFirstMembershipHoldsThePairsThatAnEarlierReleaseHadFrozen(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startWithClient()
+		f.requireSeeds("client", "secret")
+		f.stopLibrary()
+		f.renamePair("client", "client-2026")
+		require.NoError(t, os.Remove(getMembershipPath(f.home)))
+		f.restartLibrary()
+		f.writeDirectory(".", "client", "next")
+		f.requireSeeds("", "public")
+	})
+}
+
+func TestRestoredMembershipHoldsThePairsOnWhichTheRecordsDisagree(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "main", "public")
+		f.writeDirectory("styles/anna", "client", "secret")
+		f.restartLibrary()
+		f.stopLibrary()
+		for _, side := range []string{"photos", "sketches"} {
+			f.renameFile("styles/anna/"+side+"/client", side+"/client")
+		}
+		backupHome := f.home
+		f.home = t.TempDir()
+		require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(f.home), 0o700))
+		f.restartLibrary()
+		require.Equal(t, []string{"public", "secret"}, f.listSeeds(""))
+		f.stopLibrary()
+		require.NoError(t, MergeMemberships(backupHome, f.home))
+		f.restartLibrary()
+		f.requireSeeds("", "public")
+	})
+}
+
+func TestDamagedMembershipPausesTraining(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startWithClient()
+		require.NoError(t, os.WriteFile(getMembershipPath(f.home), []byte("{"), 0o600))
+		f.restartLibrary()
+		require.Zero(t, f.GetRevision(""))
+		require.Contains(t, f.ListStyles()[0].Problem, "style-membership.json")
+	})
+}
+
+// Without a release, a removal or new sharing, no sequence of changes may put a pair of a private style in a shared one.
+func TestPrivatePairsNeverEnterASharedStyle(t *testing.T) {
+	const sequenceCount, stepCount = 8, 25
+	roots := []string{".", "styles/open", "styles/closed"}
+	subdirectories := []string{"a", "a/x", "b", "b/x", "c", "styles"}
+	fileNames := []string{"season.txt", "client.txt", "third.txt", "client (old).txt"}
+	for seed := range uint64(sequenceCount) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			selectName := func(names []string) string { return names[random.IntN(len(names))] }
+			selectLine := func() string { return filepath.Join(selectName(roots), "photos", selectName(subdirectories)) }
+			getPath := func(names ...string) string { return filepath.Join(f.directory, filepath.Join(names...)) }
+			f.removeFiles(".")
+			f.writeDirectory(".", "c", "public0")
+			f.writeDirectory(".", "a", "public1")
+			f.writeDirectory("styles/open", "a", "public2")
+			f.writeDirectory(".", "a/x", "secret0")
+			f.writeDirectory(".", "b", "secret1")
+			f.writeDirectory("styles/closed", "b", "secret2")
+			f.writeDefinition("season.txt", "a")
+			f.writeDefinition("client.txt", "a/x", "b")
+			f.shareStyles("", "open", "season")
+			f.restartLibrary()
+			require.Equal(t, []string{"public1"}, f.listSeeds("season"))
+			// A change whose files do not exist fails, and has no effect.
+			changes := []func(){
+				func() {
+					oldRoot, oldName := selectName(roots), selectName(subdirectories)
+					newRoot, newName := selectName(roots), selectName(subdirectories)
+					for _, side := range []string{"photos", "sketches"} {
+						_ = os.MkdirAll(filepath.Dir(getPath(newRoot, side, newName)), 0o700)
+						_ = os.Rename(getPath(oldRoot, side, oldName), getPath(newRoot, side, newName))
+					}
+				},
+				func() {
+					oldRoot, newRoot, name := selectName(roots), selectName(roots), selectName(subdirectories)
+					for _, side := range []string{"photos", "sketches"} {
+						if oldRoot != newRoot {
+							_ = os.CopyFS(getPath(newRoot, side, name), os.DirFS(getPath(oldRoot, side, name)))
+						}
+					}
+				},
+				func() {
+					f.writeDirectory(selectName(roots), selectName(subdirectories), fmt.Sprint("new", random.Uint32()))
+				},
+				func() { f.writeDefinition(selectName(fileNames), selectLine(), selectName(subdirectories)) },
+				func() { _ = os.Remove(getPath("styles", selectName(fileNames))) },
+				func() {
+					_ = os.Rename(getPath("styles", selectName(fileNames)), getPath("styles", selectName(fileNames)))
+				},
+				func() { _ = f.DefineStyle(t.Context(), "fourth", []string{selectLine()}) },
+				func() { f.setPaused(random.IntN(2) == 0) },
+				f.restartLibrary,
+			}
+			for step := range stepCount {
+				for range 1 + random.IntN(2) {
+					changes[random.IntN(len(changes))]()
+				}
+				if step == stepCount-1 {
+					f.setPaused(false)
+				}
+				f.advanceToNextScan()
+				for _, name := range []string{"", "open", "season"} {
+					if !consent.IsPrivate(f.getSharing(), name) {
+						require.NotContains(t, fmt.Sprint(f.listSeeds(name)), "secret", "seed %d, step %d, style %q", seed, step, name)
+					}
+				}
+			}
+		})
+	}
+}
