@@ -1,6 +1,10 @@
 package apiv1
 
-import "cmp"
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+)
 
 // Compare orders two rosters by age, without a clock. Mix numbers come first, because only they increase across a restore.
 func (x *Roster) Compare(other *Roster) int {
@@ -25,4 +29,40 @@ func (x *Studio) CheckUnused() error {
 	}
 	return NewRefusal(RefusalCode_REFUSAL_CODE_INVALID_REQUEST, "studio %q has already enrolled, and the holder of a new token "+
 		"would take over its mixes and its partners' consent: pass --replace for the same studio, or choose another ID", x.GetId())
+}
+
+// RosterFormatVersion is the newest Roster.FormatVersion.
+const RosterFormatVersion = 2
+
+// GetPosition identifies the roster among those of all clusters of an authority.
+func (x *Roster) GetPosition() *RosterPosition {
+	return &RosterPosition{
+		RestoreCount: x.GetRestoreCount(), RestoreUnixMs: x.GetRestoreUnixMs(), ChangeCount: x.CountChanges(), UnixMs: x.GetUnixMs(),
+	}
+}
+
+// CompareClusters orders two clusters by their creation. It returns 0 for positions in the same cluster.
+func (x *RosterPosition) CompareClusters(other *RosterPosition) int {
+	return cmp.Or(cmp.Compare(x.GetRestoreCount(), other.GetRestoreCount()), cmp.Compare(x.GetRestoreUnixMs(), other.GetRestoreUnixMs()))
+}
+
+// HasSameContents reports whether the rosters differ at most in their time and their last mix number.
+func (x *Roster) HasSameContents(other *Roster) bool {
+	if x == nil || other == nil {
+		return x == other
+	}
+	aligned := proto.CloneOf(other)
+	aligned.UnixMs, aligned.LastMixNumber = x.UnixMs, x.LastMixNumber
+	return proto.Equal(x, aligned)
+}
+
+// GetOrAddHistory returns the history of a studio, which the caller may modify.
+func (x *Roster) GetOrAddHistory(studioID string) *StudioHistory {
+	if x.Histories == nil {
+		x.Histories = map[string]*StudioHistory{}
+	}
+	if x.Histories[studioID] == nil {
+		x.Histories[studioID] = &StudioHistory{}
+	}
+	return x.Histories[studioID]
 }

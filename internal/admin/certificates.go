@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -75,6 +74,9 @@ func (c *Client) ListCertificates() []CertificateReport {
 	for _, node := range profile.Nodes {
 		subjects[pki.FormatSubject(pki.RoleNode, node.Name)] = false
 	}
+	for _, entry := range profile.PendingRevocations {
+		subjects[pki.FormatSubject(entry.Role, entry.Name)] = false
+	}
 	for _, entry := range c.credentials.GetRevocationList().Entries {
 		subjects[pki.FormatSubject(entry.Role, entry.Name)] = true
 	}
@@ -95,27 +97,36 @@ func (c *Client) RevokeCertificate(ctx context.Context, role pki.Role, name stri
 	if err := pki.ValidateName("name", name); err != nil {
 		return err
 	}
-	members, err := c.refreshMembers(ctx)
-	if err != nil {
-		return err
-	}
-	if role == pki.RoleNode && findNode(members, name) >= 0 {
-		return fmt.Errorf("node %q is a member: `sketchmix cluster replace` and `sketchmix cluster remove` also revoke it", name)
-	}
-	return c.publishRevocation(ctx, pki.Revocation{Role: role, Name: name})
-}
-
-// RevokeRemovedNode revokes a node after its removal. A successor of the same name in outputDirectory stays valid.
-func (c *Client) RevokeRemovedNode(ctx context.Context, name, outputDirectory string) error {
-	entry := pki.Revocation{Role: pki.RoleNode, Name: name}
-	if findNode(c.credentials.GetProfile().Nodes, name) >= 0 {
-		successor, err := pki.OpenRoleCredentials(filepath.Join(outputDirectory, name), pki.RoleNode)
+	entry := pki.Revocation{Role: role, Name: name}
+	if role == pki.RoleNode {
+		members, err := c.refreshMembers(ctx)
 		if err != nil {
 			return err
 		}
-		entry.ExemptKeyFingerprint = successor.GetIdentity().KeyFingerprint
+		if findNode(members, name) >= 0 {
+			// Only the predecessor of a member that replaced it before the cluster could store revocations remains.
+			if entry, _ = c.findPendingRevocation(name); entry.ExemptKeyFingerprint == nil {
+				return fmt.Errorf("node %q is a member: `sketchmix cluster replace` and `sketchmix cluster remove` also revoke it", name)
+			}
+		}
+		if err := c.publishRevocation(ctx, entry); err != nil {
+			return err
+		}
+		return c.setPendingRevocation(entry, false)
 	}
-	return c.publishRevocation(ctx, entry)
+	for {
+		err := c.publishRevocation(ctx, entry)
+		if err == nil || role != pki.RoleAdmin || name != c.credentials.GetIdentity().Name {
+			return err
+		}
+		// This call or an interrupted one may have revoked the home's own certificate before the answer arrived.
+		if c.ExchangeRevocationLists(ctx); c.credentials.CheckOwnRevocation() == nil {
+			return err
+		}
+		if reissueErr := c.reissueOwnCertificate(); reissueErr != nil {
+			return errors.Join(err, reissueErr)
+		}
+	}
 }
 
 // publishRevocation extends the replicated list, and repeats that after a conflict with another administrator.
@@ -156,6 +167,12 @@ func (c *Client) enforceRevocationList(ctx context.Context, list pki.RevocationL
 	if err != nil {
 		return err
 	}
+	c.ExchangeRevocationLists(ctx)
+	return nil
+}
+
+// ExchangeRevocationLists gives the home and each reachable node the newer of their lists.
+func (c *Client) ExchangeRevocationLists(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
 	var group sync.WaitGroup
@@ -163,5 +180,4 @@ func (c *Client) enforceRevocationList(ctx context.Context, list pki.RevocationL
 		group.Go(func() { _ = c.credentials.ExchangeRevocationList(ctx, nodepool.SelectDialer(c.dial), address) })
 	}
 	group.Wait()
-	return nil
 }

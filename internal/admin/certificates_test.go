@@ -91,7 +91,6 @@ func TestReplacedNodeIsRevokedForStudiosWhileItsSuccessorServes(t *testing.T) {
 	f.StopNode("node-1")
 	require.NoError(t, os.RemoveAll(f.GetHome("node-1")))
 	require.NoError(t, f.Admin.ReplaceNode(ctx, "node-1", f.Nodes[0], f.Directory))
-	require.NoError(t, f.Admin.RevokeRemovedNode(ctx, "node-1", f.Directory))
 	f.StartNode("node-1")
 	f.WaitUntilServing("node-1")
 	f.commitRound()

@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
@@ -37,9 +38,14 @@ type mixFixture struct {
 }
 
 func startMix(t *testing.T, nodeCount int) *mixFixture {
+	return startConfiguredMix(t, nodeCount, coordinator.Config{})
+}
+
+func startConfiguredMix(t *testing.T, nodeCount int, config coordinator.Config) *mixFixture {
 	synthetic, err := loadmodel.NewModel(1000)
 	require.NoError(t, err)
-	f := &mixFixture{Cluster: coordinatortest.StartCluster(t, nodeCount, synthetic), t: t}
+	config.Models = []*apiv1.Model{synthetic}
+	f := &mixFixture{Cluster: coordinatortest.StartConfiguredCluster(t, nodeCount, config), t: t}
 	f.layout, err = model.NewLayout(synthetic)
 	require.NoError(t, err)
 	// The test drives the rounds by hand, so a slow host must not make a studio offline.

@@ -59,15 +59,7 @@ func validateInitialNodes(nodes []pki.Node) error {
 // createHomes calls create for each name in a temporary directory, and then renames the homes into outputDirectory.
 // It refuses to start if one of them exists.
 func createHomes(outputDirectory string, names []string, create func(name, home string) error) error {
-	for _, name := range names {
-		home := filepath.Join(outputDirectory, name)
-		if _, err := os.Lstat(home); err == nil {
-			return fmt.Errorf("%s exists and is never replaced: pass another --output", home)
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	if err := os.MkdirAll(outputDirectory, 0o700); err != nil {
+	if err := prepareOutputDirectory(outputDirectory, names); err != nil {
 		return err
 	}
 	temporaryDirectory, err := os.MkdirTemp(outputDirectory, ".incomplete-")
@@ -86,6 +78,19 @@ func createHomes(outputDirectory string, names []string, create func(name, home 
 		}
 	}
 	return nil
+}
+
+// prepareOutputDirectory creates outputDirectory, and refuses if it holds one of the named homes.
+func prepareOutputDirectory(outputDirectory string, names []string) error {
+	for _, name := range names {
+		home := filepath.Join(outputDirectory, name)
+		if _, err := os.Lstat(home); err == nil {
+			return fmt.Errorf("%s exists and is never replaced: pass another --output", home)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return os.MkdirAll(outputDirectory, 0o700)
 }
 
 func saveAdminHome(authority *pki.Authority, home string, nodes []pki.Node) error {
@@ -118,6 +123,14 @@ func listNames(nodes []pki.Node) []string {
 		names[i] = node.Name
 	}
 	return names
+}
+
+func listClientAddresses(nodes []pki.Node) []string {
+	addresses := make([]string, len(nodes))
+	for i, node := range nodes {
+		addresses[i] = node.ClientAddress
+	}
+	return addresses
 }
 
 func convertToPeers(nodes []pki.Node) []replica.Peer {

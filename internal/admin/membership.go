@@ -6,8 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -32,71 +30,6 @@ func (c *Client) GetNodeStatus(ctx context.Context, name string) (*apiv1.NodeSta
 			return err
 		})
 	return status, err
-}
-
-// AddNode creates the home outputDirectory/NAME of a new node and admits the node. An interrupted call can be repeated.
-func (c *Client) AddNode(ctx context.Context, node pki.Node, outputDirectory string) error {
-	return c.ReplaceNode(ctx, "", node, outputDirectory)
-}
-
-// ReplaceNode is AddNode that first removes the node oldName, whose name and addresses the new node may have.
-func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node, outputDirectory string) error {
-	members, err := c.refreshMembers(ctx)
-	if err != nil {
-		return err
-	}
-	home := filepath.Join(outputDirectory, node.Name)
-	isRepeated := c.isUnusedHome(home, node)
-	if oldName != "" && !isRepeated && findNode(members, oldName) < 0 {
-		return fmt.Errorf("node %q is not a member: the members are %v", oldName, listNames(members))
-	}
-	members = append(slices.DeleteFunc(members, func(member pki.Node) bool {
-		return member.Name == oldName || isRepeated && member == node
-	}), node)
-	if err := validateNodes(members); err != nil {
-		return fmt.Errorf("the new node conflicts with a member or is invalid: %w", err)
-	}
-	if !isRepeated {
-		authority, err := pki.OpenAuthority(c.home)
-		if err != nil {
-			return err
-		}
-		profile := pki.Profile{Nodes: members, AddressChanges: c.credentials.GetProfile().AddressChanges}
-		if profile.ResolveNode(node) != node {
-			return fmt.Errorf("node %q was moved away from %s: choose another name or other ports", node.Name,
-				node.ClientAddress)
-		}
-		err = createHomes(outputDirectory, []string{node.Name}, func(name, home string) error {
-			return saveNodeHome(authority, home, name, profile, c.credentials.GetRevocationList())
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if oldName != "" {
-		if err := c.removeMember(ctx, oldName); err != nil {
-			return err
-		}
-	}
-	request := &apiv1.AddNodeRequest{Name: node.Name, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress}
-	return changeMembership(ctx, c, apiv1connect.AdminServiceClient.AddNode, request, &request.BaseMembershipIndex)
-}
-
-// RemoveNode removes the named node from the cluster.
-func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	members, err := c.refreshMembers(ctx)
-	if err != nil {
-		return err
-	}
-	if findNode(members, name) < 0 {
-		return fmt.Errorf("node %q is not a member: the members are %v", name, listNames(members))
-	}
-	return c.removeMember(ctx, name)
-}
-
-func (c *Client) removeMember(ctx context.Context, name string) error {
-	request := &apiv1.RemoveNodeRequest{Name: name}
-	return changeMembership(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, request, &request.BaseMembershipIndex)
 }
 
 // RenewCertificates renews the administrator's certificate and that of every node, without a restart and also after
@@ -144,17 +77,6 @@ func renewNodeCertificate(
 	}
 	_, err = service.InstallCertificate(ctx, connect.NewRequest(&apiv1.InstallCertificateRequest{Chain: chain}))
 	return err
-}
-
-// isUnusedHome reports whether home is what an earlier AddNode created for node, and has never been started.
-func (c *Client) isUnusedHome(home string, node pki.Node) bool {
-	credentials, err := pki.OpenRoleCredentials(home, pki.RoleNode)
-	if err != nil {
-		return false
-	}
-	_, err = os.Stat(pki.GetStateDirectory(home))
-	return os.IsNotExist(err) && credentials.GetAuthorityID() == c.credentials.GetAuthorityID() &&
-		credentials.GetIdentity().Name == node.Name && slices.Contains(credentials.GetProfile().Nodes, node)
 }
 
 // refreshMembers returns the current members and stores them in the administrator's home.

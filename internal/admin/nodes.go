@@ -90,11 +90,13 @@ func sortNodes(nodes []pki.Node) []pki.Node {
 func decodeNodes(members []*apiv1.NodeAddress) []pki.Node {
 	nodes := make([]pki.Node, len(members))
 	for i, member := range members {
-		nodes[i] = pki.Node{
-			Name: member.GetName(), ClientAddress: member.GetClientAddress(), PeerAddress: member.GetPeerAddress(),
-		}
+		nodes[i] = decodeNode(member)
 	}
 	return sortNodes(nodes)
+}
+
+func decodeNode(member *apiv1.NodeAddress) pki.Node {
+	return pki.Node{Name: member.GetName(), ClientAddress: member.GetClientAddress(), PeerAddress: member.GetPeerAddress()}
 }
 
 // getHost returns the host of a validated node.

@@ -117,8 +117,8 @@ func TestRestoreOfAScheduledBackupKeepsLaterRemovalsWithdrawalsAndJoins(t *testi
 				expected, err := backup.ReadRoster(deletedPath, adminHome)
 				require.NoError(t, err)
 				coordinatortest.WaitUntil(t, "the node has written the roster", func() bool {
-					rosters := backup.ReadRosters(schedule.Directory, adminHome)
-					return len(rosters) == 1 && rosters[0].Compare(expected) == 0
+					roster, err := backup.ReadRoster(filepath.Join(schedule.Directory, "node-1.roster"), adminHome)
+					return err == nil && roster.Compare(expected) == 0
 				})
 			}
 			cluster.StopNode("node-1")

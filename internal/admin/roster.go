@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
 
 	"connectrpc.com/connect"
@@ -29,24 +31,31 @@ func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
 	}
 	// A read-only home must not fail the command. The nodes keep both the list and the roster too.
 	_ = c.credentials.InstallRevocationList(roster.GetRevocationList())
-	c.rosterMutex.Lock()
-	defer c.rosterMutex.Unlock()
-	if stored, err := backup.ReadRoster(getRosterPath(c.home), c.home); err != nil || roster.Compare(stored) > 0 {
-		if encoded, err := proto.Marshal(roster); err == nil {
-			_ = atomicfile.WriteFile(getRosterPath(c.home), encoded)
-		}
-	}
+	_ = c.storeRoster(roster)
 	return roster, nil
 }
 
-// findNewestRoster returns the newest roster in home or beside the backup, or nil.
-func findNewestRoster(home, backupPath string) (newest *apiv1.Roster) {
-	for _, directory := range []string{pki.GetIdentityDirectory(home), filepath.Dir(backupPath)} {
-		for _, roster := range backup.ReadRosters(directory, home) {
-			if roster.Compare(newest) > 0 {
-				newest = roster
-			}
+// storeRoster keeps the newest roster of each cluster, because a restore may not have applied that of the replaced one.
+func (c *Client) storeRoster(roster *apiv1.Roster) error {
+	c.rosterMutex.Lock()
+	defer c.rosterMutex.Unlock()
+	roster.AuthorityId = c.credentials.GetAuthorityID() // An older node omits it.
+	path := getRosterPath(c.home)
+	switch stored, err := backup.ReadRoster(path, c.home); {
+	case errors.Is(err, backup.ErrNewerRoster):
+		return err
+	case err != nil:
+	case stored.GetPosition().CompareClusters(roster.GetPosition()) != 0:
+		name := fmt.Sprintf("restore-%d-%d.roster", stored.GetRestoreCount(), stored.GetRestoreUnixMs())
+		if err := atomicfile.Rename(path, filepath.Join(filepath.Dir(path), name)); err != nil {
+			return err
 		}
+	case roster.Compare(stored) < 0 || roster.Compare(stored) == 0 && roster.HasSameContents(stored):
+		return nil
 	}
-	return newest
+	encoded, err := proto.Marshal(roster)
+	if err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(path, encoded)
 }

@@ -126,6 +126,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) *ClusterStatus {
 			"%d nodes survive no more failures than %d: "+
 				"finish the change with `sketchmix cluster add` or `sketchmix cluster remove`", count, count-1)
 	}
+	status.Warnings = append(status.Warnings, c.listPendingRevocationWarnings()...)
 	status.checkExpiry("the administrator", c.credentials.GetExpiry())
 	for _, node := range status.Nodes {
 		status.checkExpiry("node "+node.Name, node.CertificateExpiry)

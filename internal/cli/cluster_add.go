@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,7 @@ func newClusterAddCommand() *cobra.Command {
 	return runNodeAdmission(&cobra.Command{
 		Use:     "add --node NAME=HOST --output DIR",
 		Short:   "Admit a new node and create its home",
-		Long:    "Create the home DIR/NAME and admit the node. Once started, it copies the state and then becomes a voter.",
+		Long:    "Admit the node and create its home DIR/NAME. Once started, it copies the state and then becomes a voter.",
 		Example: "  sketchmix cluster add --node node-4=d.example.org --output consortium --home consortium/admin",
 		Args:    cobra.NoArgs,
 	})
@@ -36,13 +37,13 @@ func runNodeAdmission(command *cobra.Command) *cobra.Command {
 			} else {
 				err = adminClient.ReplaceNode(ctx, arguments[0], nodes[0], homes.outputDirectory)
 			}
-			if err != nil {
+			if err != nil && !errors.Is(err, admin.ErrNotRevoked) {
 				return err
 			}
 			result := outcome{"nodes": nodes}
 			if len(arguments) > 0 {
-				result["is_revoked"] = revokeRemovedNode(ctx, command, adminClient, arguments[0], homes.outputDirectory)
+				result["is_revoked"] = err == nil
 			}
-			return printOutcome(command, result, homes.describeNodeHomes(nodes))
+			return errors.Join(err, printOutcome(command, result, homes.describeNodeHomes(nodes)))
 		})
 }

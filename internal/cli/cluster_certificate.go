@@ -26,6 +26,7 @@ DIR does not get the authority's key, so it cannot issue or revoke certificates,
 		Example: "  sketchmix cluster certificate issue admin maria consortium/maria --home consortium/admin",
 		Args:    cobra.ExactArgs(3),
 	}
+	addProxyFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		return issueCertificate(command, pki.Role(arguments[0]), arguments[1], arguments[2])
 	}
@@ -39,6 +40,7 @@ func newClusterMonitorCommand() *cobra.Command {
 		Example: "  sketchmix cluster monitor consortium/monitor --home consortium/admin",
 		Args:    cobra.ExactArgs(1),
 	}
+	addProxyFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		return issueCertificate(command, pki.RoleMonitor, "monitor", arguments[0])
 	}
@@ -46,6 +48,12 @@ func newClusterMonitorCommand() *cobra.Command {
 }
 
 func issueCertificate(command *cobra.Command, role pki.Role, name, home string) error {
+	adminClient, err := openAdminClient(command)
+	if err != nil {
+		return err
+	}
+	defer adminClient.Close()
+	adminClient.ExchangeRevocationLists(command.Context()) // A revocation that this home has missed would cover the certificate.
 	if err := admin.IssueCertificate(getHome(command), home, role, name); err != nil {
 		return err
 	}
@@ -83,6 +91,7 @@ func newCertificateRevokeCommand() *cobra.Command {
 		Use:   "revoke admin|monitor|node NAME",
 		Short: "Revoke every present certificate of one name",
 		Long: `Revoke every present certificate of one name. Nodes enforce that at once, and agents within 15 minutes.
+An administrator's calls in progress and unused invitations end too.
 A certificate that is issued later under that name is valid. If the name is this home's own, the home gets one.`,
 		Example: "  sketchmix cluster certificate revoke admin maria --home consortium/admin",
 		Args:    cobra.ExactArgs(2),
@@ -105,7 +114,8 @@ A certificate that is issued later under that name is valid. If the name is this
 			}
 			text := fmt.Sprintf("Revoked %s %s.", role, name)
 			if role == pki.RoleAdmin {
-				text += " If a thief also has authority-key.pem, replace the authority as docs/operations.md describes."
+				text += " Its unused invitations have ended. " +
+					"If a thief also has authority-key.pem, replace the authority as docs/operations.md describes."
 			}
 			return printOutcome(command, outcome{"role": role, "name": name}, text)
 		})

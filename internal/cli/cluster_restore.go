@@ -2,11 +2,11 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/admin"
 )
 
@@ -36,35 +36,43 @@ With --trial or --new-authority, the new cluster has its own authority in DIR/ad
 		if err != nil {
 			return err
 		}
-		request := admin.RestoreRequest{BackupPath: arguments[0], OutputDirectory: homes.outputDirectory, Nodes: nodes}
-		var roster *apiv1.Roster
+		request := admin.RestoreRequest{
+			BackupPath: arguments[0], OutputDirectory: homes.outputDirectory, Nodes: nodes, IsTrial: *isTrial,
+		}
+		var report *admin.RestoreReport
 		var effect string
 		adminHome := homes.getHome(admin.AdminHomeName)
 		switch {
 		case *isTrial:
-			roster, err = admin.RestoreWithNewAuthority(getHome(command), request)
+			report, err = admin.RestoreWithNewAuthority(getHome(command), request)
 			effect = "The live cluster is unchanged. " +
 				"Inspect the trial with the administrator's home " + adminHome + ", and then delete it."
 		case *hasNewAuthority:
-			roster, err = admin.RestoreWithNewAuthority(getHome(command), request)
+			report, err = admin.RestoreWithNewAuthority(getHome(command), request)
 			effect = homes.describeAdminHome() + "\nRun `sketchmix admin invite STUDIO --replace` for each studio. " +
 				"Its owner runs `sketchmix studio join --new-authority`."
 		default:
 			adminHome = getHome(command)
-			roster, err = replaceCluster(command, request)
+			report, err = replaceCluster(command, request)
 			effect = "The administrator's home " + adminHome + " now points at the new nodes. " +
 				"The old nodes are revoked, and stop when a new node reaches them."
 		}
 		if err != nil {
 			return err
 		}
-		return printOutcome(command, outcome{"admin_home": adminHome, "nodes": nodes, "roster_unix_ms": roster.GetUnixMs()},
-			homes.describeNodeHomes(nodes), effect, describeRoster(roster))
+		result := outcome{
+			"admin_home": adminHome, "nodes": nodes, "roster_unix_ms": 0, "replaced_addresses": report.ReplacedAddresses,
+			"ignored_rosters": report.IgnoredRosters, "conflicting_studios": report.ConflictingStudios,
+		}
+		if report.HasRoster {
+			result["roster_unix_ms"] = report.KeptPositions[0].GetUnixMs()
+		}
+		return printOutcome(command, result, homes.describeNodeHomes(nodes), effect, describeRestore(report))
 	}
 	return command
 }
 
-func replaceCluster(command *cobra.Command, request admin.RestoreRequest) (*apiv1.Roster, error) {
+func replaceCluster(command *cobra.Command, request admin.RestoreRequest) (*admin.RestoreReport, error) {
 	adminClient, err := openAdminClient(command)
 	if err != nil {
 		return nil, err
@@ -73,12 +81,29 @@ func replaceCluster(command *cobra.Command, request admin.RestoreRequest) (*apiv
 	return adminClient.RestoreCluster(command.Context(), request)
 }
 
-func describeRoster(roster *apiv1.Roster) string {
-	if roster == nil {
-		return "Warning: no roster is in the home or beside the backup, " +
-			"so studios that were removed after the backup are back. " +
-			"Check `sketchmix admin studio list`."
+func describeRestore(report *admin.RestoreReport) string {
+	var lines []string
+	if len(report.ReplacedAddresses) > 0 {
+		lines = append(lines, "The new nodes look for old ones at "+strings.Join(report.ReplacedAddresses, ", ")+
+			". Stop any other old node yourself.")
 	}
-	return fmt.Sprintf("Joins, revocations, removals and consent are kept up to at least %s. Repeat any later ones.",
-		time.UnixMilli(roster.GetUnixMs()).Format("2006-01-02 15:04:05 MST"))
+	for _, ignored := range report.IgnoredRosters {
+		lines = append(lines, "Warning: ignored the roster "+ignored)
+	}
+	if !report.HasRoster {
+		return strings.Join(append(lines, "Warning: no roster is in the home or beside the backup, "+
+			"so studios that were removed after the backup are back. Check `sketchmix admin studio list`."), "\n")
+	}
+	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).Format("2006-01-02 15:04:05 MST") }
+	lines = append(lines, fmt.Sprintf("Joins, revocations, removals and consent are kept up to at least %s. Repeat any later ones.",
+		formatTime(report.KeptPositions[0].GetUnixMs())))
+	for _, position := range report.KeptPositions[1:] {
+		lines = append(lines, fmt.Sprintf("Those made on the cluster of restore %d are also kept, up to at least %s.",
+			position.GetRestoreCount(), formatTime(position.GetUnixMs())))
+	}
+	if len(report.ConflictingStudios) > 0 {
+		lines = append(lines, "The records of two clusters differ for "+strings.Join(report.ConflictingStudios, ", ")+
+			", so the restrictions of both apply. Check `sketchmix admin studio list`: a studio may have to join or share again.")
+	}
+	return strings.Join(lines, "\n")
 }

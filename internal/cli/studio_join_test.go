@@ -94,7 +94,7 @@ func TestNewAuthorityInvalidatesEveryKeyAndKeepsTheStudiosMixes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, statusCode)
 	testHome{t, t.TempDir()}.requireFailure("belongs to authority", "studio", "join", oldToken, "--share-with", "all")
-	require.Regexp(t, `restore,,,\n(.*revoke,studio-\d,,\n){4}$`,
+	require.Regexp(t, `restore,,,admin\n(.*revoke,studio-\d,,\n){4}$`,
 		administrator.requireSuccess("admin", "audit", "--events", "--format", "csv"))
 
 	for i, owner := range owners {

@@ -18,18 +18,11 @@ type backupSource struct {
 	owner *node
 }
 
-func (s backupSource) GetRoster() (roster *apiv1.Roster) {
-	if s.owner.server.CanServe() {
-		_ = s.owner.stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
-			roster, err = machine.GetRoster(store)
-			return err // The replica reports a failed read.
-		})
+func (s backupSource) GetRoster() *apiv1.Roster {
+	if !s.owner.server.CanServe() {
+		return nil
 	}
-	if roster != nil {
-		// After a restore, the home has a newer list than the replicated state.
-		_ = s.owner.credentials.InstallRevocationList(roster.RevocationList) // A list that cannot be stored is still adopted.
-		roster.RevocationList = s.owner.credentials.GetRevocationList().Signed
-	}
+	roster, _ := s.owner.adminServer.ReadAppliedRoster() // The replica reports a failed read.
 	return roster
 }
 
@@ -44,6 +37,9 @@ func (s backupSource) CountErasures() (count uint64) {
 func (n *node) newBackupScheduler() *backup.Scheduler {
 	schedule := n.config.Backups
 	schedule.Directory = cmp.Or(schedule.Directory, filepath.Join(n.config.Home, "backups"))
+	if n.credentials.GetProfile().IsTrial { // A trial may have inherited the live node's name and directory.
+		schedule.Interval = 0
+	}
 	return backup.NewScheduler(schedule, n.credentials, backupSource{Node: n.replica, owner: n}, n.config.Logger)
 }
 

@@ -59,6 +59,7 @@ type node struct {
 	stateMachine *server.StateMachine
 	replica      *replica.Node
 	server       *server.Server
+	adminServer  *adminserver.Server
 	backups      *backup.Scheduler
 	// knownMembership is the content of the home's membership file.
 	knownMembership replica.KnownMembership
@@ -150,11 +151,12 @@ func (n *node) serveClients(ctx context.Context, listener net.Listener) error {
 	initialized := make(chan struct{})
 	mux := http.NewServeMux()
 	n.server.Register(mux)
-	adminserver.New(adminserver.Config{
+	n.adminServer = adminserver.New(adminserver.Config{
 		Credentials: n.credentials, Node: n.replica, StateMachine: n.stateMachine, Proposer: n.server,
 		Initialized: initialized, Registry: registry, Logger: n.config.Logger, Release: n.config.Release,
 		AddTaskStatus: n.addTaskStatus,
-	}).Register(mux)
+	})
+	n.adminServer.Register(mux)
 	httpServer := &http.Server{
 		Handler: mux, TLSConfig: n.credentials.GetServerTLS(), ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelInfo),
 	}

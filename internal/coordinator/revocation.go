@@ -22,8 +22,6 @@ const (
 	revocationPollInterval = 200 * time.Millisecond
 	// announcementInterval bounds how long a replaced node can serve once it is reachable again.
 	announcementInterval = 2 * time.Second
-	// announcementPeriod ends the announcements, because the old addresses are reassigned to other machines in time.
-	announcementPeriod = 30 * 24 * time.Hour
 )
 
 func checkOwnRevocation(credentials *pki.Credentials) error {
@@ -62,7 +60,7 @@ func (n *node) announceRestore(ctx context.Context) error {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	ctx, cancel := context.WithDeadline(ctx, profile.RestoreTime.Add(announcementPeriod))
+	ctx, cancel := context.WithDeadline(ctx, profile.RestoreTime.Add(pki.ReplacementPeriod))
 	defer cancel()
 	var group sync.WaitGroup
 	for _, address := range profile.ReplacedAddresses {

@@ -41,6 +41,14 @@ func DecryptStream(home string, input io.Reader) (io.Reader, error) {
 	return decrypted, err
 }
 
+// DecryptOwnStream decrypts the output of c's own EncryptStream, and refuses any other input.
+func (c *Credentials) DecryptOwnStream(input io.Reader) (io.Reader, error) {
+	c.mutex.Lock()
+	home := c.home
+	c.mutex.Unlock()
+	return age.Decrypt(input, homeIdentity(home))
+}
+
 type certificateRecipient struct{ certificate *x509.Certificate }
 
 func (r certificateRecipient) Wrap(fileKey []byte) ([]*age.Stanza, error) {

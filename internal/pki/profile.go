@@ -10,7 +10,11 @@ import (
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 )
 
-const profileFormatVersion = 1
+// profileFormatVersion 2 adds is_trial and the pending changes, and marks the homes of a restore that has merged its rosters.
+const profileFormatVersion = 2
+
+// ReplacementPeriod is how long the addresses of replaced nodes are contacted. In time, they pass to other machines.
+const ReplacementPeriod = 30 * 24 * time.Hour
 
 // Node names a coordinator node and its addresses, as HOST:PORT.
 type Node struct {
@@ -28,9 +32,15 @@ type Profile struct {
 	AddressChanges []AddressChange `json:"address_changes,omitempty"`
 	// IssuedSubjects are the administrators and monitors that this home has certified. See FormatSubject.
 	IssuedSubjects []string `json:"issued_subjects,omitempty"`
-	// ReplacedAddresses are the client addresses of the cluster that a restore has replaced with this node's, at RestoreTime.
+	// ReplacedAddresses are the client addresses of the clusters that restores have replaced, the latest at RestoreTime.
 	ReplacedAddresses []string  `json:"replaced_addresses,omitempty"`
 	RestoreTime       time.Time `json:"restore_time,omitzero"`
+	// IsTrial marks the node of a trial restore, which writes no scheduled backup.
+	IsTrial bool `json:"is_trial,omitempty"`
+	// PendingRevocations are the nodes whose removal this home has begun, and whose certificates it has not revoked yet.
+	PendingRevocations []Revocation `json:"pending_revocations,omitempty"`
+	// PendingAdmissions are the nodes whose admission this home has begun, and whose homes it has not created yet.
+	PendingAdmissions []Node `json:"pending_admissions,omitempty"`
 
 	// The remaining fields belong to studios.
 
@@ -122,6 +132,9 @@ func readProfile(home string) (profile Profile, err error) {
 }
 
 func writeProfile(home string, profile Profile) error {
-	profile.FormatVersion = profileFormatVersion
+	profile.FormatVersion = 1 // During an upgrade, either release may open a home that needs no more.
+	if !profile.RestoreTime.IsZero() || len(profile.PendingRevocations)+len(profile.PendingAdmissions) > 0 {
+		profile.FormatVersion = profileFormatVersion
+	}
 	return jsonfile.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), profile)
 }

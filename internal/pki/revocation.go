@@ -67,6 +67,22 @@ func (l RevocationList) isNewerThan(other RevocationList) bool {
 	return cmp.Or(cmp.Compare(l.RestoreSequence, other.RestoreSequence), cmp.Compare(l.Sequence, other.Sequence)) > 0
 }
 
+// MergeList returns an unsigned list that covers every certificate that l or other covers, for SignRestore.
+func (l RevocationList) MergeList(other RevocationList) RevocationList {
+	merged := RevocationList{
+		RestoreSequence: max(l.RestoreSequence, other.RestoreSequence), Sequence: max(l.Sequence, other.Sequence),
+		RestoreCount: max(l.RestoreCount, other.RestoreCount), Entries: slices.Concat(l.Entries, other.Entries),
+	}
+	compareSubjects := func(left, right Revocation) int {
+		return cmp.Or(cmp.Compare(left.Role, right.Role), cmp.Compare(left.Name, right.Name))
+	}
+	slices.SortFunc(merged.Entries, func(left, right Revocation) int {
+		return cmp.Or(compareSubjects(left, right), cmp.Compare(right.Sequence, left.Sequence))
+	})
+	merged.Entries = slices.CompactFunc(merged.Entries, func(left, right Revocation) bool { return compareSubjects(left, right) == 0 })
+	return merged
+}
+
 // SignRevocation returns the successor of list that also has entry, whose Sequence it sets.
 func (a *Authority) SignRevocation(list RevocationList, entry Revocation) (RevocationList, error) {
 	list.Sequence++

@@ -28,6 +28,8 @@ type revocationState struct {
 	mutex   sync.Mutex // guards the fields below
 	list    RevocationList
 	sockets map[*revocableSocket]struct{}
+	// watchers end the contexts of WatchPeer.
+	watchers map[*context.CancelCauseFunc]Identity
 }
 
 // GetRevocationList returns the newest list that c has seen.
@@ -70,8 +72,35 @@ func (s *revocationState) adoptList(list RevocationList) (isNewer bool) {
 			_ = socket.Conn.Close()
 		}
 	}
+	for cancel, peer := range s.watchers {
+		if err := list.CheckIdentity(peer); err != nil {
+			(*cancel)(err)
+		}
+	}
 	s.list = list
 	return true
+}
+
+// WatchPeer returns a context that ends, with a cause that wraps ErrRevoked, once c has a list that covers peer. The caller
+// must call release.
+func (c *Credentials) WatchPeer(parent context.Context, peer Identity) (ctx context.Context, release func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	state := &c.revocations
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if err := state.list.CheckIdentity(peer); err != nil {
+		cancel(err)
+	}
+	if state.watchers == nil {
+		state.watchers = map[*context.CancelCauseFunc]Identity{}
+	}
+	state.watchers[&cancel] = peer
+	return ctx, func() {
+		cancel(nil)
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		delete(state.watchers, &cancel)
+	}
 }
 
 func (c *Credentials) writeRevocationList(home string) error {

@@ -166,6 +166,9 @@ func (s *Server) ListAuditEvents(
 func (s *Server) proposeAsAdmin(
 	ctx context.Context, request connect.AnyRequest, command *statepb.Command,
 ) (state.Result, error) {
+	if err := s.waitLinearizable(ctx); err != nil { // This also checks the caller against the replicated list.
+		return state.Result{}, err
+	}
 	command.Administrator = getCaller(ctx).Name
 	result, err := s.proposeCommand(ctx, command)
 	if err == nil {

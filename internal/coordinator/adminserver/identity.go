@@ -2,6 +2,7 @@ package adminserver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -34,8 +35,8 @@ func (s *Server) enrollStudio(
 		UnixMs:                time.Now().UnixMilli(),
 	}
 	// Anyone can present a self-signed certificate. This read keeps a caller without an invitation out of the log.
-	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
-		return machine.CheckInvitation(caller.Name, enroll)
+	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) error {
+		return cmp.Or(machine.CheckInvitation(caller.Name, enroll), s.auditIndex.CheckInviter(machine, store, caller.Name))
 	})
 	if err != nil {
 		return nil, err

@@ -106,7 +106,7 @@ func (s *Server) GetBackup(
 	ctx context.Context, _ *connect.Request[apiv1.GetBackupRequest], stream *connect.ServerStream[apiv1.GetBackupResponse],
 ) error {
 	writer := bufio.NewWriterSize(backupWriter{stream}, backupChunkBytes)
-	err := s.checkServing()
+	err := s.waitLinearizable(ctx)
 	if err == nil {
 		err = s.config.Node.WriteBackup(ctx, writer)
 	}

@@ -6,23 +6,9 @@ import (
 	"connectrpc.com/connect"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
-	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
-
-// GetRoster implements AdminService.
-func (s *Server) GetRoster(
-	ctx context.Context, _ *connect.Request[apiv1.GetRosterRequest],
-) (*connect.Response[apiv1.Roster], error) {
-	var roster *apiv1.Roster
-	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
-		roster, err = machine.GetRoster(store)
-		return err
-	})
-	return buildResponse(roster, err)
-}
 
 // SetRevocationList implements AdminService.
 func (s *Server) SetRevocationList(

@@ -2,7 +2,6 @@
 package adminserver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -57,6 +56,7 @@ type Config struct {
 type Server struct {
 	config     Config
 	endedMixes endedMixCounter
+	auditIndex state.AuditIndex
 }
 
 // New returns a server and registers its metrics.
@@ -96,19 +96,29 @@ func limitBodyTime(next http.Handler) http.Handler {
 type identityKey struct{}
 
 // requireRole refuses a caller with another role before the body is read, and stores the caller for getCaller. It also
-// refuses one that was revoked after its handshake.
+// refuses one whose certificate has been revoked or has expired since its handshake, and ends its call at that moment.
 func (s *Server) requireRole(next http.Handler, roles ...pki.Role) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		identity, err := pki.GetIdentity(request.TLS)
 		if err == nil && !slices.Contains(roles, identity.Role) {
 			err = fmt.Errorf("the certificate has role %q, and %s requires one of %q", identity.Role, request.URL.Path, roles)
 		}
-		if err = cmp.Or(err, s.config.Credentials.GetRevocationList().CheckIdentity(identity)); err != nil {
+		ctx := request.Context()
+		if err == nil {
+			var release func()
+			ctx, release = s.watchCaller(ctx, identity, request.TLS.PeerCertificates[0].NotAfter)
+			defer release()
+			err = context.Cause(ctx)
+		}
+		if err != nil {
 			refusal := apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, "%v", err)
 			_ = connect.NewErrorWriter().Write(writer, request, rpc.EncodeRefusal(refusal))
 			return
 		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), identityKey{}, identity)))
+		defer interruptBody(ctx, writer)()
+		request = request.WithContext(context.WithValue(ctx, identityKey{}, identity))
+		request.Body = revocableBody{ReadCloser: request.Body, ctx: ctx}
+		next.ServeHTTP(writer, request)
 	})
 }
 
@@ -151,7 +161,10 @@ func (s *Server) waitLinearizable(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	return s.config.Node.WaitLinearizable(ctx)
+	if err := s.config.Node.WaitLinearizable(ctx); err != nil {
+		return err
+	}
+	return s.checkCaller(ctx)
 }
 
 // readState calls read with a state that includes every command committed before the call.

@@ -2,9 +2,11 @@
 //
 //	NODE-20270108T060000Z.backup  the replicated state at that time
 //	NODE.roster                   the studios and their consent, rewritten within seconds of each change
+//	NODE-20270108T060000Z.roster  the last roster of an earlier node of that name
 //	NODE.erasures                 the Source.CountErasures that all backups reflect, unless that is 0
 //
-// The first two are encrypted with pki.Credentials.EncryptStream.
+// Backups and rosters are encrypted with pki.Credentials.EncryptStream. A node replaces or deletes only those that its own key
+// decrypts. The others come from an earlier node of its name, which may have belonged to another cluster.
 package backup
 
 import (
@@ -15,7 +17,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -37,17 +38,26 @@ const (
 	spaceCheckBytes = 16 << 20
 )
 
-// ReadRosters returns the rosters in directory that a key in home decrypts. The others belong to other nodes or consortia.
-func ReadRosters(directory, home string) (rosters []*apiv1.Roster) {
-	entries, _ := os.ReadDir(directory)
+// ErrNewerRoster reports a roster of a later release.
+var ErrNewerRoster = errors.New("the roster has a newer format")
+
+// ReadRosters returns the rosters in directory by path, and an error for each one that it cannot read with a key in home.
+func ReadRosters(directory, home string) (rosters map[string]*apiv1.Roster, failures []error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		failures = append(failures, err)
+	}
+	rosters = map[string]*apiv1.Roster{}
 	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), rosterSuffix) {
-			if roster, err := ReadRoster(filepath.Join(directory, entry.Name()), home); err == nil {
-				rosters = append(rosters, roster)
+		if path := filepath.Join(directory, entry.Name()); strings.HasSuffix(path, rosterSuffix) {
+			if roster, err := ReadRoster(path, home); err == nil {
+				rosters[path] = roster
+			} else {
+				failures = append(failures, fmt.Errorf("%s: %w", path, err))
 			}
 		}
 	}
-	return rosters
+	return rosters, failures
 }
 
 // ReadRoster reads one roster, which may be encrypted.
@@ -55,7 +65,13 @@ func ReadRoster(path, home string) (*apiv1.Roster, error) {
 	roster := &apiv1.Roster{}
 	return roster, ReadFile(path, home, func(reader io.Reader) error {
 		encoded, err := io.ReadAll(reader)
-		return errors.Join(err, proto.Unmarshal(encoded, roster))
+		if err = errors.Join(err, proto.Unmarshal(encoded, roster)); err == nil && len(encoded) == 0 {
+			err = errors.New("the roster is empty")
+		} else if err == nil && roster.FormatVersion > apiv1.RosterFormatVersion {
+			err = fmt.Errorf("%w: it has version %d, and this release reads up to %d; upgrade sketchmix",
+				ErrNewerRoster, roster.FormatVersion, apiv1.RosterFormatVersion)
+		}
+		return err
 	})
 }
 
@@ -77,7 +93,36 @@ func (s *Scheduler) formatBackupName(startTime time.Time) string {
 	return s.nodeName + "-" + startTime.UTC().Format(timeLayout) + backupSuffix
 }
 
-// listBackupTimes returns the times of this node's backups, oldest first.
+// readOwnFile calls read with the contents of a file that this node has written, and fails for any other.
+func (s *Scheduler) readOwnFile(name string, read func(io.Reader) error) error {
+	file, err := os.Open(filepath.Join(s.schedule.Directory, name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reader, err := s.credentials.DecryptOwnStream(file)
+	if err != nil {
+		return err
+	}
+	return read(reader)
+}
+
+func (s *Scheduler) isOwnFile(name string) bool {
+	return s.readOwnFile(name, func(io.Reader) error { return nil }) == nil
+}
+
+// keepForeignRoster renames the roster of an earlier node of this name, which may hold changes that no restore has applied.
+func (s *Scheduler) keepForeignRoster() error {
+	path := filepath.Join(s.schedule.Directory, s.nodeName+rosterSuffix)
+	info, err := os.Stat(path)
+	if err != nil || s.isOwnFile(s.nodeName+rosterSuffix) {
+		return nil
+	}
+	return atomicfile.Rename(path,
+		filepath.Join(s.schedule.Directory, s.nodeName+"-"+info.ModTime().UTC().Format(timeLayout)+rosterSuffix))
+}
+
+// listBackupTimes returns the times of the backups that this node has written, oldest first.
 func (s *Scheduler) listBackupTimes() (times []time.Time, err error) {
 	entries, err := os.ReadDir(s.schedule.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -85,31 +130,12 @@ func (s *Scheduler) listBackupTimes() (times []time.Time, err error) {
 	}
 	for _, entry := range entries {
 		text := strings.TrimSuffix(strings.TrimPrefix(entry.Name(), s.nodeName+"-"), backupSuffix)
-		if startTime, err := time.Parse(timeLayout, text); err == nil && entry.Name() == s.formatBackupName(startTime) {
+		startTime, err := time.Parse(timeLayout, text)
+		if err == nil && entry.Name() == s.formatBackupName(startTime) && s.isOwnFile(entry.Name()) {
 			times = append(times, startTime)
 		}
 	}
 	return times, err
-}
-
-func (s *Scheduler) readErasureCount() uint64 {
-	text, _ := os.ReadFile(filepath.Join(s.schedule.Directory, s.nodeName+erasuresSuffix))
-	count, _ := strconv.ParseUint(string(text), 10, 64)
-	return count
-}
-
-// removeOtherBackups keeps only the backup of keptTime, which reflects erasureCount.
-func (s *Scheduler) removeOtherBackups(keptTime time.Time, erasureCount uint64) error {
-	times, err := s.listBackupTimes()
-	for _, other := range times {
-		if !other.Equal(keptTime) {
-			err = errors.Join(err, os.Remove(filepath.Join(s.schedule.Directory, s.formatBackupName(other))))
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteFile(filepath.Join(s.schedule.Directory, s.nodeName+erasuresSuffix), fmt.Append(nil, erasureCount))
 }
 
 // writeEncrypted reuses one temporary name for each kind of file, so that crashes leave no growing remains.
@@ -133,20 +159,33 @@ func (s *Scheduler) writeEncrypted(ctx context.Context, name string, write func(
 	return atomicfile.Rename(temporaryPath, filepath.Join(s.schedule.Directory, name))
 }
 
+// writeBackupFile is writeEncrypted that leaves minFreeBytes free.
+func (s *Scheduler) writeBackupFile(ctx context.Context, name string, write func(context.Context, io.Writer) error) error {
+	return s.writeEncrypted(ctx, name, func(ctx context.Context, writer io.Writer) error {
+		return write(ctx, &spaceLimitedWriter{writer: writer, directory: s.schedule.Directory, minFreeBytes: s.minFreeBytes})
+	})
+}
+
 // spaceLimitedWriter fails before it fills the file system of directory.
 type spaceLimitedWriter struct {
-	writer         io.Writer
-	directory      string
-	minFreeBytes   uint64
-	uncheckedBytes int
+	writer       io.Writer
+	directory    string
+	minFreeBytes uint64
+	// allowedBytes may be written before the next check.
+	allowedBytes uint64
 }
 
 func (w *spaceLimitedWriter) Write(data []byte) (int, error) {
-	if w.uncheckedBytes += len(data); w.uncheckedBytes >= spaceCheckBytes {
-		w.uncheckedBytes = 0
-		if usage, err := vfs.Default.GetDiskUsage(w.directory); err == nil && usage.AvailBytes < w.minFreeBytes {
-			return 0, fmt.Errorf("%s has %d free bytes, and %d must stay free", w.directory, usage.AvailBytes, w.minFreeBytes)
+	sizeBytes := uint64(len(data))
+	if sizeBytes > w.allowedBytes {
+		w.allowedBytes = max(spaceCheckBytes, sizeBytes)
+		if usage, err := vfs.Default.GetDiskUsage(w.directory); err == nil {
+			w.allowedBytes = min(w.allowedBytes, usage.AvailBytes-min(usage.AvailBytes, w.minFreeBytes))
+			if sizeBytes > w.allowedBytes {
+				return 0, fmt.Errorf("%s has %d free bytes, and %d must stay free", w.directory, usage.AvailBytes, w.minFreeBytes)
+			}
 		}
 	}
+	w.allowedBytes -= sizeBytes
 	return w.writer.Write(data)
 }

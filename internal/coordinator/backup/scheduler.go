@@ -61,8 +61,8 @@ type Scheduler struct {
 
 	mutex          sync.Mutex // guards the fields below
 	lastBackupTime time.Time
-	// backupErr and rosterErr are the results of the latest attempts.
-	backupErr, rosterErr error
+	// backupErr, rosterErr and erasureErr are the results of the latest attempts.
+	backupErr, rosterErr, erasureErr error
 }
 
 // NewScheduler returns a scheduler that does nothing until Run.
@@ -79,6 +79,9 @@ func (s *Scheduler) GetStatus() (lastBackupTime time.Time, warnings []string) {
 	defer s.mutex.Unlock()
 	if err := cmp.Or(s.backupErr, s.rosterErr); err != nil {
 		warnings = append(warnings, fmt.Sprintf("cannot write its backup: %v", err))
+	}
+	if s.erasureErr != nil {
+		warnings = append(warnings, fmt.Sprintf("cannot erase a removed studio's heads from its backups: %v", s.erasureErr))
 	}
 	if age := time.Since(cmp.Or(s.lastBackupTime, s.startTime)); s.schedule.Interval > 0 && age > 2*s.schedule.Interval {
 		warnings = append(warnings,
@@ -118,18 +121,17 @@ func (s *Scheduler) writeBackups(ctx context.Context) {
 		lastTime = times[len(times)-1]
 	}
 	s.recordBackup(lastTime, nil)
-	for handledCount := s.readErasureCount(); ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
-		erasureCount := cmp.Or(s.source.CountErasures(), handledCount)
-		if time.Since(lastTime).Abs() < s.schedule.Interval && erasureCount == handledCount || s.source.GetRoster() == nil {
+	for erasure := s.readErasureProgress(); ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
+		s.eraseRemovedStudios(ctx, &erasure)
+		if time.Since(lastTime).Abs() < s.schedule.Interval || s.source.GetRoster() == nil {
 			continue
 		}
 		startTime := time.Now().Truncate(time.Second)
-		err := s.writeBackup(ctx, startTime)
-		if err == nil && erasureCount != handledCount {
-			err = s.removeOtherBackups(startTime, erasureCount)
+		if _, err := os.Lstat(filepath.Join(s.schedule.Directory, s.formatBackupName(startTime))); err == nil {
+			continue // An earlier node of this name has written that file.
 		}
-		if err == nil {
-			lastTime, handledCount = startTime, erasureCount
+		if err := s.writeBackup(ctx, startTime); err == nil {
+			lastTime = startTime
 			s.recordBackup(lastTime, nil)
 			s.logger.Info("wrote a backup", "path", filepath.Join(s.schedule.Directory, s.formatBackupName(startTime)))
 		} else if ctx.Err() == nil {
@@ -148,12 +150,7 @@ func (s *Scheduler) recordBackup(lastTime time.Time, err error) {
 
 // writeBackup deletes old backups only after the new one is durable.
 func (s *Scheduler) writeBackup(ctx context.Context, startTime time.Time) error {
-	err := s.writeEncrypted(ctx, s.formatBackupName(startTime), func(ctx context.Context, writer io.Writer) error {
-		return s.source.WriteBackup(ctx, &spaceLimitedWriter{
-			writer: writer, directory: s.schedule.Directory, minFreeBytes: s.minFreeBytes,
-		})
-	})
-	if err != nil {
+	if err := s.writeBackupFile(ctx, s.formatBackupName(startTime), s.source.WriteBackup); err != nil {
 		return err
 	}
 	times, err := s.listBackupTimes()
@@ -169,17 +166,11 @@ func (s *Scheduler) writeRosters(ctx context.Context) {
 	var writeTime time.Time
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
 		roster := s.source.GetRoster()
-		isUrgent := roster.CountChanges() != written.CountChanges()
-		if roster.Compare(written) <= 0 || !isUrgent && time.Since(writeTime) < rosterRefreshInterval {
+		isDue := !roster.HasSameContents(written) || roster.Compare(written) > 0 && time.Since(writeTime) >= rosterRefreshInterval
+		if roster == nil || roster.Compare(written) < 0 || !isDue {
 			continue
 		}
-		err := s.writeEncrypted(ctx, s.nodeName+rosterSuffix, func(_ context.Context, writer io.Writer) error {
-			encoded, err := proto.Marshal(roster)
-			if err == nil {
-				_, err = writer.Write(encoded)
-			}
-			return err
-		})
+		err := s.writeRoster(ctx, roster)
 		if err == nil {
 			written, writeTime = roster, time.Now()
 		}
@@ -187,4 +178,15 @@ func (s *Scheduler) writeRosters(ctx context.Context) {
 		s.rosterErr = err
 		s.mutex.Unlock()
 	}
+}
+
+func (s *Scheduler) writeRoster(ctx context.Context, roster *apiv1.Roster) error {
+	encoded, err := proto.Marshal(roster)
+	if err = errors.Join(err, s.keepForeignRoster()); err != nil {
+		return err
+	}
+	return s.writeEncrypted(ctx, s.nodeName+rosterSuffix, func(_ context.Context, writer io.Writer) error {
+		_, err := writer.Write(encoded)
+		return err
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -74,39 +73,57 @@ func TestBackupsAreEncryptedAndRotatedAndTheScheduleSurvivesARestart(t *testing.
 			require.Equal(t, "replicated state", string(contents))
 			return err
 		}))
-		require.EqualValues(t, 7, ReadRosters(directory, home)[0].GetAuditEventCount())
+		roster, err := ReadRoster(filepath.Join(directory, "node.roster"), home)
+		require.NoError(t, err)
+		require.EqualValues(t, 7, roster.GetAuditEventCount())
 		_, warnings := scheduler.GetStatus()
 		require.Empty(t, warnings)
 	})
 }
 
-func TestErasureReplacesTheEarlierBackupsOnce(t *testing.T) {
+func TestNodeNeitherCountsNorReplacesTheFilesOfAnEarlierNodeOfItsName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &fakeSource{write: func(io.Writer) error { return nil }}
+		earlier, earlierHome := newTestScheduler(t, source)
+		directory := earlier.schedule.Directory
+		source.auditEventCount.Store(7)
+		runScheduler(t, earlier, testInterval+5*time.Second)
+		require.NoError(t, os.WriteFile(earlier.getErasuresPath(), []byte("2"), 0o600))
+		expected, err := earlier.listBackupTimes()
+		require.NoError(t, err)
+		require.Len(t, expected, 2)
+
 		scheduler, _ := newTestScheduler(t, source)
-		runScheduler(t, scheduler, testInterval+5*time.Second)
+		scheduler.schedule.Directory = directory
 		source.erasureCount.Store(1)
-		erasureTime := time.Now()
-		for _, expected := range [][]time.Time{{erasureTime}, {erasureTime, erasureTime.Add(testInterval)}} {
-			runScheduler(t, scheduler, testInterval*3/4)
-			times, err := scheduler.listBackupTimes()
-			require.NoError(t, err)
-			require.True(t, slices.EqualFunc(expected, times, time.Time.Equal), "%v", times)
+		source.auditEventCount.Store(3)
+		startTime := time.Now()
+		runScheduler(t, scheduler, 5*time.Second)
+		lastBackupTime, _ := scheduler.GetStatus()
+		require.True(t, startTime.Equal(lastBackupTime), "the first backup is written at once")
+		runScheduler(t, scheduler, 3*testInterval)
+		times, err := earlier.listBackupTimes()
+		require.NoError(t, err)
+		require.Equal(t, expected, times)
+		rosters, _ := ReadRosters(directory, earlierHome)
+		require.Len(t, rosters, 1)
+		for _, roster := range rosters {
+			require.EqualValues(t, 7, roster.GetAuditEventCount())
 		}
 	})
 }
 
 func TestBackupThatWouldFillTheDiskFailsAndKeepsTheEarlierOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sizeBytes := 1
 		scheduler, _ := newTestScheduler(t, &fakeSource{write: func(writer io.Writer) error {
-			_, err := writer.Write(make([]byte, sizeBytes))
-			sizeBytes = spaceCheckBytes
+			_, err := writer.Write([]byte{1})
 			return err
 		}})
+		scheduler.minFreeBytes = 0
+		require.NoError(t, scheduler.writeBackup(t.Context(), time.Now()))
 		scheduler.minFreeBytes = math.MaxUint64
 		runScheduler(t, scheduler, 3*testInterval)
-		entries, err := os.ReadDir(scheduler.schedule.Directory)
+		entries, err := filepath.Glob(filepath.Join(scheduler.schedule.Directory, "*.backup*"))
 		require.NoError(t, err)
 		require.Len(t, entries, 1)
 		_, warnings := scheduler.GetStatus()

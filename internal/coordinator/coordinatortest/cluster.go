@@ -132,7 +132,7 @@ func (c *Cluster) StartNode(name string) {
 	c.stopFuncs[name] = func() {
 		cancel()
 		_, isRemoved := c.removedNames.LoadAndDelete(name)
-		if err := <-stopped; !isRemoved || !errors.Is(err, replica.ErrRemoved) {
+		if err := <-stopped; !isRemoved || !errors.Is(err, replica.ErrRemoved) && !errors.Is(err, pki.ErrRevoked) {
 			assert.NoError(c.t, err, "node %q", name)
 		}
 	}

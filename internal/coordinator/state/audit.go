@@ -23,6 +23,9 @@ func (m *Machine) ListAuditEvents(store kv.Reader, afterNumber uint64, limit int
 		if err != nil {
 			return nil, err
 		}
+		if event == nil { // A restore has continued above the numbers that the replaced cluster used.
+			event = &apiv1.AuditEvent{Number: number + 1, Action: apiv1.AuditAction_AUDIT_ACTION_LOST}
+		}
 		events = append(events, event)
 	}
 	return events, nil

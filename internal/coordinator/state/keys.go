@@ -35,7 +35,7 @@ const (
 
 	// Feature level 2.
 	revocationListPrefix = 'k' // → RevocationList
-	lastRestorePrefix    = 'R' // → StartEpoch with only restore_count; a restore writes it at any level
+	lastRestorePrefix    = 'R' // → StartEpoch that identifies the cluster; a restore writes it at any level
 	level2ModelPrefix    = 'O' // name → Model
 	headPrefix           = 'h' // mix, member index → payload of the sealed head
 	residualPrefix       = 'e' // mix → the part of the means that no update has carried yet

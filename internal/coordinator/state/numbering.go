@@ -24,10 +24,11 @@ func (t *transaction) assignMixNumber() uint64 {
 	return t.globals.LastMixNumber
 }
 
-// computeRestoredMixNumber returns the LastMixNumber after a restore at unixMs. restoreCount exceeds that of roster.
-func (m *Machine) computeRestoredMixNumber(roster *apiv1.Roster, restoreCount uint32, unixMs int64) uint64 {
+// ComputeRestoredMixNumber returns the LastMixNumber after a restore at unixMs. roster is the newest one, and restoreCount
+// exceeds its count. usedNumber is the highest mix number that any other record holds.
+func ComputeRestoredMixNumber(roster *apiv1.Roster, usedNumber uint64, restoreCount uint32, unixMs int64) uint64 {
 	rangeIndex := roster.LastMixNumber/mixRangeSize + uint64(restoreCount-roster.RestoreCount)
-	if usedIndex := m.globals.LastMixNumber / mixRangeSize; usedIndex >= rangeIndex {
+	if usedIndex := usedNumber / mixRangeSize; usedIndex >= rangeIndex {
 		rangeIndex += ((usedIndex-rangeIndex)/mixRangeStride + 1) * mixRangeStride
 	}
 	skippedCount := minSkippedMixCount + uint64(len(roster.Studios))*uint64(max(unixMs-roster.UnixMs, 0))/skippedMixPeriodMs

@@ -13,11 +13,14 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
-// GetRoster returns the part of the state that a restore must not take back.
+// GetRoster returns the part of the state that a restore must not take back, without the studios' histories.
 func (m *Machine) GetRoster(store kv.Reader) (*apiv1.Roster, error) {
 	list, err := ReadRevocationList(store)
 	lastRestore, restoreErr := readRecord[statepb.StartEpoch](store, newKey(lastRestorePrefix))
+	ancestry := new(apiv1.Roster)
+	restoreErr = cmp.Or(restoreErr, proto.Unmarshal(lastRestore.GetRoster(), ancestry))
 	roster := &apiv1.Roster{
+		RestoreUnixMs: lastRestore.GetUnixMs(), MergedRosters: ancestry.MergedRosters,
 		LastMixNumber: m.globals.LastMixNumber, AuditEventCount: m.globals.AuditEventCount,
 		UnixMs: m.globals.LastTick.GetUnixMs(), RevocationList: list.GetSignedList(), RestoreCount: lastRestore.GetRestoreCount(),
 	}
@@ -41,15 +44,21 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 		if proto.Equal(t.globals.LastTick, firstTick) {
 			return
 		}
-		roster = t.selectNewerRoster(epoch.Roster)
-		restoreCount := max(epoch.RestoreCount, roster.RestoreCount+1)
-		lastMixNumber = t.computeRestoredMixNumber(roster, restoreCount, epoch.UnixMs)
-		t.writeRecord(newKey(lastRestorePrefix), &statepb.StartEpoch{RestoreCount: restoreCount})
+		if merged := new(apiv1.Roster); proto.Unmarshal(epoch.Roster, merged) == nil && merged.FormatVersion >= 2 {
+			roster, lastMixNumber = merged, merged.LastMixNumber
+			t.adoptMergedRoster(merged)
+		} else {
+			roster = t.selectNewerRoster(epoch.Roster)
+			restoreCount := max(epoch.RestoreCount, roster.RestoreCount+1)
+			lastMixNumber = ComputeRestoredMixNumber(roster, t.globals.LastMixNumber, restoreCount, epoch.UnixMs)
+			t.writeRecord(newKey(lastRestorePrefix), &statepb.StartEpoch{RestoreCount: restoreCount})
+		}
 	}
 	t.globals.LastTick = firstTick
 	if lastMixNumber != t.globals.LastMixNumber {
-		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_RESTORE})
+		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_RESTORE, Administrator: t.administrator})
 	}
+	t.administrator = "" // Others have made the changes that the roster repeats.
 	t.globals.LastMixNumber = max(t.globals.LastMixNumber, lastMixNumber)
 	for _, live := range sortMixes(t.liveMixes) {
 		if !live.Status.State.IsFinal() {
@@ -62,6 +71,7 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 		t.markStudioDirty(restored)
 	}
 	for _, latest := range roster.GetStudios() {
+		t.recordError(t.repeatRemoval(latest, roster.Histories[latest.Id].GetRemovalUnixMs()))
 		t.recordError(t.updateRestoredStudio(latest))
 	}
 	if epoch.RevokesStudios {
@@ -72,7 +82,41 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 	}
 }
 
-// selectNewerRoster returns the encoded roster, unless the state's own is at least as new.
+// adoptMergedRoster stores all but the studios and the mix number of a roster that already includes the backup's own.
+func (t *transaction) adoptMergedRoster(merged *apiv1.Roster) {
+	ancestry, err := proto.Marshal(&apiv1.Roster{MergedRosters: merged.MergedRosters})
+	t.recordError(err)
+	t.writeRecord(newKey(lastRestorePrefix),
+		&statepb.StartEpoch{RestoreCount: merged.RestoreCount, UnixMs: merged.RestoreUnixMs, Roster: ancestry})
+	t.globals.AuditEventCount = max(t.globals.AuditEventCount, merged.AuditEventCount)
+	if len(merged.RevocationList) > 0 {
+		t.writeRecord(newKey(revocationListPrefix),
+			&statepb.RevocationList{Sequence: merged.RevocationSequence, SignedList: merged.RevocationList})
+	}
+	for _, member := range merged.Studios {
+		for _, holder := range merged.Histories[member.Id].GetStyleHolders() {
+			t.batch.Set(newKey(styleHolderPrefix).addName(member.Id).addName(holder), marker)
+		}
+	}
+}
+
+// repeatRemoval applies a removal at unixMs that the backup lacks, unless unixMs is 0. The studio may have joined again since.
+func (t *transaction) repeatRemoval(latest *apiv1.Studio, unixMs int64) error {
+	if unixMs == 0 {
+		return nil
+	}
+	if t.studios[latest.Id] == nil {
+		t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: latest.Id}})
+	}
+	// The audit event keeps its time, so that a later restore does not take it for a further removal.
+	firstTick := t.globals.LastTick
+	t.globals.LastTick = &statepb.Tick{UnixMs: unixMs}
+	err := t.removeStudio(latest.Id, &statepb.RemoveStudio{}, &Result{})
+	t.globals.LastTick, t.studios[latest.Id].Studio.IsRemoved = firstTick, latest.IsRemoved
+	return err
+}
+
+// selectNewerRoster returns the encoded roster of version 1, unless the state's own is at least as new.
 func (t *transaction) selectNewerRoster(encoded []byte) *apiv1.Roster {
 	own, err := t.GetRoster(t.batch)
 	t.recordError(err)

@@ -1,0 +1,144 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// restoreRecords are all that a restore knows about the clusters before it.
+type restoreRecords struct {
+	// backupPath is a regular file.
+	backupPath  string
+	isTemporary bool
+	backup      *apiv1.Roster
+	rosters     []*apiv1.Roster
+	// ignoredRosters name the other rosters, each with the reason.
+	ignoredRosters []string
+	// revocations is the union of all lists, and is not signed.
+	revocations pki.RevocationList
+	// addresses are the client addresses at which a node of those clusters may run.
+	addresses []string
+}
+
+// readRestoreRecords reads the backup, the rosters in home and beside the backup, and credentials, which are those of home or
+// nil. The caller must call removeTemporaryFile, also after an error.
+func readRestoreRecords(request RestoreRequest, home string, credentials *pki.Credentials) (*restoreRecords, error) {
+	r := &restoreRecords{backupPath: request.BackupPath}
+	if err := r.readBackup(request.OutputDirectory, home); err != nil {
+		return r, fmt.Errorf("restore %s: %w", request.BackupPath, err)
+	}
+	if credentials != nil {
+		profile := credentials.GetProfile()
+		r.revocations = credentials.GetRevocationList()
+		r.addresses = sortUnique(r.addresses, credentials.GetAddresses(), selectRecent(profile.ReplacedAddresses, profile.RestoreTime))
+	}
+	r.addRecord(r.backup, credentials)
+	for _, directory := range slices.Compact([]string{pki.GetIdentityDirectory(home), filepath.Dir(request.BackupPath)}) {
+		rosters, failures := backup.ReadRosters(directory, home)
+		for _, failure := range failures {
+			if errors.Is(failure, backup.ErrNewerRoster) {
+				return r, failure
+			}
+			r.ignoredRosters = append(r.ignoredRosters, failure.Error())
+		}
+		for _, path := range slices.Sorted(maps.Keys(rosters)) {
+			if r.isForeign(rosters[path], credentials, directory == pki.GetIdentityDirectory(home)) {
+				r.ignoredRosters = append(r.ignoredRosters, path+": it belongs to another authority, such as that of a trial")
+			} else {
+				r.rosters = append(r.rosters, rosters[path])
+				r.addRecord(rosters[path], credentials)
+			}
+		}
+	}
+	return r, nil
+}
+
+func (r *restoreRecords) readBackup(outputDirectory, home string) error {
+	if info, err := os.Stat(r.backupPath); err == nil && !info.IsDir() && !info.Mode().IsRegular() {
+		if err := r.copyStream(outputDirectory); err != nil {
+			return err
+		}
+	}
+	return backup.ReadFile(r.backupPath, home, func(reader io.Reader) error {
+		records := state.RosterRecords{}
+		peers, err := storage.ReadBackup(reader, records.AddRecord)
+		for _, peer := range peers {
+			r.addresses = append(r.addresses, peer.ClientAddress)
+		}
+		if err == nil {
+			r.backup, err = records.BuildRoster()
+		}
+		return err
+	})
+}
+
+// copyStream replaces backupPath, which can be read only once, with a copy in directory.
+func (r *restoreRecords) copyStream(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	source, err := os.Open(r.backupPath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	copied, err := os.CreateTemp(directory, ".incomplete-")
+	if err != nil {
+		return err
+	}
+	r.backupPath, r.isTemporary = copied.Name(), true
+	_, err = io.Copy(copied, source)
+	return errors.Join(err, copied.Close())
+}
+
+func (r *restoreRecords) removeTemporaryFile() {
+	if r.isTemporary {
+		_ = os.Remove(r.backupPath) // The restore's result does not depend on it.
+	}
+}
+
+func (r *restoreRecords) isForeign(roster *apiv1.Roster, credentials *pki.Credentials, isInHome bool) bool {
+	switch {
+	case credentials == nil:
+		return false
+	case roster.AuthorityId != "":
+		return roster.AuthorityId != credentials.GetAuthorityID()
+	case len(roster.RevocationList) > 0:
+		_, err := credentials.VerifyRevocationList(roster.RevocationList)
+		return err != nil
+	}
+	// A roster of version 1 names no authority. That of a trial follows an unknown restore, which has revoked every studio.
+	isEnrolled := func(studio *apiv1.Studio) bool { return len(studio.KeyFingerprint) > 0 }
+	return !isInHome && roster.RestoreCount > r.revocations.RestoreCount && !slices.ContainsFunc(roster.Studios, isEnrolled)
+}
+
+func (r *restoreRecords) addRecord(roster *apiv1.Roster, credentials *pki.Credentials) {
+	r.revocations.RestoreCount = max(r.revocations.RestoreCount, roster.RestoreCount) // A new authority starts without a list.
+	if credentials != nil {
+		if list, err := credentials.VerifyRevocationList(roster.RevocationList); err == nil { // That of a replaced authority is void.
+			r.revocations = r.revocations.MergeList(list)
+		}
+	}
+	r.addresses = sortUnique(r.addresses, listClientAddresses(decodeNodes(roster.Members)),
+		selectRecent(roster.ReplacedAddresses, time.UnixMilli(roster.ReplacementUnixMs)))
+}
+
+// selectRecent returns replacedAddresses, unless their pki.ReplacementPeriod has ended.
+func selectRecent(replacedAddresses []string, restoreTime time.Time) []string {
+	if time.Since(restoreTime) > pki.ReplacementPeriod {
+		return nil
+	}
+	return replacedAddresses
+}

@@ -1,0 +1,56 @@
+package adminserver
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// GetRoster implements AdminService.
+func (s *Server) GetRoster(
+	ctx context.Context, _ *connect.Request[apiv1.GetRosterRequest],
+) (*connect.Response[apiv1.Roster], error) {
+	if err := s.waitLinearizable(ctx); err != nil {
+		return nil, encodeError(err)
+	}
+	return buildResponse(s.ReadAppliedRoster())
+}
+
+// ReadAppliedRoster returns the roster of the state that this node has applied, which may be stale.
+func (s *Server) ReadAppliedRoster() (roster *apiv1.Roster, err error) {
+	var appliedStore kv.Reader
+	err = s.config.StateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+		appliedStore = store
+		roster, err = s.auditIndex.GetRoster(machine, store)
+		return err
+	})
+	if err == nil {
+		err = state.AddStyleHolders(roster, appliedStore)
+	}
+	if err != nil {
+		return nil, err
+	}
+	credentials := s.config.Credentials
+	// After a restore of roster version 1, the home has a newer list than the replicated state.
+	_ = credentials.InstallRevocationList(roster.RevocationList) // A list that cannot be stored is still adopted.
+	list, profile := credentials.GetRevocationList(), credentials.GetProfile()
+	roster.RevocationList, roster.RevocationSequence = list.Signed, list.Sequence
+	roster.AuthorityId, roster.Members = credentials.GetAuthorityID(), s.listMembers()
+	if len(profile.ReplacedAddresses) > 0 {
+		roster.ReplacedAddresses, roster.ReplacementUnixMs = profile.ReplacedAddresses, profile.RestoreTime.UnixMilli()
+	}
+	for _, change := range profile.AddressChanges {
+		roster.AddressChanges = append(roster.AddressChanges,
+			&apiv1.NodeAddressChange{From: encodeNode(change.From), To: encodeNode(change.To)})
+	}
+	return roster, nil
+}
+
+func encodeNode(node pki.Node) *apiv1.NodeAddress {
+	return &apiv1.NodeAddress{Name: node.Name, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress}
+}

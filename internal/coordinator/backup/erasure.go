@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+)
+
+// erasureProgress only spares work: erasing again changes no backup.
+type erasureProgress struct {
+	// handledCount is the Source.CountErasures that the backups reflect.
+	handledCount uint64
+	retryTime    time.Time
+}
+
+func (s *Scheduler) getErasuresPath() string {
+	return filepath.Join(s.schedule.Directory, s.nodeName+erasuresSuffix)
+}
+
+func (s *Scheduler) readErasureProgress() erasureProgress {
+	text, _ := os.ReadFile(s.getErasuresPath())
+	count, _ := strconv.ParseUint(string(text), 10, 64)
+	return erasureProgress{handledCount: count}
+}
+
+// eraseRemovedStudios rewrites the backups that hold readable heads of removed studios, if the erasures have changed.
+func (s *Scheduler) eraseRemovedStudios(ctx context.Context, progress *erasureProgress) {
+	erasureCount := s.source.CountErasures()
+	if erasureCount == progress.handledCount || time.Now().Before(progress.retryTime) {
+		return
+	}
+	roster := s.source.GetRoster()
+	if roster == nil {
+		return
+	}
+	times, err := s.listBackupTimes()
+	for _, startTime := range times {
+		name := s.formatBackupName(startTime)
+		if rewriteErr := s.eraseFromBackup(ctx, name, roster); rewriteErr != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", name, rewriteErr))
+		}
+	}
+	if err == nil {
+		err = errors.Join(os.MkdirAll(s.schedule.Directory, 0o700), atomicfile.WriteFile(s.getErasuresPath(), fmt.Append(nil, erasureCount)))
+	}
+	if err == nil {
+		progress.handledCount = erasureCount
+	} else if ctx.Err() == nil {
+		progress.retryTime = time.Now().Add(retryInterval)
+		s.logger.Warn("cannot erase a removed studio's heads from the backups", "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.erasureErr = err
+}
+
+func (s *Scheduler) eraseFromBackup(ctx context.Context, name string, roster *apiv1.Roster) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	eraser := state.NewRowEraser(roster)
+	err := s.readOwnFile(name, func(reader io.Reader) error {
+		_, err := storage.ReadBackup(reader, eraser.AddRecord)
+		return err
+	})
+	hasRows, decodeErr := eraser.HasErasedRows()
+	if err = errors.Join(err, decodeErr); err != nil || !hasRows {
+		return err
+	}
+	return s.writeBackupFile(ctx, name, func(_ context.Context, writer io.Writer) error {
+		return s.readOwnFile(name, func(reader io.Reader) error { return storage.RewriteBackup(reader, writer, eraser.RewriteRecord) })
+	})
+}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"math"
+	"strings"
+	"sync"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+)
+
+// AuditIndex derives facts about studios from the audit events, which every release keeps forever. It reads each event once.
+// Its zero value is empty, and it is safe for concurrent use with the states of one cluster.
+type AuditIndex struct {
+	mutex         sync.Mutex // guards the fields below
+	eventCount    uint64
+	restoreUnixMs int64
+	studios       map[string]auditedStudio
+}
+
+type auditedStudio struct {
+	removalUnixMs, joinUnixMs int64
+	// inviter has made the studio's unused invitation. It is empty at feature level 1.
+	inviter                     string
+	isInvited, isInviterRevoked bool
+}
+
+func (x *AuditIndex) addNewEventsLocked(machine *Machine, store kv.Reader) error {
+	events, err := machine.ListAuditEvents(store, x.eventCount, math.MaxInt)
+	if x.studios == nil {
+		x.studios = map[string]auditedStudio{}
+	}
+	for _, event := range events {
+		x.eventCount = event.Number
+		x.addEventLocked(event)
+	}
+	return err
+}
+
+func (x *AuditIndex) addEventLocked(event *apiv1.AuditEvent) {
+	subject := x.studios[event.Subject]
+	switch event.Action {
+	case apiv1.AuditAction_AUDIT_ACTION_RESTORE:
+		x.restoreUnixMs = event.UnixMs
+	case apiv1.AuditAction_AUDIT_ACTION_INVITE:
+		subject.inviter, subject.isInvited, subject.isInviterRevoked = event.Administrator, true, false
+		x.studios[event.Subject] = subject
+	case apiv1.AuditAction_AUDIT_ACTION_JOIN:
+		joined := auditedStudio{removalUnixMs: subject.removalUnixMs}
+		if event.UnixMs != x.restoreUnixMs {
+			joined.joinUnixMs = event.UnixMs
+		}
+		x.studios[event.Subject] = joined
+	case apiv1.AuditAction_AUDIT_ACTION_REMOVE, apiv1.AuditAction_AUDIT_ACTION_LEAVE:
+		// The time increases with each removal, also if a clock was set back.
+		x.studios[event.Subject] = auditedStudio{removalUnixMs: max(event.UnixMs, subject.removalUnixMs+1)}
+	case apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE:
+		name, isAdministrator := strings.CutPrefix(event.Subject, "admin ")
+		for studioID, invited := range x.studios {
+			if isAdministrator && invited.isInvited && (invited.inviter == name || invited.inviter == "") {
+				invited.isInviterRevoked = true
+				x.studios[studioID] = invited
+			}
+		}
+	default:
+	}
+}
+
+// CheckInviter refuses the studio's invitation if its administrator has been revoked since.
+func (x *AuditIndex) CheckInviter(machine *Machine, store kv.Reader, studioID string) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if err := x.addNewEventsLocked(machine, store); err != nil || !x.studios[studioID].isInviterRevoked {
+		return err
+	}
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
+		"the invitation for studio %q has ended with the revocation of an administrator; ask for a new one", studioID)
+}
+
+// GetRoster is Machine.GetRoster with the times of the studios' histories. AddStyleHolders completes it.
+func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster, error) {
+	roster, err := machine.GetRoster(store)
+	if err != nil {
+		return nil, err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if err := x.addNewEventsLocked(machine, store); err != nil {
+		return nil, err
+	}
+	roster.FormatVersion = apiv1.RosterFormatVersion
+	for studioID, audited := range x.studios {
+		history := roster.GetOrAddHistory(studioID)
+		history.RemovalUnixMs, history.JoinUnixMs = audited.removalUnixMs, audited.joinUnixMs
+	}
+	return roster, nil
+}
+
+// AddStyleHolders reads only the store, so it need not exclude Apply. A holder stays one forever.
+func AddStyleHolders(roster *apiv1.Roster, store kv.Reader) error {
+	prefix := newKey(styleHolderPrefix)
+	return store.Scan(prefix, prefix.getUpperBound(), func(holderKey, _ []byte) bool {
+		studioID, holder, _ := strings.Cut(string(holderKey[1:len(holderKey)-1]), "\x00")
+		history := roster.GetOrAddHistory(studioID)
+		history.StyleHolders = append(history.StyleHolders, holder)
+		return true
+	})
+}
