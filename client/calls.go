@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,15 +27,27 @@ func callUnary[Request, Response any](
 				return err
 			}
 		}
-		response, err := method(conn.service, ctx, connect.NewRequest(request))
-		if err == nil {
+		attempt, epoch := connect.NewRequest(request), client.epoch.Load()
+		attempt.Header().Set(apiv1.EpochHeader, fmt.Sprintf("%x,%x", client.token, epoch))
+		response, err := method(conn.service, ctx, attempt)
+		switch {
+		case err == nil:
 			message = response.Msg
-		} else if connect.CodeOf(err) == connect.CodeUnimplemented {
+		case connect.CodeOf(err) == connect.CodeUnimplemented:
 			return apiv1.NewLevelRefusal()
+		case isCommitPossible(err):
+			client.epoch.CompareAndSwap(epoch, epoch+1)
 		}
 		return err
 	})
 	return message, err
+}
+
+// isCommitPossible reports whether an attempt that failed with err may still be applied. A node also ends a call in
+// progress with a refusal when it fences the agent.
+func isCommitPossible(err error) bool {
+	refusal := rpc.DecodeRefusal(err)
+	return refusal == nil || refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED
 }
 
 func needsLevel2(request any) bool {

@@ -47,6 +47,7 @@ type Client struct {
 	uplinkLimiter        atomic.Pointer[rate.Limiter] // nil without a cap
 	byteCounts           ByteCounts
 	backlogMs            atomic.Int64  // -1 until SetBacklog
+	epoch                atomic.Uint64 // see apiv1.EpochHeader
 	featureLevel         atomic.Uint32 // that of the last session
 	requests             *requestQueue
 	pending              pendingCalls

@@ -87,13 +87,17 @@ func (q *requestQueue) requeuePending() {
 	q.unsentIDs = slices.Sorted(maps.Keys(q.pending))
 }
 
-// takeBatch removes the oldest unsent requests, up to about limitBytes, from the queue. They stay pending.
-func (q *requestQueue) takeBatch(limitBytes int) []*request {
+// takeBatch removes the oldest unsent requests, up to about limitBytes, from the queue. They stay pending. Unless isStrict
+// is set, the last of them may exceed the limit.
+func (q *requestQueue) takeBatch(limitBytes int, isStrict bool) []*request {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	var batch []*request
 	for ; len(q.unsentIDs) > 0 && limitBytes > 0; q.unsentIDs = q.unsentIDs[1:] {
 		if entry := q.pending[q.unsentIDs[0]]; entry != nil && entry.ctx.Err() == nil {
+			if isStrict && entry.getCostBytes() > limitBytes {
+				break
+			}
 			batch = append(batch, entry)
 			limitBytes -= entry.getCostBytes()
 		}

@@ -68,7 +68,7 @@ type sessionSender struct {
 
 func (s *sessionSender) waitForMessage(ctx context.Context) (rpc.Message, error) {
 	for {
-		batch := s.client.requests.takeBatch(maxBatchBytes - s.hello.SizeVT())
+		batch := s.client.requests.takeBatch(maxBatchBytes-s.hello.SizeVT(), s.hello != nil)
 		if s.connection.isHeartbeatDue.Swap(false) || s.hello != nil || len(batch) > 0 {
 			return s.buildMessage(batch), nil
 		}

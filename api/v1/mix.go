@@ -18,6 +18,8 @@ const (
 	MaxFeatureLevel = 3
 	// InstanceHeader names the calling agent process and then its predecessors, as hexadecimal numbers with commas.
 	InstanceHeader = "Sketchmix-Instance"
+	// EpochHeader holds a client's random token and its number of unanswered attempts, as hexadecimal numbers with a comma.
+	EpochHeader = "Sketchmix-Epoch"
 	// MaxInstanceCount is the largest number of values in an InstanceHeader.
 	MaxInstanceCount = 8
 	// MaxBudgetBytes is the largest budget of a mix. A delta must be smaller than its mix's budget.

@@ -14,6 +14,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 )
 
+// defaultRegistrationTimeout lets the largest model cross links of about 5 Mbit/s between the nodes.
+const defaultRegistrationTimeout = 5 * time.Minute
+
 func newAdminModelCommand() *cobra.Command {
 	return newGroupCommand("model", "Register and list the models that mixes can train",
 		"  sketchmix admin model list --home consortium/admin",
@@ -34,7 +37,7 @@ It must name every tensor in the weights. docs/operations.md lists the other fie
 		Args:    cobra.ExactArgs(2),
 	}
 	addOutcomeFlag(command)
-	return runWithAdminClient(command, defaultAdminTimeout,
+	return runWithAdminClient(command, defaultRegistrationTimeout,
 		func(ctx context.Context, adminClient *admin.Client, arguments []string) error {
 			built, err := readModelFiles(arguments[0], arguments[1])
 			if err != nil {

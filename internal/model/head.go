@@ -18,10 +18,19 @@ const (
 	// RMS, is meant for deltas, and defaultHeadStepPermille (0.6%) replaces it.
 	maxHeadStepPermille     = 250
 	defaultHeadStepPermille = 20
-	// A budget may raise a head's steps up to maxRaisedHeadStep times the RMS, which takes about 2 bits per weight.
-	maxRaisedHeadStep = 1.2
-	headStepGrowth    = 1.2
-	scaleBytes        = 4
+	// A budget may raise a head's steps up to maxRaisedHeadStep times the RMS, at which any values take less than 2 bits per
+	// weight. Normally distributed ones take that at 1.2 times the RMS.
+	maxRaisedHeadStep  = 1.9
+	headStepGrowth     = 1.2
+	headWeightsPerByte = 4
+	// headTensorBytes covers a tensor's scale, and the header and padding of a short block.
+	headTensorBytes = 16
+	scaleBytes      = 4
+
+	// MaxPayloadBytes keeps an agent's upload with its TLS and HTTP/2 framing under the largest budget.
+	MaxPayloadBytes = apiv1.MaxBudgetBytes - 4000
+	// SealingOverheadBytes bounds what sealing adds to the plaintext of a head.
+	SealingOverheadBytes = 64
 
 	// The first byte of a head's plaintext.
 	normalHeadStatus      = 0
@@ -57,6 +66,23 @@ func validateHead(payload []byte, mustBeFinal bool) *apiv1.Refusal {
 		return refuseMalformed("%v", err)
 	} else if isFinal != mustBeFinal {
 		return refuseMalformed("the head has is_final %t, expected a preview in round 0 and a final head in any other", isFinal)
+	}
+	return nil
+}
+
+// CheckHeadBudget returns an error unless every head of the model, once sealed, fits budgetBytes.
+func (l *Layout) CheckHeadBudget(budgetBytes int) error {
+	overheadBytes := headTensorBytes*len(l.row.tensors) + l.row.getHeaderBytes() + SealingOverheadBytes
+	minBytes := l.row.weightCount/headWeightsPerByte + overheadBytes
+	switch {
+	case !l.HasRows():
+	case minBytes > MaxPayloadBytes:
+		return fmt.Errorf("the head of model %q has %d weights and needs %d bytes (2 bits per weight), and the largest budget "+
+			"allows %d: register a model with fewer per-member weights",
+			l.manifest.GetName(), l.row.weightCount, minBytes, MaxPayloadBytes)
+	case minBytes > budgetBytes:
+		return fmt.Errorf("the head of model %q has %d weights and needs a budget of at least %d bytes (2 bits per weight), and the "+
+			"budget is %d: raise the budget", l.manifest.GetName(), l.row.weightCount, minBytes, budgetBytes)
 	}
 	return nil
 }

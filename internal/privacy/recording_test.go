@@ -81,6 +81,7 @@ func (r *recordedRequest) Write(data []byte) (int, error) {
 // headerPatterns lists the headers that a request may have.
 var headerPatterns = map[string]string{
 	apiv1.InstanceHeader:       `^[0-9a-f]{1,16}$`,
+	apiv1.EpochHeader:          `^[0-9a-f]{1,16},[0-9a-f]{1,2}$`,
 	"Content-Type":             `^application/(connect\+)?proto$`,
 	"Content-Length":           `^\d+$`,
 	"Connect-Protocol-Version": `^1$`,

@@ -17,8 +17,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/loadmodel"
 )
 
-// releasedCommit is the last one with only feature level 1.
-const releasedCommit = "1dd2685"
+// releasedCommit is the last one with only feature level 1, and level2Commit the last one with level 2.
+const releasedCommit, level2Commit = "1dd2685", "178d49d"
 
 // startReleasedAgents starts two agents of the released binary, and returns a function that runs one mix between them.
 func (c *cluster) startReleasedAgents(binary string) (runMix func()) {
@@ -41,7 +41,13 @@ func (c *cluster) startReleasedAgents(binary string) (runMix func()) {
 }
 
 func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
-	released, present := buildCommit(t, releasedCommit), buildBinary(t, repositoryDirectory)
+	for _, commit := range []string{releasedCommit, level2Commit} {
+		t.Run(commit, func(t *testing.T) { verifyRollingUpgrade(t, commit) })
+	}
+}
+
+func verifyRollingUpgrade(t *testing.T, commit string) {
+	released, present := buildCommit(t, commit), buildBinary(t, repositoryDirectory)
 	c := initCluster(t, released, 3)
 	c.restartNodes(released, c.nodes...)
 	runReleasedMix := c.startReleasedAgents(released)
@@ -80,8 +86,10 @@ func TestRollingUpgradeUnderLoadHasAVerifiedHistory(t *testing.T) {
 	for _, node := range c.nodes {
 		waitForMixes(&completedCount)
 		runReleasedMix()
-		_, err := studios.createMix(t.Context(), "sealed", []byte("key"))
-		require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
+		if commit == releasedCommit {
+			_, err := studios.createMix(t.Context(), "sealed", []byte("key"))
+			require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED, apiv1.FindRefusal(err).GetCode(), "error: %v", err)
+		}
 		require.Zero(t, level2Count.Load())
 		c.restartNodes(present, node)
 	}

@@ -98,7 +98,11 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err != nil {
 		return nil, err
 	}
-	admitted := &call{studio: studio, instance: instance, connection: secured.connection, cancel: cancel}
+	epoch, err := parseEpoch(request.Header.Get(apiv1.EpochHeader))
+	if err != nil {
+		return nil, err
+	}
+	admitted := &call{studio: studio, instance: instance, epoch: epoch, connection: secured.connection, cancel: cancel}
 	if err := studio.addCall(admitted, identity.KeyFingerprint); err != nil {
 		return nil, err
 	}

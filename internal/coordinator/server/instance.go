@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -41,6 +42,18 @@ func (s *Server) claimInstance(ctx context.Context, caller *studio, header strin
 		return 0, apiv1.NewFencedRefusal(caller.id)
 	}
 	return instances[0], err
+}
+
+// parseEpoch returns nil for an empty header.
+func parseEpoch(header string) (*statepb.ClientEpoch, error) {
+	if header == "" {
+		return nil, nil
+	}
+	epoch := new(statepb.ClientEpoch)
+	if _, err := fmt.Sscanf(header, "%x,%x", &epoch.Token, &epoch.Number); err != nil {
+		return nil, newInvalidRefusal("%s is %.80q, expected two hexadecimal numbers with a comma", apiv1.EpochHeader, header)
+	}
+	return epoch, nil
 }
 
 func (s *studio) getInstance() uint64 {

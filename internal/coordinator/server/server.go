@@ -104,8 +104,11 @@ func New(config Config) *Server {
 }
 
 // Propose replicates command and returns its result, which may hold a refusal. It repeats the command while the
-// outcome is unknown.
+// outcome is unknown, unless it has an epoch: then only its client can repeat it so that the first copy has no late effect.
 func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.Result, error) {
+	if command.GetRegisterModel().SizeVT() > modelPieceBytes && s.directory.featureLevel.Load() >= 3 {
+		return s.proposeModelInPieces(ctx, command)
+	}
 	if s.directory.featureLevel.Load() < 2 && state.NeedsLevel2(command) {
 		if err := s.node.WaitLinearizable(ctx); err != nil {
 			return state.Result{}, err
@@ -126,7 +129,7 @@ func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.R
 			return result.(state.Result), nil
 		case errors.Is(err, replica.ErrOverloaded):
 			return state.Result{Refusal: newLogOverloadRefusal()}, nil
-		case !errors.Is(err, replica.ErrOutcomeUnknown):
+		case !errors.Is(err, replica.ErrOutcomeUnknown), command.GetEpoch() != nil:
 			return state.Result{}, err
 		case ctx.Err() != nil:
 			return state.Result{}, ctx.Err()
@@ -140,7 +143,7 @@ func newLogOverloadRefusal() *apiv1.Refusal {
 
 // proposeForCaller proposes command as the calling studio, and returns a refusal as the error.
 func (s *Server) proposeForCaller(ctx context.Context, command *statepb.Command) (state.Result, error) {
-	command.Studio, command.Instance = getCall(ctx).studio.id, getCall(ctx).instance
+	command.Studio, command.Instance, command.Epoch = getCall(ctx).studio.id, getCall(ctx).instance, getCall(ctx).epoch
 	result, err := s.Propose(ctx, command)
 	if result.Refusal != nil {
 		return result, result.Refusal

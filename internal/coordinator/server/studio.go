@@ -14,6 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
 
@@ -33,6 +34,8 @@ type call struct {
 	writer     http.ResponseWriter
 	// instance is the calling agent process, or 0.
 	instance uint64
+	// epoch is nil for a client that sends no apiv1.EpochHeader.
+	epoch *statepb.ClientEpoch
 	// reader is set for a bidirectional call with rpc.StreamContentType.
 	reader *rpc.MessageReader
 	// cancel ends the call with the given Connect error.

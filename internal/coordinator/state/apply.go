@@ -109,6 +109,8 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 		return t.updateSettings(operation.UpdateSettings)
 	case *statepb.Command_RegisterModel:
 		return t.registerModel(operation.RegisterModel)
+	case *statepb.Command_ModelPiece:
+		return t.addModelPiece(operation.ModelPiece)
 	case *statepb.Command_SetRevocationList:
 		return t.setRevocationList(operation.SetRevocationList)
 	case *statepb.Command_Invite:
@@ -137,6 +139,9 @@ func (t *transaction) applyCommand(command *statepb.Command, result *Result) err
 func (t *transaction) applyStudioCommand(command *statepb.Command, result *Result) error {
 	caller, err := t.findEnrolledStudio(command.Studio)
 	if err = cmp.Or(err, t.checkInstance(command)); err != nil {
+		return err
+	}
+	if err := t.checkEpoch(caller, command.Epoch); err != nil {
 		return err
 	}
 	switch operation := command.Operation.(type) {

@@ -40,6 +40,7 @@ func (t *transaction) applyTick(tick *statepb.Tick) {
 	t.failUncomputableMixes()
 	t.advanceDueMixes()
 	t.sweepExpiredMixes()
+	t.sweepPartialModels()
 	if t.hasLevel2() {
 		t.startAllQueuedMixes()
 		t.recordError(t.continueErasure())

@@ -79,22 +79,31 @@ func (t *transaction) registerModel(registered *apiv1.Model) error {
 		prefix = level2ModelPrefix
 	}
 	layout, err := model.NewLayout(interpretModel(registered, prefix))
-	if err == nil && t.hasLevel2() && t.layouts[registered.Manifest.Name] == nil {
-		err = model.CheckTensorNames(registered.Manifest)
-	}
 	if err != nil {
 		return apiv1.NewInvalidRequest("%v", err)
 	}
+	if isRegistered, err := t.CheckRegistration(layout); isRegistered || err != nil {
+		return err
+	}
 	name := registered.Manifest.Name
-	if existing := t.layouts[name]; existing == nil {
-		t.layouts[name] = layout
-		t.writeRecord(newKey(prefix).addName(name), registered)
-		t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REGISTER_MODEL, Subject: name})
-	} else if !bytes.Equal(existing.GetDigest(), layout.GetDigest()) {
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS,
+	t.layouts[name] = layout
+	t.writeRecord(newKey(prefix).addName(name), registered)
+	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REGISTER_MODEL, Subject: name})
+	return nil
+}
+
+// CheckRegistration reports whether this very model is registered, or returns the refusal that its registration would get.
+func (m *Machine) CheckRegistration(layout *model.Layout) (isRegistered bool, err error) {
+	name := layout.GetManifest().Name
+	existing := m.layouts[name]
+	if existing != nil && !bytes.Equal(existing.GetDigest(), layout.GetDigest()) {
+		return false, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS,
 			"model %q is registered with another manifest or other weights; give the changed model a new name", name)
 	}
-	return nil
+	if err := model.CheckTensorNames(layout.GetManifest()); err != nil && existing == nil && m.hasLevel2() {
+		return false, apiv1.NewInvalidRequest("%v", err)
+	}
+	return existing != nil, nil
 }
 
 // interpretModel returns a model that is stored under prefix without the fields that its feature level did not know.

@@ -134,6 +134,11 @@ func (t *transaction) findRepeatedMix(request *apiv1.MixRequest, number uint64) 
 }
 
 func (t *transaction) checkAdmission(caller *studio, request *apiv1.MixRequest, layout *model.Layout) error {
+	if t.HasLevel3() && len(request.HeadKey) > 0 {
+		if err := layout.CheckHeadBudget(int(request.BudgetBytes)); err != nil {
+			return apiv1.NewInvalidRequest("%v", err)
+		}
+	}
 	if err := layout.CheckBudget(int(request.BudgetBytes)); err != nil {
 		return apiv1.NewInvalidRequest("%v", err)
 	}

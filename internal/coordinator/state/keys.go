@@ -41,6 +41,9 @@ const (
 	residualPrefix       = 'e' // mix → the part of the means that no update has carried yet
 	profilePrefix        = 'p' // studio → StudioProfile
 	styleHolderPrefix    = 'y' // studio, requester that has received one of its heads → marker
+
+	// Feature level 3.
+	modelPiecePrefix = 'P' // digest, index → data of a ModelPiece
 )
 
 // marker is the value of an index key.

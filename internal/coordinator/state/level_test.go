@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // Each line of the file is the digest of the store that commit 1dd2685 computed from a log, and then that log, in
@@ -181,6 +182,33 @@ func TestRaiseToLevel3KeepsTheRecordsOfLevel2(t *testing.T) {
 	require.True(t, f.machine.HasLevel3())
 	expected["g"] = f.store["g"]
 	require.Equal(t, expected, f.store)
+}
+
+// At level 1, whose rules cannot change, one command reads every mix of the studio. At level 2 it reads a bounded number.
+func TestRemovalAtLevel1ReadsABoundedNumberOfMixes(t *testing.T) {
+	const mixCount = 300
+	f, readCount := newFixture(t, 1, 1), 0
+	for range mixCount {
+		f.requireApplied(newCancel("a", f.createMix("a", "b")))
+	}
+	results, _, err := f.machine.Apply(getCounter{f.store, &readCount}, []*statepb.Command{newRemove("b")})
+	require.NoError(t, err)
+	require.Nil(t, results[0].Refusal)
+	var violation error
+	if readCount >= mixCount {
+		violation = fmt.Errorf("one removal read %d records for %d ended mixes", readCount, mixCount)
+	}
+	knownbug.ExpectFailure(t, "K18", violation)
+}
+
+type getCounter struct {
+	kv.Memory
+	count *int
+}
+
+func (g getCounter) Get(key []byte) ([]byte, error) {
+	*g.count++
+	return g.Memory.Get(key)
 }
 
 func TestMomentumThatWasRegisteredAtLevel1StaysIgnored(t *testing.T) {

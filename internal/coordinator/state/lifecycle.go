@@ -166,8 +166,8 @@ func (t *transaction) endMix(mix *mixEntry, state apiv1.MixState, reason string)
 	if _, roundCount := mix.layout.CountAveragedRounds(); mix.Spec.FeatureLevel >= 2 && mix.Status.Version < roundCount {
 		t.batch.Delete(mix.getResidualKey())
 	}
-	*mix.getRequesterCounter()--
-	mix.Status.State, mix.Status.Reason, mix.Status.EndedUnixMs = state, reason, t.globals.LastTick.GetUnixMs()
+	mix.setState(state)
+	mix.Status.Reason, mix.Status.EndedUnixMs = reason, t.globals.LastTick.GetUnixMs()
 	for _, member := range mix.Status.Members {
 		member.Role, member.IsAwaited, member.IsOffline, member.IsStalled = roleNone, false, false, false
 		member.PauseReason = ""

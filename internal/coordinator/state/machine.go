@@ -27,9 +27,11 @@ type studio struct {
 	*statepb.StudioRecord
 	recordKey key
 	liveMixes map[uint64]*mixEntry
-	// startedCount and queuedCount partition the unfinished mixes that the studio requested.
-	startedCount, queuedCount uint64
-	isDirty                   bool
+	// runningMixes is the part of liveMixes that is running.
+	runningMixes map[uint64]*mixEntry
+	// startedCount and queuedCount partition the unfinished mixes that the studio requested. runningCount of them are running.
+	startedCount, queuedCount, runningCount uint64
+	isDirty                                 bool
 }
 
 // mixEntry is a MixRecord with its references resolved.
@@ -109,6 +111,7 @@ func (m *Machine) loadLiveMixes(store kv.Reader) error {
 func (m *Machine) addStudio(record *statepb.StudioRecord) *studio {
 	added := &studio{
 		StudioRecord: record, recordKey: newKey(studioPrefix).addName(record.Studio.Id), liveMixes: map[uint64]*mixEntry{},
+		runningMixes: map[uint64]*mixEntry{},
 	}
 	m.studios[record.Studio.Id] = added
 	return added
@@ -127,7 +130,7 @@ func (m *Machine) addLiveMix(added *mixEntry) {
 	for _, member := range added.studios {
 		member.liveMixes[added.Spec.Number] = added
 	}
-	*added.getRequesterCounter()++
+	added.indexState()
 }
 
 func (m *Machine) removeLiveMix(removed *mixEntry) {
@@ -143,6 +146,30 @@ func (mix *mixEntry) getRequesterCounter() *uint64 {
 		return &mix.studios[0].queuedCount
 	}
 	return &mix.studios[0].startedCount
+}
+
+// setState changes the state of an unfinished mix, with the indexes of its studios.
+func (mix *mixEntry) setState(state apiv1.MixState) {
+	*mix.getRequesterCounter()--
+	if mix.Status.State == apiv1.MixState_MIX_STATE_RUNNING {
+		mix.studios[0].runningCount--
+		for _, member := range mix.studios {
+			delete(member.runningMixes, mix.Spec.Number)
+		}
+	}
+	if mix.Status.State = state; !state.IsFinal() {
+		mix.indexState()
+	}
+}
+
+func (mix *mixEntry) indexState() {
+	*mix.getRequesterCounter()++
+	if mix.Status.State == apiv1.MixState_MIX_STATE_RUNNING {
+		mix.studios[0].runningCount++
+		for _, member := range mix.studios {
+			member.runningMixes[mix.Spec.Number] = mix
+		}
+	}
 }
 
 // findMix returns a live or ended mix and the member index of studioID. An empty studioID is the administrator, whose

@@ -223,6 +223,20 @@ func TestEveryMixEndsWithValidReceipts(t *testing.T) {
 	})
 }
 
+func TestLimitOfRunningMixesHoldsAfterEveryCommand(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := &fixture{t: t, store: kv.Memory{}}
+		f.reloadMachine()
+		for _, command := range runLateWorkload(t, apiv1.MaxFeatureLevel).log {
+			f.applyCommand(command)
+			runningMixes := slices.DeleteFunc(f.machine.ListLiveMixes("a"), func(mix *apiv1.Mix) bool {
+				return mix.Status.State != running
+			})
+			require.LessOrEqual(t, len(runningMixes), 2)
+		}
+	})
+}
+
 func TestOutcomeIsIndependentOfBatchingAndReloading(t *testing.T) {
 	checkWorkloads(t, func(t *rapid.T, f *fixture) {
 		store := kv.Memory{}

@@ -9,14 +9,32 @@ import (
 
 func (mix *mixEntry) isQueued() bool { return mix.Status.State == apiv1.MixState_MIX_STATE_QUEUED }
 
+// startMix starts a queued mix, or continues one that requeueMix has interrupted.
 func (t *transaction) startMix(mix *mixEntry) {
-	mix.studios[0].queuedCount--
-	mix.studios[0].startedCount++
-	mix.Status.State, mix.LastCommitMs = apiv1.MixState_MIX_STATE_RUNNING, t.globals.NowMs
+	mix.setState(apiv1.MixState_MIX_STATE_RUNNING)
+	mix.LastCommitMs = t.globals.NowMs
+	if t.markChanged(mix); mix.Status.Round > 0 {
+		return
+	}
 	if mix.Usage != nil {
 		mix.Usage.StartedUnixMs = t.globals.LastTick.GetUnixMs()
 	}
 	t.openNextRound(mix)
+}
+
+// requeueMix holds back a waiting mix that could resume while its requester is at the limit of running mixes. The mix keeps
+// its versions and the deltas of its open round, expects nothing, and has no deadline.
+func (t *transaction) requeueMix(mix *mixEntry) {
+	for index := range mix.studios {
+		role := roleNone
+		if mix.hasDelivered(index) && mix.isEligible(index) {
+			role = roleDelivered
+		}
+		t.setMemberStatus(mix, index, role, false)
+	}
+	mix.HasDeadline, mix.RoundStartMs, mix.QuorumMs = false, 0, nil
+	mix.setState(apiv1.MixState_MIX_STATE_QUEUED)
+	t.markChanged(mix)
 }
 
 // startMixAtLevel1 reports whether the requester's limit, which includes waiting mixes, allowed a queued mix to start.
@@ -28,10 +46,11 @@ func (t *transaction) startMixAtLevel1(mix *mixEntry) bool {
 	return canStart
 }
 
-// startAllQueuedMixes may visit the requesters in any order, because the start of a mix changes no other requester's.
+// startAllQueuedMixes visits the requesters in order, because a mix that continues reads the load of its members.
 func (t *transaction) startAllQueuedMixes() {
-	for _, requester := range t.studios {
-		if requester.queuedCount > 0 && requester.countRunningMixes() < t.globals.Settings.MaxConcurrentMixCount {
+	for _, studioID := range slices.Sorted(maps.Keys(t.studios)) {
+		requester := t.studios[studioID]
+		if requester.queuedCount > 0 && requester.runningCount < t.globals.Settings.MaxConcurrentMixCount {
 			queued := slices.DeleteFunc(slices.Collect(maps.Values(requester.liveMixes)), func(live *mixEntry) bool {
 				return live.studios[0] != requester || !live.isQueued()
 			})
@@ -44,26 +63,59 @@ func (t *transaction) startAllQueuedMixes() {
 // startQueuedMixes starts the requester's queued mixes, oldest first. Waiting mixes do not count against the limit, but
 // a mix overtakes them only if it would run, so that an outage does not start the whole queue.
 func (t *transaction) startQueuedMixes(requester *studio, queued []*mixEntry) {
-	limit, runningCount := t.globals.Settings.MaxConcurrentMixCount, requester.startedCount
-	if runningCount+uint64(len(queued)) > limit {
-		runningCount = requester.countRunningMixes()
+	limit, waits := t.globals.Settings.MaxConcurrentMixCount, waitCounts{}
+	if t.HasLevel3() && requester.startedCount+uint64(len(queued)) > limit &&
+		requester.runningCount < min(limit, requester.startedCount) {
+		for _, live := range requester.liveMixes {
+			if live.studios[0] == requester {
+				waits.addMix(live)
+			}
+		}
 	}
 	for _, mix := range queued {
-		wouldRun := mix.isAvailable(0) && mix.countMembers(mix.canContribute) >= mix.computeQuorum()
-		if requester.startedCount < limit || runningCount < limit && wouldRun {
+		if requester.startedCount < limit || requester.runningCount < limit && t.wouldRun(mix, waits) {
 			t.startMix(mix)
-			if t.advanceMix(mix); mix.Status.State == apiv1.MixState_MIX_STATE_RUNNING {
-				runningCount++
-			}
+			t.advanceMix(mix)
+			waits.addMix(mix)
 		}
 	}
 }
 
-func (s *studio) countRunningMixes() (count uint64) {
-	for _, live := range s.liveMixes {
-		if live.studios[0] == s && live.Status.State == apiv1.MixState_MIX_STATE_RUNNING {
-			count++
+// wouldRun predicts whether a queued mix would run. A member pauses a mix only after its start, and ends a stall only with a
+// delivery. So from feature level 3, an online member counts as available until the limit of mixes waits for the same work.
+func (t *transaction) wouldRun(mix *mixEntry, waits waitCounts) bool {
+	if !t.HasLevel3() {
+		return mix.isAvailable(0) && mix.countMembers(mix.canContribute) >= mix.computeQuorum()
+	}
+	isAvailable := func(index int) bool {
+		return mix.studios[index].Studio.IsOnline && mix.Status.Members[index].PauseReason == "" &&
+			waits[mix.getWorkKind(index)] < t.globals.Settings.MaxConcurrentMixCount
+	}
+	return isAvailable(0) && (mix.Status.HasFinishedRounds || mix.computeQuorum() <= mix.countMembers(func(index int) bool {
+		return mix.isEligible(index) && (mix.hasDelivered(index) || isAvailable(index))
+	}))
+}
+
+// workKind is what a member may be unable to train while it trains others.
+type workKind struct {
+	member       *studio
+	model, style string
+}
+
+func (mix *mixEntry) getWorkKind(index int) workKind {
+	return workKind{mix.studios[index], mix.Spec.Request.Model, mix.Spec.Request.Cohort[index].Style}
+}
+
+// waitCounts holds the number of one requester's mixes that await each kind of work.
+type waitCounts map[workKind]uint64
+
+func (w waitCounts) addMix(mix *mixEntry) {
+	if mix.Status.State != apiv1.MixState_MIX_STATE_WAITING {
+		return
+	}
+	for index, member := range mix.Status.Members {
+		if member.IsAwaited && !member.NeedsApproval {
+			w[mix.getWorkKind(index)]++
 		}
 	}
-	return count
 }

@@ -75,7 +75,11 @@ func (mix *mixEntry) computeQuorum() uint32 {
 // assignRoles derives the quorum, each member's role and the mix's state from the slots and the studios' presence.
 func (t *transaction) assignRoles(mix *mixEntry) {
 	setField(t, mix, &mix.Status.Quorum, mix.computeQuorum())
-	isQuorumReachable := mix.countMembers(mix.canContribute) >= mix.Status.Quorum
+	lacksQuorum := mix.countMembers(mix.canContribute) < mix.Status.Quorum
+	isAwaited := func(index int) bool {
+		return mix.isParticipant(index) && !mix.canContribute(index) && (lacksQuorum || t.isRequired(mix, index))
+	}
+	isQuorumReachable := !lacksQuorum && (!t.hasRequiredMembers(mix) || mix.countMembers(isAwaited) == 0)
 	t.revokeSkips(mix)
 	for index := range mix.studios {
 		role := t.chooseRole(mix, index, isQuorumReachable)
@@ -85,7 +89,7 @@ func (t *transaction) assignRoles(mix *mixEntry) {
 			mix.Slots[index].ExpectedSinceMs = t.globals.NowMs
 		}
 		t.trackSkipping(mix, index, role == roleSkipped)
-		t.setMemberStatus(mix, index, role, !isQuorumReachable && mix.isParticipant(index) && !mix.canContribute(index))
+		t.setMemberStatus(mix, index, role, isAwaited(index))
 	}
 	t.setWaiting(mix, !isQuorumReachable)
 }
@@ -128,7 +132,14 @@ func (t *transaction) setWaiting(mix *mixEntry, isWaiting bool) {
 	if isWaiting {
 		state = apiv1.MixState_MIX_STATE_WAITING
 	}
-	setField(t, mix, &mix.Status.State, state)
+	switch {
+	case state == mix.Status.State:
+	case !isWaiting && t.HasLevel3() && mix.studios[0].runningCount >= t.globals.Settings.MaxConcurrentMixCount:
+		t.requeueMix(mix)
+	default:
+		mix.setState(state)
+		t.markChanged(mix)
+	}
 }
 
 // setField assigns a field of mix's status, and notifies the members if that changes it.

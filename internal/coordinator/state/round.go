@@ -61,7 +61,9 @@ func (t *transaction) makeTransition(mix *mixEntry) bool {
 		t.finishRounds(mix)
 		return true
 	}
-	t.assignRoles(mix)
+	if t.assignRoles(mix); mix.isQueued() {
+		return false
+	}
 	if t.markStalledMembers(mix) || t.dropAbsentMembers(mix) {
 		return true
 	}
@@ -73,6 +75,8 @@ func (t *transaction) makeTransition(mix *mixEntry) bool {
 	t.updateQuorumTime(mix, deliveredCount >= mix.Status.Quorum)
 	isOverdue := mix.HasDeadline && t.globals.NowMs >= t.computeDeadline(mix)
 	switch {
+	case deliveredCount >= mix.Status.Quorum && t.hasRequiredMembers(mix):
+		return isOverdue && t.markOverdueRequiredMembers(mix)
 	case deliveredCount >= mix.Status.Quorum && (isOverdue || mix.countRole(roleExpected) == 0):
 		if !t.admitCommit(mix) {
 			return false
@@ -159,7 +163,7 @@ func (t *transaction) awaitGenerator(mix *mixEntry) bool {
 		t.setMemberStatus(mix, index, roleNone, isWaiting && index == 0)
 	}
 	t.setWaiting(mix, isWaiting)
-	return t.dropIfAbsent(mix, 0)
+	return !mix.isQueued() && t.dropIfAbsent(mix, 0)
 }
 
 // openNextRound opens a round on the latest version, or finishes the rounds if the plan needs no more.
@@ -188,7 +192,7 @@ func (t *transaction) finishRounds(mix *mixEntry) {
 		mix.Usage.HeadsFinishedUnixMs = t.globals.LastTick.GetUnixMs()
 	}
 	t.markChanged(mix)
-	// Only a plan without a per-member phase, which has no catch-up round, can end without a member.
+	// Only a plan without a per-member phase, which has no catch-up round, can end without a member, below feature level 3.
 	for index, member := range mix.Status.Members {
 		if index > 0 && member.ContributionCount == 0 {
 			t.dropMember(mix, index, "contributed to no round")

@@ -107,3 +107,15 @@ func TestLoggedCommandAveragesABoundedNumberOfWeightsAtOnce(t *testing.T) {
 	require.EqualValues(t, 1, f.getStatus(mixes[len(mixes)-1]).Version)
 	require.LessOrEqual(t, store.maxCount.Load(), int32(8))
 }
+
+func TestSealedMixNeedsABudgetForItsHeads(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.requireApplied(newRaiseLevel(3))
+	f.registerLargeModel(apiv1.TensorKind_TENSOR_KIND_PER_MEMBER, 100_000)
+	command := newCreate("sealed", "a", "b")
+	request := command.GetCreateMix()
+	request.Model, request.HeadKey, request.BudgetBytes = "large", []byte{1}, 25_000
+	f.requireRefused(command, apiv1.RefusalCode_REFUSAL_CODE_INVALID_REQUEST)
+	request.BudgetBytes = 25_200
+	f.requireApplied(command)
+}

@@ -43,10 +43,7 @@ func (mix *mixEntry) estimateRemainingUs(record *statepb.MemberRecord) uint64 {
 // those: they arrive a second late, and all mixes would meanwhile recall the same studio.
 func (s *studio) estimateLoadUs() uint64 {
 	loadUs := 1000 * uint64(s.Studio.BacklogMs)
-	for _, mix := range s.liveMixes {
-		if mix.Status.State != apiv1.MixState_MIX_STATE_RUNNING {
-			continue
-		}
+	for _, mix := range s.runningMixes {
 		if record := mix.getMemberRecord(slices.Index(mix.studios, s)); record != nil && record.SkippingSinceVersion == nil {
 			loadUs += mix.estimateRemainingUs(record)
 		} else {

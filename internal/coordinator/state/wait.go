@@ -25,6 +25,28 @@ func (mix *mixEntry) isDispensable(index int) bool {
 	return mix.Status.Members[index].ContributionCount > 0 || mix.Status.Version+1 < mix.layout.GetRoundCount()
 }
 
+// isRequired reports whether the open round cannot commit without the member. From feature level 3, that holds in the last
+// round of a plan without a per-member phase, for a member that has contributed nothing and would otherwise be dropped.
+func (t *transaction) isRequired(mix *mixEntry, index int) bool {
+	return t.HasLevel3() && !mix.layout.HasRows() && mix.isParticipant(index) &&
+		!mix.hasDelivered(index) && !mix.isDispensable(index)
+}
+
+func (t *transaction) hasRequiredMembers(mix *mixEntry) bool {
+	return !mix.layout.HasRows() && mix.countMembers(func(index int) bool { return t.isRequired(mix, index) }) > 0
+}
+
+// markOverdueRequiredMembers reports whether it found one. The round keeps its quorum of deltas, and awaits such a member.
+func (t *transaction) markOverdueRequiredMembers(mix *mixEntry) (hasMarked bool) {
+	for index, record := range mix.MemberRecords {
+		if t.isRequired(mix, index) && mix.isDeliveryDue(index) {
+			record.IsOverdue, hasMarked = true, true
+			t.markDirty(mix)
+		}
+	}
+	return hasMarked
+}
+
 func (t *transaction) updateQuorumTime(mix *mixEntry, hasQuorum bool) {
 	if t.hasLevel2() && hasQuorum != (mix.QuorumMs != nil) {
 		if mix.QuorumMs = nil; hasQuorum {

@@ -14,9 +14,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-// maxPayloadBytes keeps a delta with its TLS and HTTP/2 framing under the largest budget.
-const maxPayloadBytes = apiv1.MaxBudgetBytes - 4000
-
 // deliverPayload computes the delta or the final head that key identifies, unless it is stored, and uploads it to every round
 // that asks for it. It computes it again if pairs that shaped it have been deleted.
 func (m *liveMix) deliverPayload(ctx context.Context, key workKey, job *scheduler.Job) error {
@@ -159,7 +156,7 @@ func (m *liveMix) buildTask(key workKey, localState []byte, isPreview bool) *api
 // encodePayload is the only path from a trainer's output to an upload.
 // It takes the manifest's tensors and a head's status bit, and nothing else.
 func (m *liveMix) encodePayload(result *compute.Result, residual []float32) (encoded model.Delta, err error) {
-	budgetBytes := min(int(m.spec.GetRequest().GetBudgetBytes()), maxPayloadBytes)
+	budgetBytes := min(int(m.spec.GetRequest().GetBudgetBytes()), model.MaxPayloadBytes)
 	if task := result.Task.GetRound(); task != nil {
 		base := task.GetShared()
 		if m.plan.IsPerMember(task.GetPhase()) {

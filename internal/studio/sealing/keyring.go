@@ -30,7 +30,7 @@ import (
 
 const (
 	// OverheadBytes bounds what SealHead adds: an encapsulated key of 32 bytes, a tag of 16, and the head's frame.
-	OverheadBytes = 64
+	OverheadBytes = model.SealingOverheadBytes
 
 	keyringFormatVersion = 1
 	secretBytes          = 32

@@ -35,6 +35,8 @@ type Command struct {
 	DeltaNorm uint64 `protobuf:"varint,29,opt,name=delta_norm,json=deltaNorm,proto3" json:"delta_norm,omitempty"`
 	// The administrator who sent the command, for the audit trail.
 	Administrator string `protobuf:"bytes,40,opt,name=administrator,proto3" json:"administrator,omitempty"`
+	// From feature level 3, the command is refused if one with a higher epoch of the same client has been applied.
+	Epoch *ClientEpoch `protobuf:"bytes,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Upload
@@ -63,6 +65,7 @@ type Command struct {
 	//	*Command_PauseMixes
 	//	*Command_DeleteMix
 	//	*Command_SetRevocationList
+	//	*Command_ModelPiece
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -131,6 +134,13 @@ func (x *Command) GetAdministrator() string {
 		return x.Administrator
 	}
 	return ""
+}
+
+func (x *Command) GetEpoch() *ClientEpoch {
+	if x != nil {
+		return x.Epoch
+	}
+	return nil
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -374,6 +384,15 @@ func (x *Command) GetSetRevocationList() *RevocationList {
 	return nil
 }
 
+func (x *Command) GetModelPiece() *ModelPiece {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ModelPiece); ok {
+			return x.ModelPiece
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -484,6 +503,11 @@ type Command_SetRevocationList struct {
 	SetRevocationList *RevocationList `protobuf:"bytes,41,opt,name=set_revocation_list,json=setRevocationList,proto3,oneof"`
 }
 
+type Command_ModelPiece struct {
+	// Feature level 3.
+	ModelPiece *ModelPiece `protobuf:"bytes,51,opt,name=model_piece,json=modelPiece,proto3,oneof"`
+}
+
 func (*Command_Upload) isCommand_Operation() {}
 
 func (*Command_Claim) isCommand_Operation() {}
@@ -535,6 +559,8 @@ func (*Command_PauseMixes) isCommand_Operation() {}
 func (*Command_DeleteMix) isCommand_Operation() {}
 
 func (*Command_SetRevocationList) isCommand_Operation() {}
+
+func (*Command_ModelPiece) isCommand_Operation() {}
 
 // Upload is a delta that the proposing node has validated against header.phase of the mix's model.
 type Upload struct {
@@ -1271,18 +1297,142 @@ func (x *RevocationList) GetSubject() string {
 	return ""
 }
 
+// ClientEpoch orders the attempts of one client. The client raises the number whenever an attempt ends without an answer.
+type ClientEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientEpoch) Reset() {
+	*x = ClientEpoch{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientEpoch) ProtoMessage() {}
+
+func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientEpoch.ProtoReflect.Descriptor instead.
+func (*ClientEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ClientEpoch) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *ClientEpoch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// ModelPiece is a part of an encoded sketchmix.v1.Model. The pieces are stored in order, and the last registers the model.
+type ModelPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the whole encoding.
+	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Index         uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast        bool   `protobuf:"varint,4,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModelPiece) Reset() {
+	*x = ModelPiece{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModelPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModelPiece) ProtoMessage() {}
+
+func (x *ModelPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModelPiece.ProtoReflect.Descriptor instead.
+func (*ModelPiece) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ModelPiece) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ModelPiece) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ModelPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ModelPiece) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xbd\x0e\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xb7\x0f\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
 	"\binstance\x18\x17 \x01(\x06R\binstance\x12\x1d\n" +
 	"\n" +
 	"delta_norm\x18\x1d \x01(\x04R\tdeltaNorm\x12$\n" +
-	"\radministrator\x18( \x01(\tR\radministrator\x124\n" +
+	"\radministrator\x18( \x01(\tR\radministrator\x125\n" +
+	"\x05epoch\x182 \x01(\v2\x1f.sketchmix.state.v1.ClientEpochR\x05epoch\x124\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1a.sketchmix.state.v1.UploadH\x00R\x06upload\x12+\n" +
 	"\x05claim\x18\x03 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\x05claim\x12:\n" +
 	"\rrelease_claim\x18\x04 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\freleaseClaim\x12(\n" +
@@ -1318,7 +1468,9 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"pauseMixes\x12;\n" +
 	"\n" +
 	"delete_mix\x18\x1e \x01(\v2\x1a.sketchmix.v1.MixReferenceH\x00R\tdeleteMix\x12T\n" +
-	"\x13set_revocation_list\x18) \x01(\v2\".sketchmix.state.v1.RevocationListH\x00R\x11setRevocationListB\v\n" +
+	"\x13set_revocation_list\x18) \x01(\v2\".sketchmix.state.v1.RevocationListH\x00R\x11setRevocationList\x12A\n" +
+	"\vmodel_piece\x183 \x01(\v2\x1e.sketchmix.state.v1.ModelPieceH\x00R\n" +
+	"modelPieceB\v\n" +
 	"\toperationB\x10\n" +
 	"\x0e_base_revisionJ\x04\b\r\x10\x0e\"m\n" +
 	"\x06Upload\x121\n" +
@@ -1371,7 +1523,16 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vsigned_list\x18\x02 \x01(\fR\n" +
 	"signedList\x12\x18\n" +
-	"\asubject\x18\x03 \x01(\tR\asubjectBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"\asubject\x18\x03 \x01(\tR\asubject\";\n" +
+	"\vClientEpoch\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"g\n" +
+	"\n" +
+	"ModelPiece\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x04 \x01(\bR\x06isLastBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_command_proto_rawDescOnce sync.Once
@@ -1385,7 +1546,7 @@ func file_internal_coordinator_state_statepb_command_proto_rawDescGZIP() []byte 
 	return file_internal_coordinator_state_statepb_command_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*Command)(nil),               // 0: sketchmix.state.v1.Command
 	(*Upload)(nil),                // 1: sketchmix.state.v1.Upload
@@ -1401,55 +1562,59 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*RetireModel)(nil),           // 11: sketchmix.state.v1.RetireModel
 	(*ClaimInstance)(nil),         // 12: sketchmix.state.v1.ClaimInstance
 	(*RevocationList)(nil),        // 13: sketchmix.state.v1.RevocationList
-	(*v1.Offer)(nil),              // 14: sketchmix.v1.Offer
-	(*v1.Skip)(nil),               // 15: sketchmix.v1.Skip
-	(*v1.MixRequest)(nil),         // 16: sketchmix.v1.MixRequest
-	(*v1.MixReference)(nil),       // 17: sketchmix.v1.MixReference
-	(*v1.DropMembersRequest)(nil), // 18: sketchmix.v1.DropMembersRequest
-	(*v1.CompleteMixRequest)(nil), // 19: sketchmix.v1.CompleteMixRequest
-	(*v1.SetSharingRequest)(nil),  // 20: sketchmix.v1.SetSharingRequest
-	(*v1.Model)(nil),              // 21: sketchmix.v1.Model
-	(*v1.Settings)(nil),           // 22: sketchmix.v1.Settings
-	(*v1.StudioProfile)(nil),      // 23: sketchmix.v1.StudioProfile
-	(*v1.PauseMixesRequest)(nil),  // 24: sketchmix.v1.PauseMixesRequest
-	(*v1.DeltaHeader)(nil),        // 25: sketchmix.v1.DeltaHeader
-	(*v1.Sharing)(nil),            // 26: sketchmix.v1.Sharing
+	(*ClientEpoch)(nil),           // 14: sketchmix.state.v1.ClientEpoch
+	(*ModelPiece)(nil),            // 15: sketchmix.state.v1.ModelPiece
+	(*v1.Offer)(nil),              // 16: sketchmix.v1.Offer
+	(*v1.Skip)(nil),               // 17: sketchmix.v1.Skip
+	(*v1.MixRequest)(nil),         // 18: sketchmix.v1.MixRequest
+	(*v1.MixReference)(nil),       // 19: sketchmix.v1.MixReference
+	(*v1.DropMembersRequest)(nil), // 20: sketchmix.v1.DropMembersRequest
+	(*v1.CompleteMixRequest)(nil), // 21: sketchmix.v1.CompleteMixRequest
+	(*v1.SetSharingRequest)(nil),  // 22: sketchmix.v1.SetSharingRequest
+	(*v1.Model)(nil),              // 23: sketchmix.v1.Model
+	(*v1.Settings)(nil),           // 24: sketchmix.v1.Settings
+	(*v1.StudioProfile)(nil),      // 25: sketchmix.v1.StudioProfile
+	(*v1.PauseMixesRequest)(nil),  // 26: sketchmix.v1.PauseMixesRequest
+	(*v1.DeltaHeader)(nil),        // 27: sketchmix.v1.DeltaHeader
+	(*v1.Sharing)(nil),            // 28: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
-	1,  // 0: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
-	14, // 1: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
-	14, // 2: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
-	15, // 3: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
-	2,  // 4: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
-	3,  // 5: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
-	16, // 6: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
-	17, // 7: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
-	18, // 8: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
-	17, // 9: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
-	19, // 10: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
-	20, // 11: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
-	5,  // 12: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
-	6,  // 13: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
-	7,  // 14: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
-	8,  // 15: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
-	21, // 16: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
-	22, // 17: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
-	9,  // 18: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
-	10, // 19: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
-	11, // 20: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
-	12, // 21: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
-	23, // 22: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
-	24, // 23: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
-	17, // 24: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
-	13, // 25: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
-	25, // 26: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
-	4,  // 27: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	26, // 28: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
+	1,  // 1: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
+	16, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
+	16, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
+	17, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
+	2,  // 5: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
+	3,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
+	18, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
+	19, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
+	20, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
+	19, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
+	21, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
+	22, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
+	5,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
+	6,  // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
+	7,  // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
+	8,  // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
+	23, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
+	24, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
+	9,  // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	10, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
+	11, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
+	12, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
+	25, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
+	26, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
+	19, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
+	13, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
+	15, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
+	27, // 28: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	4,  // 29: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	28, // 30: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -1484,6 +1649,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_PauseMixes)(nil),
 		(*Command_DeleteMix)(nil),
 		(*Command_SetRevocationList)(nil),
+		(*Command_ModelPiece)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}
@@ -1493,7 +1659,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_command_proto_rawDesc), len(file_internal_coordinator_state_statepb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

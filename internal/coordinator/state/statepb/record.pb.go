@@ -53,8 +53,10 @@ type Globals struct {
 	IsErasingUnsealedRows bool `protobuf:"varint,17,opt,name=is_erasing_unsealed_rows,json=isErasingUnsealedRows,proto3" json:"is_erasing_unsealed_rows,omitempty"`
 	// The number of times that such erasures have finished. Each time, the nodes replace their backups.
 	UnsealedErasureCount uint64 `protobuf:"varint,18,opt,name=unsealed_erasure_count,json=unsealedErasureCount,proto3" json:"unsealed_erasure_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The models whose last piece has not arrived. Feature level 3.
+	PartialModels []*PartialModel `protobuf:"bytes,30,rep,name=partial_models,json=partialModels,proto3" json:"partial_models,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Globals) Reset() {
@@ -213,6 +215,13 @@ func (x *Globals) GetUnsealedErasureCount() uint64 {
 	return 0
 }
 
+func (x *Globals) GetPartialModels() []*PartialModel {
+	if x != nil {
+		return x.PartialModels
+	}
+	return nil
+}
+
 // Erasure is the progress of deleting a removed studio's rows from the mixes in (after_mix, last_mix].
 type Erasure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -274,6 +283,66 @@ func (x *Erasure) GetLastMix() uint64 {
 	return 0
 }
 
+type PartialModel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	PieceCount    uint32                 `protobuf:"varint,2,opt,name=piece_count,json=pieceCount,proto3" json:"piece_count,omitempty"`
+	LastPieceMs   uint64                 `protobuf:"varint,3,opt,name=last_piece_ms,json=lastPieceMs,proto3" json:"last_piece_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartialModel) Reset() {
+	*x = PartialModel{}
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartialModel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartialModel) ProtoMessage() {}
+
+func (x *PartialModel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartialModel.ProtoReflect.Descriptor instead.
+func (*PartialModel) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PartialModel) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *PartialModel) GetPieceCount() uint32 {
+	if x != nil {
+		return x.PieceCount
+	}
+	return 0
+}
+
+func (x *PartialModel) GetLastPieceMs() uint64 {
+	if x != nil {
+		return x.LastPieceMs
+	}
+	return 0
+}
+
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -284,7 +353,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[2]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +365,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[2]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +378,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeRecord) GetName() string {
@@ -342,14 +411,16 @@ type StudioRecord struct {
 	// See Command.base_revision. It also increases when the studio leaves.
 	AdministrationRevision uint64 `protobuf:"varint,8,opt,name=administration_revision,json=administrationRevision,proto3" json:"administration_revision,omitempty"`
 	// The agent process that acts as the studio, or 0.
-	Instance      uint64 `protobuf:"fixed64,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	Instance uint64 `protobuf:"fixed64,9,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The highest epochs of the studio's latest clients, oldest first. Feature level 3.
+	Epochs        []*ClientEpoch `protobuf:"bytes,20,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StudioRecord) Reset() {
 	*x = StudioRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[3]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +432,7 @@ func (x *StudioRecord) String() string {
 func (*StudioRecord) ProtoMessage() {}
 
 func (x *StudioRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[3]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +445,7 @@ func (x *StudioRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StudioRecord.ProtoReflect.Descriptor instead.
 func (*StudioRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StudioRecord) GetStudio() *v1.Studio {
@@ -440,6 +511,13 @@ func (x *StudioRecord) GetInstance() uint64 {
 	return 0
 }
 
+func (x *StudioRecord) GetEpochs() []*ClientEpoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 type MixRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Spec   *v1.MixSpec            `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -473,7 +551,7 @@ type MixRecord struct {
 
 func (x *MixRecord) Reset() {
 	*x = MixRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +563,7 @@ func (x *MixRecord) String() string {
 func (*MixRecord) ProtoMessage() {}
 
 func (x *MixRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +576,7 @@ func (x *MixRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MixRecord.ProtoReflect.Descriptor instead.
 func (*MixRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MixRecord) GetSpec() *v1.MixSpec {
@@ -625,7 +703,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +715,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +728,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberRecord) GetAbsentMs() uint64 {
@@ -731,7 +809,7 @@ type HeadRecord struct {
 
 func (x *HeadRecord) Reset() {
 	*x = HeadRecord{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +821,7 @@ func (x *HeadRecord) String() string {
 func (*HeadRecord) ProtoMessage() {}
 
 func (x *HeadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +834,7 @@ func (x *HeadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRecord.ProtoReflect.Descriptor instead.
 func (*HeadRecord) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeadRecord) GetPendingDigest() []byte {
@@ -799,7 +877,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +889,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +902,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Slot) GetDigest() []byte {
@@ -881,7 +959,7 @@ type StateHash struct {
 
 func (x *StateHash) Reset() {
 	*x = StateHash{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +971,7 @@ func (x *StateHash) String() string {
 func (*StateHash) ProtoMessage() {}
 
 func (x *StateHash) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +984,7 @@ func (x *StateHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateHash.ProtoReflect.Descriptor instead.
 func (*StateHash) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateHash) GetTickCount() uint64 {
@@ -935,7 +1013,7 @@ type NodeAnnouncement struct {
 
 func (x *NodeAnnouncement) Reset() {
 	*x = NodeAnnouncement{}
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1025,7 @@ func (x *NodeAnnouncement) String() string {
 func (*NodeAnnouncement) ProtoMessage() {}
 
 func (x *NodeAnnouncement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1038,7 @@ func (x *NodeAnnouncement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAnnouncement.ProtoReflect.Descriptor instead.
 func (*NodeAnnouncement) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeAnnouncement) GetSupportedLevel() uint32 {
@@ -981,7 +1059,7 @@ var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescri
 
 const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\n" +
-	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xa3\x06\n" +
+	"/internal/coordinator/state/statepb/record.proto\x12\x12sketchmix.state.v1\x1a\x10api/v1/mix.proto\x1a\x13api/v1/studio.proto\x1a0internal/coordinator/state/statepb/command.proto\"\xec\x06\n" +
 	"\aGlobals\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\bsettings\x18\x02 \x01(\v2\x16.sketchmix.v1.SettingsR\bsettings\x12&\n" +
@@ -1003,15 +1081,21 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\berasures\x18\x0f \x03(\v2\x1b.sketchmix.state.v1.ErasureR\berasures\x12(\n" +
 	"\x10last_indexed_mix\x18\x10 \x01(\x04R\x0elastIndexedMix\x127\n" +
 	"\x18is_erasing_unsealed_rows\x18\x11 \x01(\bR\x15isErasingUnsealedRows\x124\n" +
-	"\x16unsealed_erasure_count\x18\x12 \x01(\x04R\x14unsealedErasureCount\"Y\n" +
+	"\x16unsealed_erasure_count\x18\x12 \x01(\x04R\x14unsealedErasureCount\x12G\n" +
+	"\x0epartial_models\x18\x1e \x03(\v2 .sketchmix.state.v1.PartialModelR\rpartialModels\"Y\n" +
 	"\aErasure\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1b\n" +
 	"\tafter_mix\x18\x02 \x01(\x04R\bafterMix\x12\x19\n" +
-	"\blast_mix\x18\x03 \x01(\x04R\alastMix\"D\n" +
+	"\blast_mix\x18\x03 \x01(\x04R\alastMix\"k\n" +
+	"\fPartialModel\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
+	"\vpiece_count\x18\x02 \x01(\rR\n" +
+	"pieceCount\x12\"\n" +
+	"\rlast_piece_ms\x18\x03 \x01(\x04R\vlastPieceMs\"D\n" +
 	"\n" +
 	"NodeRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
-	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xab\x03\n" +
+	"\rlast_heard_ms\x18\x02 \x01(\x04R\vlastHeardMs\"\xe4\x03\n" +
 	"\fStudioRecord\x12,\n" +
 	"\x06studio\x18\x01 \x01(\v2\x14.sketchmix.v1.StudioR\x06studio\x12:\n" +
 	"\n" +
@@ -1023,7 +1107,8 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\x17removed_key_fingerprint\x18\x06 \x01(\fR\x15removedKeyFingerprint\x12#\n" +
 	"\rstyle_holders\x18\a \x03(\tR\fstyleHolders\x127\n" +
 	"\x17administration_revision\x18\b \x01(\x04R\x16administrationRevision\x12\x1a\n" +
-	"\binstance\x18\t \x01(\x06R\binstance\"\xdd\x04\n" +
+	"\binstance\x18\t \x01(\x06R\binstance\x127\n" +
+	"\x06epochs\x18\x14 \x03(\v2\x1f.sketchmix.state.v1.ClientEpochR\x06epochs\"\xdd\x04\n" +
 	"\tMixRecord\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12.\n" +
@@ -1090,46 +1175,50 @@ func file_internal_coordinator_state_statepb_record_proto_rawDescGZIP() []byte {
 	return file_internal_coordinator_state_statepb_record_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_coordinator_state_statepb_record_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_coordinator_state_statepb_record_proto_goTypes = []any{
 	(*Globals)(nil),          // 0: sketchmix.state.v1.Globals
 	(*Erasure)(nil),          // 1: sketchmix.state.v1.Erasure
-	(*NodeRecord)(nil),       // 2: sketchmix.state.v1.NodeRecord
-	(*StudioRecord)(nil),     // 3: sketchmix.state.v1.StudioRecord
-	(*MixRecord)(nil),        // 4: sketchmix.state.v1.MixRecord
-	(*MemberRecord)(nil),     // 5: sketchmix.state.v1.MemberRecord
-	(*HeadRecord)(nil),       // 6: sketchmix.state.v1.HeadRecord
-	(*Slot)(nil),             // 7: sketchmix.state.v1.Slot
-	(*StateHash)(nil),        // 8: sketchmix.state.v1.StateHash
-	(*NodeAnnouncement)(nil), // 9: sketchmix.state.v1.NodeAnnouncement
-	(*v1.Settings)(nil),      // 10: sketchmix.v1.Settings
-	(*Tick)(nil),             // 11: sketchmix.state.v1.Tick
-	(*v1.Studio)(nil),        // 12: sketchmix.v1.Studio
-	(*Invite)(nil),           // 13: sketchmix.state.v1.Invite
-	(*v1.MixSpec)(nil),       // 14: sketchmix.v1.MixSpec
-	(*v1.MixStatus)(nil),     // 15: sketchmix.v1.MixStatus
-	(*v1.MixUsage)(nil),      // 16: sketchmix.v1.MixUsage
+	(*PartialModel)(nil),     // 2: sketchmix.state.v1.PartialModel
+	(*NodeRecord)(nil),       // 3: sketchmix.state.v1.NodeRecord
+	(*StudioRecord)(nil),     // 4: sketchmix.state.v1.StudioRecord
+	(*MixRecord)(nil),        // 5: sketchmix.state.v1.MixRecord
+	(*MemberRecord)(nil),     // 6: sketchmix.state.v1.MemberRecord
+	(*HeadRecord)(nil),       // 7: sketchmix.state.v1.HeadRecord
+	(*Slot)(nil),             // 8: sketchmix.state.v1.Slot
+	(*StateHash)(nil),        // 9: sketchmix.state.v1.StateHash
+	(*NodeAnnouncement)(nil), // 10: sketchmix.state.v1.NodeAnnouncement
+	(*v1.Settings)(nil),      // 11: sketchmix.v1.Settings
+	(*Tick)(nil),             // 12: sketchmix.state.v1.Tick
+	(*v1.Studio)(nil),        // 13: sketchmix.v1.Studio
+	(*Invite)(nil),           // 14: sketchmix.state.v1.Invite
+	(*ClientEpoch)(nil),      // 15: sketchmix.state.v1.ClientEpoch
+	(*v1.MixSpec)(nil),       // 16: sketchmix.v1.MixSpec
+	(*v1.MixStatus)(nil),     // 17: sketchmix.v1.MixStatus
+	(*v1.MixUsage)(nil),      // 18: sketchmix.v1.MixUsage
 }
 var file_internal_coordinator_state_statepb_record_proto_depIdxs = []int32{
-	10, // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
-	11, // 1: sketchmix.state.v1.Globals.last_tick:type_name -> sketchmix.state.v1.Tick
-	2,  // 2: sketchmix.state.v1.Globals.nodes:type_name -> sketchmix.state.v1.NodeRecord
-	8,  // 3: sketchmix.state.v1.Globals.state_hash:type_name -> sketchmix.state.v1.StateHash
+	11, // 0: sketchmix.state.v1.Globals.settings:type_name -> sketchmix.v1.Settings
+	12, // 1: sketchmix.state.v1.Globals.last_tick:type_name -> sketchmix.state.v1.Tick
+	3,  // 2: sketchmix.state.v1.Globals.nodes:type_name -> sketchmix.state.v1.NodeRecord
+	9,  // 3: sketchmix.state.v1.Globals.state_hash:type_name -> sketchmix.state.v1.StateHash
 	1,  // 4: sketchmix.state.v1.Globals.erasures:type_name -> sketchmix.state.v1.Erasure
-	12, // 5: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
-	13, // 6: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
-	14, // 7: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
-	15, // 8: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
-	7,  // 9: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
-	5,  // 10: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
-	16, // 11: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
-	6,  // 12: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
-	8,  // 13: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 5: sketchmix.state.v1.Globals.partial_models:type_name -> sketchmix.state.v1.PartialModel
+	13, // 6: sketchmix.state.v1.StudioRecord.studio:type_name -> sketchmix.v1.Studio
+	14, // 7: sketchmix.state.v1.StudioRecord.invitation:type_name -> sketchmix.state.v1.Invite
+	15, // 8: sketchmix.state.v1.StudioRecord.epochs:type_name -> sketchmix.state.v1.ClientEpoch
+	16, // 9: sketchmix.state.v1.MixRecord.spec:type_name -> sketchmix.v1.MixSpec
+	17, // 10: sketchmix.state.v1.MixRecord.status:type_name -> sketchmix.v1.MixStatus
+	8,  // 11: sketchmix.state.v1.MixRecord.slots:type_name -> sketchmix.state.v1.Slot
+	6,  // 12: sketchmix.state.v1.MixRecord.member_records:type_name -> sketchmix.state.v1.MemberRecord
+	18, // 13: sketchmix.state.v1.MixRecord.usage:type_name -> sketchmix.v1.MixUsage
+	7,  // 14: sketchmix.state.v1.MemberRecord.head:type_name -> sketchmix.state.v1.HeadRecord
+	9,  // 15: sketchmix.state.v1.NodeAnnouncement.state_hash:type_name -> sketchmix.state.v1.StateHash
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_record_proto_init() }
@@ -1138,15 +1227,15 @@ func file_internal_coordinator_state_statepb_record_proto_init() {
 		return
 	}
 	file_internal_coordinator_state_statepb_command_proto_init()
-	file_internal_coordinator_state_statepb_record_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_record_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_record_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_record_proto_rawDesc), len(file_internal_coordinator_state_statepb_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
