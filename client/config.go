@@ -32,6 +32,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnAddressesChanged, if set, receives the node addresses whenever they change, so that they can be stored.
 	OnAddressesChanged func([]string)
+	// OnUploadProgress, if set, receives the size of each part of a large payload before that part is written.
+	OnUploadProgress func(header *apiv1.DeltaHeader, sizeBytes int)
 	// MaxUplinkBytesPerSecond caps the bytes written to the network. 0 means no cap.
 	MaxUplinkBytesPerSecond int
 	// Instances, if set, makes this client the only agent that acts as the studio. The first value is random, not 0, and new

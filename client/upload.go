@@ -130,6 +130,9 @@ func (s *bodySender) waitForMessage(ctx context.Context) (rpc.Message, error) {
 	}
 	chunk := s.payload[s.sentBytes:min(s.sentBytes+chunkBytes, len(s.payload))]
 	s.sentBytes += len(chunk)
+	if reportProgress := s.client.config.OnUploadProgress; reportProgress != nil {
+		reportProgress(s.offer.GetHeader(), len(chunk))
+	}
 	return &apiv1.UploadDeltaRequest{Chunk: chunk}, nil
 }
 

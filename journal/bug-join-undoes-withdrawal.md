@@ -7,6 +7,8 @@ consent/02 = operator/10 = consent/21 = consent/16. Found by an independent test
 - **Cause.** With a new key, the join replaced the home's consent by the coordinator's.
 - **Fix.** It takes what both allow. Only the default style's list, which the command states, and the owner's pending choices are
   exempt.
+- **The same mistake.** A restore after a join into a new home ignored the backup's consent, which may be the only copy of a
+  restriction. It now takes the intersection too (`TestRestoreAfterAJoinKeepsTheBackupsRestrictions`).
 - **Failed attempt.** Importing the consent package from `enrollment` broke the rule that the coordinator's packages import
   nothing of a studio, so the command passes the merge function.
 - **Test.** `TestJoiningAgainKeepsTheRestrictionsThatTheCoordinatorLacks`, `TestEnrollmentKeepsOnlyPendingChoicesOfNamedStyles`.

@@ -670,8 +670,9 @@ type StyleHolder struct {
 	Style  string                 `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
 	// The most that it received in any mix.
 	Disclosure Disclosure `protobuf:"varint,3,opt,name=disclosure,proto3,enum=sketchmix.v1.Disclosure" json:"disclosure,omitempty"`
-	MixCount   uint32     `protobuf:"varint,4,opt,name=mix_count,json=mixCount,proto3" json:"mix_count,omitempty"`
-	// When the latest of those mixes was requested.
+	// The mixes in which it received that much.
+	MixCount uint32 `protobuf:"varint,4,opt,name=mix_count,json=mixCount,proto3" json:"mix_count,omitempty"`
+	// When that was sent in the latest of those mixes. Without a record of it, when that mix ended or else was requested.
 	LatestUnixMs  int64 `protobuf:"varint,5,opt,name=latest_unix_ms,json=latestUnixMs,proto3" json:"latest_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1151,7 +1152,9 @@ type LedgerEntry struct {
 	Tensors   []string               `protobuf:"bytes,4,rep,name=tensors,proto3" json:"tensors,omitempty"`
 	SizeBytes uint64                 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// SHA-256 of the payload, as in the round's receipt.
-	Digest        []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The upload was aborted. size_bytes is the part that was sent, and digest is that of the whole payload.
+	IsPartial     bool `protobuf:"varint,7,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1229,13 @@ func (x *LedgerEntry) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *LedgerEntry) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 type CreateBackupRequest struct {
@@ -1400,7 +1410,7 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x11ReadLedgerRequest\x12\"\n" +
 	"\rsince_unix_ms\x18\x01 \x01(\x03R\vsinceUnixMs\"I\n" +
 	"\x12ReadLedgerResponse\x123\n" +
-	"\aentries\x18\x01 \x03(\v2\x19.sketchmix.v1.LedgerEntryR\aentries\"\x9f\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.sketchmix.v1.LedgerEntryR\aentries\"\xbe\x01\n" +
 	"\vLedgerEntry\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x10\n" +
 	"\x03mix\x18\x02 \x01(\x04R\x03mix\x12\x14\n" +
@@ -1408,7 +1418,9 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\atensors\x18\x04 \x03(\tR\atensors\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\x15\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\a \x01(\bR\tisPartial\"\x15\n" +
 	"\x13CreateBackupRequest\"?\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1c\n" +

@@ -509,9 +509,13 @@ type LocalMix struct {
 	NeedsApproval bool `protobuf:"varint,16,opt,name=needs_approval,json=needsApproval,proto3" json:"needs_approval,omitempty"`
 	// Where an ended mix's time went, such as "took 9s: rounds 6s, heads 1s, generator 2s". Only GetMix fills it, if the
 	// coordinator is reachable.
-	Timing        string `protobuf:"bytes,17,opt,name=timing,proto3" json:"timing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timing string `protobuf:"bytes,17,opt,name=timing,proto3" json:"timing,omitempty"`
+	// The mix was deleted. Only ListUses and a list with includes_foreign show such a mix.
+	IsDeleted bool `protobuf:"varint,18,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// The agent cannot tell all the pairs that shaped its uploads, as after a restore. ListUses then lists the mix for any pair.
+	HasUnknownPairs bool `protobuf:"varint,19,opt,name=has_unknown_pairs,json=hasUnknownPairs,proto3" json:"has_unknown_pairs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LocalMix) Reset() {
@@ -661,6 +665,20 @@ func (x *LocalMix) GetTiming() string {
 		return x.Timing
 	}
 	return ""
+}
+
+func (x *LocalMix) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *LocalMix) GetHasUnknownPairs() bool {
+	if x != nil {
+		return x.HasUnknownPairs
+	}
+	return false
 }
 
 // MixStyle is one style of a mix.
@@ -906,7 +924,8 @@ func (x *GeneratorStyle) GetQualityProblem() string {
 
 type ListLocalMixesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Also list the mixes that other studios requested, which use this studio's style. Requires the role OWNER.
+	// Also list the mixes that other studios requested, which use this studio's style, and without a scope the deleted ones for
+	// which something was sent. Requires the role OWNER.
 	IncludesForeign bool `protobuf:"varint,1,opt,name=includes_foreign,json=includesForeign,proto3" json:"includes_foreign,omitempty"`
 	// Words that each occur in the ID, the title, the designer, the model or a style, ignoring case and accents.
 	// '#' and a number selects that mix.
@@ -1733,7 +1752,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\fStudioWeight\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05style\x18\x03 \x01(\tR\x05style\"\x9f\x05\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\xea\x05\n" +
 	"\bLocalMix\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -1756,7 +1775,10 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"disclosure\x12\x1b\n" +
 	"\tis_vetoed\x18\x0f \x01(\bR\bisVetoed\x12%\n" +
 	"\x0eneeds_approval\x18\x10 \x01(\bR\rneedsApproval\x12\x16\n" +
-	"\x06timing\x18\x11 \x01(\tR\x06timingB\t\n" +
+	"\x06timing\x18\x11 \x01(\tR\x06timing\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x12 \x01(\bR\tisDeleted\x12*\n" +
+	"\x11has_unknown_pairs\x18\x13 \x01(\bR\x0fhasUnknownPairsB\t\n" +
 	"\a_eta_ms\"\x8d\x01\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +

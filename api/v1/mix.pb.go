@@ -755,7 +755,9 @@ type MixUsage struct {
 	// By member index: the bytes of all accepted deltas and heads.
 	AcceptedBytes []uint64 `protobuf:"varint,4,rep,packed,name=accepted_bytes,json=acceptedBytes,proto3" json:"accepted_bytes,omitempty"`
 	// By member index: the largest CPU time that the member has reported for the mix.
-	ComputeMs     []uint64 `protobuf:"varint,5,rep,packed,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
+	ComputeMs []uint64 `protobuf:"varint,5,rep,packed,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
+	// The indexes of the members of a sealed mix that have stored a preview or have a committed final head.
+	HeadMembers   []uint32 `protobuf:"varint,6,rep,packed,name=head_members,json=headMembers,proto3" json:"head_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +823,13 @@ func (x *MixUsage) GetAcceptedBytes() []uint64 {
 func (x *MixUsage) GetComputeMs() []uint64 {
 	if x != nil {
 		return x.ComputeMs
+	}
+	return nil
+}
+
+func (x *MixUsage) GetHeadMembers() []uint32 {
+	if x != nil {
+		return x.HeadMembers
 	}
 	return nil
 }
@@ -1288,14 +1297,15 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x03Mix\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.sketchmix.v1.MixSpecR\x04spec\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sketchmix.v1.MixStatusR\x06status\x12,\n" +
-	"\x05usage\x18\x03 \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\"\xe4\x01\n" +
+	"\x05usage\x18\x03 \x01(\v2\x16.sketchmix.v1.MixUsageR\x05usage\"\x87\x02\n" +
 	"\bMixUsage\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x125\n" +
 	"\x17rounds_finished_unix_ms\x18\x02 \x01(\x03R\x14roundsFinishedUnixMs\x123\n" +
 	"\x16heads_finished_unix_ms\x18\x03 \x01(\x03R\x13headsFinishedUnixMs\x12%\n" +
 	"\x0eaccepted_bytes\x18\x04 \x03(\x04R\racceptedBytes\x12\x1d\n" +
 	"\n" +
-	"compute_ms\x18\x05 \x03(\x04R\tcomputeMs\"I\n" +
+	"compute_ms\x18\x05 \x03(\x04R\tcomputeMs\x12!\n" +
+	"\fhead_members\x18\x06 \x03(\rR\vheadMembers\"I\n" +
 	"\fContribution\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x8b\x03\n" +

@@ -25,6 +25,7 @@ type ledgerLine struct {
 	Tensors   []string  `json:"tensors,omitempty"`
 	SizeBytes uint64    `json:"size_bytes"`
 	Digest    string    `json:"sha256,omitempty"`
+	IsPartial bool      `json:"is_partial,omitempty"`
 }
 
 func newStudioLedgerCommand() *cobra.Command {
@@ -64,14 +65,17 @@ func printLedger(output io.Writer, stream *connect.ServerStreamForClient[apiv1.R
 	for stream.Receive() {
 		for _, entry := range stream.Msg().GetEntries() {
 			line := ledgerLine{time.UnixMilli(entry.GetUnixMs()), "delta", entry.GetMix(), entry.GetRound(), entry.GetTensors(),
-				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest())}
+				entry.GetSizeBytes(), hex.EncodeToString(entry.GetDigest()), entry.GetIsPartial()}
 			if line.Mix == 0 {
 				line.Kind = "overhead"
 				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), "-", "-", line.SizeBytes,
 					"(overhead: TLS, framing, heartbeats, requests)")
 			} else {
-				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), line.Mix, line.Round, line.SizeBytes,
-					strings.Join(line.Tensors, ","))
+				contents := strings.Join(line.Tensors, ",")
+				if line.IsPartial {
+					contents += " (partial)"
+				}
+				fmt.Fprintf(text, format, line.Time.Format(time.DateTime), line.Mix, line.Round, line.SizeBytes, contents)
 			}
 			bytesByKind[line.Kind] += line.SizeBytes
 			if err := encoder.Encode(line); err != nil {

@@ -48,8 +48,12 @@ func printOwnerMixes(call agentCall, mixes []*apiv1.LocalMix) error {
 		for _, style := range mix.GetStyles() {
 			revisions = append(revisions, formatRevision(style.GetRevision()))
 		}
+		state := formatLocalMixState(mix)
+		if mix.GetIsDeleted() {
+			state += ", deleted"
+		}
 		rows = append(rows, []any{
-			spec.GetNumber(), spec.GetRequester(), spec.GetRequest().GetDesigner(), formatLocalMixState(mix),
+			spec.GetNumber(), spec.GetRequester(), spec.GetRequest().GetDesigner(), state,
 			describeParticipation(mix, status.GetStudio()), disclosureTexts[mix.GetDisclosure()], formatLocalTime(spec.GetCreatedUnixMs()),
 			spec.GetRequest().GetModel(), formatRequestedBlend(mix), strings.Join(revisions, ", "),
 		})
@@ -82,6 +86,12 @@ func newStudioUsesCommand() *cobra.Command {
 		request := &apiv1.ListUsesRequest{Paths: call.arguments, Style: getOptionalFlag(call.command, "style", &style)}
 		response, err := call.agent.ListUses(call.ctx, connect.NewRequest(request))
 		return printResponse(call, response, err, func(output io.Writer, response *apiv1.ListUsesResponse) error {
+			for _, mix := range response.GetMixes() {
+				if mix.GetHasUnknownPairs() {
+					call.printNotice("The agent cannot tell which pairs shaped mix %d, as after a restore, and lists it for all of them.",
+						mix.GetMix().GetSpec().GetNumber())
+				}
+			}
 			var rows [][]any
 			for _, holder := range response.GetHolders() {
 				rows = append(rows, []any{

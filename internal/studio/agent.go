@@ -115,7 +115,7 @@ func (a *Agent) openClient() error {
 		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Logger: a.logger,
 		Dial:     enrollment.NewSessionDialer(a.credentials, a.dial),
 		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses, Instances: instances,
-		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8,
+		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8, OnUploadProgress: a.ledger.RecordProgress,
 	})
 	return err
 }

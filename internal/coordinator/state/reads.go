@@ -36,6 +36,11 @@ func (m *Machine) GetMix(store kv.Reader, viewer string, number uint64) (*apiv1.
 	}
 	snapshot := mix.takeSnapshot()
 	snapshot.Usage = mix.Usage.CloneVT()
+	for index, record := range mix.MemberRecords {
+		if record.Head != nil && snapshot.Usage != nil {
+			snapshot.Usage.HeadMembers = append(snapshot.Usage.HeadMembers, uint32(index))
+		}
+	}
 	return snapshot, nil
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -194,6 +195,7 @@ func installIdentity(staging, home string) (bool, error) {
 	err = errors.Join(err, styles.MergeMemberships(staging, home))
 	// A home that has kept its key has also kept its settings, and lacks a model's file because the model was disabled.
 	if !bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint) {
+		err = errors.Join(err, consent.RestrictSharing(home, existing, archived.GetProfile().Sharing))
 		for _, pattern := range []string{"descriptions.json", "limits.json", "*.model"} {
 			err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
 		}

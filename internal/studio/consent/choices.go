@@ -137,6 +137,20 @@ func MergeEnrolledSharing(home string, held, enrolled *apiv1.Sharing) (*apiv1.Sh
 	return merged, nil
 }
 
+// RestrictSharing narrows the consent of a home that has enrolled a new key to what the consent of its backup also allows. The
+// default style's list, which the owner stated at the enrollment, and the pending choices stay.
+func RestrictSharing(home string, credentials *pki.Credentials, archived *apiv1.Sharing) error {
+	held := credentials.GetProfile().Sharing
+	pending, err := readChoices(home, held)
+	if err != nil {
+		return err
+	}
+	if merged := pending.mergeChoices(choices{Lists: []string{""}}).mergeSharing(held, archived); !isEquivalent(merged, held) {
+		return storeSharing(home, credentials, merged, choices{})
+	}
+	return nil
+}
+
 // isEquivalent reports whether two consents allow the same.
 func isEquivalent(first, second *apiv1.Sharing) bool {
 	return proto.Equal(intersectSharing(first, first), intersectSharing(second, second))

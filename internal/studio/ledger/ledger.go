@@ -1,8 +1,9 @@
 // Package ledger records every byte that leaves a studio.
 //
 // Each complete transmission of a delta has its own entry. The entry of the first is written before the delta is sent, so
-// that a crash cannot hide it. All other bytes (TLS, framing, heartbeats, requests and interrupted transmissions) are
-// summed in one overhead entry per hour. The entries therefore add up to the byte counter of the agent's sockets.
+// that a crash cannot hide it, and stays as a partial one if the upload is aborted. All other bytes (TLS, framing, heartbeats,
+// requests and further interrupted transmissions) are summed in one overhead entry per hour.
+// The entries therefore add up to the byte counter of the agent's sockets.
 package ledger
 
 import (
@@ -35,6 +36,8 @@ type Upload struct {
 	entry  *apiv1.LedgerEntry
 	id     uint64
 	isSent bool
+	// writtenBytes counts the parts of the payload that were passed to the connection.
+	writtenBytes uint64
 }
 
 // Ledger is safe for concurrent use.
@@ -87,7 +90,16 @@ func (l *Ledger) RecordTransmission(header *apiv1.DeltaHeader, now time.Time) er
 	return l.store.PutLedgerEntry(repeated, l.allocateID())
 }
 
-// EndUpload removes the entry of an upload that was never transmitted in full.
+// RecordProgress records that a part of an upload's payload is about to be written to the connection.
+func (l *Ledger) RecordProgress(header *apiv1.DeltaHeader, sizeBytes int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if upload := l.uploads[roundKey{header.GetMix(), header.GetRound()}]; upload != nil {
+		upload.writtenBytes += uint64(sizeBytes)
+	}
+}
+
+// EndUpload marks the entry of an upload that was never transmitted in full as partial, or removes it if nothing was sent.
 func (l *Ledger) EndUpload(upload *Upload) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -97,7 +109,14 @@ func (l *Ledger) EndUpload(upload *Upload) error {
 	if upload.isSent {
 		return nil
 	}
-	return l.store.DeleteLedgerEntry(upload.entry, upload.id)
+	if upload.writtenBytes == 0 {
+		return l.store.DeleteLedgerEntry(upload.entry, upload.id)
+	}
+	// The last part may not have reached the socket, and the entries must not exceed its counter.
+	uncoveredBytes := max(l.getSentBytes(), l.accountedBytes) - l.accountedBytes
+	upload.entry.IsPartial, upload.entry.SizeBytes = true, min(upload.writtenBytes, upload.entry.GetSizeBytes(), uncoveredBytes)
+	l.accountedBytes += upload.entry.GetSizeBytes()
+	return l.store.PutLedgerEntry(upload.entry, upload.id)
 }
 
 // PruneEntries deletes the entries whose retention period has passed.

@@ -47,4 +47,17 @@ func TestEntriesSumToByteCounter(t *testing.T) {
 	sentBytes += 30
 	require.NoError(t, ledger.Flush(now.Add(overheadPeriod)))
 	require.Equal(t, map[uint32][]uint64{0: {470, 30}, 1: {500, 500}}, listSizesByRound())
+
+	header = &apiv1.DeltaHeader{Mix: 1, Round: 3}
+	partial, err := ledger.BeginUpload(header, nil, make([]byte, 900), now)
+	require.NoError(t, err)
+	ledger.RecordProgress(header, 600)
+	sentBytes += 620
+	require.NoError(t, ledger.EndUpload(partial))
+	require.NoError(t, ledger.Flush(now.Add(overheadPeriod)))
+	require.Equal(t, map[uint32][]uint64{0: {470, 50}, 1: {500, 500}, 3: {600}}, listSizesByRound())
+	require.NoError(t, records.VisitLedger(0, func(entry *apiv1.LedgerEntry) error {
+		require.Equal(t, entry.GetRound() == 3, entry.GetIsPartial())
+		return nil
+	}))
 }

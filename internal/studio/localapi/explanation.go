@@ -19,6 +19,9 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 			sentences = append(sentences, fmt.Sprintf(format, subject))
 		}
 	}
+	if view.GetIsDeleted() {
+		sentences = append(sentences, "It was deleted.")
+	}
 	addSentence("The result is poor: %s.", view.GetQualityProblem())
 	var outdated []string
 	for _, style := range view.GetStyles() {

@@ -87,7 +87,9 @@ func (s *Server) visitLiveRecords(visit func(*storepb.MixRecord) error) error {
 
 func (s *Server) matchesQuery(caller account.Account, record *storepb.MixRecord, query *apiv1.ListLocalMixesRequest) bool {
 	isForeign, state := !s.isRequester(record.GetMix().GetSpec()), record.GetMix().GetStatus().GetState()
-	if record.GetIsDeleted() || (isForeign && !query.GetIncludesForeign()) ||
+	isInAudit := query.GetIncludesForeign() && query.GetScope() == apiv1.MixScope_MIX_SCOPE_UNSPECIFIED &&
+		s.measureDisclosure(record) > apiv1.Disclosure_DISCLOSURE_NOTHING
+	if (record.GetIsDeleted() && !isInAudit) || (isForeign && !query.GetIncludesForeign()) ||
 		(len(query.GetStates()) > 0 && !slices.Contains(query.GetStates(), state)) {
 		return false
 	}

@@ -31,8 +31,9 @@ func (s *agentService) ListUses(
 		return nil, err
 	}
 	response, holders := &apiv1.ListUsesResponse{}, map[[2]string]*apiv1.StyleHolder{}
+	styleNames := s.listStyleNames()
 	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
-		if slices.ContainsFunc(s.listUsedRevisions(record), isSelected) {
+		if slices.ContainsFunc(s.listUsedRevisions(record, styleNames), isSelected) {
 			if limit := int(request.Msg.GetLimit()); limit == 0 || len(response.Mixes) < limit {
 				response.Mixes = append(response.Mixes, s.buildView(getCaller(ctx), record))
 			}
@@ -67,13 +68,28 @@ func (s *Server) newRevisionFilter(request *apiv1.ListUsesRequest) (func(*storep
 	}, nil
 }
 
-// listUsedRevisions returns the revisions of the studio's styles on which a mix has trained. If the record names none, because
-// it predates revisions or was rebuilt from the coordinator, the revision is 0.
-func (s *Server) listUsedRevisions(record *storepb.MixRecord) []*storepb.StyleRevision {
+// hasUnknownPairs reports whether the mix has trained on revisions that its record may not name, because the record predates
+// revisions, was rebuilt from the coordinator or was rolled back.
+func (s *Server) hasUnknownPairs(record *storepb.MixRecord) bool {
+	revisions, lastRevision := s.listRecordedRevisions(record), s.getOwnMember(record.GetMix()).GetStyleRevision()
+	isLast := func(used *storepb.StyleRevision) bool { return used.GetRevision() == lastRevision }
+	return record.GetHasUnrecordedUploads() || (lastRevision != 0 && !slices.ContainsFunc(revisions, isLast)) ||
+		(len(revisions) == 0 && (s.measureDisclosure(record) > apiv1.Disclosure_DISCLOSURE_NOTHING || record.GetGenerator() != nil))
+}
+
+func (s *Server) listRecordedRevisions(record *storepb.MixRecord) []*storepb.StyleRevision {
 	isForeign := func(used *storepb.StyleRevision) bool { return cmp.Or(used.GetStudio(), s.studio) != s.studio }
-	revisions := slices.DeleteFunc(slices.Clone(record.GetUsedRevisions()), isForeign)
-	if len(revisions) == 0 && (s.measureDisclosure(record) > apiv1.Disclosure_DISCLOSURE_NOTHING || record.GetGenerator() != nil) {
-		return []*storepb.StyleRevision{{Style: s.getOwnStyle(record.GetMix().GetSpec())}}
+	return slices.DeleteFunc(slices.Clone(record.GetUsedRevisions()), isForeign)
+}
+
+// listUsedRevisions returns the revisions of the studio's styles on which a mix may have trained. If some are unknown, it adds
+// revision 0 of every style, because the training of the mix's own may have started from any other.
+func (s *Server) listUsedRevisions(record *storepb.MixRecord, styleNames []string) []*storepb.StyleRevision {
+	revisions := s.listRecordedRevisions(record)
+	if s.hasUnknownPairs(record) {
+		for _, style := range slices.Concat([]string{"", s.getOwnStyle(record.GetMix().GetSpec())}, styleNames) {
+			revisions = append(revisions, &storepb.StyleRevision{Style: style})
+		}
 	}
 	return revisions
 }
@@ -82,16 +98,21 @@ func (s *Server) getOwnStyle(spec *apiv1.MixSpec) string {
 	return spec.GetRequest().GetCohort()[spec.FindMember(s.studio)].GetStyle()
 }
 
-// addHolders counts a mix for its other members. Only the requester receives a head.
+// addHolders counts a mix for its other members, unless they received more in another. Only the requester receives a head. A
+// dropped member counts too, because it still receives the mix's versions.
 func (s *Server) addHolders(holders map[[2]string]*apiv1.StyleHolder, record *storepb.MixRecord) {
 	spec, disclosure := record.GetMix().GetSpec(), s.measureDisclosure(record)
+	sentUnixMs := cmp.Or(record.GetMix().GetStatus().GetEndedUnixMs(), spec.GetCreatedUnixMs())
+	if record.GetDisclosure() >= disclosure {
+		sentUnixMs = cmp.Or(record.GetDisclosureUnixMs(), sentUnixMs)
+	}
 	for _, share := range spec.GetRequest().GetCohort() {
-		if share.GetStudio() != s.studio && disclosure > apiv1.Disclosure_DISCLOSURE_NOTHING {
-			key := [2]string{share.GetStudio(), s.getOwnStyle(spec)}
-			holders[key] = &apiv1.StyleHolder{
-				Studio: key[0], Style: key[1], Disclosure: max(holders[key].GetDisclosure(), disclosure),
-				MixCount: holders[key].GetMixCount() + 1, LatestUnixMs: max(holders[key].GetLatestUnixMs(), spec.GetCreatedUnixMs()),
-			}
+		key := [2]string{share.GetStudio(), s.getOwnStyle(spec)}
+		if share.GetStudio() != s.studio && disclosure > max(holders[key].GetDisclosure(), apiv1.Disclosure_DISCLOSURE_NOTHING) {
+			holders[key] = &apiv1.StyleHolder{Studio: key[0], Style: key[1], Disclosure: disclosure}
+		}
+		if holder := holders[key]; holder.GetDisclosure() == disclosure {
+			holder.MixCount, holder.LatestUnixMs = holder.GetMixCount()+1, max(holder.GetLatestUnixMs(), sentUnixMs)
 		}
 		disclosure = min(disclosure, apiv1.Disclosure_DISCLOSURE_DELTAS)
 	}

@@ -34,6 +34,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		NeedsApproval: (s.isApprovalRequested(record) || progress.HasKeyChanged || progress.IsApprovalPending) &&
 			progress.Departure == "" && !status.GetState().IsFinal(),
 		HasPreview: progress.Preview != nil, EtaMs: progress.RemainingMs,
+		IsDeleted: record.GetIsDeleted(), HasUnknownPairs: s.hasUnknownPairs(record),
 	}
 	if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && !mixes.IsLocal(spec) {
 		view.PlannedRoundCount = layout.ResolvePlan(spec).GetRoundCount()

@@ -117,6 +117,7 @@ func (m *liveMix) getMembership() scheduler.Membership {
 // saveStatus replaces the status. The caller then calls reconcileWork.
 func (m *liveMix) saveStatus(status *apiv1.MixStatus) error {
 	record := proto.CloneOf(m.record)
+	m.markUnrecordedUploads(record, status)
 	record.Mix.Status = status
 	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING {
 		m.paceStart = time.Time{}

@@ -92,7 +92,10 @@ func Open(config Config) (*Runner, error) {
 	if err := errors.Join(runner.loadOwnerDecisions(), runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
 		return nil, err
 	}
-	return runner, runner.loadLiveMixes()
+	if err := runner.loadLiveMixes(); err != nil {
+		return nil, err
+	}
+	return runner, runner.rewindListCursor()
 }
 
 // Run holds the session to the coordinator until ctx ends.

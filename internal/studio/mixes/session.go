@@ -132,7 +132,11 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 			break
 		}
 		for _, mix := range page {
-			if err := r.RecordResponse(mix); err != nil && !errors.Is(err, errNumberReused) {
+			err := r.RecordResponse(mix)
+			if err == nil {
+				err = r.recordReportedUploads(mix)
+			}
+			if err != nil && !errors.Is(err, errNumberReused) {
 				return err
 			}
 		}

@@ -113,7 +113,11 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 		}
 		// Pairs may be deleted during the wait for the uplink, and during an outage.
 		return m.runner.compute.Styles.RunWhileValid(upload.ctx, m.getStyle(), delta.GetSources(), func(ctx context.Context) error {
-			return m.sendPayload(ctx, job, header, delta.GetPayload())
+			err := m.sendPayload(ctx, job, header, delta.GetPayload())
+			if err != nil && ctx.Err() != nil && upload.ctx.Err() == nil {
+				m.runner.client.AbortConnection() // The sources are no longer valid.
+			}
+			return err
 		})
 	})
 	isAnswered = err == nil
@@ -131,6 +135,9 @@ func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
 		return nil
 	}
 	record := proto.CloneOf(m.record)
+	if disclosure > record.GetDisclosure() {
+		record.DisclosureUnixMs = time.Now().UnixMilli()
+	}
 	record.Disclosure, record.UsedRevisions = max(disclosure, record.GetDisclosure()), usedRevisions
 	return m.runner.saveRecord(record)
 }

@@ -76,10 +76,13 @@ func (s *Store) openIntactDatabase() (*pebble.DB, error) {
 	case err != nil:
 	case version == 0:
 		err = s.writeHeader(database)
-	case version < FormatVersion:
+	case version == 1:
 		err = errNeedsRebuild
 	default:
 		err = visitRawRange(database, keyRange{}, func(_, _ []byte) error { return nil })
+		if err == nil && version < FormatVersion {
+			err = s.writeHeader(database) // Version 3 only adds fields to the records of version 2.
+		}
 	}
 	if err == nil {
 		err = s.startSequence(database)

@@ -40,7 +40,7 @@ import (
 )
 
 // FormatVersion is the version of the keys, records and files that this release writes.
-const FormatVersion = 2
+const FormatVersion = 3
 
 const (
 	prefixFormat    = 'f'

@@ -136,7 +136,7 @@ func TestOpenRefusesOtherOwnerAndNewerFormat(t *testing.T) {
 	require.NoError(t, store.database.Set([]byte{prefixFormat}, []byte{FormatVersion + 1}, nil))
 	require.NoError(t, store.Close())
 	_, err = Open(fileSystem, "store", "studio-a", discardLogger)
-	require.ErrorContains(t, err, "format version 3 is newer")
+	require.ErrorContains(t, err, "format version 4 is newer")
 }
 
 // writeUntilFailure writes as an HTTP handler would, whose panics are recovered.

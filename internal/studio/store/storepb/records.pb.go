@@ -43,9 +43,13 @@ type MixRecord struct {
 	// Every revision of the studio's styles that shaped an upload or the generator, oldest first.
 	UsedRevisions []*StyleRevision `protobuf:"bytes,9,rep,name=used_revisions,json=usedRevisions,proto3" json:"used_revisions,omitempty"`
 	// It is durable before the upload that raises it. Unspecified means that nothing was sent.
-	Disclosure    v1.Disclosure `protobuf:"varint,10,opt,name=disclosure,proto3,enum=sketchmix.v1.Disclosure" json:"disclosure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disclosure v1.Disclosure `protobuf:"varint,10,opt,name=disclosure,proto3,enum=sketchmix.v1.Disclosure" json:"disclosure,omitempty"`
+	// When the upload that last raised disclosure began, or 0 if that is unknown.
+	DisclosureUnixMs int64 `protobuf:"varint,11,opt,name=disclosure_unix_ms,json=disclosureUnixMs,proto3" json:"disclosure_unix_ms,omitempty"`
+	// The coordinator has accepted uploads that used_revisions does not cover, because the record was lost or rolled back.
+	HasUnrecordedUploads bool `protobuf:"varint,12,opt,name=has_unrecorded_uploads,json=hasUnrecordedUploads,proto3" json:"has_unrecorded_uploads,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
@@ -146,6 +150,20 @@ func (x *MixRecord) GetDisclosure() v1.Disclosure {
 		return x.Disclosure
 	}
 	return v1.Disclosure(0)
+}
+
+func (x *MixRecord) GetDisclosureUnixMs() int64 {
+	if x != nil {
+		return x.DisclosureUnixMs
+	}
+	return 0
+}
+
+func (x *MixRecord) GetHasUnrecordedUploads() bool {
+	if x != nil {
+		return x.HasUnrecordedUploads
+	}
+	return false
 }
 
 // StyleRevision identifies one state of a style's pairs.
@@ -659,7 +677,7 @@ var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xc8\x03\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xac\x04\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -675,7 +693,9 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
 	"disclosure\x18\n" +
 	" \x01(\x0e2\x18.sketchmix.v1.DisclosureR\n" +
-	"disclosure\"Y\n" +
+	"disclosure\x12,\n" +
+	"\x12disclosure_unix_ms\x18\v \x01(\x03R\x10disclosureUnixMs\x124\n" +
+	"\x16has_unrecorded_uploads\x18\f \x01(\bR\x14hasUnrecordedUploads\"Y\n" +
 	"\rStyleRevision\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +
