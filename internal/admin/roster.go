@@ -59,3 +59,9 @@ func (c *Client) storeRoster(roster *apiv1.Roster) error {
 	}
 	return atomicfile.WriteFile(path, encoded)
 }
+
+// IsRestored reports whether a restore created the cluster, according to the last roster that the home has stored.
+func (c *Client) IsRestored() bool {
+	roster, _ := backup.ReadRoster(getRosterPath(c.home), c.home)
+	return roster.GetRestoreCount() > 0 || c.credentials.GetRevocationList().RestoreCount > 0
+}

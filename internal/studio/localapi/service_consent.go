@@ -140,5 +140,9 @@ func (s *agentService) Leave(
 	if err != nil {
 		return nil, err
 	}
-	return buildResponse(&apiv1.LeaveResponse{StyleHolders: holders}, s.mixes.EndLiveMixes("this studio left the consortium"))
+	if err := s.mixes.EndLiveMixes("this studio left the consortium"); err != nil {
+		return nil, err
+	}
+	holders, err = s.addRecordedHolders(holders)
+	return buildResponse(&apiv1.LeaveResponse{StyleHolders: holders}, err)
 }

@@ -1,0 +1,25 @@
+package localapi
+
+import (
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// addRecordedHolders adds the studios that have received a head according to this agent's records, which a restored coordinator
+// may have forgotten.
+func (s *Server) addRecordedHolders(studios []string) ([]string, error) {
+	holders := map[[2]string]*apiv1.StyleHolder{}
+	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
+		s.addHolders(holders, record)
+		return nil
+	})
+	for _, holder := range holders {
+		if holder.GetDisclosure() == apiv1.Disclosure_DISCLOSURE_STYLE {
+			studios = append(studios, holder.GetStudio())
+		}
+	}
+	slices.Sort(studios)
+	return slices.Compact(studios), err
+}
