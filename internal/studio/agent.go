@@ -82,8 +82,7 @@ func New(config Config) (*Agent, error) {
 }
 
 func (a *Agent) openComponents() error {
-	// Pebble creates directories that other users can read, and the home may be one too.
-	if err := os.Chmod(pki.GetStateDirectory(a.config.Home), 0o700); err != nil {
+	if err := restrictStateDirectory(pki.GetStateDirectory(a.config.Home), os.Chmod); err != nil {
 		return err
 	}
 	if err := backup.RemoveStagingDirectories(a.config.Home); err != nil {

@@ -11,6 +11,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/rpc"
 )
@@ -38,19 +39,19 @@ func findLostAccess(ctx context.Context) *apiv1.Refusal {
 	return nil
 }
 
-// checkCaller refuses a caller whom the applied state has revoked, which the node's credentials may not have adopted yet.
-func (s *Server) checkCaller(ctx context.Context) error {
-	var signedList []byte
-	err := s.config.StateMachine.View(func(_ *state.Machine, store kv.Reader) error {
-		list, err := state.ReadRevocationList(store)
-		signedList = list.GetSignedList()
+// checkCaller refuses a caller whom the applied state has revoked, which the node's credentials may not have adopted yet. It
+// returns the sequence of that state's list.
+func (s *Server) checkCaller(ctx context.Context) (sequence uint64, err error) {
+	var list *statepb.RevocationList
+	err = s.config.StateMachine.View(func(_ *state.Machine, store kv.Reader) (err error) {
+		list, err = state.ReadRevocationList(store)
 		return err
 	})
-	_ = s.config.Credentials.InstallRevocationList(signedList) // A list that cannot be stored is still adopted.
+	_ = s.config.Credentials.InstallRevocationList(list.GetSignedList()) // A list that cannot be stored is still adopted.
 	if refusal := findLostAccess(ctx); refusal != nil {
-		return refusal
+		return 0, refusal
 	}
-	return err
+	return list.GetSequence(), err
 }
 
 // interruptBody ends a blocked read of the request's body once the caller has lost access. stop must precede the handler's end.

@@ -166,10 +166,14 @@ func (s *Server) ListAuditEvents(
 func (s *Server) proposeAsAdmin(
 	ctx context.Context, request connect.AnyRequest, command *statepb.Command,
 ) (state.Result, error) {
-	if err := s.waitLinearizable(ctx); err != nil { // This also checks the caller against the replicated list.
+	if err := s.waitLinearizable(ctx); err != nil {
 		return state.Result{}, err
 	}
-	command.Administrator = getCaller(ctx).Name
+	sequence, err := s.checkCaller(ctx)
+	if err != nil {
+		return state.Result{}, err
+	}
+	command.Administrator, command.RevocationSequence = getCaller(ctx).Name, &sequence
 	result, err := s.proposeCommand(ctx, command)
 	if err == nil {
 		s.logChange(ctx, request, "studio", command.GetStudio())

@@ -164,7 +164,8 @@ func (s *Server) waitLinearizable(ctx context.Context) error {
 	if err := s.config.Node.WaitLinearizable(ctx); err != nil {
 		return err
 	}
-	return s.checkCaller(ctx)
+	_, err := s.checkCaller(ctx)
+	return err
 }
 
 // readState calls read with a state that includes every command committed before the call.

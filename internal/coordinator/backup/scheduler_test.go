@@ -135,6 +135,7 @@ func TestBackupThatWouldFillTheDiskFailsAndKeepsTheEarlierOnes(t *testing.T) {
 func TestStalledDirectoryIsReportedAndDoesNotBlockTheShutdown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		resumed := make(chan error)
+		defer synctest.Wait() // The resumed write must end before its directory is removed.
 		defer close(resumed)
 		scheduler, _ := newTestScheduler(t, &fakeSource{write: func(io.Writer) error { return <-resumed }})
 		runScheduler(t, scheduler, 3*testInterval)

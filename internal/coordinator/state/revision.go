@@ -18,6 +18,9 @@ func (m *Machine) GetRevision(studioID string) uint64 {
 // applyAtRevision is applyCommand with the check of command.BaseRevision. The revision increases even if the command
 // changes nothing else, so that no earlier request can apply after a successful one.
 func (t *transaction) applyAtRevision(command *statepb.Command, result *Result) error {
+	if err := t.checkRevocationSequence(command); err != nil {
+		return err
+	}
 	if command.BaseRevision == nil {
 		return t.applyCommand(command, result)
 	}

@@ -27,3 +27,15 @@ func (t *transaction) setRevocationList(list *statepb.RevocationList) error {
 	t.recordAuditEvent(&apiv1.AuditEvent{Action: apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE, Subject: list.Subject})
 	return nil
 }
+
+// checkRevocationSequence keeps a command that was delayed, as on a paused node, from outliving its administrator's certificate.
+func (t *transaction) checkRevocationSequence(command *statepb.Command) error {
+	if command.RevocationSequence == nil || !t.HasLevel3() {
+		return nil
+	}
+	current, err := ReadRevocationList(t.batch)
+	if err == nil && current.GetSequence() != *command.RevocationSequence {
+		return newRetryRefusal("a certificate was revoked after the node had checked the administrator")
+	}
+	return err
+}

@@ -35,6 +35,9 @@ type Command struct {
 	DeltaNorm uint64 `protobuf:"varint,29,opt,name=delta_norm,json=deltaNorm,proto3" json:"delta_norm,omitempty"`
 	// The administrator who sent the command, for the audit trail.
 	Administrator string `protobuf:"bytes,40,opt,name=administrator,proto3" json:"administrator,omitempty"`
+	// The sequence of the replicated revocation list against which the node has checked that administrator. From feature
+	// level 3, the command is refused on any other list.
+	RevocationSequence *uint64 `protobuf:"varint,42,opt,name=revocation_sequence,json=revocationSequence,proto3,oneof" json:"revocation_sequence,omitempty"`
 	// From feature level 3, the command is refused if one with a higher epoch of the same client has been applied.
 	Epoch *ClientEpoch `protobuf:"bytes,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Types that are valid to be assigned to Operation:
@@ -134,6 +137,13 @@ func (x *Command) GetAdministrator() string {
 		return x.Administrator
 	}
 	return ""
+}
+
+func (x *Command) GetRevocationSequence() uint64 {
+	if x != nil && x.RevocationSequence != nil {
+		return *x.RevocationSequence
+	}
+	return 0
 }
 
 func (x *Command) GetEpoch() *ClientEpoch {
@@ -1424,14 +1434,15 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xb7\x0f\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x85\x10\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
 	"\binstance\x18\x17 \x01(\x06R\binstance\x12\x1d\n" +
 	"\n" +
 	"delta_norm\x18\x1d \x01(\x04R\tdeltaNorm\x12$\n" +
-	"\radministrator\x18( \x01(\tR\radministrator\x125\n" +
+	"\radministrator\x18( \x01(\tR\radministrator\x124\n" +
+	"\x13revocation_sequence\x18* \x01(\x04H\x02R\x12revocationSequence\x88\x01\x01\x125\n" +
 	"\x05epoch\x182 \x01(\v2\x1f.sketchmix.state.v1.ClientEpochR\x05epoch\x124\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1a.sketchmix.state.v1.UploadH\x00R\x06upload\x12+\n" +
 	"\x05claim\x18\x03 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\x05claim\x12:\n" +
@@ -1472,7 +1483,8 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\vmodel_piece\x183 \x01(\v2\x1e.sketchmix.state.v1.ModelPieceH\x00R\n" +
 	"modelPieceB\v\n" +
 	"\toperationB\x10\n" +
-	"\x0e_base_revisionJ\x04\b\r\x10\x0e\"m\n" +
+	"\x0e_base_revisionB\x16\n" +
+	"\x14_revocation_sequenceJ\x04\b\r\x10\x0e\"m\n" +
 	"\x06Upload\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.sketchmix.v1.DeltaHeaderR\x06header\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x18\n" +

@@ -36,6 +36,10 @@ func (m *Command) CloneVT() *Command {
 		tmpVal := *rhs
 		r.BaseRevision = &tmpVal
 	}
+	if rhs := m.RevocationSequence; rhs != nil {
+		tmpVal := *rhs
+		r.RevocationSequence = &tmpVal
+	}
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -671,6 +675,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.RevocationSequence != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RevocationSequence))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Administrator) > 0 {
 		i -= len(m.Administrator)
@@ -2027,6 +2038,9 @@ func (m *Command) SizeVT() (n int) {
 	l = len(m.Administrator)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RevocationSequence != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RevocationSequence))
 	}
 	if m.Epoch != nil {
 		l = m.Epoch.SizeVT()
@@ -3844,6 +3858,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_SetRevocationList{SetRevocationList: v}
 			}
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationSequence", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RevocationSequence = &v
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
@@ -6875,6 +6909,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &Command_SetRevocationList{SetRevocationList: v}
 			}
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationSequence", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RevocationSequence = &v
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
