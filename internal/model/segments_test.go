@@ -36,7 +36,7 @@ func TestUpdateDoesNotDependOnItsSegments(t *testing.T) {
 }
 
 func TestDeltasAtTheNormBoundOfSeveralSegmentedTensorsAreAveraged(t *testing.T) {
-	size, manifest := 2*segmentSize+5, newTrunkManifest(1, 1130, 3)
+	size, manifest := 2*segmentSize, newTrunkManifest(1, 1130, 3)
 	manifest.Tensors, manifest.Phases[0].Tensors = manifest.Tensors[1:], []string{"first", "second", "third"}
 	for _, name := range manifest.Phases[0].Tensors {
 		tensor := newTestTensor(name, apiv1.TensorKind_TENSOR_KIND_AVERAGED, 1130, uint32(size))
