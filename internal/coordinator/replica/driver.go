@@ -41,6 +41,8 @@ type driver struct {
 	appendTasks chan protocol.AppendTask
 	applyTasks  chan protocol.ApplyTask
 	workers     sync.WaitGroup
+	// transfers holds the running outbound snapshots by peer name. The event loop owns it.
+	transfers map[string]*outboundTransfer
 	// snapshotMutex is held while a snapshot is received, and permanently once the disk is being closed.
 	snapshotMutex sync.Mutex
 }
@@ -58,6 +60,7 @@ func newDriver(node *Node) *driver {
 		stopped:     make(chan struct{}),
 		appendTasks: make(chan protocol.AppendTask, 1),
 		applyTasks:  make(chan protocol.ApplyTask, 1),
+		transfers:   map[string]*outboundTransfer{},
 	}
 }
 
@@ -280,16 +283,45 @@ func (d *driver) startBackgroundWork(ctx context.Context, effects protocol.Effec
 		d.runInBackground(func() error { return disk.RemoveStore(generation) })
 	}
 	for _, message := range effects.SnapshotMessages {
-		peer, isResumable := d.node.transport.GetPeer(message.To), d.core.GetPeerVersion(message.To) >= protocol.Version
-		d.workers.Go(func() {
-			err := d.node.transport.SendSnapshot(ctx, peer, message, isResumable, disk.WriteSnapshot)
-			if err != nil && ctx.Err() == nil {
-				d.node.config.Logger.Warn("a snapshot transfer failed and will be repeated", "to", peer.Name, "error", err)
-				_ = clock.Sleep(ctx, snapshotRetryDelay)
-			}
-			d.postInput(func(core *protocol.Core) { core.HandleSnapshotSent(message, err == nil) })
-		})
+		d.startSnapshotTransfer(ctx, message)
 	}
+}
+
+// outboundTransfer is a snapshot on its way to one data directory.
+type outboundTransfer struct {
+	peer   Peer
+	raftID uint64
+	cancel context.CancelFunc
+}
+
+// startSnapshotTransfer keeps one transfer per peer. A leader that is elected again repeats its request, and then takes the
+// result of the running transfer.
+func (d *driver) startSnapshotTransfer(ctx context.Context, message protocol.Message) {
+	disk, peer := d.disk.Load(), d.node.transport.GetPeer(message.To)
+	if running := d.transfers[message.To]; running != nil {
+		if running.peer == peer && running.raftID == message.Raft.GetTo() {
+			return
+		}
+		running.cancel()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	transfer := &outboundTransfer{peer: peer, raftID: message.Raft.GetTo(), cancel: cancel}
+	d.transfers[message.To] = transfer
+	isResumable := d.core.GetPeerVersion(message.To) >= protocol.Version
+	d.workers.Go(func() {
+		defer cancel()
+		err := d.node.transport.SendSnapshot(ctx, peer, message, isResumable, disk.WriteSnapshot)
+		if err != nil && ctx.Err() == nil {
+			d.node.config.Logger.Warn("a snapshot transfer failed and will be repeated", "to", peer.Name, "error", err)
+			_ = clock.Sleep(ctx, snapshotRetryDelay)
+		}
+		d.postInput(func(core *protocol.Core) {
+			if d.transfers[message.To] == transfer {
+				delete(d.transfers, message.To)
+				core.HandleSnapshotSent(message, err == nil)
+			}
+		})
+	})
 }
 
 const snapshotRetryDelay = 500 * time.Millisecond

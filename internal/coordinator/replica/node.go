@@ -77,6 +77,9 @@ func Open(config Config) (*Node, error) {
 		OnPeerDown: func(name string) {
 			node.driver.Load().postInput(func(core *protocol.Core) { core.HandlePeerDown(name) })
 		},
+		OnAppendsLost: func(name string) {
+			node.driver.Load().postInput(func(core *protocol.Core) { core.HandleAppendsLost(name) })
+		},
 		OnSnapshot: func(message protocol.Message, stream io.Reader) error {
 			return node.driver.Load().receiveSnapshot(message, stream)
 		},

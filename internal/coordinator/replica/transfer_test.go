@@ -5,12 +5,18 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
 // breakingConnection fails once it has written remainingBytes.
@@ -90,4 +96,61 @@ func TestPurgeRemovesDeletedValuesFromEveryFileOfAnIdleCluster(t *testing.T) {
 	cluster.killNode(followers[0])
 	cluster.startNode(followers[0])
 	cluster.requireKeyCount(30, followers[0])
+}
+
+// gatedConnection calls onLimit before each write beyond remainingBytes.
+type gatedConnection struct {
+	net.Conn
+	remainingBytes int
+	onLimit        func()
+}
+
+func (c *gatedConnection) Write(data []byte) (int, error) {
+	if c.remainingBytes -= len(data); c.remainingBytes < 0 {
+		c.onLimit()
+	}
+	return c.Conn.Write(data)
+}
+
+// dropCounter counts the log lines that report a dropped snapshot.
+type dropCounter struct{ atomic.Int64 }
+
+func (c *dropCounter) Write(line []byte) (int, error) {
+	c.Add(int64(bytes.Count(line, []byte("could not receive a snapshot"))))
+	return len(line), nil
+}
+
+// A leader repeats its request whenever it is elected again.
+func TestRepeatedRequestDoesNotRestartASnapshot(t *testing.T) {
+	t.Parallel()
+	cluster, dropCount := newTestCluster(t, 1), new(dropCounter)
+	leader, added := cluster.nodes[0], (*testNode)(nil)
+	repeatRequest := sync.OnceFunc(func() {
+		current := leader.driver.Load()
+		current.postInput(func(core *protocol.Core) {
+			status := core.GetStatus().Log
+			member, _ := status.Committed.FindByName(added.peer.Name)
+			current.startSnapshotTransfer(cluster.ctx, protocol.Message{
+				To: member.Name, ClusterID: status.ClusterID,
+				Raft: &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &status.ID, To: &member.ID, Term: &status.Term},
+			})
+		})
+	})
+	cluster.configureNode = func(config *Config) {
+		config.Logger = slog.New(slog.NewTextHandler(dropCount, nil))
+		config.Dial = func(ctx context.Context, name string) (net.Conn, error) {
+			connection, err := cluster.dialPeer(ctx, name)
+			return &gatedConnection{Conn: connection, remainingBytes: 1 << 20, onLimit: repeatRequest}, err
+		}
+	}
+	cluster.bootstrapNodes()
+	added = cluster.addNode()
+	for key := range uint64(80) {
+		_, err := leader.Propose(cluster.ctx, buildCommand(key, 256<<10))
+		require.NoError(t, err)
+	}
+	require.NoError(t, leader.AddMember(cluster.ctx, added.peer, 0))
+	cluster.startNode(added)
+	cluster.requireKeyCount(80, added)
+	require.Zero(t, dropCount.Load())
 }

@@ -232,3 +232,25 @@ func TestRemovalIsRefusedOnlyIfNewerPingsShowNoHealthyMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedProbeCarriesNoEntries(t *testing.T) {
+	node, last := newRestartedNode(t, "ab"), Position{Term: 2, Index: 2}
+	node.receiveReport("b", 2, last)
+	node.advanceClock(announcementTicks + 1)
+	node.receiveRaft("test", raftpb.MsgPreVoteResp, 3, Position{}, node.incarnation)
+	node.takeMessages()
+	node.receiveRaft("test", raftpb.MsgVoteResp, 3, Position{}, node.incarnation)
+	listEntryCounts := func() (counts []int) {
+		for _, message := range node.takeMessages() {
+			if message.Raft.GetType() == raftpb.MsgApp {
+				counts = append(counts, len(message.Raft.GetEntries()))
+			}
+		}
+		return counts
+	}
+	require.Equal(t, []int{1}, listEntryCounts())
+	node.receiveRaft("test", raftpb.MsgHeartbeatResp, 3, Position{}, 0)
+	require.Equal(t, []int{0}, listEntryCounts())
+	node.receiveRaft("test", raftpb.MsgAppResp, 3, Position{Index: 2}, 0)
+	require.Contains(t, listEntryCounts(), 1)
+}

@@ -63,6 +63,21 @@ func (c *Core) neutralizeResponse(response *raftpb.Message) {
 	}
 }
 
+// emptyRepeatedProbe removes the entries from a probe that repeats the previous append. Raft repeats a probe after every
+// heartbeat, which would fill a slow connection with copies. The message remains what Raft sends when it may add no entry.
+func (c *Core) emptyRepeatedProbe(receiver Member, message *raftpb.Message) {
+	peer, position := c.getPeer(receiver.Name), Position{Term: message.GetTerm(), Index: message.GetIndex()}
+	isRepeated := peer.lastAppend == position
+	if peer.lastAppend = position; !isRepeated || len(message.GetEntries()) == 0 {
+		return
+	}
+	c.visitFollowers(func(member Member, progress tracker.Progress) {
+		if member.ID == receiver.ID && progress.State == tracker.StateProbe {
+			message.Entries = nil
+		}
+	})
+}
+
 // detectFollowerRollback makes the leader forget the acknowledgements of a follower that rejects entries which it had
 // acknowledged. Raft would never send those again, and resets a follower's progress only when it adds the follower.
 // A placeholder voter keeps every intermediate quorum at least as strict as the real one.

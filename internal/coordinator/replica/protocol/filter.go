@@ -83,6 +83,9 @@ func (c *Core) handleVoteResponse(response *raftpb.Message) {
 func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	receiver, isMember := c.latestMembership.FindByID(message.GetTo())
 	envelope := Message{From: c.config.Name, To: receiver.Name, ClusterID: c.identity.ClusterID, Raft: message}
+	if message.GetType() == raftpb.MsgApp && isMember {
+		c.emptyRepeatedProbe(receiver, message)
+	}
 	switch {
 	case message.GetTo() == c.identity.ID:
 		c.stepRaft(message)

@@ -14,6 +14,8 @@ type peerState struct {
 	isDown bool
 	// responseTick is, on a leader, the time of the peer's last Raft response or else of the election.
 	responseTick uint64
+	// lastAppend is the term of the last append to the peer, and the index that its entries follow.
+	lastAppend Position
 	// controlDelay and bulkDelay measure the two connections to the peer.
 	controlDelay, bulkDelay delayEstimator
 	// sentSegments and retransmittedSegments decay over smoothingTicks.
@@ -124,6 +126,13 @@ func (c *Core) handlePing(from string, ping *Ping) {
 	}
 	if ping.Degradation != "" && !ping.IsLeader && from == c.getLeaderName() {
 		c.replaceLeader()
+	}
+}
+
+// HandleAppendsLost reports that appends to a peer may have been dropped. A leader then sends them again at once.
+func (c *Core) HandleAppendsLost(name string) {
+	if member, _ := c.membership.FindByName(name); member.ID != 0 {
+		c.raft.ReportUnreachable(member.ID)
 	}
 }
 

@@ -2,6 +2,7 @@ package sharing
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // testConnection is a connection from the leader to a follower.
@@ -151,4 +153,18 @@ func TestOnlyRepeatedFailuresSuspendReferences(t *testing.T) {
 		require.Equal(t, expectedSeconds, failConnection(encoder.wholeEntryDuration+copyTimeout))
 	}
 	require.Zero(t, failConnection(time.Minute))
+}
+
+func TestKnownBugLaggingFollowerGetsEveryEntryFromTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := newTestConnection(t)
+		data := connection.proposeBatch(1)
+		connection.decoder.Cache.addCopy(slices.Clone(data))
+		time.Sleep(6 * time.Second)
+		var violation error
+		if frame := connection.encodeAppend(data); len(frame) > len(data) {
+			violation = fmt.Errorf("the leader sends %d bytes to a follower that lags by 6 s and has a copy", len(frame))
+		}
+		knownbug.ExpectFailure(t, "K16", violation)
+	})
 }

@@ -82,8 +82,8 @@ func (s *store) drainFullBuffer() error {
 	return nil
 }
 
-// swapBuffers completes the active buffer with the deferred writes, and makes it the draining one. checkpoint is nil if
-// there is nothing to drain.
+// swapBuffers completes the active buffer with the deferred writes, and makes it the draining one. writes is nil if
+// there is nothing to drain. checkpoint is nil if it only holds values that have moved from the log.
 func (s *store) swapBuffers() (writes *writeBuffer, logValues []byte, checkpoint *protocol.Checkpoint) {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
@@ -93,7 +93,7 @@ func (s *store) swapBuffers() (writes *writeBuffer, logValues []byte, checkpoint
 		s.drainErr = s.deferredWrite(func(key, value []byte) { s.active.addWrite(string(key), value) })
 		s.deferredWrite = nil
 	}
-	if s.drainErr != nil || s.checkpoint == nil {
+	if s.drainErr != nil || s.checkpoint == nil && s.active.countBytes() == 0 {
 		return nil, nil, nil
 	}
 	s.shortLivedMutex.Lock()
@@ -107,12 +107,14 @@ func (s *store) swapBuffers() (writes *writeBuffer, logValues []byte, checkpoint
 
 func (s *store) drainBufferLocked() error {
 	writes, logValues, checkpoint := s.swapBuffers()
-	if checkpoint == nil {
+	if writes == nil {
 		return s.drainErr
 	}
 	batch := s.db.NewBatchWithSize(writes.countBytes() + len(logValues) + 4<<10)
-	s.drainErr = errors.Join(writes.encodeWrites(s.db, batch),
-		batch.Set([]byte(logValuesKey), logValues, nil), writeCheckpoint(batch, *checkpoint))
+	s.drainErr = errors.Join(writes.encodeWrites(s.db, batch), batch.Set([]byte(logValuesKey), logValues, nil))
+	if s.drainErr == nil && checkpoint != nil {
+		s.drainErr = writeCheckpoint(batch, *checkpoint)
+	}
 	if s.drainErr == nil {
 		s.drainErr = batch.Commit(pebble.NoSync)
 	}

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/sketchmix/sketchmix/internal/clock"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
@@ -59,9 +62,22 @@ func (o *outbox) takeMessages(previous []protocol.Message) []protocol.Message {
 	return messages
 }
 
+// dropAppends removes the queued appends. They follow lost ones, so the peer would receive them only to reject them.
+func (o *outbox) dropAppends() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.messages = slices.DeleteFunc(o.messages, func(message protocol.Message) bool {
+		isAppend := message.Raft.GetType() == raftpb.MsgApp
+		if isAppend {
+			o.queuedBytes -= countPayloadBytes(message)
+		}
+		return isAppend
+	})
+}
+
 // runOutbox keeps a connection to peer and drains queue into it. It redials at once when a connection ends, because a
 // refused redial is the evidence of a crash that makes failover fast.
-func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *outbox, shouldReport bool) {
+func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *outbox, isControl bool) {
 	delay, isFailing := time.Duration(0), false
 	encoder := &sharing.Encoder{Cache: t.shared, PeerName: peer.Name}
 	for clock.Sleep(ctx, delay) == nil {
@@ -72,6 +88,10 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 			encoder.StartConnection()
 			err = drainOutbox(queue, connection, encoder)
 			encoder.EndConnection()
+			if !isControl {
+				queue.dropAppends()
+				t.config.OnAppendsLost(peer.Name)
+			}
 			if isFailing = false; time.Since(startTime) > maxRedialDelay {
 				delay = 0
 			}
@@ -79,7 +99,7 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 			continue
 		}
 		queue.takeMessages(nil)
-		if !shouldReport || ctx.Err() != nil {
+		if !isControl || ctx.Err() != nil {
 			continue
 		}
 		if netErr, isNetError := errors.AsType[net.Error](err); !isNetError || !netErr.Timeout() {

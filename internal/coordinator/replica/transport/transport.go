@@ -54,6 +54,8 @@ type Config struct {
 	OnSnapshot func(message protocol.Message, stream io.Reader) error
 	// OnPeerDown is called for each connection attempt that fails other than by a timeout.
 	OnPeerDown func(name string)
+	// OnAppendsLost is called when the connection that carries entries to a peer has ended.
+	OnAppendsLost func(name string)
 }
 
 // Transport is the peer network of one node. The methods that name a peer, except SendSnapshot, belong to one goroutine.

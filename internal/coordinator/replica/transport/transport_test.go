@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,7 +56,8 @@ func startTransport(t *testing.T, credentials *pki.Credentials, onMessage func(p
 	name := credentials.GetIdentity().Name
 	started := NewTransport(Config{
 		Name: name, Listener: listener, Logger: slog.New(slog.DiscardHandler), OnMessage: onMessage, OnPeerDown: func(string) {},
-		ServerTLS: credentials.GetServerTLS(), GetClientTLS: credentials.GetNodeClientTLS, GetPeerName: pki.GetNodeName,
+		OnAppendsLost: func(string) {},
+		ServerTLS:     credentials.GetServerTLS(), GetClientTLS: credentials.GetNodeClientTLS, GetPeerName: pki.GetNodeName,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		},
@@ -116,4 +118,38 @@ func TestOnlyNodesOfTheSameAuthorityConnect(t *testing.T) {
 	sender, _ := startTransport(t, issueNode(t, authority, "node-1"), nil)
 	_, err = sender.connectToPeer(t.Context(), protocol.Peer{Name: "node-3", PeerAddress: receiver.PeerAddress})
 	require.Error(t, err)
+}
+
+func TestEndedConnectionDropsItsQueuedAppendsAndReportsThem(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	_, receiver := startTransport(t, issueNode(t, authority, "node-2"), func(protocol.Message) {})
+	sender, _ := startTransport(t, issueNode(t, authority, "node-1"), nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// Without a wakeup the messages stay queued, as they do behind a write that blocks.
+	queue, proposal := newOutbox(), protocol.Message{Raft: &raftpb.Message{Type: raftpb.MsgProp.Enum()}}
+	dial := sender.config.Dial
+	sender.config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		queue.messages, queue.queuedBytes = []protocol.Message{buildAppend(10), proposal}, countPayloadBytes(buildAppend(10))
+		connection, err := dial(ctx, address)
+		return &endingConnection{Conn: connection}, err
+	}
+	sender.config.OnAppendsLost = func(string) { cancel() }
+	sender.runOutbox(ctx, receiver, queue, false)
+	require.Equal(t, []protocol.Message{proposal}, queue.messages)
+	require.Zero(t, queue.queuedBytes)
+}
+
+// endingConnection fails after the handshake and a few keepalives.
+type endingConnection struct {
+	net.Conn
+	writeCount atomic.Int64
+}
+
+func (c *endingConnection) Write(data []byte) (int, error) {
+	if c.writeCount.Add(1) > 4 {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
 }
