@@ -5,8 +5,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import torch
 
-from sketchmix.builtin import load_generator
+from sketchmix.builtin import blend, load_generator, plane
 from sketchmix.builtin.generator import PHOTO_SHAPES
 
 REPOSITORY = Path(__file__).parents[3]
@@ -29,8 +30,18 @@ def test_sketches_equal_those_of_go(samples: Path, model: str, name: str, weight
     assert expected.std() > 5
     # The two sum floating-point values in different orders, and so round a few bytes differently.
     # That can also select another of two nearly equal candidates for one photo of a gray model.
-    is_equal = (differences.max((1, 2)) <= 8) & (differences.mean((1, 2)) < 0.05)
+    is_equal = (differences.max((1, 2)) <= 2) & (differences.mean((1, 2)) < 0.05)
     assert is_equal.sum() >= len(photos) - (photos.ndim == 3 and name != "own")
+
+
+@pytest.mark.parametrize("model", PHOTO_SHAPES)
+def test_blend_of_thin_and_thick_lines_equals_that_of_go(samples: Path, model: str) -> None:
+    size = PHOTO_SHAPES[model][0]
+    lines = torch.from_numpy(np.fromfile(samples / f"{model}.lines", np.uint8).reshape(2, size, size))
+    expected = np.fromfile(samples / f"{model}.lines-blend", np.uint8).reshape(size, size).astype(int)
+    blended = plane.encode_bytes(blend.transport_ink(plane.decode_bytes(lines), torch.tensor([0.5, 0.5]))).numpy()
+    assert np.abs(lines.numpy().mean(0) - expected).max() > 50
+    assert np.abs(blended - expected).max() <= 2
 
 
 def test_outline_detector_is_that_of_go() -> None:

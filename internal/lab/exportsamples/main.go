@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -14,6 +15,8 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/gan/blend"
+	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
@@ -71,6 +74,22 @@ func trainGenerator(ctx context.Context, builtIn training.Model, pairs *dataset.
 	return gan.LoadGenerator(result.GetGenerator())
 }
 
+// blendLines returns two sketches of concentric black circles, one thin and one thick, and their equal blend. A briefly trained
+// generator draws gray lines, for which TransportInk is a cross-fade.
+func blendLines(size int) (sketches, blended []uint8) {
+	strokeScale := max(1, size/64)
+	var layers []blend.Layer
+	for _, lineWidth := range []int{strokeScale, 3 * strokeScale} {
+		ink := plane.Generate(size, size, func(x, y int) float32 {
+			distance := math.Abs(math.Mod(math.Hypot(float64(x), float64(y)), float64(7*strokeScale)) - 3.5*float64(strokeScale))
+			return plane.Clamp(float32(lineWidth+1)/2-float32(distance), 0, 1)
+		})
+		pixels := plane.EncodeBytes(ink)
+		sketches, layers = append(sketches, pixels...), append(layers, blend.Layer{Ink: plane.DecodeBytes(pixels, size)[0], Weight: 0.5})
+	}
+	return sketches, plane.EncodeBytes(blend.TransportInk(layers, strokeScale))
+}
+
 func writeSamples(builtIn training.Model, pathPrefix string) error {
 	pairs := renderPairs(builtIn.ImageSize)
 	generator, err := trainGenerator(context.Background(), builtIn, pairs)
@@ -86,6 +105,7 @@ func writeSamples(builtIn training.Model, pathPrefix string) error {
 			return err
 		}
 	}
+	files["lines"], files["lines-blend"] = blendLines(builtIn.ImageSize)
 	for extension, content := range files {
 		err = errors.Join(err, os.WriteFile(pathPrefix+"."+extension, content, 0o600))
 	}

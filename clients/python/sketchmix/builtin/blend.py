@@ -50,7 +50,8 @@ def transport_ink(inks: Tensor, weights: Tensor) -> Tensor:
     def average_neighbors(values: Tensor) -> Tensor:
         return sum_neighbors(capacities * values) / (sum_neighbors(capacities) + 1e-3)
 
-    darkness = blur_with_zero_border(mean, 0.6 * stroke_scale)
+    # Go rounds this sigma up to a float32, which adds a pixel to the filter's radius at 128 and 256 pixels.
+    darkness = blur_with_zero_border(mean, float(torch.tensor(0.6, dtype=torch.float32) * stroke_scale))
     priorities = 20 * stroke_scale * (darkness - average_neighbors(darkness)) + coverages.logit(1e-4)
     thresholds = torch.zeros_like(mean)
     for step in range(1, STEP_COUNT + 1):
