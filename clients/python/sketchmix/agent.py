@@ -7,6 +7,7 @@ import json
 import os
 import secrets
 import sys
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 from typing import Any
@@ -63,8 +64,11 @@ class Agent:
                 f"{self.home} is not a studio's home; set SKETCHMIX_HOME to the --home of `sketchmix studio run`"
             )
 
-    def call_method(self, method: str, request: Message) -> Message:
-        """Calls a method such as "ExecutorService/AcquireTask". Raises OSError while the agent is unavailable."""
+    def call_method(self, method: str, request: Message, *, on_sent: Callable[[], None] = lambda: None) -> Message:
+        """Calls a method such as "ExecutorService/AcquireTask". Raises OSError while the agent is unavailable.
+
+        on_sent is called between the request and the response.
+        """
         # The URL and the session token change at each start. http.client ignores proxy variables, so no sketch can reach a proxy.
         url, token = (self.home / "agent-address").read_text().split()
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
@@ -72,6 +76,7 @@ class Agent:
             with closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=PROOF_TIMEOUT_S)) as connection:
                 authenticate_agent(connection, token)
                 connection.request("POST", f"/sketchmix.v1.{method}", json.dumps(request).encode(), headers)
+                on_sent()
                 response = connection.getresponse()
                 body = response.read()
         except http.client.HTTPException as error:

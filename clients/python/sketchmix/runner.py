@@ -14,10 +14,12 @@ from typing import Any
 import numpy as np
 import safetensors.numpy
 
-from sketchmix.agent import Agent, AgentError, Message
+from sketchmix.agent import PROOF_TIMEOUT_S, Agent, AgentError, Message
 from sketchmix.tasks import DrawTask, GeneratorTask, Images, Pairs, RoundTask, TaskCancelledError, Tensors, Trainer
 
 RETRY_INTERVAL_S = 1
+# Twice the duration of a RenewLease call.
+PROGRESS_INTERVAL_S = 2
 
 logger = logging.getLogger("sketchmix")
 
@@ -66,20 +68,34 @@ class Lease:
     """Renews one lease from a thread until it has ended."""
 
     def __init__(self, agent: Agent, lease_id: str) -> None:
+        self.agent, self.lease_id = agent, lease_id
         self.completed_fraction = 0.0
+        self.sent_fraction, self.sent_time = 0.0, time.monotonic()
         self.is_cancelled = False
         self.unsent_previews: deque[str] = deque(maxlen=1)
-        threading.Thread(target=self.renew_until_ended, args=(agent, lease_id), daemon=True).start()
+        threading.Thread(target=self.renew_until_ended, daemon=True).start()
 
-    def renew_until_ended(self, agent: Agent, lease_id: str) -> None:
-        response: Message = {}
+    def renew_lease(self, preview: str, is_sent: threading.Event) -> bool:
+        """Sends the current fraction, and returns whether the lease continues. is_sent is also set if the call fails."""
+        fraction = self.completed_fraction
+
+        def record_sending() -> None:
+            if fraction > self.sent_fraction:
+                self.sent_fraction, self.sent_time = fraction, time.monotonic()
+            is_sent.set()
+
+        request = {"leaseId": self.lease_id, "progress": {"completedFraction": fraction, "generator": preview}}
+        response: Message = {"hasEnded": True}
         with suppress(OSError, AgentError):
-            while not response.get("hasEnded"):
-                preview = self.unsent_previews.pop() if self.unsent_previews else ""
-                progress = {"completedFraction": self.completed_fraction, "generator": preview}
-                response = agent.call_method("ExecutorService/RenewLease", {"leaseId": lease_id, "progress": progress})
-                self.is_cancelled = response.get("isCancelled", False)
-        self.is_cancelled = True
+            response = self.agent.call_method("ExecutorService/RenewLease", request, on_sent=record_sending)
+        if response.get("isCancelled") or response.get("hasEnded"):
+            self.is_cancelled = True
+        is_sent.set()
+        return not response.get("hasEnded")
+
+    def renew_until_ended(self) -> None:
+        while self.renew_lease(self.unsent_previews.pop() if self.unsent_previews else "", threading.Event()):
+            pass
 
     def report_progress(self, completed_fraction: float) -> None:
         if self.is_cancelled:
@@ -87,6 +103,12 @@ class Lease:
         if not 0 <= completed_fraction <= 1:
             raise ValueError(f"completed_fraction is {completed_fraction}, expected 0 to 1")
         self.completed_fraction = float(completed_fraction)
+        # If the trainer's steps hold the GIL, the renewal thread makes one system call per step and sends the fraction too late.
+        # So the trainer waits until a further renewal has been sent, but not for its response, which takes a second.
+        if self.completed_fraction > self.sent_fraction and time.monotonic() - self.sent_time > PROGRESS_INTERVAL_S:
+            is_sent = threading.Event()
+            threading.Thread(target=self.renew_lease, args=("", is_sent), daemon=True).start()
+            is_sent.wait(PROOF_TIMEOUT_S)
 
     def report_preview(self, tensors: Tensors) -> None:
         self.unsent_previews.append(encode_tensors(tensors))
