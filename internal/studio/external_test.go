@@ -153,7 +153,7 @@ func TestFailingTrainerIsReportedInTheStudioAndKeepsItsMix(t *testing.T) {
 	requester, member := startExternalMix(t)
 	// Without a trainer the requester would pause the mix, and the member would get no further task.
 	defer attachExternalTrainers(requester)()
-	// The pauses from before the trainers were attached can abort a task, which restarts its failure count. They end by the first commit.
+	// The pauses from before the trainers were attached can abort a task, which hides its error until the next one. They end by the first commit.
 	executors, granted := member.acquireExternalTask()
 	for granted.GetTask().GetRound().GetVersion() == 0 {
 		callAgent(member, executors.CompleteTask, member.buildExternalReport(granted, ""))

@@ -9,6 +9,16 @@ import (
 	"github.com/sketchmix/sketchmix/internal/training"
 )
 
+// AcquireDrawingSlot bounds an external model's generators in memory. Each model has its own slots, so a wait for its
+// trainer delays no export and no other model.
+func (e *Engine) AcquireDrawingSlot(ctx context.Context, modelName string) (releaseSlot func(), err error) {
+	trainer, err := e.findExternalTrainer(modelName)
+	if err != nil {
+		return nil, err
+	}
+	return trainer.AcquireDrawingSlot(ctx)
+}
+
 // OpenDrawer passes an external model's generator to its trainer.
 func (e *Engine) OpenDrawer(ctx context.Context, modelName string, stored *storepb.Generator) (drawing.Drawer, error) {
 	trainer, err := e.findExternalTrainer(modelName)

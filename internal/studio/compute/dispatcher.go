@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/lru"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
 
@@ -26,7 +27,8 @@ const (
 type dispatcher struct {
 	reportBacklog func(time.Duration)
 	// changeCount grows with each change of the scheduler.
-	changeCount atomic.Uint64
+	changeCount     atomic.Uint64
+	failureCounters *lru.Cache[failureKey, *failureCounter]
 
 	mutex     sync.Mutex
 	scheduler *scheduler.Scheduler
@@ -41,6 +43,7 @@ func newDispatcher(reportBacklog func(time.Duration)) *dispatcher {
 	return &dispatcher{
 		reportBacklog: reportBacklog, scheduler: scheduler.New(0),
 		grants: map[*scheduler.Job]chan struct{}{}, statistics: map[string]*apiv1.TaskStatistics{},
+		failureCounters: lru.NewCache[failureKey, *failureCounter](maxFailureCounterCount),
 	}
 }
 
@@ -154,6 +157,12 @@ func (d *dispatcher) setSuspended(reason suspension, isSuspended bool) {
 		}
 		d.scheduler.SetSuspended(d.suspensions != 0)
 	})
+}
+
+func (d *dispatcher) isSuspended() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.suspensions != 0
 }
 
 func (d *dispatcher) updateScheduler(update func(now time.Time)) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,12 +24,23 @@ const (
 	// reportedFailureCount is the number of consecutive failures at which the owner and the partners are notified.
 	reportedFailureCount = 3
 	// maxStatefulFailureCount is the number of a trainer's consecutive errors, about 13 s of them, after which the task's
-	// reused state counts as a possible cause.
+	// reused state counts as a possible cause. A lost lease is not such an error.
 	maxStatefulFailureCount = 7
+	// maxFailureCounterCount bounds dispatcher.failureCounters, far above the number of live mixes.
+	maxFailureCounterCount = 1 << 14
 )
 
 // errDataChanged ends an attempt whose style changed while it waited for a slot. It is not a failure.
 var errDataChanged = errors.New("the style's pairs have changed")
+
+// failureKey groups the consecutive tasks of a mix. A task that is aborted, as when its round closes, passes its failures on.
+type failureKey struct {
+	mix  uint64
+	kind scheduler.Kind
+}
+
+// failureCounter counts the failures since the last success. errorCount omits the lost leases.
+type failureCounter struct{ failureCount, errorCount atomic.Int64 }
 
 // Request is one task of a mix.
 type Request struct {
@@ -68,12 +80,15 @@ type Result struct {
 // growing delay. It fails only when ctx ends or BuildTask fails.
 func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 	defer e.setFailure(request.Job, nil)
-	failureCount, isStateSuspect := 0, false
+	counter, _ := e.failureCounters.LoadValue(failureKey{request.Job.Mix, request.Job.Kind},
+		func() (*failureCounter, int, error) { return &failureCounter{}, 1, nil })
+	wasRejected := false
 	for {
 		if err := e.waitForInputs(ctx, request); err != nil {
 			return nil, err
 		}
-		current := &attempt{engine: e, request: request, allowsWorkers: failureCount == 0}
+		current := &attempt{engine: e, request: request, allowsWorkers: counter.failureCount.Load() == 0}
+		isStateSuspect := wasRejected || counter.errorCount.Load() >= maxStatefulFailureCount
 		current.result.IsClean = isStateSuspect || e.Styles.CheckSources(ctx, request.Style, request.StateSources) != nil
 		err := e.runWithGrant(ctx, request.Job, func() (string, time.Duration, error) {
 			cpuTime, err := current.runTask(ctx)
@@ -84,6 +99,8 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err == nil:
+			counter.failureCount.Store(0)
+			counter.errorCount.Store(0)
 			e.logLosses(ctx, request.Job, &current.result)
 			return &current.result, nil
 		case current.buildErr != nil:
@@ -92,8 +109,11 @@ func (e *Engine) Train(ctx context.Context, request Request) (*Result, error) {
 			continue
 		}
 		e.RemoveJob(request.Job)
-		failureCount++
-		isStateSuspect = isStateSuspect || current.isRejected || failureCount >= maxStatefulFailureCount
+		failureCount := counter.failureCount.Add(1)
+		if !errors.Is(err, lease.ErrLost) {
+			counter.errorCount.Add(1)
+		}
+		wasRejected = wasRejected || current.isRejected
 		e.logger.Warn("training failed and will be retried", "mix", request.Job.Mix, "failure_count", failureCount, "error", err)
 		if failureCount >= reportedFailureCount {
 			e.setFailure(request.Job, err)
@@ -167,7 +187,8 @@ func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error
 	}
 	switch {
 	case entry.external != nil:
-		a.result.Output, cpuTime, err = entry.external.Execute(ctx, a.result.Task, a.request.ReportProgress)
+		a.result.Output, cpuTime, err = entry.external.Execute(ctx, a.result.Task, a.request.ReportProgress,
+			func() error { return a.engine.yieldExternalJob(ctx, a.request.Job) })
 		a.isRejected = errors.Is(err, lease.ErrRejected)
 		// The trainer reads the pairs during the task, so it may have used any revision that was current in that time.
 		if err == nil && a.engine.Styles.GetRevision(a.request.Style) == 0 {
@@ -184,6 +205,17 @@ func (a *attempt) runTask(ctx context.Context) (cpuTime time.Duration, err error
 		a.isRejected = err != nil
 	}
 	return cpuTime, err
+}
+
+// yieldExternalJob returns a job that is about to be leased to the scheduler while training is suspended or its trainers are
+// gone, and waits for its next grant.
+func (e *Engine) yieldExternalJob(ctx context.Context, job *scheduler.Job) error {
+	if e.isSuspended() || e.IsTrainerMissing(job.Model) {
+		if grant := e.preemptJob(job, func() {}); grant != nil {
+			return e.waitForGrant(ctx, job, grant)
+		}
+	}
+	return ctx.Err()
 }
 
 // prepareTask takes the bases only now, because pairs may have been deleted during the wait for the slot.

@@ -6,7 +6,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
-	"github.com/sketchmix/sketchmix/internal/studio/lease"
 )
 
 // trainHeadInRounds runs the manifest's per-member phase inside the studio, so a trainer needs no task other than rounds.
@@ -37,10 +36,10 @@ func trainHeadInRounds(
 		}
 		head = &apiv1.HeadResult{Weights: result.GetWeights(), LocalState: result.GetLocalState(), Losses: result.GetLosses()}
 	}
-	// A requester may draw its own style without a head.
+	// A requester may draw its own style without a head. The error is not lease.ErrRejected, which would drop local_state.
 	if !task.GetIsPreview() && !task.GetIsRequester() && slices.Equal(head.GetWeights(), initial.GetRow(0)) {
-		return nil, fmt.Errorf("%w from %s: the per-member tensors %q still have their initial values after the last round",
-			lease.ErrRejected, HolderName, phases[len(phases)-1].GetTensors())
+		return nil, fmt.Errorf("%s: the per-member tensors %q still have their initial values after the last round",
+			HolderName, phases[len(phases)-1].GetTensors())
 	}
 	return head, nil
 }

@@ -4,11 +4,14 @@
 package external
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -16,12 +19,21 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/lease"
 )
 
+const (
+	// drawingSlotCount bounds a model's drawings in progress, each of which holds a whole generator.
+	drawingSlotCount = 2
+	// maxDrawLossCount bounds the leases of one drawing, which may itself be what ends its trainers.
+	maxDrawLossCount = 3
+)
+
+// errHolderChanged ends a drawing's wait in a queue that findDrawHolder no longer selects.
+var errHolderChanged = errors.New("the trainer's slots have changed")
+
 // Trainer stands for all trainer processes of one model.
 type Trainer struct {
-	layout *model.Layout
-	broker *lease.Broker
-	// latestRequest holds the image format of the process that asked for a task last.
-	latestRequest atomic.Pointer[apiv1.AcquireTaskRequest]
+	layout       *model.Layout
+	broker       *lease.Broker
+	drawingSlots *semaphore.Weighted
 	// lossCount is the number of lost leases. Each doubles the allowed silence, so that trainers that block their heartbeats
 	// do not take one task from each other forever.
 	lossCount atomic.Int64
@@ -29,7 +41,7 @@ type Trainer struct {
 
 // NewTrainer returns the trainer of a model. Its tasks wait until a process attaches.
 func NewTrainer(layout *model.Layout, broker *lease.Broker) *Trainer {
-	return &Trainer{layout: layout, broker: broker}
+	return &Trainer{layout: layout, broker: broker, drawingSlots: semaphore.NewWeighted(drawingSlotCount)}
 }
 
 // HolderName is the lease holder's name of every external trainer.
@@ -46,11 +58,13 @@ func (t *Trainer) getDrawHolder() lease.Holder {
 
 // AcquireLease waits for a task on behalf of a trainer process.
 func (t *Trainer) AcquireLease(ctx context.Context, request *apiv1.AcquireTaskRequest) *apiv1.Lease {
-	t.latestRequest.Store(request)
+	holder := t.getHolder()
 	if request.GetIsDrawOnly() {
-		return t.broker.AcquireLease(ctx, t.getDrawHolder(), nil, nil)
+		holder = t.getDrawHolder()
 	}
-	return t.broker.AcquireLease(ctx, t.getHolder(), nil, nil)
+	// The broker keeps the image format, because an open call outlives its Trainer if the model is disabled and enabled.
+	t.broker.RecordRequest(holder, request)
+	return t.broker.AcquireLease(ctx, holder, nil, nil)
 }
 
 // DescribeModel returns the model with the state of its trainer.
@@ -62,13 +76,14 @@ func (t *Trainer) DescribeModel() *apiv1.LocalModel {
 }
 
 // Execute runs a round, head or generator task, and returns its CPU time also when it fails. reportProgress may be nil.
+// checkWait is the lease.Task.CheckWait of each lease, of which a head has one per round.
 func (t *Trainer) Execute(
-	ctx context.Context, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult),
+	ctx context.Context, task *apiv1.TrainingTask, reportProgress func(*apiv1.GeneratorResult), checkWait func() error,
 ) (_ *apiv1.TrainingResult, cpuTime time.Duration, _ error) {
 	if task.GetHead() != nil {
 		head, err := trainHeadInRounds(t.layout, task.GetHead(), func(round *apiv1.RoundTask) (*apiv1.RoundResult, error) {
 			result, roundCPUTime, err := t.Execute(ctx,
-				&apiv1.TrainingTask{Model: task.GetModel(), Style: task.GetStyle(), Round: round}, nil)
+				&apiv1.TrainingTask{Model: task.GetModel(), Style: task.GetStyle(), Round: round}, nil, checkWait)
 			cpuTime += roundCPUTime
 			return result.GetRound(), err
 		})
@@ -93,14 +108,26 @@ func (t *Trainer) Execute(
 		return nil
 	}
 	report, err := t.runTask(ctx, lease.Task{
-		Queue: t.getHolder().Queue, Lease: encoded, ReportProgress: reportProgress, CheckReport: checkReport,
+		Queue: t.getHolder().Queue, Lease: encoded, CheckWait: checkWait, CheckReport: checkReport,
+		ReportProgress: func(progress *apiv1.GeneratorResult) {
+			if len(progress.GetGenerator()) > 0 && safetensors.CheckFiniteValues(progress.GetGenerator()) != nil {
+				progress.Generator = nil
+			}
+			if reportProgress != nil {
+				reportProgress(progress)
+			}
+		},
 	})
 	return report.GetResult(), lease.GetCPUTime(report), err
 }
 
+func (t *Trainer) getRoundTimeout() time.Duration {
+	return time.Duration(t.layout.GetManifest().GetRoundTimeoutMs()) * time.Millisecond
+}
+
 func (t *Trainer) runTask(ctx context.Context, task lease.Task) (*apiv1.CompleteTaskRequest, error) {
 	const maxDoublingCount = 10
-	task.ProgressTimeout = time.Duration(t.layout.GetManifest().GetRoundTimeoutMs()) * time.Millisecond
+	task.ProgressTimeout = t.getRoundTimeout()
 	task.MaxSilence = lease.HeartbeatTimeout << min(t.lossCount.Load(), maxDoublingCount)
 	report, err := t.broker.RunTask(ctx, task)
 	if errors.Is(err, lease.ErrLost) {
@@ -118,14 +145,56 @@ type Generator struct {
 	format  *apiv1.AcquireTaskRequest
 }
 
+// AcquireDrawingSlot waits until the model's other drawings leave memory for one more generator.
+func (t *Trainer) AcquireDrawingSlot(ctx context.Context) (releaseSlot func(), err error) {
+	if err := t.drawingSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	return func() { t.drawingSlots.Release(1) }, nil
+}
+
+// findDrawHolder returns an attached holder and its image format, or a refusal. It prefers the slots that only draw.
+func (t *Trainer) findDrawHolder() (lease.Holder, *apiv1.AcquireTaskRequest, error) {
+	for _, holder := range []lease.Holder{t.getDrawHolder(), t.getHolder()} {
+		if activity := t.broker.GetActivity(holder); activity.IsAttached {
+			return holder, activity.LatestRequest, nil
+		}
+	}
+	return lease.Holder{}, nil, apiv1.NewInvalidRequest(
+		"model %q draws through its external trainer, and none is attached; start it, or use `sketchmix mix export`",
+		t.getHolder().Queue)
+}
+
+// runDrawTask waits only while a trainer is attached, and gives a lost lease to the next one.
+func (t *Trainer) runDrawTask(ctx context.Context, task lease.Task) (*apiv1.CompleteTaskRequest, error) {
+	var lossErr error
+	for lossCount := 0; lossCount < maxDrawLossCount; {
+		holder, _, err := t.findDrawHolder()
+		if err != nil {
+			return nil, cmp.Or(lossErr, err)
+		}
+		task.Queue, task.CheckWait = holder.Queue, func() error {
+			if current, _, _ := t.findDrawHolder(); current != holder {
+				return errHolderChanged
+			}
+			return nil
+		}
+		if report, err := t.runTask(ctx, task); errors.Is(err, lease.ErrLost) {
+			lossErr, lossCount = err, lossCount+1
+		} else if !errors.Is(err, errHolderChanged) {
+			return report, err
+		}
+	}
+	return nil, lossErr
+}
+
 // OpenGenerator returns a refusal unless a trainer is attached. ctx bounds the calls of Draw.
 func (t *Trainer) OpenGenerator(ctx context.Context, encoded []byte, styles []*apiv1.GeneratorStyle) (*Generator, error) {
-	if !t.DescribeModel().GetIsTrainerAttached() {
-		return nil, apiv1.NewInvalidRequest(
-			"model %q draws through its external trainer, and none is attached; start it, or use `sketchmix mix export`",
-			t.getHolder().Queue)
+	_, format, err := t.findDrawHolder()
+	if err != nil {
+		return nil, err
 	}
-	return &Generator{ctx: ctx, trainer: t, encoded: encoded, styles: styles, format: t.latestRequest.Load()}, nil
+	return &Generator{ctx: ctx, trainer: t, encoded: encoded, styles: styles, format: format}, nil
 }
 
 // GetImageSize returns the width and height of photos and sketches in pixels.
@@ -135,7 +204,7 @@ func (g *Generator) GetImageSize() int { return int(g.format.GetImageSize()) }
 func (g *Generator) GetChannelCount() int { return max(1, int(g.format.GetChannelCount())) }
 
 // Draw has the contract of gan.Generator.Draw. It takes a slot that only draws if the trainer has one, and otherwise the
-// next free slot, ahead of the scheduled tasks.
+// next free slot, ahead of the scheduled tasks. A trainer that sends heartbeats has the round timeout for each photo.
 func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64) ([]uint8, error) {
 	draw := &apiv1.DrawTask{
 		Generator: g.encoded, Photos: photos, ImageSize: g.format.GetImageSize(),
@@ -148,9 +217,9 @@ func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64
 		}
 		draw.Members = append(draw.Members, member)
 	}
-	task := lease.Task{Queue: g.trainer.getHolder().Queue, Lease: &apiv1.Lease{Draw: draw}}
-	if holder := g.trainer.getDrawHolder(); g.trainer.broker.GetActivity(holder).IsAttached {
-		task.Queue = holder.Queue
+	photoCount := len(photos) / (g.GetImageSize() * g.GetImageSize() * g.GetChannelCount())
+	task := lease.Task{
+		Lease: &apiv1.Lease{Draw: draw}, ProgressGracePeriod: time.Duration(photoCount-1) * g.trainer.getRoundTimeout(),
 	}
 	task.CheckReport = func(report *apiv1.CompleteTaskRequest) error {
 		if expected := len(photos) / g.GetChannelCount(); len(report.GetSketches()) != expected {
@@ -158,6 +227,6 @@ func (g *Generator) Draw(photos []uint8, weights map[string]float64, seed uint64
 		}
 		return nil
 	}
-	report, err := g.trainer.runTask(g.ctx, task)
+	report, err := g.trainer.runDrawTask(g.ctx, task)
 	return report.GetSketches(), err
 }

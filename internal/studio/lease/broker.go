@@ -38,13 +38,16 @@ type Activity struct {
 	// IsAttached stays set in the moment between a holder's result and its next AcquireLease.
 	IsAttached bool
 	Tasks      *apiv1.TaskCounts
+	// LatestRequest is the holder's last argument of RecordRequest, or nil.
+	LatestRequest *apiv1.AcquireTaskRequest
 }
 
 type holderState struct {
 	slotCount int
 	// lastRelease is when the holder last released a slot.
-	lastRelease time.Time
-	tasks       apiv1.TaskCounts
+	lastRelease   time.Time
+	tasks         apiv1.TaskCounts
+	latestRequest *apiv1.AcquireTaskRequest
 }
 
 // Broker is safe for concurrent use.
@@ -67,6 +70,13 @@ func NewBroker(addSlots func(queue string, count int), shutdown <-chan struct{})
 		addSlots: addSlots, shutdown: shutdown, waitingCounts: map[string]int{},
 		offers: map[string]chan *lease{}, leases: map[string]*lease{}, holders: map[Holder]*holderState{},
 	}
+}
+
+// RecordRequest stores the request with which a holder is about to call AcquireLease.
+func (b *Broker) RecordRequest(holder Holder, request *apiv1.AcquireTaskRequest) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.getHolderState(holder).latestRequest = request
 }
 
 // AcquireLease waits for a task of the holder's queue. It returns nil after PollTimeout, or once ctx or interrupt ends.
@@ -136,7 +146,7 @@ func (b *Broker) GetActivity(holder Holder) Activity {
 	defer b.mutex.Unlock()
 	state := b.getHolderState(holder)
 	return Activity{
-		SlotCount: state.slotCount, Tasks: proto.CloneOf(&state.tasks),
+		SlotCount: state.slotCount, Tasks: proto.CloneOf(&state.tasks), LatestRequest: state.latestRequest,
 		IsAttached: state.slotCount > 0 || time.Since(state.lastRelease) < HeartbeatInterval,
 	}
 }

@@ -25,11 +25,17 @@ type Task struct {
 	Lease *apiv1.Lease
 	// ProgressTimeout is how long the task may run without a growing completed_fraction.
 	ProgressTimeout time.Duration
+	// ProgressGracePeriod is the time from the lease's start in which every heartbeat counts as progress, unless the task
+	// has been cancelled. It is for a task whose executor reports no completed_fraction.
+	ProgressGracePeriod time.Duration
 	// MaxSilence replaces HeartbeatTimeout if it is set. A lease is then lost to silence only while another executor waits,
 	// because a healthy trainer can block its heartbeat thread, and losing its task gains nothing otherwise.
 	MaxSilence time.Duration
 	// Alternative, if not nil, ends the wait for an executor with one receive. An executor that is waiting goes first.
 	Alternative <-chan struct{}
+	// CheckWait, if not nil, is called before the wait for an executor and at each HeartbeatInterval of it. No executor
+	// can take the task during a call. RunTask returns its error.
+	CheckWait func() error
 	// ReportProgress, if not nil, receives the executor's progress reports.
 	ReportProgress func(*apiv1.GeneratorResult)
 	// CheckReport, if not nil, validates a successful report while its executor can still be notified. It may change it.
@@ -81,31 +87,43 @@ func (b *Broker) RunTask(ctx context.Context, task Task) (*apiv1.CompleteTaskReq
 
 func (b *Broker) offerLease(offered *lease) error {
 	offers := b.getOffers(offered.task.Queue)
-	select {
-	case offers <- offered:
-		return nil
-	default:
-	}
-	select {
-	case offers <- offered:
-		return nil
-	case <-offered.task.Alternative:
-		return ErrNotLeased
-	case <-offered.ctx.Done():
-		return offered.ctx.Err()
+	for {
+		var nextCheck <-chan time.Time
+		if offered.task.CheckWait != nil {
+			if err := offered.task.CheckWait(); err != nil {
+				return err
+			}
+			nextCheck = time.After(HeartbeatInterval)
+		}
+		select {
+		case offers <- offered:
+			return nil
+		default:
+		}
+		select {
+		case offers <- offered:
+			return nil
+		case <-nextCheck:
+		case <-offered.task.Alternative:
+			return ErrNotLeased
+		case <-offered.ctx.Done():
+			return offered.ctx.Err()
+		}
 	}
 }
 
 func (l *lease) waitForOutcome(broker *Broker) outcome {
 	maxSilence := cmp.Or(l.task.MaxSilence, HeartbeatTimeout)
 	heartbeatTimer, progressTimer := time.NewTimer(maxSilence), time.NewTimer(l.task.ProgressTimeout)
-	completedFraction := 0.0
+	completedFraction, startTime := 0.0, time.Now()
 	for {
 		select {
 		case progress := <-l.heartbeats:
 			heartbeatTimer.Reset(maxSilence)
 			if fraction := progress.GetCompletedFraction(); fraction > completedFraction && fraction <= 1 {
 				completedFraction = fraction
+				progressTimer.Reset(l.task.ProgressTimeout)
+			} else if time.Since(startTime) < l.task.ProgressGracePeriod && l.ctx.Err() == nil {
 				progressTimer.Reset(l.task.ProgressTimeout)
 			}
 			if progress != nil && l.task.ReportProgress != nil {

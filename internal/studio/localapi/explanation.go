@@ -50,7 +50,7 @@ func explainState(mix *apiv1.Mix) string {
 	case apiv1.MixState_MIX_STATE_QUEUED:
 		return "Queued until one of the requester's other mixes ends."
 	case apiv1.MixState_MIX_STATE_WAITING:
-		return fmt.Sprintf("Waiting for %s. It resumes by itself.", describeMembers(mix, (*apiv1.MemberStatus).GetIsAwaited))
+		return fmt.Sprintf("Waiting for %s. %s", describeMembers(mix, (*apiv1.MemberStatus).GetIsAwaited), explainResumption(status))
 	case apiv1.MixState_MIX_STATE_COMPLETE:
 		return "Complete."
 	case apiv1.MixState_MIX_STATE_PARTIAL:
@@ -76,6 +76,16 @@ func explainState(mix *apiv1.Mix) string {
 		return fmt.Sprintf("The shared rounds are done. It waits for the finished style of %s.", expected)
 	}
 	return fmt.Sprintf("Round %d waits for the training at %s.", status.GetVersion()+1, expected)
+}
+
+// explainResumption promises nothing for a member that may need its owner.
+func explainResumption(status *apiv1.MixStatus) string {
+	for _, member := range status.GetMembers() {
+		if member.GetIsAwaited() && (member.GetNeedsApproval() || member.GetPauseReason() != "" || member.GetIsStalled()) {
+			return "It resumes once that changes, which may be up to the studio's owner."
+		}
+	}
+	return "It resumes by itself when they are back."
 }
 
 func (s *Server) explainRecovery(record *storepb.MixRecord) string {

@@ -20,7 +20,7 @@ const (
 	maxCachedGeneratorCount = 16
 	// photoCacheBytes holds 200 photos of each of 6 designers at 128 pixels.
 	photoCacheBytes = 64 << 20
-	// generatorSlotCount bounds the exports and external models' drawings in progress, each of which holds a whole generator.
+	// generatorSlotCount bounds the exports in progress, each of which holds a whole generator.
 	// With two, one slow download blocks no other request.
 	generatorSlotCount = 2
 	// samplePhotoCount is the number of photos that the page draws until the designer adds some.
@@ -101,13 +101,20 @@ func (s *Server) visitLargeGenerator(ctx context.Context, found foundGenerator, 
 // visitGenerator calls visit with a generator that is ready to draw.
 func (s *Server) visitGenerator(ctx context.Context, found foundGenerator, visit func(*drawing.Generator) error) error {
 	if modelName := found.spec.GetRequest().GetModel(); !drawing.IsBuiltIn(modelName) {
-		return s.visitLargeGenerator(ctx, found, func(stored *storepb.Generator) error {
-			drawer, err := s.compute.OpenDrawer(ctx, modelName, stored)
-			if err != nil {
-				return err
-			}
-			return visit(drawing.NewGenerator(drawer, found.spec, stored.GetInfo()))
-		})
+		releaseSlot, err := s.compute.AcquireDrawingSlot(ctx, modelName)
+		if err != nil {
+			return err
+		}
+		defer releaseSlot()
+		stored, err := s.readGenerator(found)
+		if err != nil {
+			return err
+		}
+		drawer, err := s.compute.OpenDrawer(ctx, modelName, stored)
+		if err != nil {
+			return err
+		}
+		return visit(drawing.NewGenerator(drawer, found.spec, stored.GetInfo()))
 	}
 	generator, err := s.generators.LoadValue(found.key, func() (*drawing.Generator, int, error) {
 		stored, err := s.readGenerator(found)

@@ -106,7 +106,7 @@ func getLargeUploadLimit(job *Job) int {
 	return max(maxLargeUploadCount, largeUploadWindowBytes/job.uploadBytes)
 }
 
-// getLargeDeltaLimit bounds the large deltas between the start of their computation and their acknowledgement. It allows
+// getLargeDeltaLimit bounds a pool's large deltas between the start of their computation and their acknowledgement. It allows
 // just enough of them in the slots to keep the uplink busy, because a delta that waits may be outdated before it is sent.
 func (s *Scheduler) getLargeDeltaLimit(job *Job) int {
 	computingCount := 1 + int(s.EstimateCompute(job)/max(1, s.estimates.estimateUpload(job.uploadBytes)))

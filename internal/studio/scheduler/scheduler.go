@@ -271,7 +271,8 @@ func (s *Scheduler) buildStartPredicate(pool string, yielding *Job) func(*Job) b
 	var largeDeltas []*Job
 	preparationCount := 0
 	for _, job := range s.jobs {
-		if job.stage >= stageComputing && job.isLarge() {
+		// The limit of large deltas grows with a pool's slots, so a shared count would let a larger pool starve a smaller one.
+		if job.stage >= stageComputing && job.isLarge() && job.Pool == pool {
 			largeDeltas = append(largeDeltas, job)
 		} else if job.stage == stageComputing && job.isPreparation() && job != yielding {
 			preparationCount++
