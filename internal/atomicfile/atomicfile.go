@@ -2,6 +2,7 @@
 package atomicfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -157,4 +158,13 @@ func RemoveAll(path string) error {
 		return err
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// CreateDirectory creates directory and its missing parents. It syncs the parent of each, or a power loss could drop it.
+func CreateDirectory(directory string, permissions fs.FileMode) error {
+	parent := filepath.Dir(directory)
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parent == directory {
+		return err
+	}
+	return cmp.Or(CreateDirectory(parent, permissions), os.MkdirAll(directory, permissions), SyncDirectory(parent))
 }

@@ -26,7 +26,7 @@ var adviceByCode = map[apiv1.AgentErrorCode]string{
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_TOKEN_INVALID:           "check that the agent runs, or ask the owner for a token",
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_ACCOUNT_UNKNOWN:         "see `sketchmix studio account list`",
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_UNKNOWN:             "see `sketchmix mix list`",
-	apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_AMBIGUOUS:           "use the ID that `sketchmix mix list` shows",
+	apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_AMBIGUOUS:           "use an ID that `sketchmix mix list` shows, or a number in quotes, such as '#12'",
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_FOREIGN:             "to withdraw from it, use `sketchmix studio veto`",
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_FOREIGN_MIX_UNKNOWN:     "see `sketchmix studio mixes`",
 	apiv1.AgentErrorCode_AGENT_ERROR_CODE_MIX_NOT_ENDED:           "wait, or use `sketchmix mix cancel`",

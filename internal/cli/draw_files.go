@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
@@ -27,15 +29,16 @@ func listDrawItems(arguments []string, outputDirectory, extension string, warnin
 			return nil, err
 		}
 		for _, path := range paths {
-			info, statErr := os.Stat(path)
-			relativePath, relativeErr := filepath.Rel(root, path)
-			if err := cmp.Or(statErr, relativeErr); err != nil {
+			relativePath, err := filepath.Rel(root, path)
+			if err != nil {
 				return nil, err
 			}
 			if !isListed[path] {
 				isListed[path] = true
-				item := drawItem{photoPath: path, sketchPath: filepath.Join(outputDirectory, relativePath), sizeBytes: info.Size()}
-				if !info.Mode().IsRegular() {
+				item := drawItem{photoPath: path, sketchPath: filepath.Join(outputDirectory, relativePath)}
+				if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+					item.sizeBytes = info.Size()
+				} else if err == nil { // Otherwise the item fails when it is read.
 					item.sizeBytes = drawing.MaxPhotoBytes // A pipe has no size in advance.
 				}
 				items = append(items, item)
@@ -50,14 +53,18 @@ func listDrawItems(arguments []string, outputDirectory, extension string, warnin
 func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths []string, root string, err error) {
 	info, err := os.Stat(argument)
 	if err != nil || !info.IsDir() {
-		return []string{argument}, filepath.Dir(argument), err
+		return []string{argument}, filepath.Dir(argument), nil
 	}
 	paths, problems, err := dataset.ListImages(argument)
 	if err != nil {
 		return nil, "", err
 	}
 	for _, problem := range problems {
-		fmt.Fprintln(warnings, "ignored", replaceControlCharacters(filepath.Join(argument, problem.Path)+": "+problem.Reason))
+		if path := filepath.Join(argument, problem.Path); isUnreadable(path) {
+			paths = append(paths, path)
+		} else {
+			fmt.Fprintln(warnings, "ignored", replaceControlCharacters(path+": "+problem.Reason))
+		}
 	}
 	absoluteRoot, rootErr := filepath.Abs(argument)
 	absoluteOutput, outputErr := filepath.Abs(outputDirectory)
@@ -70,6 +77,15 @@ func listPhotoPaths(argument, outputDirectory string, warnings io.Writer) (paths
 		return nil, "", fmt.Errorf("directory %s holds no image file", argument)
 	}
 	return paths, argument, nil
+}
+
+// isUnreadable reports a broken link or a directory that cannot be listed, either of which may stand for photos.
+func isUnreadable(path string) bool {
+	info, err := os.Stat(path)
+	if err == nil && info.IsDir() {
+		_, err = os.ReadDir(path)
+	}
+	return err != nil
 }
 
 // assignSketchPaths replaces each extension. Photos that differ only in their extension keep it: coat.jpg.png.
@@ -95,42 +111,49 @@ func assignSketchPaths(items []drawItem, extension string) error {
 	return nil
 }
 
-// writeSketchFile replaces an existing file only if it is an earlier sketch and is not the photo itself.
-func writeSketchFile(item drawItem, contents []byte) error {
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
-	file, err := os.OpenFile(item.sketchPath, flags, 0o666)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = os.MkdirAll(filepath.Dir(item.sketchPath), 0o777); err == nil {
-			file, err = os.OpenFile(item.sketchPath, flags, 0o666)
-		}
-	}
-	if errors.Is(err, fs.ErrExist) {
-		file, err = openEarlierSketch(item)
+// writeSketchFile is durable. It replaces an existing file only if it is an earlier sketch and is not the photo itself.
+func writeSketchFile(item drawItem, contents []byte) (err error) {
+	path := item.sketchPath
+	if _, err = os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		err = atomicfile.CreateDirectory(filepath.Dir(path), 0o777)
+	} else if err = checkEarlierSketch(item); err == nil {
+		path, err = filepath.EvalSymlinks(path)
 	}
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(contents, 0)
-	return errors.Join(err, file.Truncate(int64(len(contents))), file.Close())
+	// Unlike atomicfile.WriteFile, this leaves the permissions to the umask, because colleagues open sketches.
+	file, err := os.OpenFile(filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(contents)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = atomicfile.Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+	}
+	return err
 }
 
-func openEarlierSketch(item drawItem) (*os.File, error) {
+func checkEarlierSketch(item drawItem) error {
 	refusal := fmt.Errorf("%s exists and is not an earlier sketch of it; choose another --output", item.sketchPath)
 	sketchInfo, sketchErr := os.Stat(item.sketchPath)
 	photoInfo, photoErr := os.Stat(item.photoPath)
 	if cmp.Or(sketchErr, photoErr) != nil || !sketchInfo.Mode().IsRegular() || os.SameFile(sketchInfo, photoInfo) {
-		return nil, refusal
+		return refusal
 	}
-	file, err := os.OpenFile(item.sketchPath, os.O_RDWR, 0)
+	file, err := os.OpenFile(item.sketchPath, os.O_RDWR, 0) // A read-only sketch is not replaced.
 	if err != nil {
-		return nil, err
+		return err
 	}
+	defer file.Close()
 	prefix := make([]byte, drawing.SketchPrefixBytes)
-	_, readErr := file.Read(prefix)
-	if readErr != nil || !drawing.IsSketch(prefix) {
-		return nil, errors.Join(refusal, file.Close())
+	if _, err := file.Read(prefix); err != nil || !drawing.IsSketch(prefix) {
+		return refusal
 	}
-	return file, nil
+	return nil
 }
 
 func removeExtension(path string) string { return strings.TrimSuffix(path, filepath.Ext(path)) }

@@ -74,7 +74,8 @@ func newMixCreateCommand() *cobra.Command {
 		Long: "A mix takes one style from each of up to 5 other studios, and any styles of your own studio. STUDIO alone is its\n" +
 			"default style. A mix of your own studio's styles works offline.\n\n" +
 			"Weights are relative, or percentages of 100%. Without weights, all styles count equally. If you give weights and\n" +
-			"leave out your own style, it gets the remainder when they sum to less than 1 (100%), and their mean otherwise.",
+			"leave out your own style, it gets the remainder when they sum to less than 1 (100%), and the mean of plain\n" +
+			"numbers that sum to more. A list that leaves it nothing, or that is ambiguous, is refused.",
 		Example: "  sketchmix mix create --with studio-07,studio-19 --name \"Spring coats\" --wait\n" +
 			"  sketchmix mix create --style maria --with studio-07/flats=30%,studio-19=20% --id spring-1",
 		Args: func(_ *cobra.Command, arguments []string) error {
@@ -109,7 +110,7 @@ func newMixCreateCommand() *cobra.Command {
 	flags.StringArrayVar(&styles, "with", nil, "the other `styles`, each with an optional weight")
 	flags.StringVar(&ownStyle, "style", "", "`name` of your studio's style to start from (default: your account's default style)")
 	flags.StringVar(&request.Name, "name", "", "name of the mix; it stays in this studio")
-	flags.StringVar(&request.Model, "model", "", "model to train (default: the largest built-in one that suits your style's pairs)")
+	flags.StringVar(&request.Model, "model", "", "model to train (default: the largest built-in one that suits every member's files)")
 	flags.Uint32Var(&request.RoundCount, "rounds", 0, "number of averaged rounds, at most the model's (default: the model's)")
 	flags.Uint32Var(&request.BudgetBytes, "budget-bytes", 0, "each delta must be smaller than this (default 400000)")
 	options.addFlags(command)

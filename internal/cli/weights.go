@@ -94,17 +94,16 @@ func parseBlend(lists []string) ([]*apiv1.StudioWeight, error) {
 	return list.entries, list.checkPercentages()
 }
 
-// selectOwnStyle returns the style from which a new mix starts: that of --style, or else the first of this studio that has a
-// weight in a list that leaves no remainder, or else the account's default.
+// selectOwnStyle returns the style from which a new mix starts: that of --style, or else the account's default. If the account
+// has none and the studio has no default style, it is the first listed style of this studio.
 func (l *weightList) selectOwnStyle(status *apiv1.AgentStatus, styleFlag *string) *apiv1.StudioWeight {
 	own := &apiv1.StudioWeight{Studio: status.GetStudio(), Style: status.GetAccount().GetDefaultStyle()}
 	index := slices.IndexFunc(l.entries, func(entry *apiv1.StudioWeight) bool { return entry.GetStudio() == own.GetStudio() })
-	isComplete := l.hasWeights && (!l.hasPercentages || l.checkPercentages() == nil)
 	hasDefault := slices.ContainsFunc(status.GetStyles(),
 		func(style *apiv1.LocalStyle) bool { return style.GetName() == own.GetStyle() })
 	if styleFlag != nil {
 		own.Style = *styleFlag
-	} else if index >= 0 && (isComplete || !hasDefault) {
+	} else if index >= 0 && own.GetStyle() == "" && !hasDefault {
 		own.Style = l.entries[index].GetStyle()
 	}
 	return own
@@ -133,8 +132,8 @@ func (l *weightList) buildCohort(own *apiv1.StudioWeight) ([]*apiv1.StudioWeight
 	case isListed:
 		return l.entries, l.checkPercentages()
 	case l.total < 1+roundingTolerance || l.hasPercentages:
-		return nil, fmt.Errorf("the weights in %s sum to %.4g%% and leave nothing for your own studio; "+
-			"lower them, or write relative weights and add %s=WEIGHT", l.flag, 100*l.total, ownLabel)
+		return nil, fmt.Errorf("the weights in %s sum to %.4g%% and leave nothing for your own studio's starting style; "+
+			"lower them, choose a listed style with --style, or write relative weights and add %s=WEIGHT", l.flag, 100*l.total, ownLabel)
 	case len(l.entries) == 1 || l.largest >= minPercentageLikeWeight:
 		return nil, fmt.Errorf("the weights in %s do not determine your own studio's share; write percentages such as %s=30%%, "+
 			"or add %s=WEIGHT", l.flag, labels[0], ownLabel)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,4 +60,31 @@ func TestAmbiguousWeightsAreRefused(t *testing.T) {
 		_, err := parseCohortWeights(text)
 		require.ErrorContains(t, err, expected, text)
 	}
+}
+
+func TestMixStartsFromTheAccountsStyleWhateverTheWeights(t *testing.T) {
+	status := &apiv1.AgentStatus{
+		Studio: "own", Account: &apiv1.Account{DefaultStyle: "maria"}, Styles: []*apiv1.LocalStyle{{Name: "flats"}, {Name: "maria"}},
+	}
+	for flats := 1; flats < 100; flats += 7 {
+		for partner := 1; flats+partner < 100; partner += 7 {
+			remainder := 100 - flats - partner
+			for _, text := range []string{
+				fmt.Sprintf("own/flats=%d%%,b=%d%%", flats, partner), fmt.Sprintf("own/flats=0.%02d,b=0.%02d", flats, partner),
+				fmt.Sprintf("own/flats=%d%%,own/maria=%d%%,b=%d%%", flats, remainder, partner),
+			} {
+				list, err := parseWeights("--with", []string{text})
+				require.NoError(t, err)
+				own := list.selectOwnStyle(status, nil)
+				require.Equal(t, "maria", own.GetStyle(), text)
+				cohort, err := list.buildCohort(own)
+				require.NoError(t, err, text)
+				index := slices.IndexFunc(cohort, func(entry *apiv1.StudioWeight) bool { return entry.GetStyle() == "maria" })
+				require.InDelta(t, float64(remainder)/100, cohort[index].GetWeight(), 1e-9, text)
+			}
+		}
+	}
+	list, err := parseWeights("--with", []string{"own/flats=3,b=1"})
+	require.NoError(t, err)
+	require.Equal(t, "maria", list.selectOwnStyle(status, nil).GetStyle())
 }

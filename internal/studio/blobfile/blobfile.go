@@ -5,7 +5,6 @@ package blobfile
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,19 +23,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Write durably replaces path with the concatenation of parts. It creates missing directories.
 func Write(path string, parts ...[]byte) error {
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := atomicfile.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	return atomicfile.WriteStream(path, func(file io.Writer) error { return writeParts(file, parts) })
-}
-
-// createDirectory creates directory and its missing parents. It syncs the parent of each, or a power loss could drop it.
-func createDirectory(directory string) error {
-	parent := filepath.Dir(directory)
-	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) || parent == directory {
-		return err
-	}
-	return cmp.Or(createDirectory(parent), os.MkdirAll(directory, 0o700), atomicfile.SyncDirectory(parent))
 }
 
 // WriteUnsynced is Write for a value that can be recomputed. During the call and after a crash, Read may return ErrDamaged.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -209,4 +210,25 @@ func TestTaskCancelledWhilePreemptedReleasesItsSlotOnce(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Len(t, f.ownSlots.GetFreeChannel(), 2)
 	})
+}
+
+func TestLaterOfOwnersLimitAndStartSettingWins(t *testing.T) {
+	home := t.TempDir()
+	restartEngine := func(slotCount uint32, change *apiv1.ComputeLimits) uint32 {
+		f := startEngine(t, home, &apiv1.ComputeLimits{SlotCount: &slotCount}, nil)
+		defer f.stopEngine()
+		if change != nil {
+			f.setLimits(t, change)
+		}
+		return f.GetLimits().GetSlotCount()
+	}
+	require.EqualValues(t, 2, restartEngine(4, &apiv1.ComputeLimits{SlotCount: new(uint32(2))}))
+	require.EqualValues(t, 2, restartEngine(4, nil))
+	require.EqualValues(t, 3, restartEngine(3, nil))
+	require.EqualValues(t, 4, restartEngine(4, nil))
+
+	version1 := []byte(`{"format_version": 1, "limits": {"slot_count": 1}}`)
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "limits.json"), version1, 0o600))
+	require.EqualValues(t, 1, restartEngine(4, nil))
+	require.EqualValues(t, 3, restartEngine(3, nil))
 }

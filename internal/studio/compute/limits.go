@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	limitsFormatVersion = 1
+	// limitsFormatVersion 2 adds StartLimits.
+	limitsFormatVersion = 2
 	bytesPerKilobit     = 125
 	minUplinkKbps       = (client.MinUplinkBytesPerSecond + bytesPerKilobit - 1) / bytesPerKilobit
 )
@@ -27,6 +28,8 @@ const (
 type limitsFile struct {
 	FormatVersion int                  `json:"format_version"`
 	Limits        *apiv1.ComputeLimits `json:"limits"`
+	// StartLimits holds the flags and settings of the agent that wrote the file.
+	StartLimits *apiv1.ComputeLimits `json:"start_limits"`
 }
 
 type limitsState struct {
@@ -51,12 +54,28 @@ func (e *Engine) openLimits() error {
 		IsPaused: new(false), SlotCount: new(uint32(max(1, runtime.GOMAXPROCS(0)/2))),
 		MaxUplinkKbps: new(uint32(0)), ActiveHours: new(""),
 	}
-	effective := mergeLimits(defaults, file.Limits, e.config.Limits)
+	stored, start := mergeLimits(file.Limits), mergeLimits(e.config.Limits)
+	// The later decision wins: a start setting replaces the owner's limit only if it has changed since.
+	for field, value := range start.ProtoReflect().Range {
+		if previous := file.StartLimits.ProtoReflect(); file.StartLimits != nil && (!previous.Has(field) || !previous.Get(field).Equal(value)) {
+			stored.ProtoReflect().Clear(field)
+		}
+	}
+	effective := mergeLimits(defaults, start, stored)
 	if err := validateLimits(effective); err != nil {
 		return err
 	}
-	e.applyLimits(file.Limits, effective)
+	if file.FormatVersion != 0 && !proto.Equal(file.StartLimits, start) {
+		if err := e.storeLimits(stored); err != nil {
+			return err
+		}
+	}
+	e.applyLimits(stored, effective)
 	return nil
+}
+
+func (e *Engine) storeLimits(stored *apiv1.ComputeLimits) error {
+	return jsonfile.WriteFile(e.getLimitsPath(), limitsFile{limitsFormatVersion, stored, mergeLimits(e.config.Limits)})
 }
 
 func mergeLimits(layers ...*apiv1.ComputeLimits) *apiv1.ComputeLimits {
@@ -93,7 +112,7 @@ func (e *Engine) SetLimits(change *apiv1.ComputeLimits) (*apiv1.ComputeLimits, e
 	if err := validateLimits(effective); err != nil {
 		return nil, apiv1.NewInvalidRequest("%v", err)
 	}
-	if err := jsonfile.WriteFile(e.getLimitsPath(), limitsFile{limitsFormatVersion, stored}); err != nil {
+	if err := e.storeLimits(stored); err != nil {
 		return nil, err
 	}
 	e.applyLimits(stored, effective)

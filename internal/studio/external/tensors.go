@@ -16,7 +16,8 @@ const (
 	kindPerMember = apiv1.TensorKind_TENSOR_KIND_PER_MEMBER
 )
 
-// splitVector returns the manifest's tensors of one kind. Their values alias vector.
+// splitVector returns the manifest's tensors of one kind. Their values alias vector. If it is too short, so are they, which
+// safetensors.EncodeTensors refuses.
 func splitVector(manifest *apiv1.Manifest, kind apiv1.TensorKind, vector []float32) (tensors []model.NamedTensor) {
 	for _, tensor := range manifest.GetTensors() {
 		if tensor.GetKind() != kind {
@@ -26,6 +27,7 @@ func splitVector(manifest *apiv1.Manifest, kind apiv1.TensorKind, vector []float
 		for _, extent := range tensor.GetShape() {
 			named.Shape, size = append(named.Shape, int(extent)), size*int(extent)
 		}
+		size = min(size, len(vector))
 		named.Values, vector = vector[:size:size], vector[size:]
 		tensors = append(tensors, named)
 	}

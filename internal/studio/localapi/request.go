@@ -46,6 +46,11 @@ func (s *Server) planMix(ctx context.Context, request *apiv1.CreateLocalMixReque
 	if plan.Model, err = s.selectModel(ctx, request.GetModel(), plan.GetWeights()); err != nil {
 		return nil, err
 	}
+	isOwn := func(entry *apiv1.StudioWeight) bool { return entry.GetStudio() == s.studio }
+	if s.compute.GetImageSize(plan.GetModel()) == 0 && slices.ContainsFunc(plan.GetWeights()[1:], isOwn) {
+		return nil, apiv1.NewInvalidRequest("model %s: %s; list only partners, or choose a built-in model", plan.GetModel(),
+			mixes.ReasonOwnStylesUnsupported)
+	}
 	if request.GetModel() == "" {
 		if plan.Model, err = s.limitModel(ctx, request.GetId(), plan); err != nil {
 			return nil, err

@@ -1,8 +1,11 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,40 +22,73 @@ func (s *Server) hasRequested(caller account.Account, record *storepb.MixRecord)
 	return s.isRequester(spec) && caller.HasRequested(spec.GetRequest())
 }
 
-// findLineage resolves a MixSelector. For a name, it returns the mix and those that it repeats, newest first. The caller's own
-// mixes take precedence, so that a colleague's later mix never changes what her selector means.
+// meaning is one interpretation of a MixSelector.
+type meaning struct {
+	// lineages has one element, unless unrelated mixes share a name. Each is a mix and those that it repeats, newest first.
+	lineages [][]*storepb.MixRecord
+}
+
+// listMeanings returns the meanings of selector by precedence: an ID, a name and a number, first of the caller's own mixes and then
+// of any others. So a colleague's unrelated mix never changes what her selector means.
+func (s *Server) listMeanings(caller account.Account, selector string) (meanings []meaning, err error) {
+	idNumber, findErr := s.store.FindMix(selector)
+	number, _ := strconv.ParseUint(strings.TrimPrefix(selector, "#"), 10, 64) // No mix has the number 0.
+	byID, idErr := s.listVisibleRecord(caller, idNumber)
+	byNumber, numberErr := s.listVisibleRecord(caller, number)
+	byName, err := s.listLineagesByName(selector)
+	if err := errors.Join(findErr, idErr, numberErr, err); err != nil {
+		return nil, err
+	}
+	for _, lineage := range byName {
+		if slices.ContainsFunc(lineage, func(record *storepb.MixRecord) bool { return getMixNumber(record) == idNumber }) {
+			byID = lineage // A name that equals its mix's ID also follows a refresh.
+		}
+	}
+	isOwn := func(lineage []*storepb.MixRecord) bool {
+		return slices.ContainsFunc(lineage, func(record *storepb.MixRecord) bool { return s.hasRequested(caller, record) })
+	}
+	if slices.ContainsFunc(byName, isOwn) {
+		byName = slices.DeleteFunc(byName, func(lineage []*storepb.MixRecord) bool { return !isOwn(lineage) })
+	}
+	var others []meaning
+	for _, lineages := range [][][]*storepb.MixRecord{{byID}, byName, {byNumber}} {
+		switch {
+		case len(lineages) == 0 || len(lineages[0]) == 0:
+		case isOwn(lineages[0]):
+			meanings = append(meanings, meaning{lineages})
+		default:
+			others = append(others, meaning{lineages})
+		}
+	}
+	if meanings = append(meanings, others...); len(meanings) == 0 {
+		return nil, apiv1.NewAgentError(codeMixUnknown, "no mix has the ID, name or number %.140q", selector)
+	}
+	return meanings, nil
+}
+
+// findLineage resolves a MixSelector. For a name, it returns the mix and those that it repeats, newest first.
 func (s *Server) findLineage(caller account.Account, selector string) ([]*storepb.MixRecord, error) {
-	number, err := s.store.FindMix(selector)
+	meanings, err := s.listMeanings(caller, selector)
 	if err != nil {
 		return nil, err
 	}
-	byID, err := s.listVisibleRecord(caller, number)
-	if err != nil || (len(byID) > 0 && s.hasRequested(caller, byID[0])) {
-		return byID, err
+	if lineages := meanings[0].lineages; len(lineages) > 1 {
+		return nil, newAmbiguousNameError(selector, slices.Concat(lineages...))
 	}
-	own, others, err := s.listRecordsByName(caller, selector)
-	if err != nil {
-		return nil, err
-	}
-	number, _ = strconv.ParseUint(strings.TrimPrefix(selector, "#"), 10, 64) // No mix has the number 0.
-	byNumber, err := s.listVisibleRecord(caller, number)
-	if err != nil {
-		return nil, err
-	}
-	for _, matches := range [][]*storepb.MixRecord{own, byID, others, byNumber} {
-		if len(matches) == 0 {
-			continue
-		}
-		if slices.ContainsFunc(matches[:len(matches)-1], func(record *storepb.MixRecord) bool { return record.GetRepeatedMix() == 0 }) {
-			return nil, newAmbiguousNameError(selector, matches)
-		}
-		return matches, nil
-	}
-	return nil, apiv1.NewAgentError(codeMixUnknown, "no mix has the ID, name or number %.140q", selector)
+	return meanings[0].lineages[0], nil
 }
 
 func newAmbiguousNameError(name string, matches []*storepb.MixRecord) error {
-	return apiv1.NewAgentError(codeMixAmbiguous, "%d mixes are named %q", len(matches), name)
+	return apiv1.NewAgentError(codeMixAmbiguous, "%d mixes are named %q: %s", len(matches), name, describeMixes(matches))
+}
+
+func describeMixes(records []*storepb.MixRecord) string {
+	var descriptions []string
+	for _, record := range records {
+		request := record.GetMix().GetSpec().GetRequest()
+		descriptions = append(descriptions, fmt.Sprintf("#%d (ID %s, of %s)", getMixNumber(record), request.GetId(), request.GetDesigner()))
+	}
+	return strings.Join(descriptions, ", ")
 }
 
 // listVisibleRecord returns at most one record. Only an owner sees the mixes of other requesters.
@@ -64,21 +100,34 @@ func (s *Server) listVisibleRecord(caller account.Account, number uint64) ([]*st
 	return []*storepb.MixRecord{record}, err
 }
 
-func (s *Server) listRecordsByName(caller account.Account, name string) (own, others []*storepb.MixRecord, err error) {
+// listLineagesByName groups the mixes that have name by the first mix of their chain of repetitions.
+func (s *Server) listLineagesByName(name string) (lineages [][]*storepb.MixRecord, err error) {
 	if name == "" || strings.HasPrefix(name, "#") {
-		return nil, nil, nil
+		return nil, nil
 	}
+	indexByOrigin := map[uint64]int{}
 	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
-		switch _, isMatch := apiv1.MatchName([]string{record.GetName()}, name); {
-		case !isMatch || record.GetIsDeleted():
-		case s.hasRequested(caller, record):
-			own = append(own, record)
-		default:
-			others = append(others, record)
+		if _, isMatch := apiv1.MatchName([]string{record.GetName()}, name); !isMatch || record.GetIsDeleted() {
+			return nil
 		}
-		return nil
+		origin, err := s.findOrigin(record)
+		if _, isKnown := indexByOrigin[origin]; !isKnown {
+			indexByOrigin[origin], lineages = len(lineages), append(lineages, nil)
+		}
+		lineages[indexByOrigin[origin]] = append(lineages[indexByOrigin[origin]], record)
+		return err
 	})
-	return own, others, err
+	return lineages, err
+}
+
+// findOrigin follows repeated_mix, also through deleted and renamed mixes, and returns the last number.
+func (s *Server) findOrigin(record *storepb.MixRecord) (origin uint64, err error) {
+	origin = getMixNumber(record)
+	for isVisited := map[uint64]bool{}; record.GetRepeatedMix() != 0 && !isVisited[origin] && err == nil; {
+		isVisited[origin], origin = true, record.GetRepeatedMix()
+		record, err = s.store.GetMix(origin)
+	}
+	return origin, err
 }
 
 // findRecord returns the newest mix that selector names.
@@ -99,14 +148,38 @@ func (s *Server) findStudioMix(ctx context.Context, selector string) (*storepb.M
 	return record, err
 }
 
-// findChangeableMix is findRecord for a designer's own mix, or for any of the studio's if the caller is an owner.
+// findChangeableMix is findRecord for a designer's own mix, or for any of the studio's if the caller is an owner. It refuses a
+// selector that has another meaning among those mixes.
 func (s *Server) findChangeableMix(ctx context.Context, selector string) (*storepb.MixRecord, error) {
-	record, err := s.findStudioMix(ctx, selector)
-	if caller := getCaller(ctx); err == nil && !caller.IsOwner && !s.hasRequested(caller, record) {
+	caller := getCaller(ctx)
+	record, findErr := s.findStudioMix(ctx, selector)
+	meanings, err := s.listMeanings(caller, selector)
+	if err := cmp.Or(findErr, err); err != nil {
+		return nil, err
+	}
+	isChangeable := func(record *storepb.MixRecord) bool {
+		return s.hasRequested(caller, record) || caller.IsOwner && s.isRequester(record.GetMix().GetSpec())
+	}
+	if !isChangeable(record) {
 		designer := record.GetMix().GetSpec().GetRequest().GetDesigner()
 		return nil, newOwnerError(caller, fmt.Sprintf("change a mix of another account (%q)", designer))
 	}
-	return record, err
+	candidates := map[uint64]*storepb.MixRecord{getMixNumber(record): record}
+	for _, other := range meanings {
+		for _, lineage := range other.lineages {
+			if isChangeable(lineage[0]) {
+				candidates[getMixNumber(lineage[0])] = lineage[0]
+			}
+		}
+	}
+	if len(candidates) > 1 {
+		sorted := slices.SortedFunc(maps.Values(candidates),
+			func(first, second *storepb.MixRecord) int {
+				return cmp.Compare(getMixNumber(first), getMixNumber(second))
+			})
+		return nil, apiv1.NewAgentError(codeMixAmbiguous, "%.140q is the ID, name or number of %s", selector, describeMixes(sorted))
+	}
+	return record, nil
 }
 
 // findForeignMix resolves the number of another studio's mix. IDs and names are those of this studio's own mixes.

@@ -121,6 +121,11 @@ func (s *Server) buildRepetition(
 func (s *agentService) RepeatMix(
 	ctx context.Context, request *connect.Request[apiv1.RepeatMixRequest],
 ) (*localMixResponse, error) {
+	// A repeated call finds its own result, whose weights may differ in their last digit once they are normalized again.
+	if record, err := s.findStudioMix(ctx, request.Msg.GetMix()); err == nil && record.GetRepeatedMix() != 0 &&
+		record.GetMix().GetSpec().GetRequest().GetId() == request.Msg.GetId() && s.hasRequested(getCaller(ctx), record) {
+		return s.showMix(ctx, record.GetMix())
+	}
 	repetition, repeatedMix, err := s.buildRepetition(ctx, request.Msg)
 	if err != nil {
 		return nil, err

@@ -28,11 +28,17 @@ func (m *liveMix) collectGeneratorInputs(ctx context.Context) (inputs generatorI
 	return inputs, err
 }
 
+// ReasonOwnStylesUnsupported is why a mix of an external model cannot have several of the requester's styles.
+const ReasonOwnStylesUnsupported = "an external model takes one style from each studio"
+
 // deliverGenerator stores the generator of the final version and the current members, and then completes the mix.
 func (m *liveMix) deliverGenerator(ctx context.Context) error {
 	inputs, err := m.collectGeneratorInputs(ctx)
 	if err != nil {
 		return err
+	}
+	if len(inputs.record.GetOwnStyles()) > 0 && m.runner.compute.GetImageSize(m.spec.GetRequest().GetModel()) == 0 {
+		return m.dropMember(ctx, m.runner.studio, ReasonOwnStylesUnsupported)
 	}
 	isStored, err := m.runner.adoptStoredGenerator(inputs.record.GetMix())
 	if !isStored && err == nil {
