@@ -141,6 +141,7 @@ func (MixScope) EnumDescriptor() ([]byte, []int) {
 }
 
 // MixSelector identifies a mix by its ID, its name, or '#' and its number. The caller's own mixes take precedence.
+// A call that changes a mix refuses a selector that means several which the caller may change.
 type MixSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Mix           string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
@@ -191,7 +192,7 @@ type CreateLocalMixRequest struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// At most 128 bytes. It stays in the studio.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Empty selects the largest built-in model that suits the style's pairs.
+	// Empty selects the largest built-in model that suits every member's files.
 	Model string `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
 	// Relative weights of one style per partner and of any styles of this studio. Either every weight is positive, or all
 	// are 0, which selects equal weights. A mix without a partner needs no coordinator.

@@ -14,6 +14,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
@@ -95,6 +96,9 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
 	defer cancel()
 	credentials, err := enrollment.Join(ctx, request)
+	if err == nil && request.AcceptsNewAuthority {
+		err = backup.AdoptStoredConsortiumID(request.Home, credentials)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,16 +1,19 @@
 package cli
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
@@ -46,4 +49,15 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 	newToken := restored.requireSuccess("studio", "account", "reset", "kenji")
 	joinStudio()
 	restored.requireSuccess("studio", "account", "list", "--token", newToken)
+}
+
+func TestJoinWithANewAuthorityKeepsAStateDirectoryThatHasLostItsIdentity(t *testing.T) {
+	administrator, owner := testHome{t, coordinatortest.StartCluster(t, 1).GetHome(admin.AdminHomeName)}, testHome{t, t.TempDir()}
+	records, err := store.Open(vfs.Default, store.GetDirectory(owner.path), "studio-a in consortium first", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, records.Close())
+	owner.requireSuccess("studio", "join", administrator.requireSuccess("admin", "invite", "studio-a"), "--share-with", "all", "--new-authority")
+	credentials, err := pki.OpenCredentials(owner.path)
+	require.NoError(t, err)
+	require.Equal(t, "studio-a in consortium first", store.FormatOwner(credentials))
 }

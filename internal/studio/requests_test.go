@@ -13,9 +13,11 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 var partnerBlend = map[string]float64{"a/anna": 0.6, "a/ben": 0.2, "b": 0.2}
@@ -128,10 +130,10 @@ func TestCoordinatorsDeletionAppliesToARestoredRecord(t *testing.T) {
 func TestAddedAccountDoesNotOwnItsPredecessorsUnansweredRequest(t *testing.T) {
 	_, requester := startStudiosWithOwnStyles(t)
 	request := newPartnerRequest()
-	request.Mix.Designer = "maria"
+	request.Mix.Designer, request.OwnStyles = "maria", nil
 	requester.abandonRequest(request)
 	token := callAgent(requester, requester.api.AddAccount, &apiv1.Account{Name: "maria"}).GetToken()
-	// The request that was on the way reaches the coordinator.
+	// The abandoned request reaches the coordinator, unless it has already.
 	request.Mix.HeadKey = requester.agent.keyring.GetPublicKey()
 	_, err := requester.agent.client.CreateMix(requester.ctx, request.Mix)
 	require.NoError(t, err)
@@ -140,4 +142,22 @@ func TestAddedAccountDoesNotOwnItsPredecessorsUnansweredRequest(t *testing.T) {
 		strings.NewReader(`{"mix": "coats"}`))
 	require.NotEqual(t, http.StatusOK, statusCode)
 	require.Contains(t, string(body), "another account")
+}
+
+func TestGeneratorOfAMixThatARestoreFailedIsReportedAsLost(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(requester)
+	number := requester.createMix("coats", "b").GetMix().GetSpec().GetNumber()
+	restore := backUpCluster(t, cluster)
+	startAgents(studios[1])
+	requester.requireFinalState("coats", stateComplete)
+	restore()
+	requester.stopAgent()
+	require.NoError(t, os.RemoveAll(store.GetGeneratorDirectory(store.GetDirectory(requester.config.Home))))
+	startAgents(requester)
+	coordinatortest.WaitUntil(t, "the generator is reported as lost", func() bool {
+		record, err := requester.agent.store.GetMix(number)
+		return err == nil && record.GetRecoveryError() != ""
+	})
 }

@@ -172,12 +172,18 @@ func installIdentity(staging, home string) (bool, error) {
 		if err := markTokensRestored(staging); err != nil {
 			return false, err
 		}
-		return true, atomicfile.Rename(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home))
+		return true, moveIdentity(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home))
+	}
+	// A home that joined after the authority was replaced does not know the consortium's first ID.
+	if err == nil && existing.GetIdentity().Name == archived.GetIdentity().Name && existing.GetAuthorityID() == archived.GetAuthorityID() &&
+		!store.HasGeneratorsOf(store.GetDirectory(home), store.FormatOwner(existing)) {
+		err = adoptConsortiumID(existing, archived.GetConsortiumID())
 	}
 	if err == nil &&
 		(existing.GetIdentity().Name != archived.GetIdentity().Name || existing.GetConsortiumID() != archived.GetConsortiumID()) {
 		err = fmt.Errorf(
-			"the backup is of %s in consortium %s, but %s belongs to %s in consortium %s; use another --home",
+			"the backup is of %s in consortium %s, but %s belongs to %s in consortium %s; restore into another --home, "+
+				"and if the authority has been replaced, join there with --new-authority",
 			archived.GetIdentity().Name,
 			archived.GetConsortiumID(),
 			home,
@@ -193,6 +199,7 @@ func installIdentity(staging, home string) (bool, error) {
 		err = errors.Join(err, mergeFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
 	}
 	err = errors.Join(err, styles.MergeMemberships(staging, home))
+	err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), "local-mix-*.json"))
 	// A home that has kept its key has also kept its settings, and lacks a model's file because the model was disabled.
 	if !bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint) {
 		err = errors.Join(err, consent.RestrictSharing(home, existing, archived.GetProfile().Sharing))

@@ -130,3 +130,31 @@ func TestRestoreReplacesTheOwnerToken(t *testing.T) {
 	_, err = accounts.Authenticate(token)
 	require.Error(t, err)
 }
+
+func TestRestoreSucceedsAfterAFailedJoin(t *testing.T) {
+	home, restoredHome := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home, t.TempDir()
+	require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(restoredHome), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(restoredHome), "enrollment-01.pem"), nil, 0o600))
+	restoreHome(t, archiveHome(t, home), restoredHome)
+	_, err := pki.OpenCredentials(restoredHome)
+	require.NoError(t, err)
+}
+
+func TestRestoreAdoptsTheConsortiumIDOfABackupWithTheSameAuthority(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	original := cluster.EnrollStudio("studio-a")
+	require.NoError(t, original.Credentials.UpdateProfile(func(profile *pki.Profile) { profile.ConsortiumID = "first-authority" }))
+	archive, rejoined := archiveHome(t, original.Home), cluster.EnrollStudio("studio-a")
+	restoreHome(t, archive, rejoined.Home)
+	require.Equal(t, "first-authority", rejoined.Credentials.GetConsortiumID())
+	_, err := RestoreArchive(bytes.NewReader(archive), coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home)
+	require.ErrorContains(t, err, "in consortium first-authority")
+}
+
+func TestRestoreKeepsLocalMixesOfBothHomes(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home, rejoined := cluster.EnrollStudio("studio-a").Home, cluster.EnrollStudio("studio-a").Home
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "local-mix-1000000001.json"), []byte("{}"), 0o600))
+	restoreHome(t, archiveHome(t, home), rejoined)
+	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(rejoined), "local-mix-1000000001.json"))
+}

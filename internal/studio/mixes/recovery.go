@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -167,11 +166,10 @@ func (r *Runner) downloadWeights(ctx context.Context, mix *apiv1.Mix, plan *mode
 		return err
 	}
 	if weights.GetVersion() != status.GetVersion() {
-		return fmt.Errorf(
-			"the coordinator served version %d, expected the final version %d",
-			weights.GetVersion(),
-			status.GetVersion(),
-		)
+		// The read is linearizable, so a lower version does not rise later.
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_WEIGHTS_EXPIRED,
+			"the coordinator has version %d instead of the final version %d; it was probably restored from an older backup",
+			weights.GetVersion(), status.GetVersion())
 	}
 	if spec.IsSealed() || !plan.HasRows() {
 		return nil

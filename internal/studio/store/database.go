@@ -84,7 +84,8 @@ func checkFormatVersion(version uint64) error {
 
 func (s *Store) checkOwner(owner string) error {
 	if owner != s.owner {
-		return fmt.Errorf("it belongs to %s, but the identity is %s; use another --home", owner, s.owner)
+		return fmt.Errorf("it belongs to %s, but the identity is %s; use another --home, "+
+			"or if the authority has been replaced, join again with --new-authority", owner, s.owner)
 	}
 	return nil
 }
