@@ -227,6 +227,30 @@ func (l *Listing) listKeys() map[versionKey]bool {
 // GetPairCount returns the number of pairs of files, including those that Import will find unusable.
 func (s *Style) GetPairCount() int { return len(s.pairs) }
 
+// SelectSample returns a copy of the style with at most count pairs, in their order. It takes those at preferredPaths first.
+func (s *Style) SelectSample(preferredPaths []string, count int) *Style {
+	indexesByPath, indexes := map[string]int{}, make([]int, 0, count)
+	for index, pair := range s.pairs {
+		indexesByPath[pair[photoSide].path], indexesByPath[pair[sketchSide].path] = index, index
+	}
+	for _, name := range preferredPaths {
+		if index, isPresent := indexesByPath[name]; isPresent && len(indexes) < count {
+			indexes = append(indexes, index)
+		}
+	}
+	for index := 0; index < len(s.pairs) && len(indexes) < count; index++ {
+		if !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	sample := *s
+	sample.pairs = nil
+	for _, index := range slices.Sorted(slices.Values(indexes)) {
+		sample.pairs = append(sample.pairs, s.pairs[index])
+	}
+	return &sample
+}
+
 // GetFingerprint returns a string that changes when a pair is added, removed, renamed or rewritten, or a problem changes.
 func (s *Style) GetFingerprint() string {
 	digest := sha256.New()

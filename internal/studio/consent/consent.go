@@ -59,7 +59,8 @@ type Config struct {
 	PrepareChange func(previous, next State) error
 	// OnChange aborts, before it returns, all training and uploads that DecideMix now forbids.
 	OnChange func()
-	// BuildProfile returns a new profile with the studio's models, its key, and the revisions of all its styles.
+	// BuildProfile returns a new profile with the studio's models, its key, and the revisions of all its styles. It returns
+	// nil while those are unknown, and the published profile then stays until RequestPublication.
 	BuildProfile func() *apiv1.StudioProfile
 }
 

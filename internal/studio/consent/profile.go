@@ -124,6 +124,9 @@ func (r *Registry) publishProfile(ctx context.Context) error {
 		return err
 	}
 	profile, sharing, texts := r.config.BuildProfile(), r.GetState().Sharing, r.descriptions.Load()
+	if profile == nil {
+		return nil
+	}
 	profile.Description = texts.Studio
 	profile.Styles = slices.DeleteFunc(profile.Styles, func(style *apiv1.StyleProfile) bool {
 		return IsPrivate(sharing, style.GetStyle())

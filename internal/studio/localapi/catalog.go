@@ -103,7 +103,7 @@ func (s *Server) checkPartnerStyles(weights []*apiv1.StudioWeight) error {
 // findCurrentRevision returns the revision that a style has now, or 0 if that is unknown.
 func (s *Server) findCurrentRevision(reference apiv1.StyleReference) uint64 {
 	if reference.GetStudio() == s.studio {
-		return s.compute.Styles.GetRevision(reference.GetStyle())
+		return s.compute.Styles.GetLatestRevision(reference.GetStyle())
 	}
 	for _, style := range s.catalog.listStyles(reference.GetStudio()) {
 		if style.GetStyle() == reference.GetStyle() {

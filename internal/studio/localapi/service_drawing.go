@@ -207,10 +207,7 @@ func (s *agentService) ListSamplePhotos(
 		size = maxExternalImageSize
 	}
 	response := &apiv1.ListSamplePhotosResponse{}
-	if s.compute.Styles.GetRevision(request.Msg.GetStyle()) == 0 {
-		return connect.NewResponse(response), nil
-	}
-	samples, _, err := s.compute.Styles.ReadSample(ctx, request.Msg.GetStyle(), size, samplePhotoCount)
+	samples, err := s.compute.Styles.ReadSamplePairs(ctx, request.Msg.GetStyle(), size, samplePhotoCount)
 	for i := 0; err == nil && samples != nil && i < samples.GetCount(); i++ {
 		var photo []byte
 		photo, err = drawing.EncodePhoto(samples.GetPhoto(i), samples.Size)

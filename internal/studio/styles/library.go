@@ -83,11 +83,14 @@ type Library struct {
 type style struct {
 	name    string
 	history *history
+	// historyPairCount is the number of pairs of the history's latest revision.
+	historyPairCount int
 	// snapshot and its fingerprint are from the latest scan. snapshot is nil if that scan did not find the style.
 	snapshot    StyleSnapshot
 	fingerprint string
-	// imageSize is Status.ImageSize.
-	imageSize int
+	// imageSize and defaultModel are as in Status.
+	imageSize    int
+	defaultModel string
 	// revision is the result of the latest import, or nil.
 	revision *revision
 	// isVerified is set while the latest scan shows every file of revision unchanged.
@@ -108,7 +111,7 @@ func Open(config Config) (*Library, error) {
 	}
 	histories, err := readHistories(config.Home, config.Logger)
 	for name, stored := range histories {
-		library.getStyle(name).history = stored
+		library.getStyle(name).setHistory(stored)
 	}
 	if _, isDirectory := config.Data.(DirectorySource); isDirectory && err == nil {
 		library.watcher = dataset.NewWatcher()
@@ -204,6 +207,13 @@ func (l *Library) waitUntil(ctx context.Context, condition func() bool) error {
 		if err := lifecycle.WaitForTrigger(ctx, changed); err != nil {
 			return err
 		}
+	}
+}
+
+func (s *style) setHistory(content *history) {
+	s.history, s.historyPairCount = content, 0
+	for _, paths := range content.listLatestPairs() {
+		s.historyPairCount += len(paths)
 	}
 }
 

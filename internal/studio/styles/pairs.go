@@ -2,6 +2,8 @@ package styles
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
@@ -36,6 +38,49 @@ func (l *Library) GetRevision(styleName string) uint64 {
 		return current.number
 	}
 	return 0
+}
+
+// GetLatestRevision is GetRevision, except that the revision of the last import stays while the next import is pending, as it is
+// throughout a pause. It describes the style, and does not show that its pairs still exist.
+func (l *Library) GetLatestRevision(styleName string) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch target := l.styles[styleName]; {
+	case target == nil:
+	case target.isUsable():
+		return target.revision.number
+	case target.hasChanged() && !target.isVerified && target.historyPairCount >= dataset.MinPairCount:
+		return target.history.Changes[len(target.history.Changes)-1].Revision
+	}
+	return 0
+}
+
+// ReadSamplePairs is ReadSample without the entries, and also serves a style whose import is pending.
+func (l *Library) ReadSamplePairs(ctx context.Context, styleName string, size, count int) (*dataset.Pairs, error) {
+	var listed *dataset.Style
+	if listing := l.getListing(); listing != nil && l.GetRevision(styleName) == 0 && l.GetLatestRevision(styleName) != 0 {
+		listed = listing.FindStyle(styleName)
+	}
+	if listed == nil {
+		pairs, _, err := l.ReadSample(ctx, styleName, size, count)
+		return pairs, err
+	}
+	// The pairs with the lowest IDs are those that ReadSample selects.
+	var preferredPaths []string
+	pathsByID := l.listHistories()[styleName].listLatestPairs()
+	for _, id := range slices.Sorted(maps.Keys(pathsByID)) {
+		preferredPaths = append(preferredPaths, pathsByID[id][0])
+	}
+	if size == 0 {
+		size = l.selectDefaultModel(listed).ImageSize
+	}
+	sample, options := listed.SelectSample(preferredPaths, count), l.buildLoadOptions(size, dataset.GetModelChannelCount(size), nil, "")
+	index, err := sample.Import(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	pairs, _, err := sample.ReadPairs(ctx, index.Entries, options)
+	return pairs, err
 }
 
 // ReadSample returns up to count pairs of a style, as a built-in model of the image size sees them, with their entries.

@@ -56,6 +56,7 @@ func (l *Library) runScanLoop(ctx context.Context) {
 		}
 		fingerprints, pairCount := snapshot.summarizeStyles()
 		interval := min(l.config.MaxScanInterval, max(minScanInterval, scanIntervalFactor*time.Since(start)))
+		l.measureNewStyles(snapshot)
 		// Deletions take effect at once, but imports start only after the cache has learned of the new files.
 		l.mutex.Lock()
 		l.applyScan(snapshot, fingerprints, err)
@@ -91,6 +92,32 @@ func (s *Snapshot) summarizeStyles() (fingerprints map[string]string, pairCount 
 		fingerprints[name], pairCount = scanned.GetFingerprint(), pairCount+scanned.GetPairCount()
 	}
 	return fingerprints, pairCount
+}
+
+// measureNewStyles reads a few headers of each style that has no image size yet, because a pause can delay its import for days.
+func (l *Library) measureNewStyles(snapshot *Snapshot) {
+	if snapshot == nil {
+		return
+	}
+	for name, scanned := range snapshot.Styles {
+		l.mutex.Lock()
+		target := l.getStyle(name)
+		isMeasured := target.imageSize != 0
+		l.mutex.Unlock()
+		if !isMeasured && scanned.GetPairCount() > 0 {
+			l.measureStyle(target, scanned)
+		}
+	}
+}
+
+// measureStyle sets the style's image size and default model, and returns that model.
+func (l *Library) measureStyle(target *style, snapshot StyleSnapshot) training.Model {
+	selected, imageSize := l.selectDefaultModel(snapshot), SelectModelBySize(l.config.Models, snapshot).ImageSize
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target.imageSize, target.defaultModel = imageSize, selected.GetName()
+	lifecycle.SendTrigger(l.changeTrigger)
+	return selected
 }
 
 // applyScan requires the mutex.
@@ -142,15 +169,15 @@ func (l *Library) reconcileImport(target *style) {
 				l.config.Logger.Error("training is paused", "style", target.name, "reason", problem)
 			}
 		}
-		target.revision, target.history = next, nextHistory
+		target.revision = next
+		target.setHistory(nextHistory)
 		target.verifyRevision()
 	})
 }
 
 // importRevision fills next, and returns the history that ends with it once that is durable.
 func (l *Library) importRevision(ctx context.Context, target *style, next *revision, previous *history) (_ *history, err error) {
-	selected, imageSize := l.selectDefaultModel(next.snapshot), SelectModelBySize(l.config.Models, next.snapshot).ImageSize
-	l.applyUpdate(func() { target.imageSize = imageSize }) // A partner may request a mix during the import.
+	selected := l.measureStyle(target, next.snapshot) // A partner may request a mix during the import.
 	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize),
 		&target.importing, StageImport)
 	previousPairs := previous.listLatestPairs()

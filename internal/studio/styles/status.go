@@ -17,9 +17,9 @@ type Status struct {
 	PairCount, DistinctSketchCount int
 	// Revision is the revision that a new mix of DefaultModel uses. It is 0 while no base is valid.
 	Revision uint64
-	// DefaultModel is empty until the first import has ended.
+	// DefaultModel is empty until a scan has found a pair.
 	DefaultModel string
-	// ImageSize is that of the largest model for which the files have enough pixels. It is 0 before the first import begins.
+	// ImageSize is that of the largest model for which the files have enough pixels. It is 0 until a scan has found a pair.
 	ImageSize int
 	// Problem says why the style cannot train.
 	Problem  string
@@ -62,7 +62,7 @@ func (l *Library) ListStyles() (statuses []Status) {
 
 func (l *Library) describeStyle(target *style) Status {
 	status := Status{Name: target.name, Problem: l.findDataProblem(target), Progress: target.importing.progress}
-	status.ImageSize = target.imageSize
+	status.ImageSize, status.DefaultModel = target.imageSize, target.defaultModel
 	if l.snapshot != nil {
 		status.Holds = l.snapshot.holds[target.name]
 	}
@@ -77,7 +77,7 @@ func (l *Library) describeStyle(target *style) Status {
 		}
 		status.FileProblems = slices.Concat(status.FileProblems, imported.index.Problems, imported.index.Warnings)
 	} else if target.snapshot != nil {
-		status.PairCount = int(status.Progress.CompletedFraction * float64(target.snapshot.GetPairCount()))
+		status.PairCount = cmp.Or(target.historyPairCount, int(status.Progress.CompletedFraction*float64(target.snapshot.GetPairCount())))
 	}
 	for _, candidate := range l.config.Models {
 		if prepared := target.preparations[candidate.GetName()]; prepared != nil {
@@ -127,6 +127,13 @@ func (l *Library) ExplainDelay(modelName, styleName string) (problem string, pro
 	default:
 		return prepared.problem, cmp.Or(prepared.progress, Progress{Stage: StageTraining})
 	}
+}
+
+// IsRestarting reports whether an earlier run has imported a style, and the first scan of this one has not ended.
+func (l *Library) IsRestarting() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.finishedScanCount == 0 && slices.ContainsFunc(l.listStyles(), func(target *style) bool { return target.historyPairCount > 0 })
 }
 
 // IsReady reports whether at least one style is usable, and every usable one has the bases of its prepared models.
