@@ -200,18 +200,16 @@ func (l *Listing) HasChangedDirectory() bool {
 }
 
 // HasChangedFile reports whether a pair's file has changed since the scan. It returns false once ctx has ended.
-func (l *Listing) HasChangedFile(ctx context.Context) bool {
+func (s *Style) HasChangedFile(ctx context.Context) bool {
 	errChanged := errors.New("a file has changed")
-	return slices.ContainsFunc(l.Styles, func(style *Style) bool {
-		return errors.Is(runOnAllCores(ctx, len(style.pairs), func(_ context.Context, index int) error {
-			for _, file := range style.pairs[index] {
-				if current, _ := readFileStatus(filepath.Join(style.directory, file.path)); current != file.status {
-					return errChanged
-				}
+	return errors.Is(runOnAllCores(ctx, len(s.pairs), func(_ context.Context, index int) error {
+		for _, file := range s.pairs[index] {
+			if current, _ := readFileStatus(filepath.Join(s.directory, file.path)); current != file.status {
+				return errChanged
 			}
-			return nil
-		}), errChanged)
-	})
+		}
+		return nil
+	}), errChanged)
 }
 
 func (l *Listing) listKeys() map[versionKey]bool {

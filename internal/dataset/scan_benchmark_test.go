@@ -28,7 +28,7 @@ func BenchmarkChangeChecks(b *testing.B) {
 	})
 	b.Run("files", func(b *testing.B) {
 		for b.Loop() {
-			require.False(b, listing.HasChangedFile(b.Context()))
+			require.False(b, listing.Styles[0].HasChangedFile(b.Context()))
 		}
 	})
 }

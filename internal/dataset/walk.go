@@ -128,7 +128,7 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	}
 	w.visited[resolved] = directory
 	w.hasUnwatchedFile = !w.watcher.addDirectory(resolved) || w.hasUnwatchedFile
-	w.directoryStatuses.recordStatus(resolved)
+	w.directoryStatuses.recordStatus(filepath.Join(w.root, directory)) // It also changes if a link on the way is replaced.
 	entries, err := os.ReadDir(resolved)
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ func (a *Agent) openCompute() (err error) {
 		Group:               a.group, Observer: a.config.Observer, Logger: a.logger,
 		GetSharing:    func() *apiv1.Sharing { return a.consent.GetState().Sharing },
 		WithdrawStyle: func(name string) error { return a.consent.MakeStylePrivate(name) },
+		IsConnected:   func() bool { return a.mixes.GetSessionStatus().IsConnected },
 		ReportBacklog: a.client.SetBacklog, SetUplinkLimit: a.client.SetUplinkLimit,
 		OnChange: func() {
 			a.mixes.ReconcileMixes()

@@ -53,8 +53,9 @@ type Config struct {
 	Logger   *slog.Logger
 	// GetSharing returns the owner's current consent. It must not block.
 	GetSharing func() *apiv1.Sharing
-	// WithdrawStyle is as in styles.Config.
+	// WithdrawStyle and IsConnected are as in styles.Config.
 	WithdrawStyle func(name string) error
+	IsConnected   func() bool
 	// ReportBacklog and SetUplinkLimit configure the connection to the coordinator. They must not block.
 	ReportBacklog  func(time.Duration)
 	SetUplinkLimit func(bytesPerSecond int) error
@@ -123,8 +124,8 @@ func (e *Engine) openStyles() (err error) {
 	e.Styles, err = styles.Open(styles.Config{
 		Home: e.config.Home, Data: data, MaxScanInterval: e.config.MaxScanInterval,
 		Models: e.config.Models, PreparedModels: e.config.PreparedModels, GetSharing: e.config.GetSharing,
-		WithdrawStyle: e.config.WithdrawStyle,
-		RunInSlot:     e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,
+		WithdrawStyle: e.config.WithdrawStyle, IsConnected: e.config.IsConnected,
+		RunInSlot: e.runBackgroundWork, OnChange: e.notifyChange, Group: e.config.Group, Logger: e.logger,
 	})
 	return err
 }

@@ -203,7 +203,7 @@ func TestOverwrittenFileIsSeenBeforeTheNextCheckIsDue(t *testing.T) {
 			}
 			f.restartLibrary()
 			sources := f.FindBase(smallModel, "").Sources
-			f.nextDirectoryCheckTime, f.nextFileCheckTime = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
+			f.nextDirectoryCheckTime = time.Now().Add(time.Hour)
 			require.NoError(t, os.WriteFile(path, []byte("other content"), 0o600))
 			require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
 		})

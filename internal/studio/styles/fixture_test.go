@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,7 @@ type fixture struct {
 	t               *testing.T
 	home, directory string
 	group           *lifecycle.Group
+	isOffline       atomic.Bool
 
 	stateMutex sync.Mutex // guards the fields below
 	sharing    *apiv1.Sharing
@@ -156,6 +158,7 @@ func (f *fixture) restartLibrary() {
 			}
 			return work(ctx)
 		},
+		IsConnected: func() bool { return !f.isOffline.Load() },
 		WithdrawStyle: func(name string) error {
 			f.stateMutex.Lock()
 			defer f.stateMutex.Unlock()

@@ -38,6 +38,8 @@ type Config struct {
 	GetSharing func() *apiv1.Sharing
 	// WithdrawStyle durably makes a style private.
 	WithdrawStyle func(name string) error
+	// IsConnected reports whether the agent has a session with the coordinator. It is called without a lock.
+	IsConnected func() bool
 	// RunInSlot runs an import or a one-time training within the studio's compute limits. isAwaited, if not nil, reports
 	// without blocking whether a mix waits for the work.
 	RunInSlot func(ctx context.Context, kind string, isAwaited func() bool, work func(context.Context) error) error
@@ -60,11 +62,12 @@ type Library struct {
 	// membership is the stored one. It is nil until it has been read, and while there is none.
 	membership *membership
 	digests    dataset.DigestCache
-	// fullCheckMutex is held during checkUnwatchedFiles, which must not delay the uploads that hold the uplink.
-	fullCheckMutex sync.Mutex
-	// changeCheckMutex makes concurrent uploads share one check for changes, and guards the two times.
-	changeCheckMutex                          sync.Mutex
-	nextDirectoryCheckTime, nextFileCheckTime time.Time
+	// fullCheckMutex is held during checkUnwatchedFiles.
+	fullCheckMutex   sync.Mutex
+	fullCheckEndTime atomic.Pointer[time.Time]
+	// changeCheckMutex makes concurrent uploads share one check for changes, and guards nextDirectoryCheckTime.
+	changeCheckMutex       sync.Mutex
+	nextDirectoryCheckTime time.Time
 
 	mutex sync.Mutex // guards the fields below, and those of every style and preparation
 	// changed is closed and replaced by every update.

@@ -24,6 +24,8 @@ type Snapshot struct {
 	RemoveDeletedImages func(cache *dataset.Cache) error
 	// listing is nil unless the pairs are in a directory.
 	listing *dataset.Listing
+	// hasChangedFile is the set of styles in which a later check has found a changed file. The library's mutex guards it.
+	hasChangedFile map[string]bool
 	// holds describes the pairs that are held back, by style.
 	holds map[string][]dataset.Problem
 }

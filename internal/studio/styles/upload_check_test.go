@@ -1,0 +1,69 @@
+package styles
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+// startWithUnwatchedFile returns the default style's sources, and a function that overwrites a file without a notification.
+func (f *fixture) startWithUnwatchedFile() (sources []*apiv1.PairSource, overwriteFile func()) {
+	path, target := filepath.Join(f.directory, "sketches/000003.png"), filepath.Join(f.t.TempDir(), "sketch.png")
+	require.NoError(f.t, errors.Join(os.Rename(path, target), os.Symlink(target, path)))
+	f.restartLibrary()
+	return f.FindBase(smallModel, "").Sources, func() { require.NoError(f.t, os.WriteFile(target, []byte("other content"), 0o600)) }
+}
+
+func TestUploadEndsAtTheFirstCheckAfterAnUnwatchedFileHasChanged(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		sources, overwriteFile := f.startWithUnwatchedFile()
+		// The pending scan must not delay the abort, as it would on a slow file system.
+		f.scanTrigger = nil
+		start := time.Now()
+		require.ErrorIs(t, f.RunWhileValid(t.Context(), "", sources, func(ctx context.Context) error {
+			overwriteFile()
+			<-ctx.Done()
+			return ctx.Err()
+		}), context.Canceled)
+		require.Equal(t, uploadCheckInterval, time.Since(start))
+	})
+}
+
+func TestUploadOfUnwatchedFilesIsCheckedAgainAfterAnOutage(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		sources, overwriteFile := f.startWithUnwatchedFile()
+		f.isOffline.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*maxUnwatchedOutage)
+		defer cancel()
+		require.ErrorIs(t, f.RunWhileValid(ctx, "", sources, func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}), context.Canceled)
+		time.AfterFunc(maxUnwatchedOutage+uploadCheckInterval/2, func() {
+			overwriteFile()
+			f.isOffline.Store(false)
+		})
+		require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
+	})
+}
+
+func TestUploadCheckSeesAReplacedLinkOutsideTheDataSet(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writePairs("other", pairCount)
+		linkPath, outside := filepath.Join(t.TempDir(), "current"), t.TempDir()
+		require.NoError(t, errors.Join(os.Rename(filepath.Join(f.directory, "sketches"), filepath.Join(outside, "first")),
+			os.Symlink(filepath.Join(outside, "first"), linkPath), os.Symlink(linkPath, filepath.Join(f.directory, "sketches"))))
+		require.NoError(t, os.Chtimes(filepath.Join(outside, "first"), time.Time{}, time.Unix(1, 0)))
+		f.restartLibrary()
+		sources := f.FindBase(smallModel, "").Sources
+		require.NoError(t, errors.Join(os.Remove(linkPath), os.Symlink(filepath.Join(f.directory, "other/sketches"), linkPath)))
+		require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
+	})
+}
