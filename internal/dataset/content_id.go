@@ -90,7 +90,49 @@ func (f imageFile) computeContentDigest(directory string) (uint64, error) {
 
 // ExcludePairs removes the pairs whose IdentifiedPair.Paths begin with one of paths.
 func (s *Style) ExcludePairs(paths map[string]bool) {
-	s.pairs = slices.DeleteFunc(s.pairs, func(pair filePair) bool { return paths[pair[photoSide].path] })
+	s.pairs = slices.DeleteFunc(s.pairs, func(pair filePair) bool {
+		if paths[pair[photoSide].path] {
+			s.excludedPairs = append(s.excludedPairs, pair)
+		}
+		return paths[pair[photoSide].path]
+	})
+}
+
+// ComputeEntryIDs returns, by path, the Entry.ID that each selected photo's pair has, without decoding it. It covers excluded
+// pairs. If the layout does not name the sides, each file counts as a photo.
+func (l *Listing) ComputeEntryIDs(ctx context.Context, isSelected func(photoPath string) bool) (map[string][]uint64, error) {
+	ids := map[string][]uint64{}
+	for _, style := range slices.Concat(l.Styles, l.invalidStyles) {
+		for _, files := range slices.Concat(style.pairs, style.excludedPairs) {
+			orientations := []filePair{files}
+			if style.hasUnnamedSides {
+				orientations = append(orientations, filePair{files[sketchSide], files[photoSide]})
+			}
+			if !slices.ContainsFunc(orientations, func(pair filePair) bool { return isSelected(pair[photoSide].path) }) {
+				continue
+			}
+			var pair loadedPair
+			for side, file := range files {
+				pair.images[side] = &loadedImage{}
+				err := file.readContent(style.directory, func(content *io.SectionReader) (err error) {
+					pair.images[side].digest, err = file.hashContent(content)
+					return err
+				})
+				if err = errors.Join(err, ctx.Err()); err != nil {
+					return nil, err
+				}
+			}
+			var pairIDs []uint64
+			for range orientations {
+				pairIDs = append(pairIDs, pair.computeID())
+				slices.Reverse(pair.images[:])
+			}
+			for _, oriented := range orientations {
+				ids[oriented[photoSide].path] = pairIDs
+			}
+		}
+	}
+	return ids, nil
 }
 
 // IsDefinition reports whether the style is a file styles/NAME.txt and not a directory.

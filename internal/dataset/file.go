@@ -102,6 +102,13 @@ func (r *errorRecordingReader) ReadAt(buffer []byte, offset int64) (int, error) 
 	return count, err
 }
 
+// hashContent returns loadedImage.digest.
+func (f imageFile) hashContent(content *io.SectionReader) (uint64, error) {
+	digest := sha256.New()
+	_, err := io.Copy(digest, io.LimitReader(content, content.Size()))
+	return binary.LittleEndian.Uint64(digest.Sum(nil)) + uint64(f.part), err
+}
+
 // loadImage returns the file as one side of a pair, from the cache if possible.
 func (f imageFile) loadImage(ctx context.Context, directory string, side int, options LoadOptions) (*loadedImage, bool, error) {
 	target := reduction{size: options.Size, part: f.part, isSketch: side == sketchSide}
@@ -121,11 +128,9 @@ func (f imageFile) loadImage(ctx context.Context, directory string, side int, op
 		if err != nil {
 			return err
 		}
-		digest := sha256.New()
-		if _, err := io.Copy(digest, io.LimitReader(content, content.Size())); err != nil {
+		if loaded.digest, err = f.hashContent(content); err != nil {
 			return err
 		}
-		loaded.digest = binary.LittleEndian.Uint64(digest.Sum(nil)) + uint64(f.part)
 		loaded.width, loaded.height = reduced.width, reduced.height
 		if target.isSketch {
 			loaded.pixels, err = convertToSketch(reduced, options.Size)

@@ -43,6 +43,8 @@ type Style struct {
 	root     string
 	pairs    []filePair
 	problems []Problem
+	// excludedPairs holds those that ExcludePairs has removed.
+	excludedPairs []filePair
 	// hasUnnamedSides is set if only the content tells which file of a pair is the photo.
 	hasUnnamedSides bool
 	// unmatchedDefinition has a line inside this style that matches no pair, or is the zero value. If that line's files were

@@ -10,9 +10,10 @@ import (
 // addRecordedHolders adds the studios that have received a head according to this agent's records, which a restored coordinator
 // may have forgotten.
 func (s *Server) addRecordedHolders(studios []string) ([]string, error) {
+	successors := s.compute.Styles.FindSuccessors()
 	holders := map[[2]string]*apiv1.StyleHolder{}
 	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
-		s.addHolders(holders, record)
+		s.addHolders(holders, record, successors)
 		return nil
 	})
 	for _, holder := range holders {

@@ -18,6 +18,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 // ledgerBatchSize gives messages of about 100 KB.
@@ -26,7 +27,8 @@ const ledgerBatchSize = 1024
 func (s *agentService) ListUses(
 	ctx context.Context, request *connect.Request[apiv1.ListUsesRequest],
 ) (*connect.Response[apiv1.ListUsesResponse], error) {
-	isSelected, err := s.newRevisionFilter(request.Msg)
+	successors := s.compute.Styles.FindSuccessors()
+	isSelected, err := s.newRevisionFilter(ctx, request.Msg, successors)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +39,7 @@ func (s *agentService) ListUses(
 			if limit := int(request.Msg.GetLimit()); limit == 0 || len(response.Mixes) < limit {
 				response.Mixes = append(response.Mixes, s.buildView(getCaller(ctx), record))
 			}
-			s.addHolders(holders, record)
+			s.addHolders(holders, record, successors)
 		}
 		return nil
 	})
@@ -48,23 +50,23 @@ func (s *agentService) ListUses(
 }
 
 // newRevisionFilter selects the revisions that request asks about. An unknown revision may hold any pair of its style.
-func (s *Server) newRevisionFilter(request *apiv1.ListUsesRequest) (func(*storepb.StyleRevision) bool, error) {
+func (s *Server) newRevisionFilter(
+	ctx context.Context, request *apiv1.ListUsesRequest, successors styles.Successors,
+) (func(*storepb.StyleRevision) bool, error) {
 	var revisions map[string][]uint64
 	if paths := request.GetPaths(); len(paths) > 0 {
-		for _, path := range paths {
-			if len(s.compute.Styles.ListRevisionsWithPairs([]string{path})) == 0 {
-				return nil, apiv1.NewInvalidRequest("the agent has no record of a photo at %q; expected a photo or a "+
-					"directory of photos, not of sketches, as an absolute path or relative to the data directory", path)
-			}
+		var err error
+		if revisions, err = s.compute.Styles.ListRevisionsWithPairs(ctx, paths); err != nil {
+			return nil, err
 		}
-		revisions = s.compute.Styles.ListRevisionsWithPairs(paths)
 	}
 	style, _ := apiv1.MatchName(s.listStyleNames(), request.GetStyle()) // It may have been removed.
 	return func(used *storepb.StyleRevision) bool {
 		candidates := revisions[used.GetStyle()]
 		hasPair := revisions == nil || slices.Contains(candidates, used.GetRevision()) ||
 			(used.GetRevision() == 0 && (len(candidates) > 0 || used.GetStyle() == ""))
-		return hasPair && (request.Style == nil || used.GetStyle() == style)
+		return hasPair && (request.Style == nil || used.GetStyle() == style ||
+			slices.Contains(successors.ListStyles(used.GetStyle(), used.GetRevision()), style))
 	}, nil
 }
 
@@ -98,16 +100,33 @@ func (s *Server) getOwnStyle(spec *apiv1.MixSpec) string {
 	return spec.GetRequest().GetCohort()[spec.FindMember(s.studio)].GetStyle()
 }
 
-// addHolders counts a mix for its other members, unless they received more in another. Only the requester receives a head. A
-// dropped member counts too, because it still receives the mix's versions.
-func (s *Server) addHolders(holders map[[2]string]*apiv1.StyleHolder, record *storepb.MixRecord) {
+// addHolders counts a mix under each style that now has pairs with which the studio took part.
+func (s *Server) addHolders(holders map[[2]string]*apiv1.StyleHolder, record *storepb.MixRecord, successors styles.Successors) {
+	var names []string
+	ownStyle := s.getOwnStyle(record.GetMix().GetSpec())
+	for _, used := range s.listUsedRevisions(record, nil) {
+		if used.GetStyle() == ownStyle {
+			names = append(names, successors.ListStyles(ownStyle, used.GetRevision())...)
+		}
+	}
+	if len(names) == 0 {
+		names = append(names, ownStyle)
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		s.addStyleHolders(holders, record, name)
+	}
+}
+
+// addStyleHolders counts a mix for its other members, unless they received more in another. Only the requester receives a head.
+// A dropped member counts too, because it still receives the mix's versions.
+func (s *Server) addStyleHolders(holders map[[2]string]*apiv1.StyleHolder, record *storepb.MixRecord, style string) {
 	spec, disclosure := record.GetMix().GetSpec(), s.measureDisclosure(record)
 	sentUnixMs := cmp.Or(record.GetMix().GetStatus().GetEndedUnixMs(), spec.GetCreatedUnixMs())
 	if record.GetDisclosure() >= disclosure {
 		sentUnixMs = cmp.Or(record.GetDisclosureUnixMs(), sentUnixMs)
 	}
 	for _, share := range spec.GetRequest().GetCohort() {
-		key := [2]string{share.GetStudio(), s.getOwnStyle(spec)}
+		key := [2]string{share.GetStudio(), style}
 		if share.GetStudio() != s.studio && disclosure > max(holders[key].GetDisclosure(), apiv1.Disclosure_DISCLOSURE_NOTHING) {
 			holders[key] = &apiv1.StyleHolder{Studio: key[0], Style: key[1], Disclosure: disclosure}
 		}

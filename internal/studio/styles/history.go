@@ -102,17 +102,9 @@ func (h *history) listIntactRevisions() map[uint64]bool {
 	return isIntact
 }
 
-// listRevisionsWithPaths returns the revisions that have a pair whose photo was ever at or below one of paths.
-func (h *history) listRevisionsWithPaths(paths dataset.PathSet) []uint64 {
-	isSelected := map[uint64]bool{}
-	for _, step := range h.Changes {
-		for id, names := range step.Added {
-			if slices.ContainsFunc(names, func(name string) bool { return len(paths.FindContaining(name)) > 0 }) {
-				isSelected[id] = true
-			}
-		}
-	}
-	revisions := h.findRevisions(func(id uint64) bool { return isSelected[id] })
+// listRevisions returns the revisions that have a pair for which isSelected is true.
+func (h *history) listRevisions(isSelected func(id uint64) bool) []uint64 {
+	revisions := h.findRevisions(isSelected)
 	maps.DeleteFunc(revisions, func(_ uint64, hasSelected bool) bool { return !hasSelected })
 	return slices.Sorted(maps.Keys(revisions))
 }

@@ -104,8 +104,8 @@ func TestNothingLearnedFromADeletedPairIsUsedByItsStyleOrAChild(t *testing.T) {
 			require.NotEqual(t, "base 1", string(task.GetParentBase()))
 		}
 		require.NoFileExists(t, f.getBasePath("", largeModel, baseExtension))
-		require.Equal(t, map[string][]uint64{"": {parent.GetRevision()}}, f.ListRevisionsWithPairs([]string{"photos/000003.png"}))
-		require.Len(t, f.ListRevisionsWithPairs([]string{filepath.Join(f.directory, "photos", "000004.png")})[""], 2)
+		require.Equal(t, map[string][]uint64{"": {parent.GetRevision()}}, f.listRevisions("photos/000003.png"))
+		require.Len(t, f.listRevisions(filepath.Join(f.directory, "photos", "000004.png"))[""], 2)
 	})
 }
 

@@ -176,19 +176,3 @@ func (l *Library) SelectModel(ctx context.Context, styleName string) (string, er
 	}
 	return l.selectDefaultModel(snapshot).GetName(), nil
 }
-
-// ListRevisionsWithPairs returns, by style, the revisions that had a pair at or below one of paths, which are as in
-// dataset.NewPathSet. It covers deleted and renamed pairs.
-func (l *Library) ListRevisionsWithPairs(paths []string) map[string][]uint64 {
-	histories := l.listHistories()
-	if directory, isDirectory := l.config.Data.(DirectorySource); isDirectory {
-		paths = dataset.MakePathsRelative(string(directory), paths)
-	}
-	revisions, set := map[string][]uint64{}, dataset.NewPathSet(paths)
-	for name, content := range histories {
-		if found := content.listRevisionsWithPaths(set); len(found) > 0 {
-			revisions[name] = found
-		}
-	}
-	return revisions
-}

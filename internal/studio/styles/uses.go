@@ -1,0 +1,105 @@
+package styles
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+// ListRevisionsWithPairs returns, by style, the revisions that had a pair which is or was at or below one of paths, wherever it
+// was then. paths are as in dataset.NewPathSet. It fails if one of them has never had a photo.
+func (l *Library) ListRevisionsWithPairs(ctx context.Context, paths []string) (map[string][]uint64, error) {
+	relativePaths := paths
+	if directory, isDirectory := l.config.Data.(DirectorySource); isDirectory {
+		relativePaths = dataset.MakePathsRelative(string(directory), paths)
+	}
+	histories, set := l.listHistories(), dataset.NewPathSet(relativePaths)
+	idsByPath := map[string][]uint64{}
+	for _, content := range histories {
+		for _, step := range content.Changes {
+			for id, photoPaths := range step.Added {
+				for _, photoPath := range photoPaths {
+					idsByPath[photoPath] = append(idsByPath[photoPath], id)
+				}
+			}
+		}
+	}
+	// A pair that is held back, or that was moved during a pause, has not been imported at its present path.
+	if listing := l.getListing(); listing != nil {
+		computed, err := listing.ComputeEntryIDs(ctx, func(photoPath string) bool {
+			return idsByPath[photoPath] == nil && len(set.FindContaining(photoPath)) > 0
+		})
+		if err != nil {
+			return nil, err
+		}
+		for photoPath, ids := range computed {
+			idsByPath[photoPath] = append(idsByPath[photoPath], ids...)
+		}
+	}
+	isSelected, isMatched := map[uint64]bool{}, make([]bool, len(paths))
+	for photoPath, ids := range idsByPath {
+		for _, index := range slices.Concat(set.FindContaining(photoPath)...) {
+			for _, id := range ids {
+				isSelected[id], isMatched[index] = true, true
+			}
+		}
+	}
+	if index := slices.Index(isMatched, false); index >= 0 {
+		return nil, apiv1.NewInvalidRequest("the agent has no record of a photo at %q; expected a photo or a "+
+			"directory of photos, not of sketches, as an absolute path or relative to the data directory", paths[index])
+	}
+	revisions := map[string][]uint64{}
+	for name, content := range histories {
+		if found := content.listRevisions(func(id uint64) bool { return isSelected[id] }); len(found) > 0 {
+			revisions[name] = found
+		}
+	}
+	return revisions, nil
+}
+
+type revisionKey struct {
+	styleName string
+	number    uint64
+}
+
+// Successors holds, for each revision, the styles that have its pairs now. A pair that is in no style counts for the revision's.
+type Successors map[revisionKey][]string
+
+// ListStyles returns the successors of a revision. Those of an unknown one are its style and the successors of all its revisions.
+func (s Successors) ListStyles(styleName string, revision uint64) []string {
+	if names := s[revisionKey{styleName, revision}]; revision != 0 && names != nil {
+		return names
+	}
+	return append([]string{styleName}, s[revisionKey{styleName, 0}]...)
+}
+
+// FindSuccessors compares every revision with the latest one of each style that is in the data set.
+func (l *Library) FindSuccessors() Successors {
+	histories, successors := l.listHistories(), Successors{}
+	presentPairs, isPresent := map[string]map[uint64][]string{}, map[uint64][]string{}
+	for _, status := range l.ListStyles() {
+		if content := histories[status.Name]; content != nil {
+			presentPairs[status.Name] = content.listLatestPairs()
+			maps.Copy(isPresent, presentPairs[status.Name])
+		}
+	}
+	for name, content := range histories {
+		addSuccessor := func(successor string, isSelected func(id uint64) bool) {
+			for _, revision := range content.listRevisions(isSelected) {
+				for _, key := range []revisionKey{{name, revision}, {name, 0}} {
+					if !slices.Contains(successors[key], successor) {
+						successors[key] = append(successors[key], successor)
+					}
+				}
+			}
+		}
+		addSuccessor(name, func(id uint64) bool { return isPresent[id] == nil })
+		for successor, pairs := range presentPairs {
+			addSuccessor(successor, func(id uint64) bool { return pairs[id] != nil })
+		}
+	}
+	return successors
+}

@@ -1,0 +1,55 @@
+package styles
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (f *fixture) listRevisions(paths ...string) map[string][]uint64 {
+	revisions, err := f.ListRevisionsWithPairs(f.t.Context(), paths)
+	require.NoError(f.t, err)
+	return revisions
+}
+
+func TestUsesFollowAPairToAnotherStyleAlsoBeforeItsImport(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "client", "secret")
+		f.writeDirectory("styles/anna", "", "other")
+		f.restartLibrary()
+		expected := []uint64{f.GetRevision("")}
+		f.setPaused(true)
+		for _, side := range []string{"photos", "sketches"} {
+			f.renameFile(side+"/client", "styles/anna/"+side+"/client")
+		}
+		for _, isPaused := range []bool{true, false} {
+			f.setPaused(isPaused)
+			f.advanceToNextScan()
+			require.Equal(t, expected, f.listRevisions("styles/anna/photos/client")[""])
+		}
+		for _, side := range []string{"photos", "sketches"} {
+			f.renameFile("styles/anna/"+side+"/client", side+"/held")
+		}
+		f.advanceToNextScan()
+		require.NotEmpty(t, f.ListStyles()[0].Holds)
+		require.Equal(t, expected, f.listRevisions("held")[""])
+		_, err := f.ListRevisionsWithPairs(t.Context(), []string{"held", "sketches/held"})
+		require.ErrorContains(t, err, `no record of a photo at "sketches/held"`)
+	})
+}
+
+func TestSuccessorsAreTheStylesThatHaveARevisionsPairsNow(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		revision := f.GetRevision("")
+		f.writeDirectory(".", "new", "other")
+		f.writeDefinition("anna.txt", "photos")
+		f.writeDefinition("maria.txt", "new")
+		f.advanceToNextScan()
+		require.Equal(t, []string{"anna"}, f.FindSuccessors().ListStyles("", revision))
+		require.ElementsMatch(t, []string{"", "anna"}, f.FindSuccessors().ListStyles("", 0))
+		f.removeFiles("photos/000003.png")
+		f.advanceToNextScan()
+		require.ElementsMatch(t, []string{"", "anna"}, f.FindSuccessors().ListStyles("", revision))
+	})
+}
