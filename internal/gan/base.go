@@ -2,6 +2,7 @@ package gan
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -103,6 +104,9 @@ func (c *Config) decodeBase(encoded []byte) (*base, error) {
 	b.preparer, b.teacher = c.newTeacher()
 	if err := record.ScatterValues(b.listTensors(), values); err != nil {
 		return nil, fmt.Errorf("base: %w", err)
+	}
+	if hasAdaptedFinder(b.preparer) {
+		return nil, errors.New("the base has a garment finder that was trained on sketches")
 	}
 	photoBytes := len(pixels) / (channelCount + 1) * channelCount
 	b.samples = &sampleSet{size: c.ImageSize, channelCount: channelCount, photos: pixels[:photoBytes], sketches: pixels[photoBytes:]}

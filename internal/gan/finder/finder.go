@@ -1,10 +1,11 @@
-// Package finder finds the garment in a color photo, so that no generator or discriminator sees a backdrop. A studio starts
-// from the public finder, and adapts it to its own photos if their sketches disagree with it. A finder is never uploaded.
+// Package finder finds the garment in a color photo, so that no generator or discriminator sees a backdrop. Every studio uses
+// the public finder, so no sketch can change what counts as a garment.
 //
 // An encoded finder is a version byte, then for each tensor a little-endian float32 step and one int8 level per weight.
 package finder
 
 import (
+	"bytes"
 	_ "embed"
 	"encoding/binary"
 	"fmt"
@@ -52,6 +53,9 @@ func New() *Finder { return &Finder{network: newNetwork()} }
 
 // LoadPublic returns the finder that was trained on public photos alone.
 func LoadPublic() (*Finder, error) { return Decode(publicWeights) }
+
+// IsPublic reports whether f has the weights of LoadPublic. Release 178d49d could store a finder that it had trained on sketches.
+func (f *Finder) IsPublic() bool { return bytes.Equal(f.Encode(), publicWeights) }
 
 // computeFeatures returns the network's input for an RGB photo of Size pixels: colors relative to those of its border.
 // It also returns each pixel's distance from the border's colors, where 1 is Otsu's threshold.

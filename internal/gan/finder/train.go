@@ -13,8 +13,8 @@ import (
 
 const (
 	batchSize = 4
-	// Muon's learning rates, for random weights and for a trained finder.
-	initialRate, adaptationRate = 0.012, 0.008
+	// initialRate is Muon's learning rate.
+	initialRate = 0.012
 )
 
 // Example is a square RGB photo with the share of each pixel that the garment covers.
@@ -23,19 +23,11 @@ type Example struct {
 	Mask  plane.Plane
 }
 
-// Train returns a finder after stepCount steps from start, or from random weights if start is nil.
-// sampleExample may be called concurrently.
-func Train(ctx context.Context, start *Finder, stepCount int, sampleExample func(random *rand.Rand) Example) (*Finder, error) {
+// Train returns a finder after stepCount steps from random weights. sampleExample may be called concurrently.
+func Train(ctx context.Context, stepCount int, sampleExample func(random *rand.Rand) Example) (*Finder, error) {
 	network, optimizer := newNetwork(), nn.NewOptimizer(0.9, 0.99)
-	if start == nil {
-		network.Initialize(rand.New(rand.NewPCG(0, 0)))
-		network.AddToOptimizer(optimizer, initialRate, initialRate)
-	} else {
-		if err := network.Parameters.SetValues(start.network.Parameters.AppendValues(nil)); err != nil {
-			return nil, err
-		}
-		network.AddToOptimizer(optimizer, adaptationRate, adaptationRate)
-	}
+	network.Initialize(rand.New(rand.NewPCG(0, 0)))
+	network.AddToOptimizer(optimizer, initialRate, initialRate)
 	tape := nn.Tape{AllowsApproximation: true}
 	for step := range stepCount {
 		tape.Reset()

@@ -59,7 +59,7 @@ func (r *run) restoreCheckpoint(checkpoint []byte) bool {
 		return false
 	}
 	average, err := Decode(remaining)
-	if err != nil {
+	if err != nil || !average.Finder.IsPublic() {
 		return false
 	}
 	for _, destination := range state {

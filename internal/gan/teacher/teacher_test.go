@@ -68,7 +68,7 @@ func TestResumedTrainingGivesTheSameTeacher(t *testing.T) {
 }
 
 // The public finder takes both shirts of these photos. The sketches show only the left one.
-func TestFinderAdaptsToWhatTheStudioDraws(t *testing.T) {
+func TestSketchesDoNotChangeTheFinder(t *testing.T) {
 	t.Parallel()
 	pairs, random := dataset.NewPairsWithChannels(8, testSize, dataset.ColorChannelCount), rand.New(rand.NewPCG(4, 0))
 	other := phototest.Shirt{CenterX: 0.75, CenterY: 0.5, Width: 0.35, Height: 0.6}
@@ -81,7 +81,7 @@ func TestFinderAdaptsToWhatTheStudioDraws(t *testing.T) {
 		copy(pairs.GetPhoto(index), plane.EncodeBytes(photo...))
 		copy(pairs.GetSketch(index), plane.EncodeBytes(drawn.DrawOutline(testSize, 1)))
 	}
-	r, err := newRun(pairs, Options{StepCount: 25 * finderStepRatio})
+	r, err := newRun(pairs, Options{StepCount: 250})
 	require.NoError(t, err)
 	measureOtherShare := func() float32 {
 		share, _ := r.decodeMask(r.average.Finder.Prepare(pairs.GetPhoto(0))).ComputeWeightedMoments(other.DrawMask(testSize))
@@ -89,7 +89,16 @@ func TestFinderAdaptsToWhatTheStudioDraws(t *testing.T) {
 	}
 	require.Greater(t, measureOtherShare(), float32(0.7))
 	require.NoError(t, r.analyzePairs(t.Context()))
-	require.Less(t, measureOtherShare(), float32(0.1))
+	require.Greater(t, measureOtherShare(), float32(0.7))
+	require.True(t, r.average.Finder.IsPublic())
+}
+
+func TestCheckpointWithAnAdaptedFinderIsIgnored(t *testing.T) {
+	r, err := newRun(phototest.DrawPairs(3, 4, 32, 1, false), Options{})
+	require.NoError(t, err)
+	require.True(t, r.restoreCheckpoint(r.encodeCheckpoint()))
+	r.average.Finder.ListParameters()[0].Values[0]++
+	require.False(t, r.restoreCheckpoint(r.encodeCheckpoint()))
 }
 
 func TestRepeatedSketchesCountOnce(t *testing.T) {

@@ -41,7 +41,7 @@ func TrainPublicFinder(ctx context.Context, photoDirectory string, stepCount int
 	if len(garments) == 0 {
 		return nil, 0, fmt.Errorf("all %d usable photos in %s are held out; add more", len(heldOut), photoDirectory)
 	}
-	trained, err := finder.Train(ctx, nil, stepCount, func(random *rand.Rand) finder.Example {
+	trained, err := finder.Train(ctx, stepCount, func(random *rand.Rand) finder.Example {
 		return (&compositor{garments: garments, random: random}).sampleExample()
 	})
 	if err != nil {

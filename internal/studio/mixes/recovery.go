@@ -39,7 +39,7 @@ func (r *Runner) runScrubLoop(ctx context.Context) error {
 			if record.GetRecoveryError() != "" && r.NeedsRecovery(record) {
 				_, err = r.adoptStoredGenerator(record.GetMix()) // The owner may have copied the file back.
 			} else if record.GetGenerator() != nil {
-				_, err = r.ReadGenerator(record.GetMix().GetSpec().GetNumber())
+				err = r.scrubGenerator(record.GetMix().GetSpec().GetNumber())
 			}
 			if err != nil {
 				r.logger.Warn("cannot read a generator", "mix", record.GetMix().GetSpec().GetNumber(), "error", err)
