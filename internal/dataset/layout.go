@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -55,6 +56,9 @@ func findLayout(directory string) ([]string, error) {
 			}
 		}
 		if !slices.Contains(names, "") {
+			if len(names) == 1 {
+				return findNestedLayout(directory, names[0]), nil
+			}
 			return names, nil
 		}
 		if index == 0 && names[photoSide] != "" {
@@ -64,9 +68,19 @@ func findLayout(directory string) ([]string, error) {
 	return nil, fmt.Errorf("data set %q has no %q subdirectory; %w", directory, missingName, errNoLayout)
 }
 
+// findNestedLayout returns the two sides' directories in the subdirectory name, such as train/A and train/B, or else name alone.
+func findNestedLayout(directory, name string) []string {
+	nested, _ := findLayout(filepath.Join(directory, name)) // The walk reports an unreadable directory.
+	if len(nested) != sideCount {
+		return []string{name}
+	}
+	return []string{path.Join(name, nested[0]), path.Join(name, nested[1])}
+}
+
 // scanStyle lists the pairs below root, which is relative to the data set's directory.
 func (w *walker) scanStyle(ctx context.Context, name, root string, subdirectories []string) (*Style, error) {
-	style := &Style{Name: name, directory: w.root, hasUnnamedSides: !strings.EqualFold(subdirectories[0], PhotosDirectory)}
+	hasNamedSides := strings.EqualFold(path.Base(subdirectories[0]), PhotosDirectory)
+	style := &Style{Name: name, directory: w.root, hasUnnamedSides: !hasNamedSides}
 	var files fileGroup
 	for side, subdirectory := range subdirectories {
 		subdirectory = path.Join(root, subdirectory)

@@ -81,7 +81,7 @@ func (p *loadedPair) computeID() uint64 {
 
 // Import decodes the pairs that options.Cache lacks. An unusable file is a Problem and not an error.
 func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error) {
-	files, warnings, err := s.orientPairs(ctx)
+	files, problems, warnings, err := s.orientPairs(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	if err != nil {
 		return nil, err
 	}
-	index := &Index{Problems: slices.Clone(s.problems), Warnings: warnings}
+	index := &Index{Problems: slices.Concat(s.problems, problems), Warnings: warnings}
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {
 		if s.unmatchedDefinition.path != "" && options.IsKnownPair != nil && pair.isComplete() &&
