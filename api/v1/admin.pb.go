@@ -1222,8 +1222,10 @@ type Overview struct {
 	// 0 means level 1.
 	FeatureLevel  uint32   `protobuf:"varint,21,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	RetiredModels []string `protobuf:"bytes,22,rep,name=retired_models,json=retiredModels,proto3" json:"retired_models,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The studios without a key whose invitation was revoked, has expired or has otherwise ended.
+	UninvitedStudios []string `protobuf:"bytes,23,rep,name=uninvited_studios,json=uninvitedStudios,proto3" json:"uninvited_studios,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -1315,6 +1317,13 @@ func (x *Overview) GetFeatureLevel() uint32 {
 func (x *Overview) GetRetiredModels() []string {
 	if x != nil {
 		return x.RetiredModels
+	}
+	return nil
+}
+
+func (x *Overview) GetUninvitedStudios() []string {
+	if x != nil {
+		return x.UninvitedStudios
 	}
 	return nil
 }
@@ -2380,7 +2389,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"K\n" +
 	"\x17ListAuditEventsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.sketchmix.v1.AuditEventR\x06events\"\x14\n" +
-	"\x12GetOverviewRequest\"\xa4\x04\n" +
+	"\x12GetOverviewRequest\"\xd1\x04\n" +
 	"\bOverview\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x120\n" +
 	"\n" +
@@ -2392,7 +2401,8 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\vended_mixes\x18\x14 \x03(\v2\x11.sketchmix.v1.MixR\n" +
 	"endedMixes\x12#\n" +
 	"\rfeature_level\x18\x15 \x01(\rR\ffeatureLevel\x12%\n" +
-	"\x0eretired_models\x18\x16 \x03(\tR\rretiredModels\x1aA\n" +
+	"\x0eretired_models\x18\x16 \x03(\tR\rretiredModels\x12+\n" +
+	"\x11uninvited_studios\x18\x17 \x03(\tR\x10uninvitedStudios\x1aA\n" +
 	"\x13EndedMixCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"k\n" +

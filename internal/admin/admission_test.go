@@ -140,3 +140,16 @@ func TestNodeJoinsThatAHomeAddsWhichHasMissedAMove(t *testing.T) {
 	cluster.StartNode("node-4")
 	cluster.WaitUntilServing("node-4")
 }
+
+func TestOldCopyOfTheHomeRenewsEveryMember(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	secondCopy := openAdministrator(t, copyHome(t, cluster.GetHome(admin.AdminHomeName)))
+	require.NoError(t, cluster.Admin.AddNode(ctx, cluster.ReserveNode("node-2"), cluster.Directory))
+	cluster.StartNode("node-2")
+	cluster.WaitUntilServing("node-2")
+	require.NoError(t, cluster.Admin.RevokeCertificate(ctx, pki.RoleAdmin, "admin"))
+	names, err := secondCopy.RenewCertificates(ctx)
+	require.NoError(t, err)
+	require.Equal(t, []string{"node-1", "node-2"}, names)
+}

@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -35,12 +37,15 @@ func (c *Client) GetNodeStatus(ctx context.Context, name string) (*apiv1.NodeSta
 // RenewCertificates renews the administrator's certificate and that of every node, without a restart and also after
 // they have expired. It returns the nodes that it renewed, and an error that names the others.
 func (c *Client) RenewCertificates(ctx context.Context) ([]string, error) {
-	authority, err := pki.OpenAuthority(c.home)
+	if _, err := pki.OpenAuthority(c.home); err != nil {
+		return nil, err
+	}
+	nodes, err := c.discoverMembers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	nodes := c.credentials.GetProfile().Nodes
-	if err := c.reissueOwnCertificate(); err != nil {
+	authority, err := pki.OpenAuthority(c.home) // Its generation follows the list that the nodes have delivered.
+	if err = cmp.Or(err, c.reissueOwnCertificate()); err != nil {
 		return nil, err
 	}
 	var renewedNames []string
@@ -58,6 +63,51 @@ func (c *Client) RenewCertificates(ctx context.Context) ([]string, error) {
 		}
 	}
 	return renewedNames, failures
+}
+
+// discoverMembers is refreshMembers without a leader, and with expired certificates. If no node serves, it returns the nodes that
+// the home or any answering node knows.
+func (c *Client) discoverMembers(ctx context.Context) ([]pki.Node, error) {
+	nodes := c.credentials.GetProfile().Nodes
+	for askedCount := 0; askedCount < len(nodes); {
+		if err := c.renewUnusableCertificate(); err != nil {
+			return nil, err
+		}
+		statuses := c.probeNodes(ctx, nodes[askedCount:], c.credentials.GetExpiredNodeClientTLS)
+		if c.credentials.CheckOwnRevocation() != nil { // The handshakes have delivered a list that the home had missed.
+			continue
+		}
+		askedCount = len(nodes)
+		for _, status := range statuses {
+			if status.GetCanServe() {
+				return decodeNodes(status.GetMembers()), c.storeMembers(status.GetMembers())
+			}
+			for _, member := range decodeNodes(status.GetMembers()) {
+				if findNode(nodes, member.Name) < 0 {
+					nodes = append(slices.Clip(nodes), member)
+				}
+			}
+		}
+	}
+	return nodes, nil
+}
+
+// probeNodes returns the status of each node, or nil where there is no answer. getTLS receives a node's name.
+func (c *Client) probeNodes(ctx context.Context, nodes []pki.Node, getTLS func(name string) *tls.Config) []*apiv1.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	statuses := make([]*apiv1.NodeStatus, len(nodes))
+	var group sync.WaitGroup
+	for i, node := range nodes {
+		group.Go(func() {
+			_ = c.callNode(node, getTLS(node.Name), func(service apiv1connect.AdminServiceClient) (err error) {
+				statuses[i], err = getNodeStatus(ctx, service)
+				return err
+			})
+		})
+	}
+	group.Wait()
+	return statuses
 }
 
 func renewNodeCertificate(

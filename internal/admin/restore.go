@@ -4,18 +4,17 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -40,6 +39,8 @@ type RestoreReport struct {
 	KeptPositions []*apiv1.RosterPosition
 	// ConflictingStudios differ between the records of two clusters, and have received the restrictions of both.
 	ConflictingStudios []string
+	// SkippedRemovals are the studios whose removal after the backup a new authority has not repeated.
+	SkippedRemovals []string
 	// IgnoredRosters name the files that were not applied, each with the reason.
 	IgnoredRosters []string
 	// ReplacedAddresses are the client addresses at which the new nodes stop old ones.
@@ -117,21 +118,11 @@ func (c *Client) checkStopped(ctx context.Context, oldAddresses, newAddresses []
 
 // probeAddresses returns the status of whichever node answers at each client address, or nil.
 func (c *Client) probeAddresses(ctx context.Context, addresses []string) []*apiv1.NodeStatus {
-	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
-	defer cancel()
-	statuses := make([]*apiv1.NodeStatus, len(addresses))
-	var group sync.WaitGroup
+	nodes := make([]pki.Node, len(addresses))
 	for i, address := range addresses {
-		group.Go(func() {
-			_ = c.callNode(pki.Node{ClientAddress: address}, c.credentials.GetClientTLS(),
-				func(service apiv1connect.AdminServiceClient) (err error) {
-					statuses[i], err = getNodeStatus(ctx, service)
-					return err
-				})
-		})
+		nodes[i].ClientAddress = address
 	}
-	group.Wait()
-	return statuses
+	return c.probeNodes(ctx, nodes, func(string) *tls.Config { return c.credentials.GetClientTLS() })
 }
 
 // RestoreWithNewAuthority creates a cluster that is independent of the present one, for a trial or after the loss of the
@@ -169,6 +160,10 @@ func (p restorePlan) createHomes(administrator string, commit func(pki.Profile) 
 	}
 	restoreCount := max(p.revocations.RestoreCount, p.records.revocations.RestoreCount+1)
 	roster, conflicts := mergeRosters(p.records.backup, p.records.rosters, restoreCount, profile.RestoreTime.UnixMilli())
+	var skippedRemovals []string
+	if p.isNewAuthority && !p.IsTrial {
+		skippedRemovals = discardUntrustedChanges(roster, p.records.backup)
+	}
 	roster.RevocationList, roster.RevocationSequence = p.revocations.Signed, p.revocations.Sequence
 	firstCommand, err := p.encodeFirstCommand(administrator, roster)
 	if err != nil {
@@ -203,7 +198,8 @@ func (p restorePlan) createHomes(administrator string, commit func(pki.Profile) 
 	}
 	return &RestoreReport{
 		HasRoster: len(p.records.rosters) > 0, KeptPositions: slices.DeleteFunc(roster.MergedRosters, isEarlier),
-		ConflictingStudios: conflicts, IgnoredRosters: p.records.ignoredRosters, ReplacedAddresses: p.replacedAddresses,
+		ConflictingStudios: conflicts, SkippedRemovals: skippedRemovals,
+		IgnoredRosters: p.records.ignoredRosters, ReplacedAddresses: p.replacedAddresses,
 	}, nil
 }
 

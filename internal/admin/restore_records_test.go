@@ -16,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/storage"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -176,16 +177,66 @@ func TestRestoreIgnoresTheRosterOfATrial(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(schedule.Directory, "trial.roster"))
 }
 
-func TestRestoreRefusesABackupWithoutState(t *testing.T) {
+func TestRestoreRefusesABackupWithoutStateOrOfANewerFormat(t *testing.T) {
 	t.Parallel()
 	cluster := coordinatortest.StartCluster(t, 1)
-	emptyPath := filepath.Join(t.TempDir(), "empty")
-	output, err := os.Create(emptyPath)
+	backupPath := writeClusterBackup(t, cluster)
+	newerGlobals, err := (&statepb.Globals{FormatVersion: apiv1.MaxFeatureLevel + 1}).MarshalVT()
 	require.NoError(t, err)
-	require.NoError(t, backup.ReadFile(writeClusterBackup(t, cluster), "", func(reader io.Reader) error {
-		return storage.RewriteBackup(reader, output, func(_, _ []byte) ([]byte, error) { return nil, nil })
-	}))
-	require.NoError(t, output.Close())
-	_, err = admin.RestoreWithNewAuthority("", newRestoreRequest(cluster, emptyPath))
-	require.ErrorContains(t, err, "holds no state")
+	for expected, globals := range map[string][]byte{"holds no state": nil, "install a newer release": newerGlobals} {
+		path := filepath.Join(t.TempDir(), "backup")
+		output, err := os.Create(path)
+		require.NoError(t, err)
+		require.NoError(t, backup.ReadFile(backupPath, "", func(reader io.Reader) error {
+			return storage.RewriteBackup(reader, output, func(key, value []byte) ([]byte, error) {
+				if string(key) == "g" {
+					return globals, nil
+				}
+				return value, nil
+			})
+		}))
+		require.NoError(t, output.Close())
+		_, err = cluster.Admin.RestoreCluster(t.Context(), newRestoreRequest(cluster, path))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestRestoredNodeStopsAnOldOneAtTheAddressOfAMember(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	request := newRestoreRequest(cluster, writeClusterBackup(t, cluster))
+	request.Nodes = append(request.Nodes, cluster.ReserveNode("second"), cluster.ReserveNode("third"))
+	cluster.StopNode("node-1")
+	_, err := cluster.Admin.RestoreCluster(ctx, request)
+	require.NoError(t, err)
+	cluster.StartNode("node-1")
+	cluster.StartNode("second")
+	require.ErrorIs(t, cluster.WaitForExit("node-1"), pki.ErrRevoked)
+}
+
+func TestNewAuthorityRepeatsNoRemovalAndNoWiderConsentOfAThief(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	cluster.EnrollStudio("removed")
+	widened, withdrawn := cluster.EnrollStudio("widened").NewClient(t), cluster.EnrollStudio("withdrawn").NewClient(t)
+	require.NoError(t, widened.SetSharing(ctx, &apiv1.Sharing{}))
+	backupPath := writeClusterBackup(t, cluster)
+	require.NoError(t, widened.SetSharing(ctx, &apiv1.Sharing{IsSharedWithAll: true}))
+	require.NoError(t, withdrawn.SetSharing(ctx, &apiv1.Sharing{}))
+	_, err := cluster.Admin.RemoveStudio(ctx, "removed")
+	require.NoError(t, err)
+	request := admin.RestoreRequest{BackupPath: backupPath, OutputDirectory: t.TempDir(), Nodes: []pki.Node{cluster.ReserveNode("new")}}
+	report, err := admin.RestoreWithNewAuthority(cluster.GetHome(admin.AdminHomeName), request)
+	require.NoError(t, err)
+	require.Equal(t, []string{"removed"}, report.SkippedRemovals)
+
+	require.NoError(t, os.Rename(filepath.Join(request.OutputDirectory, "new"), cluster.GetHome("new")))
+	cluster.StartNode("new")
+	overview, err := openAdministrator(t, filepath.Join(request.OutputDirectory, admin.AdminHomeName)).GetOverview(ctx)
+	require.NoError(t, err)
+	var summaries []string
+	for _, studio := range admin.SummarizeOverview(overview).Studios {
+		summaries = append(summaries, studio.State+" "+studio.Sharing)
+	}
+	require.Equal(t, []string{"revoked all", "revoked none", "revoked none"}, summaries)
 }

@@ -94,3 +94,14 @@ func TestRevocationEndsOnlyThatAdministratorsUnusedInvitations(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestStudioWhoseInvitationHasEndedIsNotListedAsInvited(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
+	for _, studioID := range []string{"ended", "valid"} {
+		newJoinRequest(t, cluster, studioID, time.Hour)
+	}
+	require.NoError(t, cluster.Admin.RevokeStudio(ctx, "ended"))
+	studios := cluster.Admin.GetClusterStatus(ctx).Studios
+	require.Equal(t, []string{"revoked", "invited"}, []string{studios[0].State, studios[1].State})
+}

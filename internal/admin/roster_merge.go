@@ -135,6 +135,31 @@ func restrictStudio(latest, other *apiv1.Studio, isConsentLater bool) (isConflic
 	return isConflict
 }
 
+// discardUntrustedChanges takes out of merged what a thief of the authority's key may have done after backup and the new
+// administrator could not undo: removals, which delete heads, and wider consents. It returns the studios of those removals. No
+// head is served meanwhile, because a new authority revokes every studio.
+func discardUntrustedChanges(merged, backup *apiv1.Roster) (removedStudios []string) {
+	stored := map[string]*apiv1.Studio{}
+	for _, studio := range backup.Studios {
+		stored[studio.Id] = studio
+	}
+	for _, latest := range merged.Studios {
+		trusted, history := stored[latest.Id], merged.GetOrAddHistory(latest.Id)
+		if trusted == nil || hasNeverJoined(trusted) || trusted.IsRemoved { // The backup has none of its heads.
+			trusted = &apiv1.Studio{IsRemoved: latest.IsRemoved}
+		} else if latest.IsRemoved || history.RemovalUnixMs != 0 {
+			removedStudios, history.RemovalUnixMs = append(removedStudios, latest.Id), 0
+		}
+		if latest.IsRemoved && !trusted.IsRemoved {
+			latest.IsRemoved, latest.Sharing = false, trusted.Sharing
+		} else if latest.Sharing != nil && !proto.Equal(latest.Sharing, trusted.Sharing) {
+			latest.Sharing = consent.MergeRestoredSharing(latest.Sharing, trusted.Sharing)
+			latest.SharingRevision++
+		}
+	}
+	return removedStudios
+}
+
 func sortUnique(lists ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }

@@ -67,7 +67,7 @@ type NodeReport struct {
 // StudioReport describes one studio.
 type StudioReport struct {
 	ID string `json:"id"`
-	// State is "online", "stalled", "offline", "invited", "revoked" or "removed".
+	// State is "online", "stalled", "offline", "invited", "revoked" (also after an unused invitation has ended) or "removed".
 	State              string `json:"state"`
 	Sharing            string `json:"sharing"`
 	BacklogMs          uint32 `json:"backlog_ms"`

@@ -33,6 +33,11 @@ func SummarizeOverview(overview *apiv1.Overview) *ClusterStatus {
 			BlockedMixes: []string{}, PendingMixes: []string{},
 		}
 	}
+	for _, id := range overview.GetUninvitedStudios() {
+		if studio := studios[id]; studio != nil && studio.State == "invited" {
+			studio.State = "revoked"
+		}
+	}
 	for _, manifest := range overview.GetManifests() {
 		manifests[manifest.GetName()] = manifest
 	}

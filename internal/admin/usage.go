@@ -22,6 +22,8 @@ type StudioUsage struct {
 	AcceptedBytes     uint64 `json:"accepted_bytes"`
 	// ComputeMs is the CPU time that the studio has reported. The coordinator cannot verify it.
 	ComputeMs uint64 `json:"compute_ms"`
+	// UnmeasuredMixCount counts the mixes of feature level 1, whose bytes and CPU time were not recorded and are not in the sums.
+	UnmeasuredMixCount uint64 `json:"unmeasured_mix_count"`
 }
 
 // SumUsage returns the usage of each studio in the retained mixes that were requested in [start, end). A zero end is unbounded.
@@ -56,6 +58,9 @@ func addUsage(totals map[string]StudioUsage, mix *apiv1.Mix) {
 			isCounted[total.Studio] = true
 			total.PartnerMixCount++
 		}
+		if mix.GetUsage() == nil && contributionCount > 0 {
+			total.UnmeasuredMixCount++
+		}
 		total.ContributionCount += uint64(contributionCount)
 		total.AcceptedBytes += acceptedBytes
 		total.ComputeMs += getMemberValue(mix.GetUsage().GetComputeMs(), i)
@@ -73,11 +78,12 @@ func getMemberValue(values []uint64, memberIndex int) uint64 {
 
 // NewUsageWriter is NewAuditWriter for usage, with one line or row for each studio.
 func NewUsageWriter(output io.Writer, format string) (func(StudioUsage) error, error) {
-	const header = "studio,requested_mix_count,partner_mix_count,contribution_count,accepted_bytes,compute_ms"
+	const header = "studio,requested_mix_count,partner_mix_count,contribution_count,accepted_bytes,compute_ms,unmeasured_mix_count"
 	return newRecordWriter(output, format, header, func(usage StudioUsage) [][]string {
 		row := []string{escapeCell(usage.Studio)}
 		for _, value := range []uint64{
 			usage.RequestedMixCount, usage.PartnerMixCount, usage.ContributionCount, usage.AcceptedBytes, usage.ComputeMs,
+			usage.UnmeasuredMixCount,
 		} {
 			row = append(row, strconv.FormatUint(value, 10))
 		}

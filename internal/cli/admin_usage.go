@@ -71,8 +71,8 @@ func writeUsage(output io.Writer, format string, usages []admin.StudioUsage) err
 	for _, usage := range usages {
 		rows = append(rows, []any{
 			usage.Studio, usage.RequestedMixCount, usage.PartnerMixCount, usage.ContributionCount,
-			humanize.Bytes(usage.AcceptedBytes), time.Duration(usage.ComputeMs) * time.Millisecond,
+			humanize.Bytes(usage.AcceptedBytes), time.Duration(usage.ComputeMs) * time.Millisecond, usage.UnmeasuredMixCount,
 		})
 	}
-	return writeTable(output, "STUDIO\tREQUESTS\tAS PARTNER\tCONTRIBUTIONS\tUPLOADED\tCPU TIME", rows)
+	return writeTable(output, "STUDIO\tREQUESTS\tAS PARTNER\tCONTRIBUTIONS\tUPLOADED\tCPU TIME\tUNMEASURED MIXES", rows)
 }

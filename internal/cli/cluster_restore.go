@@ -63,11 +63,12 @@ With --trial or --new-authority, the new cluster has its own authority in DIR/ad
 		result := outcome{
 			"admin_home": adminHome, "nodes": nodes, "roster_unix_ms": 0, "replaced_addresses": report.ReplacedAddresses,
 			"ignored_rosters": report.IgnoredRosters, "conflicting_studios": report.ConflictingStudios,
+			"skipped_removals": report.SkippedRemovals,
 		}
 		if report.HasRoster {
 			result["roster_unix_ms"] = report.KeptPositions[0].GetUnixMs()
 		}
-		return printOutcome(command, result, homes.describeNodeHomes(nodes), effect, describeRestore(report))
+		return printOutcome(command, result, homes.describeNodeHomes(nodes), effect, describeRestore(report, *hasNewAuthority && !*isTrial))
 	}
 	return command
 }
@@ -81,7 +82,7 @@ func replaceCluster(command *cobra.Command, request admin.RestoreRequest) (*admi
 	return adminClient.RestoreCluster(command.Context(), request)
 }
 
-func describeRestore(report *admin.RestoreReport) string {
+func describeRestore(report *admin.RestoreReport, isNewAuthority bool) string {
 	var lines []string
 	if len(report.ReplacedAddresses) > 0 {
 		lines = append(lines, "The new nodes look for old ones at "+strings.Join(report.ReplacedAddresses, ", ")+
@@ -95,8 +96,17 @@ func describeRestore(report *admin.RestoreReport) string {
 			"so studios that were removed after the backup are back. Check `sketchmix admin studio list`."), "\n")
 	}
 	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).Format("2006-01-02 15:04:05 MST") }
-	lines = append(lines, fmt.Sprintf("Joins, revocations, removals and consent are kept up to at least %s. Repeat any later ones.",
-		formatTime(report.KeptPositions[0].GetUnixMs())))
+	kept := "Joins, revocations, removals and consent"
+	if isNewAuthority {
+		kept = "Withdrawals of consent"
+	}
+	if len(report.SkippedRemovals) > 0 {
+		lines = append(lines, "Warning: "+strings.Join(report.SkippedRemovals, ", ")+" left or were removed after the backup. "+
+			"A thief may have done that, so their heads are back. "+
+			"Before you invite any studio, repeat each intended removal with `sketchmix admin studio remove`.")
+	}
+	lines = append(lines, fmt.Sprintf("%s are kept up to at least %s. Repeat any later ones.",
+		kept, formatTime(report.KeptPositions[0].GetUnixMs())))
 	for _, position := range report.KeptPositions[1:] {
 		lines = append(lines, fmt.Sprintf("Those made on the cluster of restore %d are also kept, up to at least %s.",
 			position.GetRestoreCount(), formatTime(position.GetUnixMs())))

@@ -45,10 +45,11 @@ func newLogger(command *cobra.Command) *slog.Logger {
 // command may define a PersistentPreRunE of its own.
 func applySettings(command *cobra.Command) error {
 	flags := command.Flags()
+	isDecided := listDecidedFlags(flags)
 	var err error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := "SKETCHMIX_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !flag.Changed && flag.Name != "help" && flag.Name != "version" {
+		if value := os.Getenv(variable); value != "" && !isDecided[flag.Name] && flag.Name != "help" && flag.Name != "version" {
 			if setErr := flags.Set(flag.Name, value); setErr != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", variable, setErr))
 			}
@@ -64,6 +65,18 @@ func applySettings(command *cobra.Command) error {
 		return fmt.Errorf("--log-format is %q, expected text or json", format)
 	}
 	return err
+}
+
+// listDecidedFlags returns the flags that a source of lower precedence must not set: those that are set, and those that they exclude.
+func listDecidedFlags(flags *pflag.FlagSet) map[string]bool {
+	isDecided := map[string]bool{}
+	flags.Visit(func(flag *pflag.Flag) {
+		isDecided[flag.Name] = true
+		for name := range strings.FieldsSeq(strings.Join(flag.Annotations["cobra_annotation_mutually_exclusive"], " ")) {
+			isDecided[name] = true
+		}
+	})
+	return isDecided
 }
 
 // applyConfigFile reads a mapping whose keys are global flags, such as "log-level", or commands, such as "studio run".
@@ -125,7 +138,11 @@ func applyConfig(command *cobra.Command, settings map[string]yaml.Node) error {
 		}
 	}
 	maps.Copy(values, commandValues)
+	isDecided := listDecidedFlags(command.Flags())
 	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if isDecided[name] {
+			continue
+		}
 		if err := setFlagFromNode(command, name, values[name]); err != nil {
 			return fmt.Errorf("line %d: %w", values[name].Line, err)
 		}
@@ -143,9 +160,6 @@ func setFlagFromNode(command *cobra.Command, name string, node yaml.Node) error 
 	flag := command.Flags().Lookup(name)
 	if flag == nil {
 		return fmt.Errorf("`%s` has no flag --%s", command.CommandPath(), name)
-	}
-	if flag.Changed {
-		return nil
 	}
 	var value string
 	if node.Kind == yaml.SequenceNode {

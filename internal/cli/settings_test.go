@@ -73,3 +73,10 @@ func TestDayDuration(t *testing.T) {
 		}
 	}
 }
+
+func TestFlagOverridesAConfiguredOneThatItExcludes(t *testing.T) {
+	command, err := parseSettings(t, "admin audit:\n  format: csv\n", "admin", "audit", "--json")
+	require.NoError(t, err)
+	require.NoError(t, command.ValidateFlagGroups())
+	require.Equal(t, "jsonl", command.Flag("format").Value.String())
+}

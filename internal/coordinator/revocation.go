@@ -53,6 +53,7 @@ func (n *node) watchRevocations(ctx context.Context) error {
 }
 
 // announceRestore hands the revocation list to the nodes that a restore has replaced, which stops any that resume.
+// That includes the addresses that this cluster reuses, because an old node may run there before its successor does.
 func (n *node) announceRestore(ctx context.Context) error {
 	profile, dial := n.credentials.GetProfile(), n.config.Dial
 	if dial == nil {
@@ -66,10 +67,7 @@ func (n *node) announceRestore(ctx context.Context) error {
 	for _, address := range profile.ReplacedAddresses {
 		group.Go(func() {
 			for ; ctx.Err() == nil; _ = clock.Sleep(ctx, announcementInterval) {
-				if !slices.Contains(n.credentials.GetAddresses(), address) {
-					n.recordReplacedNode(address,
-						errors.Is(n.credentials.ExchangeRevocationList(ctx, dial, address), pki.ErrRevoked))
-				}
+				n.recordReplacedNode(address, errors.Is(n.credentials.ExchangeRevocationList(ctx, dial, address), pki.ErrRevoked))
 			}
 			n.recordReplacedNode(address, false)
 		})

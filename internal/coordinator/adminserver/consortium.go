@@ -111,7 +111,7 @@ func (s *Server) GetOverview(
 	ctx context.Context, _ *connect.Request[apiv1.GetOverviewRequest],
 ) (*connect.Response[apiv1.Overview], error) {
 	overview := &apiv1.Overview{}
-	err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
+	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) (err error) {
 		overview.Studios, overview.LiveMixes = machine.ListStudios(), machine.ListLiveMixes("")
 		overview.Settings, overview.Manifests = machine.GetSettings(), machine.ListManifests()
 		overview.FeatureLevel = machine.GetFeatureLevel()
@@ -120,7 +120,8 @@ func (s *Server) GetOverview(
 				overview.RetiredModels = append(overview.RetiredModels, manifest.GetName())
 			}
 		}
-		return nil
+		overview.UninvitedStudios, err = s.auditIndex.ListUninvitedStudios(machine, store, time.Now().UnixMilli())
+		return err
 	})
 	if err == nil {
 		err = s.endedMixes.addEndedMixes(overview, s.config.StateMachine)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -75,6 +76,20 @@ func (x *AuditIndex) CheckInviter(machine *Machine, store kv.Reader, studioID st
 	}
 	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID,
 		"the invitation for studio %q has ended with the revocation of an administrator; ask for a new one", studioID)
+}
+
+// ListUninvitedStudios returns the studios that have neither a key nor an invitation that is valid at unixMs.
+func (x *AuditIndex) ListUninvitedStudios(machine *Machine, store kv.Reader, unixMs int64) (studioIDs []string, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	err = x.addNewEventsLocked(machine, store)
+	for studioID, member := range machine.studios {
+		if !member.isEnrolled() && (member.Invitation.GetExpiresUnixMs() <= unixMs || x.studios[studioID].isInviterRevoked) {
+			studioIDs = append(studioIDs, studioID)
+		}
+	}
+	slices.Sort(studioIDs)
+	return studioIDs, err
 }
 
 // GetRoster is Machine.GetRoster with the times of the studios' histories. AddStyleHolders completes it.
