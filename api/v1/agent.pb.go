@@ -429,7 +429,9 @@ type SetLocalSharingRequest struct {
 	// If it is not empty, the request is refused unless this is the style's LocalStyle.sharing_tag.
 	BaseTag string `protobuf:"bytes,3,opt,name=base_tag,json=baseTag,proto3" json:"base_tag,omitempty"`
 	// Change nothing, and only report ended_mixes.
-	IsDryRun      bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	IsDryRun bool `protobuf:"varint,4,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// If present, it replaces the style's description. A refused request changes neither the consent nor the description.
+	Description   *string `protobuf:"bytes,5,opt,name=description,proto3,oneof" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +492,13 @@ func (x *SetLocalSharingRequest) GetIsDryRun() bool {
 		return x.IsDryRun
 	}
 	return false
+}
+
+func (x *SetLocalSharingRequest) GetDescription() string {
+	if x != nil && x.Description != nil {
+		return *x.Description
+	}
+	return ""
 }
 
 type SetLocalSharingResponse struct {
@@ -1365,13 +1374,15 @@ const file_api_v1_agent_proto_rawDesc = "" +
 	"\x0fcompleted_count\x18\x02 \x01(\x04R\x0ecompletedCount\x12#\n" +
 	"\raborted_count\x18\x03 \x01(\x04R\fabortedCount\x12\x1f\n" +
 	"\vcpu_seconds\x18\x04 \x01(\x01R\n" +
-	"cpuSeconds\"\x98\x01\n" +
+	"cpuSeconds\"\xcf\x01\n" +
 	"\x16SetLocalSharingRequest\x12/\n" +
 	"\asharing\x18\x01 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x19\n" +
 	"\bbase_tag\x18\x03 \x01(\tR\abaseTag\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\"u\n" +
+	"is_dry_run\x18\x04 \x01(\bR\bisDryRun\x12%\n" +
+	"\vdescription\x18\x05 \x01(\tH\x00R\vdescription\x88\x01\x01B\x0e\n" +
+	"\f_description\"u\n" +
 	"\x17SetLocalSharingResponse\x12!\n" +
 	"\fis_confirmed\x18\x01 \x01(\bR\visConfirmed\x127\n" +
 	"\vended_mixes\x18\x02 \x03(\v2\x16.sketchmix.v1.LocalMixR\n" +
@@ -1701,6 +1712,7 @@ func file_api_v1_agent_proto_init() {
 	file_api_v1_coordinator_proto_init()
 	file_api_v1_executor_proto_init()
 	file_api_v1_studio_proto_init()
+	file_api_v1_agent_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_v1_agent_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -63,11 +63,19 @@ func (r *Registry) GetPolicy() *apiv1.StudioPolicy {
 	}
 }
 
+// ValidateDescription returns the error with which UpdatePolicy refuses text, or nil.
+func ValidateDescription(text string) error {
+	if len(text) > maxDescriptionBytes || strings.ContainsFunc(text, unicode.IsControl) {
+		return apiv1.NewInvalidRequest("description %.40q must be one line of at most %d bytes", text, maxDescriptionBytes)
+	}
+	return nil
+}
+
 // UpdatePolicy stores and enforces the fields that are set in change.
 func (r *Registry) UpdatePolicy(change *apiv1.StudioPolicy) error {
 	for _, text := range append(slices.Collect(maps.Values(change.GetStyleDescriptions())), change.GetDescription()) {
-		if len(text) > maxDescriptionBytes || strings.ContainsFunc(text, unicode.IsControl) {
-			return apiv1.NewInvalidRequest("description %.40q must be one line of at most %d bytes", text, maxDescriptionBytes)
+		if err := ValidateDescription(text); err != nil {
+			return err
 		}
 	}
 	if change.Description != nil || len(change.GetStyleDescriptions()) > 0 {

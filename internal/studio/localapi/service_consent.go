@@ -3,6 +3,7 @@ package localapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,7 +40,7 @@ func (s *agentService) SetSharing(
 	change, response := request.Msg, &apiv1.SetLocalSharingResponse{}
 	// A consent can be withdrawn while the style's files are missing.
 	style, err := s.resolveStyle(change.GetStyle(), consent.ListStyleNames(s.consent.GetState().Sharing)...)
-	if err := cmp.Or(err, validateSharing(change.GetSharing())); err != nil {
+	if err := cmp.Or(err, validateSharing(change.GetSharing()), consent.ValidateDescription(change.GetDescription())); err != nil {
 		return nil, err
 	}
 	applyChange := func(sharing *apiv1.Sharing) (err error) {
@@ -55,6 +56,12 @@ func (s *agentService) SetSharing(
 	}
 	if err := s.consent.UpdateSharing(applyChange, style); err != nil {
 		return nil, err
+	}
+	if change.Description != nil {
+		descriptions := map[string]string{style: change.GetDescription()}
+		if err := s.consent.UpdatePolicy(&apiv1.StudioPolicy{StyleDescriptions: descriptions}); err != nil {
+			return nil, fmt.Errorf("the sharing is saved and in force, but the description is not: %w", err)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()

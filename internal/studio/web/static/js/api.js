@@ -17,11 +17,16 @@ const MESSAGES_BY_CODE = {
   MIX_UNKNOWN: "This mix does not exist, or it has been deleted.",
 };
 
-/** Receives the event "unauthenticated" when the agent refuses the stored token. */
+/** Receives the event "unauthenticated" when the agent refuses this tab's token. */
 export const sessionEvents = new EventTarget();
 
+/** The token of the account that this tab shows, or null. Another tab can replace the stored token at any time. */
+let tabToken = null;
+export const getToken = () => tabToken;
+export const setToken = (token) => (tabToken = token);
+
 // The token is not a cookie, because a cookie would also reach every other port of the host.
-export const getToken = () => localStorage.getItem(TOKEN_KEY);
+export const readStoredToken = () => localStorage.getItem(TOKEN_KEY);
 export const storeToken = (token) => localStorage.setItem(TOKEN_KEY, token);
 export const isOwner = (account) => account.role === "ACCOUNT_ROLE_OWNER";
 

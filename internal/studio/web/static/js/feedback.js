@@ -35,6 +35,13 @@ export function handleSubmit(form, button, errorElement, action) {
   });
 }
 
+/** Runs save(value) when control[property] changes, and again for a change that is made while it runs. */
+export function handleChange(control, property, save) {
+  control.addEventListener("change", () => runAction(control, async () => {
+    for (let savedValue; savedValue !== control[property];) await save((savedValue = control[property]));
+  }));
+}
+
 /** Asks before action(value) runs. The dialog has a text field if initialValue is defined, and stays open after an error. */
 export function openDialog({ title, text, confirmLabel, initialValue }, action) {
   const dialog = cloneTemplate("dialog");

@@ -2,7 +2,7 @@
 
 import { cloneTemplate, createRowUpdater, setMessage, setText } from "../modules/dom.js";
 import { callAgent, isOwner } from "./api.js";
-import { handleSubmit, openDialog, runAction, showToast } from "./feedback.js";
+import { handleChange, handleSubmit, openDialog, runAction, showToast } from "./feedback.js";
 import { formatStyleName } from "./mix.js";
 import { startPolling } from "./tasks.js";
 
@@ -28,8 +28,7 @@ function createAccountRow(view, status, { name, defaultStyle = "" }) {
   row.style.append(...[...styleNames].map((style) => new Option(formatStyleName(style), style)));
   row.style.hidden = styleNames.size < 2;
   row.style.ariaLabel = row.style.title = `The style that the mixes of ${name} start from`;
-  row.style.addEventListener("change", () =>
-    runAction(row.style, () => callAgent("SetDefaultStyle", { name, defaultStyle: row.style.value })));
+  handleChange(row.style, "value", (style) => callAgent("SetDefaultStyle", { name, defaultStyle: style }));
   row.remove.hidden = row.reset.hidden = name === BUILT_IN_OWNER || name === status.account.name;
   row.remove.ariaLabel = `Remove ${name}`;
   row.remove.addEventListener("click", () => {
@@ -43,7 +42,7 @@ function createAccountRow(view, status, { name, defaultStyle = "" }) {
   });
   function update(account) {
     setText(row.role, isOwner(account) ? "Owner" : "Designer");
-    if (document.activeElement !== row.style) row.style.value = account.defaultStyle ?? "";
+    if (document.activeElement !== row.style && !row.style.ariaBusy) row.style.value = account.defaultStyle ?? "";
   }
   return { element: row.element, update };
 }

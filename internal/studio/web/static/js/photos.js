@@ -1,7 +1,7 @@
 // The designer's photos.
 // A photo is { key, name } with the `id` of a stored file, the `png` of a sample, or the `file` of an upload.
 
-import { callAgent, uploadFile } from "./api.js";
+import { callAgent, getToken, uploadFile } from "./api.js";
 import { formatBytes } from "./files.js";
 import { announceChange, getWorkspace, removeFiles, updateWorkspace } from "./workspace.js";
 
@@ -88,4 +88,5 @@ export async function removePhotos(photos) {
   await removeFiles(photos.map((photo) => photo.id).filter(Boolean));
 }
 
-addEventListener("beforeunload", (event) => countUnfinishedUploads() && event.preventDefault());
+// Without a token, no upload can finish.
+addEventListener("beforeunload", (event) => getToken() && countUnfinishedUploads() && event.preventDefault());

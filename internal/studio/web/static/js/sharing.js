@@ -3,7 +3,7 @@
 import { cloneTemplate, createElement, createRowUpdater, setMessage } from "../modules/dom.js";
 import { formatList } from "../modules/format.js";
 import { callAgent } from "./api.js";
-import { handleSubmit, openDialog, runAction, showToast } from "./feedback.js";
+import { handleChange, handleSubmit, openDialog, showToast } from "./feedback.js";
 import { formatStyleName, parseMix } from "./mix.js";
 import { createStyleData } from "./style-data.js";
 import { createStyleUseList } from "./style-uses.js";
@@ -41,6 +41,9 @@ function readForm(view) {
   return { isSharedWithAll: fields.get("audience") === "all", studios, requiresApproval: view.requiresApproval.checked };
 }
 
+const encodeSharing = ({ isSharedWithAll = false, studios = [], requiresApproval = false }) =>
+  JSON.stringify([isSharedWithAll, studios.toSorted(), requiresApproval]);
+
 function askToEndMixes(endedMixes, action) {
   const names = endedMixes.map(parseMix).map((mix) => `${mix.selector} of ${mix.members[0].studio}`);
   const text = `Your studio would leave ${formatList(names)}. A mix with no other partner then fails.`;
@@ -55,14 +58,27 @@ export function createSharingView(session, signal) {
   // The LocalStyle that the form was filled from. Saving is refused once its tag is outdated.
   let base;
   let isEdited = false;
+  // The Sharing of the latest save, until a status shows it. That status is no change by someone else.
+  let sentSharing;
+  let requestedStatusCount = 0;
+  let shownStatusNumber = 0;
+  const reportLoadError = (error) => setMessage(view.loadError, `${error.message} This page keeps trying.`);
+
+  function selectStyle(name) {
+    base = { name };
+    isEdited = false;
+    sentSharing = undefined;
+    setMessage(view.error, "");
+    renderStyles();
+  }
 
   const updateStyleButtons = createRowUpdater(view.styles, (style) => style.name, ({ name }) => {
     const button = createElement("button", "", formatStyleName(name));
     button.addEventListener("click", () => {
-      base = { name };
-      isEdited = false;
-      setMessage(view.error, "");
-      renderStyles();
+      if (name === base.name) return;
+      if (!isEdited) return selectStyle(name);
+      const text = `Your change to “${formatStyleName(base.name)}” has not been saved, and is not in force.`;
+      openDialog({ title: "Discard the change?", text, confirmLabel: "Discard" }, () => selectStyle(name));
     });
     return { element: button, update: () => (button.ariaPressed = String(name === base.name)) };
   });
@@ -70,6 +86,9 @@ export function createSharingView(session, signal) {
   function renderStyles() {
     const style = styles.find((candidate) => candidate.name === base?.name) ?? styles[0];
     if (!style) return;
+    if (sentSharing && style.name === base.name && encodeSharing(style.sharing) === encodeSharing(sentSharing)) {
+      [base, sentSharing] = [style, undefined];
+    }
     if (!isEdited || style.name !== base.name) fillForm(view, (base = style));
     view.form.inert = view.policy.inert = false;
     view.styles.hidden = styles.length < 2;
@@ -78,7 +97,10 @@ export function createSharingView(session, signal) {
   }
 
   async function loadStatus() {
+    const number = ++requestedStatusCount;
     const status = await callAgent("GetStatus");
+    if (number < shownStatusNumber) return; // It can predate a save.
+    shownStatusNumber = number;
     styles = status.styles ?? [];
     if (!view.forbidsUnshared.ariaBusy) view.forbidsUnshared.checked = status.policy.forbidsUnsharedRequests;
     setMessage(view.loadError, "");
@@ -104,33 +126,54 @@ export function createSharingView(session, signal) {
     throw new Error(CHANGED_MESSAGE);
   });
 
-  async function saveForm() {
-    const request = { style: base.name, baseTag: base.sharingTag, sharing: readForm(view) };
-    const { value: description, defaultValue: earlierDescription } = view.description;
-    async function commitChange() {
-      const { isConfirmed } = await setSharing(request);
-      if (description !== earlierDescription) {
-        await callAgent("UpdatePolicy", { styleDescriptions: { [request.style ?? ""]: description } });
-      }
-      isEdited = false;
-      await loadStatus();
-      showToast(isConfirmed ? "Saved. It applies from now on."
-        : "Saved, and in force in your studio. The consortium learns of it when the connection is back.");
+  /** A save takes seconds without a connection, and its end refills the form, so the form takes no edit meanwhile. */
+  async function runWithDisabledForm(action) {
+    view.fields.disabled = view.styles.disabled = true;
+    try {
+      await action();
+    } finally {
+      view.fields.disabled = view.styles.disabled = false;
     }
-    const { endedMixes } = await setSharing({ ...request, isDryRun: true });
-    return endedMixes ? askToEndMixes(endedMixes, commitChange) : commitChange();
+  }
+
+  async function commitChange(request) {
+    sentSharing = request.sharing;
+    const { isConfirmed } = await setSharing(request).catch((error) => {
+      throw error.code === "unreachable" ? new Error(`${error.message} The change may or may not have been saved.`) : error;
+    });
+    isEdited = false;
+    await loadStatus().catch(reportLoadError);
+    const subject = styles.length > 1 ? `Saved for “${formatStyleName(request.style)}”` : "Saved";
+    showToast(isConfirmed ? `${subject}. It applies from now on.`
+      : `${subject}, and in force in your studio. The consortium learns of it when the connection is back.`);
+  }
+
+  async function saveForm() {
+    const request = { style: base.name, sharing: readForm(view) };
+    if (view.description.value !== view.description.defaultValue) request.description = view.description.value;
+    await runWithDisabledForm(async () => {
+      if (sentSharing) await loadStatus();
+      request.baseTag = base.sharingTag;
+      const { endedMixes } = await setSharing({ ...request, isDryRun: true });
+      if (endedMixes) askToEndMixes(endedMixes, () => runWithDisabledForm(() => commitChange(request)));
+      else await commitChange(request);
+    });
   }
 
   view.form.inert = view.policy.inert = true;
-  view.form.addEventListener("input", () => (isEdited = true));
+  view.form.addEventListener("input", () => {
+    isEdited = true;
+    showToast(""); // An earlier "Saved" does not cover this edit.
+  });
   handleSubmit(view.form, view.save, view.error, saveForm);
-  view.forbidsUnshared.addEventListener("change", () => runAction(view.forbidsUnshared, async () => {
-    await callAgent("UpdatePolicy", { forbidsUnsharedRequests: view.forbidsUnshared.checked });
-    showToast("Saved. It applies from now on.");
-  }));
+  handleChange(view.forbidsUnshared, "checked", async (forbidsUnsharedRequests) => {
+    showToast("");
+    await callAgent("UpdatePolicy", { forbidsUnsharedRequests });
+    await loadStatus().catch(reportLoadError);
+    if (view.forbidsUnshared.checked === forbidsUnsharedRequests) showToast("Saved. It applies from now on.");
+  });
   view.uses.append(createStyleUseList(session, signal));
-  startPolling(signal, () => STATUS_INTERVAL_MS, loadStatus, (error) =>
-    setMessage(view.loadError, `${error.message} This page keeps trying.`));
+  startPolling(signal, () => STATUS_INTERVAL_MS, loadStatus, reportLoadError);
   startPolling(signal, () => SLOW_INTERVAL_MS, loadGroups, () => {});
   // Withdrawing needs no partner list, so it works while the coordinator is unreachable.
   startPolling(signal, () => SLOW_INTERVAL_MS, loadPartners,

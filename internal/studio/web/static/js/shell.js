@@ -35,7 +35,7 @@ async function countApprovals() {
 }
 
 /** Each view gets `session`, whose `status` is the latest AgentStatus, and a signal that aborts when the view is left. */
-export function showShell(root, initialStatus, signOut) {
+export function showShell(root, initialStatus, signOut, signInNotice) {
   const shell = cloneTemplate("shell");
   const session = { status: initialStatus };
   const hasOwnerRole = isOwner(initialStatus.account);
@@ -72,10 +72,12 @@ export function showShell(root, initialStatus, signOut) {
   for (const link of shell.navigation.children) {
     link.hidden = link.dataset.section !== "mixes" && !sections.has(link.dataset.section);
   }
+  setMessage(shell.signInNotice, signInNotice);
   shell.sidebar.append(sidebar.element);
   shell.signOut.addEventListener("click", signOut);
   shell.skip.addEventListener("click", () => shell.content.focus());
   addEventListener("hashchange", () => {
+    setMessage(shell.signInNotice, "");
     showRoute();
     scrollTo(0, 0);
     shell.content.focus({ preventScroll: true });

@@ -1,0 +1,97 @@
+package web_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
+	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
+)
+
+// holdResponse lets the next call of method that is no dry run reach the agent, and keeps its response from the page until the
+// test calls releaseResponse() or dropResponse() there.
+func holdResponse(page *browsertest.Page, method string) {
+	browsertest.Evaluate[any](page, fmt.Sprintf(`((originalFetch) => {
+		globalThis.releaseResponse = globalThis.dropResponse = undefined;
+		globalThis.fetch = async (url, options) => {
+			if (!url.endsWith("/%s") || options.body.includes("isDryRun")) return originalFetch(url, options);
+			globalThis.fetch = originalFetch;
+			const response = await originalFetch(url, options);
+			return new Promise((resolve, reject) =>
+				Object.assign(globalThis, { releaseResponse: () => resolve(response), dropResponse: () => reject(new TypeError()) }));
+		};
+	})(fetch)`, method))
+}
+
+// finishResponse calls releaseResponse or dropResponse once the agent has answered.
+func finishResponse(page *browsertest.Page, function string) {
+	page.WaitUntil(function)
+	browsertest.Evaluate[any](page, function+"()")
+}
+
+// openSharing shows the form of a studio that shares its style with all.
+func openSharing(t *testing.T) (*browsertest.Page, *testStudio) {
+	page := browsertest.OpenPage(t)
+	paris := enrollSyntheticStudio(t, startSyntheticCluster(t), "paris").startAgent()
+	studiotest.CallMethod(t, paris.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	page.Navigate(paris.getOwnerLink())
+	page.Click("nav a", "Our style")
+	page.WaitForText("label:has(:checked)", "Every studio")
+	return page, paris
+}
+
+func TestSharingFormTakesNoEditThatASaveInProgressWouldDiscard(t *testing.T) {
+	t.Parallel()
+	page, paris := openSharing(t)
+	holdResponse(page, "SetSharing")
+	page.Click("label", "Ask me before each mix")
+	page.Click("button", "Save")
+	page.WaitUntil("releaseResponse")
+	require.Empty(t, browsertest.Evaluate[[]string](page, `[...document.querySelectorAll(
+		"form:has([name=audience]) input:enabled, [aria-label='Which style'] button:enabled")].map((control) => control.outerHTML)`))
+	finishResponse(page, "releaseResponse")
+	page.WaitForText("#toast", "Saved")
+
+	page.WaitUntil(`!document.querySelector("[name=audience]").disabled`)
+	page.Click("label", "No other studio")
+	page.WaitForCount("#toast", "Saved", 0)
+	page.Click("button", "Save")
+	page.WaitForText("#toast", "Saved")
+	require.False(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
+}
+
+func TestPolicyChangedDuringItsSaveIsSavedToo(t *testing.T) {
+	t.Parallel()
+	page, paris := openSharing(t)
+	holdResponse(page, "UpdatePolicy")
+	page.Click("label", "Forbid such mixes")
+	page.WaitUntil("releaseResponse")
+	page.Click("label", "Forbid such mixes")
+	finishResponse(page, "releaseResponse")
+	page.WaitForText("#toast", "Saved")
+	page.WaitUntil(`!document.querySelector("[aria-busy]")`)
+	require.False(t, paris.getStatus().GetPolicy().GetForbidsUnsharedRequests())
+}
+
+func TestSharingFormSavesAllOrNothing(t *testing.T) {
+	t.Parallel()
+	page, paris := openSharing(t)
+	page.Click("label", "No other studio")
+	browsertest.Evaluate[any](page, `document.querySelector("[name=description]").value = "ink\twash"`)
+	page.Click("button", "Save")
+	page.WaitForText("[role=alert]", "must be one line")
+	require.True(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
+
+	page.TypeInto("[name=description]", "ink wash")
+	holdResponse(page, "SetSharing")
+	page.Click("button", "Save")
+	finishResponse(page, "dropResponse")
+	page.WaitForText("[role=alert]", "may or may not have been saved")
+	page.Click("button", "Save")
+	page.WaitForText("#toast", "Saved")
+	require.False(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
+	require.Equal(t, "ink wash", paris.getStatus().GetStyles()[0].GetDescription())
+}
