@@ -24,6 +24,12 @@ type Observer interface {
 	ObserveDelivery(mix uint64, receipt *apiv1.Receipt)
 }
 
+// UnknownMixObserver is an optional extension of an Observer.
+type UnknownMixObserver interface {
+	// ObserveUnknownMix reports that the session which began at requestTime has no record of a mix that the client knows.
+	ObserveUnknownMix(mix uint64, requestTime time.Time)
+}
+
 // NopObserver ignores everything. Embed it to implement a part of Observer.
 type NopObserver struct{}
 

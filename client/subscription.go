@@ -216,6 +216,9 @@ func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTi
 		}
 		if response.GetIsSynchronized() {
 			for _, number := range response.GetUnknownMixes() {
+				if observer, isObserver := s.client.config.Observer.(UnknownMixObserver); isObserver {
+					observer.ObserveUnknownMix(number, requestTime)
+				}
 				s.forgetMix(number)
 			}
 			s.repeatUnchangedEvents()

@@ -7,7 +7,8 @@ import (
 )
 
 // FormatVersion is the version of the record format. Each KindOpen record carries it.
-const FormatVersion = 2
+// Version 3 adds KindUnknownMix.
+const FormatVersion = 3
 
 // Kind says which fields of a Record are set.
 type Kind string
@@ -23,6 +24,7 @@ const (
 	KindVersion      Kind = "version"       // Receipt, Payload (the update), Rows
 	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows, Velocity, IsMerged
 	KindDelivery     Kind = "delivery"      // Version, Digest (the version's hash)
+	KindUnknownMix   Kind = "unknown_mix"   // RequestTimeNs
 	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
 )
 

@@ -203,3 +203,8 @@ func (r *Recorder) ObserveCheckpoint(mix uint64, checkpoint *apiv1.Checkpoint) {
 func (r *Recorder) ObserveDelivery(mix uint64, receipt *apiv1.Receipt) {
 	r.writeRecord(KindDelivery, mix, &Record{Version: receipt.GetVersion(), Digest: receipt.GetHash()})
 }
+
+// ObserveUnknownMix records that the session which began at requestTime has no record of a mix that the client knows.
+func (r *Recorder) ObserveUnknownMix(mix uint64, requestTime time.Time) {
+	r.writeRecord(KindUnknownMix, mix, &Record{RequestTimeNs: requestTime.UnixNano()})
+}

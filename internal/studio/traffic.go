@@ -41,3 +41,9 @@ func (o trafficObserver) ObserveUploadSent(header *apiv1.DeltaHeader, digest []b
 	_ = o.agent.group.CheckStoreError(o.agent.ledger.RecordTransmission(header, time.Now()))
 	o.Observer.ObserveUploadSent(header, digest)
 }
+
+func (o trafficObserver) ObserveUnknownMix(mix uint64, requestTime time.Time) {
+	if observer, isObserver := o.Observer.(client.UnknownMixObserver); isObserver {
+		observer.ObserveUnknownMix(mix, requestTime)
+	}
+}

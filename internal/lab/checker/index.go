@@ -32,6 +32,10 @@ type historyIndex struct {
 	sequences map[string]uint64
 	// openTimesNs holds the time at which each source began.
 	openTimesNs map[string]int64
+	// latestTimesNs holds the latest time of each source. raisedTimesNs holds, by line number, the time that keeps a record in the
+	// order of its source although that clock was set back.
+	latestTimesNs map[string]int64
+	raisedTimesNs map[int]int64
 	// formatVersions is by source.
 	formatVersions map[string]int
 }
@@ -41,6 +45,7 @@ func indexHistory(ctx context.Context, file *os.File) (*historyIndex, error) {
 		file: file, payloads: history.NewPayloadStore(file.Name()),
 		linesByMix: map[uint64][]history.Location{}, models: map[string][]*event{}, sequences: map[string]uint64{},
 		openTimesNs: map[string]int64{}, formatVersions: map[string]int{},
+		latestTimesNs: map[string]int64{}, raisedTimesNs: map[int]int64{},
 	}
 	var last history.Envelope
 	err := history.DecodeLines(ctx, file, func(envelope *history.Envelope, location history.Location) error {
@@ -75,6 +80,11 @@ func (x *historyIndex) addLine(envelope history.Envelope, location history.Locat
 		return fmt.Errorf("it has sequence number %d of source %q, expected %d: a line is missing or repeated",
 			envelope.Sequence, envelope.Source, x.sequences[envelope.Source])
 	}
+	if latest := x.latestTimesNs[envelope.Source]; envelope.TimeNs < latest {
+		x.raisedTimesNs[int(location.Number)] = latest
+	} else {
+		x.latestTimesNs[envelope.Source] = envelope.TimeNs
+	}
 	switch envelope.Kind {
 	case history.KindOpen:
 		x.openTimesNs[envelope.Source], x.formatVersions[envelope.Source] = envelope.TimeNs, envelope.FormatVersion
@@ -106,6 +116,9 @@ func (x *historyIndex) readEvent(location history.Location) (*event, error) {
 	if err == nil {
 		err = json.Unmarshal(line, &parsed.Record)
 	}
+	if timeNs, isRaised := x.raisedTimesNs[int(location.Number)]; isRaised {
+		parsed.TimeNs, parsed.RequestTimeNs = timeNs, min(parsed.RequestTimeNs, timeNs)
+	}
 	if err == nil && !hasRequiredFields(&parsed.Record) {
 		err = fmt.Errorf("kind %q is unknown or lacks a required field", parsed.Kind)
 	}
@@ -125,6 +138,8 @@ func hasRequiredFields(record *history.Record) bool {
 		return record.Header.GetMix() == record.Mix && record.Digest != nil
 	case history.KindStatus:
 		return record.Status != nil && record.RequestTimeNs != 0
+	case history.KindUnknownMix:
+		return record.RequestTimeNs != 0
 	case history.KindVersion:
 		return record.Receipt != nil
 	case history.KindCheckpoint:

@@ -61,6 +61,30 @@ func (s *deltaSum) compareWithMean(name string, update decodedTensor, mayBeCoars
 	return nil
 }
 
+// countFinerLevels returns about how many levels of the mean, plus the residual in feedback, are nonzero at half the steps of update.
+func (s *deltaSum) countFinerLevels(tensors []*apiv1.Tensor, update []decodedTensor, feedback *feedbackState) (count int) {
+	for i, tensor := range tensors {
+		magnitudes := make([]int64, len(update[i].levels))
+		for j, sum := range s.values[tensor.GetName()] {
+			value := int64(sum) / s.count
+			if feedback != nil && feedback.residuals[tensor.GetName()] != nil {
+				value += feedback.residuals[tensor.GetName()][j]
+			}
+			magnitudes[j] = max(value, -value)
+		}
+		threshold := decodeStep(update[i].stepCode) / 5
+		if !slices.ContainsFunc(update[i].levels, func(level int32) bool { return level != 0 }) {
+			threshold = slices.Max(magnitudes) / 2 // The step was more than twice the largest value.
+		}
+		for _, magnitude := range magnitudes {
+			if magnitude > threshold {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // sumDeltas returns nil if there is no delta or any is invalid.
 func (m *mixChecker) sumDeltas(deltas []*upload, tensors []*apiv1.Tensor) *deltaSum {
 	if len(deltas) == 0 {
@@ -105,8 +129,10 @@ func (m *mixChecker) checkUpdate(
 	if update == nil {
 		return nil
 	}
-	// An update may have coarser steps than the preferred ones only in order to fit, so it must then use its budget.
-	mayBeCoarser := holder.Payload.SizeBytes >= m.getBudgetBytes()/16
+	// An update may have coarser steps than the preferred ones only in order to fit, so it must then use its budget, unless
+	// a slightly finer one would have too many levels. A nonzero level takes less than 8 bytes.
+	mayBeCoarser := holder.Payload.SizeBytes >= m.getBudgetBytes()/16 ||
+		sum.countFinerLevels(tensors, update, weights.feedback) >= m.getBudgetBytes()/8
 	var err error
 	if hasFeedback {
 		err = weights.feedback.compareUpdate(m.model.Manifest, receipt, sum.decoded, update, mayBeCoarser)

@@ -87,6 +87,7 @@ func (c Checker) checkMixAtLevel(ctx context.Context, index *historyIndex, numbe
 		mix.findDrops()
 		mix.checkStatuses()
 		mix.checkDeliveries()
+		mix.checkUnknownReports()
 		if err := mix.checkVersions(ctx); err != nil {
 			return nil, err
 		}
@@ -138,7 +139,8 @@ func (m *mixChecker) isBefore(earlier *event, source string, timeNs int64) bool 
 
 // isFromCoordinator reports whether the coordinator, by this event, gave out data of the mix or accepted a delta.
 func (e *event) isFromCoordinator() bool {
-	return e.Kind != history.KindUploadStart && e.Kind != history.KindUploadSent && e.Refusal == nil
+	return e.Kind != history.KindUploadStart && e.Kind != history.KindUploadSent && e.Kind != history.KindUnknownMix &&
+		e.Refusal == nil
 }
 
 // checkSpec finds the spec and the model, and reports whether the other checks can run.
@@ -222,6 +224,14 @@ func (m *mixChecker) mayBeDropped(memberIndex int, version uint32) bool {
 func (m *mixChecker) isEverDropped(memberIndex int) bool {
 	_, isDropped := m.firstDroppedVersions[memberIndex]
 	return isDropped
+}
+
+// mayLackRow reports whether a member's row can have been deleted before observed. Leaving the consortium drops the member from a
+// live mix, but changes no status of an ended one.
+func (m *mixChecker) mayLackRow(memberIndex int, observed *event) bool {
+	return m.isEverDropped(memberIndex) || slices.ContainsFunc(m.statuses, func(current *event) bool {
+		return current.Status.GetState().IsFinal() && !m.isBefore(observed, current.Source, current.TimeNs)
+	})
 }
 
 // findMinQuorum returns the smallest quorum that the cohort allows for the round that creates version.

@@ -176,3 +176,21 @@ func (m *mixChecker) checkDeliveries() {
 		}
 	}
 }
+
+// checkUnknownReports checks that the coordinator forgets no live mix. An ended one may expire.
+func (m *mixChecker) checkUnknownReports() {
+	if slices.ContainsFunc(m.statuses, func(current *event) bool { return current.Status.GetState().IsFinal() }) {
+		return
+	}
+	for _, current := range m.events {
+		if memberIndex := m.spec.FindMember(current.Studio); current.Kind != history.KindUnknownMix || memberIndex < 0 ||
+			m.isEverDropped(memberIndex) {
+			continue
+		}
+		if i := slices.IndexFunc(m.statuses, func(seen *event) bool { return m.isBefore(seen, current.Source, current.RequestTimeNs) }); i >= 0 {
+			m.reportViolation(RuleLostDelta, []*event{m.statuses[i], current},
+				"studio %s was told that the mix is unknown, after studio %s saw it", current.Studio, m.statuses[i].Studio)
+			return
+		}
+	}
+}

@@ -161,7 +161,7 @@ func (m *mixChecker) checkCheckpoint(observed *event, weights *mixWeights, isVis
 	}
 	for i := range m.getCohort() {
 		isPresent := slices.ContainsFunc(observed.Rows, func(row history.Row) bool { return int(row.MemberIndex) == i })
-		if len(weights.rows[i]) > 0 && isVisible(i) && !isPresent && !m.isEverDropped(i) {
+		if len(weights.rows[i]) > 0 && isVisible(i) && !isPresent && !m.mayLackRow(i, observed) {
 			m.reportViolation(RuleMissingRow, []*event{observed},
 				"studio %s received the checkpoint of version %d without the row of member %d", observed.Studio, version, i)
 		}

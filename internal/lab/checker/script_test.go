@@ -38,6 +38,8 @@ type script struct {
 	accepted     map[int][]byte
 	sessionStart time.Time
 	random       *rand.Rand
+	// featureLevel is that of the next mix.
+	featureLevel uint32
 }
 
 func newTestModel(t testing.TB, trunkSize uint32) *apiv1.Model {
@@ -86,6 +88,7 @@ func (s *script) startMix(number uint64, budgetBytes uint32) {
 		s.status.Members = append(s.status.Members, &apiv1.MemberStatus{})
 	}
 	s.spec = &apiv1.MixSpec{Number: number, Request: request, GenesisHash: model.HashGenesis(number, request, s.layout.GetDigest())}
+	s.spec.FeatureLevel = s.featureLevel
 	s.weights, s.versions = s.layout.NewWeights(s.spec), nil
 	s.openRound()
 }

@@ -132,7 +132,7 @@ func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 		status := current.Status
 		isOpen := status.GetRound() == delta.round && status.GetVersion() == delta.baseVersion && !status.GetState().IsFinal() &&
 			!status.GetHasFinishedRounds()
-		if isOpen && current.Studio == delta.studio && m.isBefore(delta.ack, current.Source, current.RequestTimeNs) &&
+		if isOpen && m.isBefore(delta.ack, current.Source, current.RequestTimeNs) &&
 			memberIndex < len(status.GetMembers()) && status.GetMembers()[memberIndex].IsActive() &&
 			status.GetMembers()[memberIndex].GetRole() != apiv1.MemberRole_MEMBER_ROLE_DELIVERED {
 			m.reportViolation(RuleLostDelta, []*event{delta.ack, current},
@@ -140,10 +140,37 @@ func (m *mixChecker) checkAckIsKept(delta *upload, roundAcks []*event) {
 			return
 		}
 	}
-	if refusal := m.findRoundRefusal(delta); refusal != nil && len(roundAcks) == m.computeQuorum(version, len(m.getCohort())) {
-		m.reportViolation(RuleLostDelta, append(slices.Clone(roundAcks), refusal),
-			"round %d was refused, although its %d acknowledged deltas are a quorum", delta.round, len(roundAcks))
+	refusal := m.findRoundRefusal(delta)
+	if refusal == nil {
+		return
 	}
+	// A dropped member's delta counts for no quorum.
+	counted := slices.DeleteFunc(slices.Clone(roundAcks), func(ack *event) bool {
+		return !m.isActiveThroughRound(m.spec.FindMember(ack.Studio), delta.round)
+	})
+	if slices.Contains(counted, delta.ack) && len(counted) == m.computeQuorum(version, m.findMaxActiveCount(delta.round)) {
+		m.reportViolation(RuleLostDelta, append(counted, refusal),
+			"round %d was refused, although its %d acknowledged deltas are a quorum", delta.round, len(counted))
+	}
+}
+
+// isActiveThroughRound reports whether no status shows the member as dropped, or one of a later round shows it as active.
+func (m *mixChecker) isActiveThroughRound(memberIndex int, round uint32) bool {
+	return !m.isEverDropped(memberIndex) || slices.ContainsFunc(m.statuses, func(current *event) bool {
+		members := current.Status.GetMembers()
+		return current.Status.GetRound() > round && memberIndex < len(members) && members[memberIndex].IsActive()
+	})
+}
+
+// findMaxActiveCount returns the largest number of members that can have been active when round closed.
+func (m *mixChecker) findMaxActiveCount(round uint32) int {
+	count := len(m.getCohort())
+	for _, current := range m.statuses {
+		if current.Status.GetRound() <= round {
+			count = min(count, current.Status.CountActiveMembers())
+		}
+	}
+	return count
 }
 
 // findRoundRefusal returns an event that shows a later round on the same base version as delta, or nil.

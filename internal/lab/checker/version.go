@@ -152,7 +152,7 @@ func (m *mixChecker) checkObservation(observed *event, weights *mixWeights) {
 		}
 	}
 	for _, contribution := range receipt.GetContributions() {
-		if i := int(contribution.GetMemberIndex()); isPerMember && isVisible(i) && rowCounts[i] == 0 && !m.isEverDropped(i) {
+		if i := int(contribution.GetMemberIndex()); isPerMember && isVisible(i) && rowCounts[i] == 0 && !m.mayLackRow(i, observed) {
 			m.reportViolation(RuleMissingRow, []*event{observed}, "studio %s received version %d without the row of member %d",
 				observed.Studio, receipt.GetVersion(), i)
 		}

@@ -1,0 +1,118 @@
+package checker
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/history"
+)
+
+func TestCorrectHistoriesWithDeparturesPass(t *testing.T) {
+	for name, steps := range map[string]func(*script){
+		"a veto takes a delivered delta from the quorum": func(s *script) {
+			s.acceptDeltas(0, 1, 2)
+			s.status.Members[1].DropReason, s.status.Members[2].DropReason = "vetoed", "vetoed"
+			s.openRound()
+		},
+		"a partner leaves after the end": func(s *script) {
+			s.commitPlan()
+			s.commitRound(3)
+			s.endMix(apiv1.MixState_MIX_STATE_COMPLETE)
+			s.recorders[0].ObserveVersion(s.spec.GetNumber(), &apiv1.Version{Receipt: s.versions[3].GetReceipt()})
+			checkpoint := s.weights.EncodeCheckpoint()
+			checkpoint.Rows = checkpoint.GetRows()[:3]
+			s.recorders[0].ObserveCheckpoint(s.spec.GetNumber(), checkpoint)
+		},
+		"an ended mix expires": func(s *script) {
+			s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
+			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Empty(t, checkHistory(t, recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, steps)).Violations)
+		})
+	}
+}
+
+func TestLossesThatOnlyOtherEvidenceShowsAreReported(t *testing.T) {
+	for name, steps := range map[string]func(*script){
+		"a partner reads the round without the delta": func(s *script) {
+			before := s.copyStatus()
+			s.acceptDeltas(1)
+			s.readStatus(2, before)
+		},
+		"a round with the reduced quorum is refused": func(s *script) {
+			s.status.Members[3].DropReason = "vetoed"
+			s.publishStatus()
+			s.acceptDeltas(0, 1)
+			s.openRound()
+		},
+		"a live mix is forgotten": func(s *script) {
+			s.commitRound(0, 1, 2)
+			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requireViolation(t, recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, steps), RuleLostDelta)
+		})
+	}
+}
+
+func TestSmallUpdatePassesOnlyIfAFinerOneCannotFit(t *testing.T) {
+	const trunkSize, budgetBytes = 80_000, 4000
+	for updateBudgetBytes, isCorrect := range map[int]bool{budgetBytes: true, apiv1.MaxBudgetBytes: false} {
+		result := checkHistory(t, recordHistory(t, trunkSize, uint32(updateBudgetBytes), func(s *script) {
+			s.featureLevel = 2
+			s.startMix(10, uint32(updateBudgetBytes))
+			s.status.Members[2].DropReason, s.status.Members[3].DropReason = "left", "left"
+			// Each member sends the signs of 5% of the weights, so all levels of the mean vanish at about the same step.
+			var payloads [][]byte
+			for index := range 2 {
+				trained := s.weights.GetShared()
+				for _, position := range s.random.Perm(trunkSize)[:trunkSize/20] {
+					trained[position] += 0.01 * float32(2*s.random.IntN(2)-1)
+				}
+				payload, err := s.layout.EncodeDelta(0, s.weights.GetShared(), trained, budgetBytes)
+				require.NoError(s.t, err)
+				s.accepted[index], payloads = payload, append(payloads, payload)
+				s.sendDelta(index, s.getHeader(), payload, 0)
+			}
+			version := s.buildVersion(0, 1)
+			var err error
+			version.Update, version.Receipt.NormLimit, err = s.layout.NewAverager(budgetBytes).AverageRound(payloads)
+			require.NoError(s.t, err)
+			require.Less(s.t, len(version.GetUpdate()), budgetBytes/16)
+			s.publishVersion(s.hashVersion(version))
+		}))
+		require.Equal(t, isCorrect, len(result.Violations) == 0, "%v", result.Violations)
+	}
+}
+
+func TestClockThatIsSetBackDoesNotReorderASource(t *testing.T) {
+	path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, runValidMix)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	lines, isSetBack := slices.Collect(strings.Lines(string(data))), false
+	for index, line := range lines {
+		var record history.Record
+		require.NoError(t, json.Unmarshal([]byte(line), &record))
+		if isSetBack = isSetBack || record.Studio == "studio-1" && record.Version == 2; isSetBack && record.Studio == "studio-1" {
+			record.TimeNs -= 2e9
+			encoded, err := json.Marshal(record)
+			require.NoError(t, err)
+			lines[index] = string(encoded) + "\n"
+		}
+	}
+	require.True(t, isSetBack)
+	require.NoError(t, os.WriteFile(path, []byte(strings.Join(lines, "")), 0o600))
+	result, err := Checker{ClockTolerance: time.Minute}.CheckFile(t.Context(), path)
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+}
