@@ -161,7 +161,7 @@ func (n *node) stopProcess() {
 func (p *process) handleFailure(err error) {
 	s := p.simulation
 	switch {
-	case errors.Is(err, protocol.ErrRemoved) && (p.node == s.faults.removalTarget || p.isRemoved):
+	case errors.Is(err, protocol.ErrRemoved) && (p.node == s.faults.removalTarget || p.isRemoved || s.allowsForks && s.keepsKnownMembership):
 		p.stopProcess()
 	case (errors.Is(err, storage.ErrCorrupt) || errors.Is(err, protocol.ErrSuperseded)) && p.hasLostData,
 		(errors.Is(err, protocol.ErrForked) || errors.Is(err, protocol.ErrSuperseded)) && s.allowsForks:

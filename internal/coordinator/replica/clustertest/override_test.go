@@ -12,7 +12,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 )
 
-const recoveryEpisodeCount = 4
+const (
+	recoveryEpisodeCount    = 4
+	maxRecoveredMemberCount = 6
+)
 
 // Nodes fall behind, the membership changes, nodes are lost, and the administrator's command completes or is interrupted.
 // An acknowledged write may vanish only if a plan that started has named a risk, and no survivor had applied the write.
@@ -44,7 +47,7 @@ func (s *scenario) planRecovery(survivors []*node, records []protocol.RecoveryRe
 }
 
 func (n *node) hasApplied(proposalID uint64) bool {
-	if n.process.disk == nil {
+	if n.process == nil || n.process.disk == nil {
 		return false
 	}
 	value, err := n.process.machine.store.Get(buildProposalKey(proposalID))
@@ -115,6 +118,7 @@ func (a *administrator) runEpisode() {
 		a.runCommand(survivors, false)
 	}
 	a.startNodes(a.members...)
+	a.restoreMembers()
 	a.requireWrites(a.members...)
 	// No quorum of an interrupted command may remain.
 	a.separateNodes(survivors, 3*time.Second, true, true)
@@ -148,12 +152,48 @@ func (a *administrator) leaveNodesBehind() {
 		a.advanceTime(a.drawSkewedDuration(3 * time.Second))
 		a.offerWrites(others...)
 	}
+	if len(a.members) < maxRecoveredMemberCount && a.drawBernoulli(0.3) {
+		added := a.nodes[len(a.nodes)-1]
+		a.recordEvent("addition", added.peer.Name)
+		a.addMachine()
+		a.members = append(a.members, added)
+		a.addMember(others[0], added)
+		a.advanceTime(a.drawDuration(3 * time.Second))
+		a.offerWrites(others...)
+	}
 	a.advanceTime(a.drawDuration(exchangeDuration))
+}
+
+func (a *administrator) addMember(through, added *node) {
+	through.process.core.AddMember(&protocol.Request{OnDone: func(any, error) {}}, added.peer, 0)
+	added.startProcess()
+}
+
+// restoreMembers adds the nodes again whose addition was lost.
+func (a *administrator) restoreMembers() {
+	a.advanceTime(time.Second)
+	a.runUntil(healTimeout, func() bool {
+		leader, isComplete := a.findLeader(), true
+		for _, member := range a.members {
+			if leader != nil && !leader.hasMember(member) {
+				a.addMember(leader, member)
+				isComplete = false
+			}
+			member.startProcess()
+		}
+		return leader != nil && isComplete
+	})
+}
+
+func (n *node) hasMember(member *node) bool {
+	_, isMember := n.process.core.GetStatus().Log.Committed.FindByName(member.peer.Name)
+	return isMember
 }
 
 // runCommand plays `cluster recover`, and reports whether the survivors serve afterwards.
 func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
 	a.advanceTime(resumeTimeout)
+	survivors = slices.DeleteFunc(slices.Clone(survivors), func(survivor *node) bool { return survivor.process == nil })
 	hasStatus := func(isMatch func(protocol.Status) bool) bool {
 		return slices.ContainsFunc(survivors, func(survivor *node) bool { return isMatch(survivor.process.core.GetStatus()) })
 	}
@@ -189,7 +229,9 @@ func (a *administrator) runCommand(survivors []*node, isInterrupted bool) bool {
 		}
 	}
 	if !isInterrupted {
-		a.requireWrites(survivors...)
+		source := a.findNode(plan.Source.Name)
+		a.requireWrites(source)
+		a.requireWrites(slices.DeleteFunc(slices.Clone(survivors), func(other *node) bool { return !source.hasMember(other) })...)
 		return true
 	}
 	a.recordEvent("recovery interrupted")

@@ -25,6 +25,10 @@ type restartedNode struct {
 }
 
 func newRestartedNode(t *testing.T, memberNames string) restartedNode {
+	return newInformedNode(t, memberNames, Membership{})
+}
+
+func newInformedNode(t *testing.T, memberNames string, known Membership) restartedNode {
 	membership := Membership{Position: Position{Term: 1, Index: 1}}
 	for i, name := range memberNames {
 		membership.Members = append(membership.Members, Member{Peer: Peer{Name: string(name)}, ID: uint64(i + 1), IsVoter: true})
@@ -32,7 +36,10 @@ func newRestartedNode(t *testing.T, memberNames string) restartedNode {
 	checkpoint, log := Checkpoint{Applied: membership.Position, Membership: membership}, memoryLog{raft.NewMemoryStorage()}
 	require.NoError(t, log.ApplySnapshot(buildRaftSnapshot(checkpoint)))
 	require.NoError(t, log.Append([]*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(2))}}))
-	core := NewCore(Config{Name: "a", Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)})
+	core := NewCore(Config{
+		Name: "a", Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+		KnownMembership: KnownMembership{ClusterID: "test", Membership: known},
+	})
 	require.NoError(t, core.Start(DiskState{
 		Identity: Identity{ClusterID: "test", Name: "a", ID: 1}, Log: log, HardState: HardState{Term: 2},
 		Last: Position{Term: 2, Index: 2}, Checkpoint: checkpoint,

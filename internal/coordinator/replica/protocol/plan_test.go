@@ -151,3 +151,15 @@ func TestMetadataOfAnEarlierRaftIDIsForgotten(t *testing.T) {
 	node.receiveMembership(readmitted)
 	require.Nil(t, node.GetStatus().Members[1].Metadata)
 }
+
+func TestOldCopyOfAReplacedRaftIDIsKeptUntilAPeerAnswers(t *testing.T) {
+	known := buildMembership(Position{3, 50}, "abc")
+	known.Members[0].ID = 7
+	node := newInformedNode(t, "a", known)
+	require.NoError(t, node.TakeEffects().Err)
+	node.advanceClock(10 * ticksPerSecond)
+	require.False(t, node.GetStatus().IsLeader)
+	require.EqualValues(t, 1, requirePlan(t, nil, node.GetStatus().Log).Replacement.Members[0].ID)
+	node.receiveMembership(known)
+	require.ErrorIs(t, node.TakeEffects().Err, ErrSuperseded)
+}
