@@ -39,8 +39,8 @@ A node's identity now holds the term of its join.
 
 ## Tests
 
-`TestRecoveriesLoseOnlyWhatTheyAnnounce` runs interrupted and repeated commands with membership changes between them. It found that
-a survivor refused to start once the others had elected a leader. `protocol/plan_test.go` and `admin/recover_test.go` pin the single
+`TestRecoveriesLoseOnlyWhatTheyAnnounce` runs interrupted and repeated commands with membership changes between them. Ported to commit
+178d49d, it fails in 37 of 60 seeds. On the new code it found that a survivor refused to start once the others had elected a leader. `protocol/plan_test.go` and `admin/recover_test.go` pin the single
 rules. In `model/override.pml`, removing any of five rules gives a counterexample. The scripts of all IDs pass.
 
 ## Cost

@@ -26,6 +26,7 @@ both. It must serve in the first, so it serves in the second. Only a record outs
 
 ## Tests and cost
 
-`TestOldDisksFromBeforeAGrowthFormNoSecondCluster`, `TestKnownMembershipDoesNotPreventRecovery` and
+`TestOldDisksFromBeforeAGrowthFormNoSecondCluster`, which fails in 44 of 60 seeds on commit 178d49d,
+`TestKnownMembershipDoesNotPreventRecovery` and
 `TestNodeWithStateFromBeforeAGrowthWaitsForTheNewMembers`. A single node, and a node beside a suspended one, starts 0.6 s later. A
 follower does not serve between learning of a member change and storing it.
