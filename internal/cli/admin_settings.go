@@ -25,7 +25,7 @@ var consortiumSettings = []setting{
 		func(s *apiv1.Settings) *uint64 { return &s.AbsenceTimeoutMs }},
 	{"max-round-duration", "longest that a round waits for a busy member that its quorum needs", true,
 		func(s *apiv1.Settings) *uint64 { return &s.MaxRoundDurationMs }},
-	{"weight-retention", "how long an ended mix keeps its weights", true,
+	{"weight-retention", "how long an ended mix keeps its weights, at most --receipt-retention", true,
 		func(s *apiv1.Settings) *uint64 { return &s.WeightRetentionMs }},
 	{"receipt-retention", "how long an ended mix stays in the audit trail", true,
 		func(s *apiv1.Settings) *uint64 { return &s.ReceiptRetentionMs }},

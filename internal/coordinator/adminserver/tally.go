@@ -1,6 +1,7 @@
 package adminserver
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -21,6 +22,14 @@ type endedMixCounter struct {
 	liveNumbers map[uint64]bool // the mixes that were live when they were last read
 	// recentMixes are the maxRecentMixCount mixes that ended last, newest first.
 	recentMixes []*apiv1.Mix
+	// countedMixes are those in counts.
+	countedMixes []countedMix
+}
+
+type countedMix struct {
+	number uint64
+	endMs  int64
+	state  apiv1.MixState
 }
 
 // maxRecentMixCount fills one screen of the dashboard.
@@ -45,8 +54,34 @@ func (t *endedMixCounter) addEndedMixes(overview *apiv1.Overview, stateMachine *
 			return err
 		})
 	}
+	slices.SortFunc(t.countedMixes, func(left, right countedMix) int {
+		return cmp.Or(cmp.Compare(left.endMs, right.endMs), cmp.Compare(left.number, right.number))
+	})
+	for hasMore := true; hasMore && err == nil; {
+		err = stateMachine.View(func(machine *state.Machine, store kv.Reader) (err error) {
+			hasMore, err = t.removeExpiredMixes(machine, store)
+			return err
+		})
+	}
 	overview.EndedMixCounts, overview.EndedMixes = maps.Clone(t.counts), slices.Clone(t.recentMixes)
 	return err
+}
+
+// removeExpiredMixes forgets up to a page of the mixes whose records are deleted. They expire in the order of their end.
+func (t *endedMixCounter) removeExpiredMixes(machine *state.Machine, store kv.Reader) (hasMore bool, err error) {
+	for _, oldest := range t.countedMixes[:min(len(t.countedMixes), mixPageSize)] {
+		if _, err := machine.GetMix(store, "", oldest.number); apiv1.FindRefusal(err) == nil {
+			return false, err
+		}
+		if t.counts[oldest.state.GetName()]--; t.counts[oldest.state.GetName()] == 0 {
+			delete(t.counts, oldest.state.GetName())
+		}
+		t.countedMixes = t.countedMixes[1:]
+		t.recentMixes = slices.DeleteFunc(t.recentMixes, func(mix *apiv1.Mix) bool {
+			return mix.GetSpec().GetNumber() == oldest.number
+		})
+	}
+	return len(t.countedMixes) > 0, nil
 }
 
 func (t *endedMixCounter) rereadLiveMixes(machine *state.Machine, store kv.Reader) error {
@@ -67,6 +102,7 @@ func (t *endedMixCounter) recordMix(mix *apiv1.Mix) {
 	if mixState := mix.GetStatus().GetState(); mixState.IsFinal() {
 		t.counts[mixState.GetName()]++
 		endMs := mix.GetStatus().GetEndedUnixMs()
+		t.countedMixes = append(t.countedMixes, countedMix{number: mix.GetSpec().GetNumber(), endMs: endMs, state: mixState})
 		index := sort.Search(len(t.recentMixes), func(i int) bool {
 			return t.recentMixes[i].GetStatus().GetEndedUnixMs() <= endMs
 		})

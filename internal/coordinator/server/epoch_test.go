@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
@@ -61,4 +62,28 @@ func TestLateCopyOfACallHasNoEffect(t *testing.T) {
 	later, err := requester.ListMixes(cluster.ctx, mix.number)
 	require.NoError(t, err)
 	require.Empty(t, later)
+}
+
+// A lagging node admits a replaced key, and proposes its commands after the studio has joined again.
+func TestCommandsOfAReplacedKeyHaveNoEffect(t *testing.T) {
+	t.Parallel()
+	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
+	requester, node, commands := mix.cohort[0], cluster.nodes[0], make(chan *statepb.Command, 100)
+	node.interceptProposal.Store(new(func(encoded []byte) error {
+		if command, _ := state.DecodeCommand(encoded); command.GetStudio() == requester.id {
+			commands <- command
+		}
+		return nil
+	}))
+	requester.startClient(client.Config{Instances: []uint64{1}})
+	require.NoError(t, mix.uploadDelta(0, 1))
+	require.NoError(t, requester.SetProfile(cluster.ctx, &apiv1.StudioProfile{Description: "old key"}))
+	node.interceptProposal.Store(nil)
+	cluster.enrollKey(requester.id)
+	require.GreaterOrEqual(t, len(commands), 3)
+	for len(commands) > 0 {
+		result, err := node.server.Propose(cluster.ctx, <-commands)
+		require.NoError(t, err)
+		require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED, result.Refusal.GetCode())
+	}
 }

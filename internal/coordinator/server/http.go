@@ -94,7 +94,8 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err != nil {
 		return nil, err
 	}
-	instance, err := s.claimInstance(ctx, studio, request.Header.Get(apiv1.InstanceHeader))
+	keyPrefix := state.GetKeyPrefix(identity.KeyFingerprint)
+	instance, err := s.claimInstance(ctx, studio, keyPrefix, request.Header.Get(apiv1.InstanceHeader))
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +103,9 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err != nil {
 		return nil, err
 	}
-	admitted := &call{studio: studio, instance: instance, epoch: epoch, connection: secured.connection, cancel: cancel}
+	admitted := &call{
+		studio: studio, instance: instance, keyPrefix: keyPrefix, epoch: epoch, connection: secured.connection, cancel: cancel,
+	}
 	if err := studio.addCall(admitted, identity.KeyFingerprint); err != nil {
 		return nil, err
 	}

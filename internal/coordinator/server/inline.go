@@ -107,7 +107,7 @@ func (r *inlineRequest) validateAndPropose(definition *mixDefinition) {
 }
 
 func (r *inlineRequest) encodeAndPropose(command *statepb.Command) {
-	command.Studio, command.Instance = r.session.studio.id, r.session.instance
+	r.session.identifyCommand(command)
 	var err error
 	if r.command, err = command.MarshalVT(); err != nil {
 		r.handleResult(nil, err)

@@ -12,7 +12,7 @@ import (
 
 // claimInstance returns the agent process that an apiv1.InstanceHeader names, once that process acts as the studio. A
 // caller without the header, such as a command while the agent is stopped, has instance 0 and is never fenced.
-func (s *Server) claimInstance(ctx context.Context, caller *studio, header string) (uint64, error) {
+func (s *Server) claimInstance(ctx context.Context, caller *studio, keyPrefix uint64, header string) (uint64, error) {
 	if header == "" {
 		return 0, nil
 	}
@@ -34,7 +34,7 @@ func (s *Server) claimInstance(ctx context.Context, caller *studio, header strin
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	claim := &statepb.Command_ClaimInstance{ClaimInstance: &statepb.ClaimInstance{Predecessors: instances[1:]}}
-	result, err := s.Propose(ctx, &statepb.Command{Studio: caller.id, Instance: instances[0], Operation: claim})
+	result, err := s.Propose(ctx, &statepb.Command{Studio: caller.id, Instance: instances[0], KeyPrefix: keyPrefix, Operation: claim})
 	switch {
 	case result.Refusal != nil:
 		return 0, result.Refusal

@@ -22,6 +22,8 @@ const (
 	// cluster is slow. This one test covers a missing leader, a partition in either direction and a stalled disk. It
 	// exceeds state.PresenceInterval plus an election, and leaves clients time to move within 3 s.
 	stallTimeout = 2400 * time.Millisecond
+	// minPauseMs without a maintenance step means that the process was paused.
+	minPauseMs = 1000
 )
 
 // Run proposes ticks and presence reports, and tracks whether the node can serve. When ctx ends, it ends all calls
@@ -31,6 +33,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer ticker.Stop()
 	divergences := divergenceDetector{}
 	for step := time.Duration(0); ; step += maintenanceInterval {
+		s.proposeTickAfterPause()
 		status := s.node.GetStatus()
 		s.updateAddresses(status)
 		s.partialBodies.removeExpiredBodies(time.Now())
@@ -132,6 +135,21 @@ func (s *Server) proposeTick(term uint64) {
 	s.proposeAndNotify(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}}, func(error) {
 		s.pendingTickTerm.CompareAndSwap(term, 0)
 	})
+}
+
+// proposeTickAfterPause puts a tick before the first commands of a leader whose process was paused, because the last tick
+// dates their records.
+func (s *Server) proposeTickAfterPause() {
+	s.pauseMutex.Lock()
+	defer s.pauseMutex.Unlock()
+	nowMs := time.Now().UnixMilli()
+	if nowMs-s.lastActiveUnixMs >= minPauseMs {
+		if status := s.node.GetStatus(); status.IsLeader {
+			s.pendingTickTerm.Store(0)
+			s.proposeTick(status.Term)
+		}
+	}
+	s.lastActiveUnixMs = nowMs
 }
 
 // proposeInBackground ignores a failure, because a later command or an expiry replaces a lost one.

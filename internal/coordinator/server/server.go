@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,6 +77,9 @@ type Server struct {
 	lastAppliedPromptly atomic.Int64
 	// synchronizedLoadCount is the directory's loadCount at the last synchronizeTimers.
 	synchronizedLoadCount atomic.Uint64
+	pauseMutex            sync.Mutex // guards lastActiveUnixMs
+	// lastActiveUnixMs is the time of the last proposeTickAfterPause, by the wall clock, which also counts a suspension.
+	lastActiveUnixMs int64
 	// pendingTickTerm is the term of the tick in flight, or 0.
 	pendingTickTerm atomic.Uint64
 	canServe        atomic.Bool
@@ -117,6 +121,7 @@ func (s *Server) Propose(ctx context.Context, command *statepb.Command) (state.R
 			return state.Result{Refusal: apiv1.NewLevelRefusal()}, nil
 		}
 	}
+	s.proposeTickAfterPause()
 	encoded, err := state.EncodeCommand(command)
 	if err != nil {
 		return state.Result{}, err
@@ -143,7 +148,7 @@ func newLogOverloadRefusal() *apiv1.Refusal {
 
 // proposeForCaller proposes command as the calling studio, and returns a refusal as the error.
 func (s *Server) proposeForCaller(ctx context.Context, command *statepb.Command) (state.Result, error) {
-	command.Studio, command.Instance, command.Epoch = getCall(ctx).studio.id, getCall(ctx).instance, getCall(ctx).epoch
+	getCall(ctx).identifyCommand(command)
 	result, err := s.Propose(ctx, command)
 	if result.Refusal != nil {
 		return result, result.Refusal

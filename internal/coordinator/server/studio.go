@@ -34,6 +34,8 @@ type call struct {
 	writer     http.ResponseWriter
 	// instance is the calling agent process, or 0.
 	instance uint64
+	// keyPrefix is that of the key with which the caller has authenticated.
+	keyPrefix uint64
 	// epoch is nil for a client that sends no apiv1.EpochHeader.
 	epoch *statepb.ClientEpoch
 	// reader is set for a bidirectional call with rpc.StreamContentType.
@@ -42,6 +44,11 @@ type call struct {
 	cancel context.CancelCauseFunc
 	// onFinish, if the handler sets it, is called after the response was written.
 	onFinish func()
+}
+
+// identifyCommand names the caller in command.
+func (c *call) identifyCommand(command *statepb.Command) {
+	command.Studio, command.Instance, command.KeyPrefix, command.Epoch = c.studio.id, c.instance, c.keyPrefix, c.epoch
 }
 
 type callKey struct{}

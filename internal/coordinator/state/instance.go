@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -15,10 +17,29 @@ func (m *Machine) GetInstance(studioID string) uint64 {
 	return 0
 }
 
-// checkInstance refuses a command of an agent that another one has replaced.
-func (m *Machine) checkInstance(command *statepb.Command) error {
-	if command.Instance == 0 {
+// GetKeyPrefix returns the Command.key_prefix of a key's fingerprint.
+func GetKeyPrefix(fingerprint []byte) uint64 {
+	var prefix [8]byte
+	copy(prefix[:], fingerprint)
+	return binary.BigEndian.Uint64(prefix[:])
+}
+
+// checkKey refuses a command of a replaced key, which a lagging node has still admitted.
+func (m *Machine) checkKey(command *statepb.Command) error {
+	if command.KeyPrefix == 0 || !m.HasLevel3() {
 		return nil
+	}
+	if caller := m.studios[command.Studio]; caller.isEnrolled() && GetKeyPrefix(caller.Studio.KeyFingerprint) != command.KeyPrefix {
+		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_PERMITTED,
+			"the key of studio %q was revoked or replaced", command.Studio)
+	}
+	return nil
+}
+
+// checkInstance refuses a command of an agent or a key that another one has replaced.
+func (m *Machine) checkInstance(command *statepb.Command) error {
+	if err := m.checkKey(command); err != nil || command.Instance == 0 {
+		return err
 	}
 	if acting := m.GetInstance(command.Studio); acting != 0 && acting != command.Instance {
 		return apiv1.NewFencedRefusal(command.Studio)
@@ -30,7 +51,7 @@ func (m *Machine) checkInstance(command *statepb.Command) error {
 // from a backup, must wait until the studio is offline.
 func (t *transaction) claimInstance(command *statepb.Command, result *Result) error {
 	claimant, err := t.findEnrolledStudio(command.Studio)
-	if err != nil || claimant.Instance == command.Instance {
+	if err = cmp.Or(err, t.checkKey(command)); err != nil || claimant.Instance == command.Instance {
 		return err
 	}
 	isSuccessor := slices.Contains(command.GetClaimInstance().Predecessors, claimant.Instance)

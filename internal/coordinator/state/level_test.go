@@ -223,6 +223,17 @@ func TestMomentumThatWasRegisteredAtLevel1StaysIgnored(t *testing.T) {
 	require.Zero(t, f.machine.ListManifests()[0].MomentumPermille)
 }
 
+func TestShortReceiptRetentionAlsoEndsTheWeights(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.requireApplied(newRaiseLevel(3))
+	f.requireApplied(newSettings(&apiv1.Settings{ReceiptRetentionMs: 1000}))
+	mix := f.createMix("a", "b")
+	f.uploadDeltas(mix, "a", "b")
+	f.requireApplied(newCancel("a", mix))
+	f.advanceTime(2 * time.Second)
+	require.Zero(t, f.countKeys('m')+f.countKeys('r')+f.countKeys('v'))
+}
+
 func TestRetentionDeletesHeadsAndResiduals(t *testing.T) {
 	f := newFixture(t, 3, 1)
 	f.requireApplied(newRaiseLevel(2))

@@ -19,7 +19,11 @@ func (t *transaction) sweepExpiredMixes() {
 		return
 	}
 	t.globals.NextSweepMs = t.globals.NowMs + sweepIntervalMs
-	t.sweepQueue(weightExpiryPrefix, t.globals.Settings.WeightRetentionMs, func(mix *mixEntry, queueKey key) {
+	weightRetentionMs := t.globals.Settings.WeightRetentionMs
+	if t.HasLevel3() {
+		weightRetentionMs = min(weightRetentionMs, t.globals.Settings.ReceiptRetentionMs) // Weights do not outlive their record.
+	}
+	t.sweepQueue(weightExpiryPrefix, weightRetentionMs, func(mix *mixEntry, queueKey key) {
 		t.deleteVersions(mix, mix.CheckpointVersion+1, mix.Status.Version)
 		for index := range mix.studios {
 			t.deleteHead(mix, index)

@@ -40,6 +40,9 @@ type Command struct {
 	RevocationSequence *uint64 `protobuf:"varint,42,opt,name=revocation_sequence,json=revocationSequence,proto3,oneof" json:"revocation_sequence,omitempty"`
 	// From feature level 3, the command is refused if one with a higher epoch of the same client has been applied.
 	Epoch *ClientEpoch `protobuf:"bytes,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The first 8 bytes of the fingerprint of the caller's key, or 0. From feature level 3, the command is refused if the
+	// studio has another key.
+	KeyPrefix uint64 `protobuf:"fixed64,52,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Upload
@@ -151,6 +154,13 @@ func (x *Command) GetEpoch() *ClientEpoch {
 		return x.Epoch
 	}
 	return nil
+}
+
+func (x *Command) GetKeyPrefix() uint64 {
+	if x != nil {
+		return x.KeyPrefix
+	}
+	return 0
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1434,7 +1444,7 @@ var File_internal_coordinator_state_statepb_command_proto protoreflect.FileDescr
 
 const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\n" +
-	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x85\x10\n" +
+	"0internal/coordinator/state/statepb/command.proto\x12\x12sketchmix.state.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\xa4\x10\n" +
 	"\aCommand\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12(\n" +
 	"\rbase_revision\x18\x16 \x01(\x04H\x01R\fbaseRevision\x88\x01\x01\x12\x1a\n" +
@@ -1443,7 +1453,9 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"delta_norm\x18\x1d \x01(\x04R\tdeltaNorm\x12$\n" +
 	"\radministrator\x18( \x01(\tR\radministrator\x124\n" +
 	"\x13revocation_sequence\x18* \x01(\x04H\x02R\x12revocationSequence\x88\x01\x01\x125\n" +
-	"\x05epoch\x182 \x01(\v2\x1f.sketchmix.state.v1.ClientEpochR\x05epoch\x124\n" +
+	"\x05epoch\x182 \x01(\v2\x1f.sketchmix.state.v1.ClientEpochR\x05epoch\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x184 \x01(\x06R\tkeyPrefix\x124\n" +
 	"\x06upload\x18\x02 \x01(\v2\x1a.sketchmix.state.v1.UploadH\x00R\x06upload\x12+\n" +
 	"\x05claim\x18\x03 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\x05claim\x12:\n" +
 	"\rrelease_claim\x18\x04 \x01(\v2\x13.sketchmix.v1.OfferH\x00R\freleaseClaim\x12(\n" +

@@ -32,6 +32,7 @@ func (m *Command) CloneVT() *Command {
 	r.DeltaNorm = m.DeltaNorm
 	r.Administrator = m.Administrator
 	r.Epoch = m.Epoch.CloneVT()
+	r.KeyPrefix = m.KeyPrefix
 	if rhs := m.BaseRevision; rhs != nil {
 		tmpVal := *rhs
 		r.BaseRevision = &tmpVal
@@ -663,6 +664,14 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.KeyPrefix != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyPrefix))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.Epoch != nil {
 		size, err := m.Epoch.MarshalToSizedBufferVT(dAtA[:i])
@@ -2045,6 +2054,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.Epoch != nil {
 		l = m.Epoch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeyPrefix != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3955,6 +3967,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_ModelPiece{ModelPiece: v}
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
+			}
+			m.KeyPrefix = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7006,6 +7028,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &Command_ModelPiece{ModelPiece: v}
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPrefix", wireType)
+			}
+			m.KeyPrefix = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyPrefix = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
