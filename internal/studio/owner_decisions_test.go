@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -257,4 +258,23 @@ func TestAgentEndsItsMixesWhenItLearnsThatTheStudioHasLeft(t *testing.T) {
 	require.NoError(t, err)
 	requester.startAgent()
 	require.Contains(t, requester.requireFinalState("coats", stateFailed).GetExplanation(), "left the consortium")
+}
+
+func TestApprovingAnUnsealedMixKeepsThePinnedKey(t *testing.T) {
+	_, studios := enrollStudios(t, 2, newTestModel(t, testModelName, time.Hour), newTestModel(t, externalModelName, time.Hour))
+	requester, member := studios[0], studios[1]
+	startAgents(studios...)
+	requester.createMix("sealed", "b")
+	requester.requireFinalState("sealed", stateComplete)
+	for _, studio := range studios {
+		callAgent(studio, studio.api.EnableModel, &apiv1.ModelSelector{Name: externalModelName})
+	}
+	unsealed, err := requester.agent.client.CreateMix(requester.ctx, &apiv1.MixRequest{
+		Id: "coats", Model: externalModelName, Cohort: []*apiv1.Share{{Studio: "a", WeightPpm: 500_000}, {Studio: "b", WeightPpm: 500_000}},
+	})
+	require.NoError(t, err)
+	selector := getNumberSelector(member.waitForPause("2", 1, mixes.ReasonKeyChanged))
+	callAgent(member, member.api.ApproveMix, selector)
+	runExternalTrainers(studios...)
+	require.True(t, member.agent.keyring.HasKeyChanged(unsealed.GetSpec()), "a key is still pinned")
 }

@@ -108,16 +108,27 @@ func (d *Detector) classifyChange(previous, current *storepb.MixRecord) string {
 		return "mix_" + state.GetName()
 	case !member.IsActive():
 		return kindStudioDropped
-	case state.IsFinal() && (member.GetRowCount() > 0 || current.GetDisclosure() == apiv1.Disclosure_DISCLOSURE_STYLE):
-		return kindStyleDelivered
 	}
 	return ""
+}
+
+// hasSentStyle reports whether record, which may be nil, is of another studio's mix to which a head was sent. A head that this
+// release has not recorded itself counts once the studio's part has ended, which is when earlier releases reported it.
+func (d *Detector) hasSentStyle(record *storepb.MixRecord) bool {
+	member, isRecorded := d.getOwnMember(record), record.GetDisclosure() == apiv1.Disclosure_DISCLOSURE_STYLE
+	hasEnded := record.GetMix().GetStatus().GetState().IsFinal() || !member.IsActive()
+	return record != nil && record.GetMix().GetSpec().GetRequester() != d.studio &&
+		((isRecorded && record.GetDisclosureUnixMs() != 0) || (hasEnded && (isRecorded || member.GetRowCount() > 0)))
 }
 
 // RecordMixChange notes a change of a mix's record. previous is nil for a new mix. It does not block.
 func (d *Detector) RecordMixChange(previous, current *storepb.MixRecord) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	wasLive := previous != nil && !previous.GetMix().GetStatus().GetState().IsFinal()
+	if wasLive && d.hasSentStyle(current) && !d.hasSentStyle(previous) {
+		d.pending = append(d.pending, mixEvent{kindStyleDelivered, proto.CloneOf(current)})
+	}
 	if kind := d.classifyChange(previous, current); kind != "" {
 		d.pending = append(d.pending, mixEvent{kind, proto.CloneOf(current)})
 	}
@@ -170,7 +181,7 @@ func (d *Detector) describeMixEvent(event mixEvent, explanation string) string {
 	case kindApprovalExpired:
 		return fmt.Sprintf("%s no longer waits for your approval, and has not used %s.", subject, style)
 	case kindStyleDelivered:
-		return fmt.Sprintf("%s has ended, and its requester now holds %s.", subject, style)
+		return fmt.Sprintf("%s was sent %s, and its requester can draw in it.", subject, style)
 	case kindStudioDropped:
 		return fmt.Sprintf("%s no longer includes this studio: %s.", subject, d.getOwnMember(event.record).GetDropReason())
 	}

@@ -41,6 +41,11 @@ func TestChangesOfAMixGiveEachEventOnce(t *testing.T) {
 		newRecord(failed, &apiv1.MemberStatus{DropReason: "absent"})
 	running := newRecord(apiv1.MixState_MIX_STATE_RUNNING, &apiv1.MemberStatus{})
 	cancelled := newRecord(apiv1.MixState_MIX_STATE_CANCELLED, &apiv1.MemberStatus{RowCount: 1})
+	sent, vetoed := newRecord(waiting, &apiv1.MemberStatus{}), newRecord(failed, &apiv1.MemberStatus{DropReason: "vetoed"})
+	sent.Disclosure, sent.DisclosureUnixMs = apiv1.Disclosure_DISCLOSURE_STYLE, 1
+	vetoed.Disclosure, vetoed.DisclosureUnixMs, vetoed.IsVetoed = apiv1.Disclosure_DISCLOSURE_STYLE, 1, true
+	committed := newRecord(waiting, &apiv1.MemberStatus{RowCount: 1})
+	dropped := newRecord(waiting, &apiv1.MemberStatus{RowCount: 1, DropReason: "finished without it"})
 	for _, test := range []struct {
 		studio, expected string
 		records          []*storepb.MixRecord
@@ -49,6 +54,9 @@ func TestChangesOfAMixGiveEachEventOnce(t *testing.T) {
 		{"a", "mix_failed", []*storepb.MixRecord{nil, unapproved, expired, expired}},
 		{"b", "approval_requested style_delivered", []*storepb.MixRecord{nil, unapproved, running, cancelled}},
 		{"b", "studio_dropped", []*storepb.MixRecord{nil, running, expired}},
+		{"b", "style_delivered", []*storepb.MixRecord{nil, running, sent, sent, vetoed}},
+		{"b", "style_delivered studio_dropped", []*storepb.MixRecord{committed, dropped, dropped}},
+		{"b", "", []*storepb.MixRecord{nil, cancelled}},
 		{"a", "", []*storepb.MixRecord{nil, cancelled}},
 	} {
 		detector := NewDetector(test.studio)

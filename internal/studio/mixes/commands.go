@@ -79,30 +79,36 @@ func (r *Runner) LeaveModelMixes(modelName string) error {
 	})
 }
 
-// ApproveMix stores the approval of another studio's mix durably, and tells the coordinator. If the requester's key has changed,
-// the new key is pinned.
+// ApproveMix stores the approval of another studio's mix durably, and tells the coordinator. If the requester's key has changed
+// and the coordinator accepts the approval, the new key is pinned. A mix without a key leaves the pinned key as it is.
 func (r *Runner) ApproveMix(ctx context.Context, number uint64) (*apiv1.Mix, error) {
-	if err := r.storeApproval(number); err != nil {
+	defer r.ReconcileMixes()
+	rekeyedSpec, err := r.storeApproval(number)
+	if err != nil {
 		return nil, err
 	}
-	r.ReconcileMixes()
-	return r.client.ApproveMix(ctx, number)
+	mix, err := r.client.ApproveMix(ctx, number)
+	if err == nil && rekeyedSpec != nil {
+		err = r.config.Keyring.PinKey(rekeyedSpec)
+	}
+	return mix, err
 }
 
-func (r *Runner) storeApproval(number uint64) error {
+// storeApproval returns the mix's spec if the approval also covers a new key.
+func (r *Runner) storeApproval(number uint64) (*apiv1.MixSpec, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	mix := r.liveMixes[number]
 	if mix == nil {
-		return nil
+		return nil, nil
 	}
 	if departure, _ := mix.getOwnerDecision(); departure != "" {
-		return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE, "studio %q has left mix %d: %s", r.studio, number, departure)
+		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
+			"studio %q has left mix %d: %s", r.studio, number, departure)
 	}
-	if mix.hasKeyChanged() {
-		if err := r.config.Keyring.PinKey(mix.spec); err != nil {
-			return err
-		}
+	err := r.updateOwnerDecisions(func(decisions ownerDecisions) { decisions.addApproval(mix.spec) })
+	if mix.reconcileWork(); err != nil || !mix.hasKeyChanged() {
+		return nil, err
 	}
-	return r.updateOwnerDecisions(func(decisions ownerDecisions) { decisions.addApproval(mix.spec) })
+	return mix.spec, nil
 }

@@ -71,7 +71,7 @@ func (r *Runner) loadOwnerDecisions() error {
 			member := record.GetMix().GetStatus().GetMembers()[spec.FindMember(r.studio)]
 			// While the consent is pending, the absence of needs_approval does not show an approval.
 			wasAllowed := !member.GetNeedsApproval() && member.GetPauseReason() != ReasonNotApproved &&
-				(!state.IsPending || member.GetContributionCount() > 0)
+				(member.GetContributionCount() > 0 || (!state.IsPending && !r.config.Keyring.HasKeyChanged(spec)))
 			if record.GetIsVetoed() {
 				decisions.addDeparture(spec, reasonVetoed)
 			} else if wasAllowed && state.DecideMix(r.studio, spec).RequiresApproval {

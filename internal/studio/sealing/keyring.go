@@ -152,6 +152,9 @@ func (k *Keyring) pinFirstKey(spec *apiv1.MixSpec) error {
 }
 
 func (k *Keyring) storePin(spec *apiv1.MixSpec) error {
+	if !spec.IsSealed() {
+		return fmt.Errorf("mix %d has no head_key to pin", spec.GetNumber())
+	}
 	if bytes.Equal(k.file.Load().PinnedKeys[spec.GetRequester()], spec.GetRequest().GetHeadKey()) {
 		return nil
 	}
