@@ -125,3 +125,27 @@ func TestDroppedMemberStillReceivesVersions(t *testing.T) {
 	require.Positive(t, updateCount)
 	require.Len(t, callAgent(studios[2], studios[2].api.ListUses, &apiv1.ListUsesRequest{}).GetHolders(), 2)
 }
+
+func TestStyleOfTheGeneratorAloneHasNoHolder(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	_, err := requester.agent.mixes.CreateMix(requester.ctx, newOwnStylesRequest(&apiv1.Share{Studio: "b", WeightPpm: 200_000}))
+	require.NoError(t, err)
+	requester.requireFinalState("coats", stateComplete)
+	for style, holderCount := range map[string]int{"anna": 1, "ben": 0} {
+		uses := callAgent(requester, requester.api.ListUses, &apiv1.ListUsesRequest{Style: &style})
+		require.Len(t, uses.GetMixes(), 1, style)
+		require.Len(t, uses.GetHolders(), holderCount, style)
+	}
+}
+
+func TestRetrainedGeneratorLeavesThePairsOfARebuiltRecordUnknown(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	require.False(t, requester.requireFinalState("coats", stateComplete).GetHasUnknownPairs())
+	requester.removeState()
+	startAgents(requester)
+	requester.requireGenerator("coats", "a", "b")
+	requester.waitForMix("coats", "has unknown pairs", (*apiv1.LocalMix).GetHasUnknownPairs)
+}

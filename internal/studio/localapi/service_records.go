@@ -35,10 +35,13 @@ func (s *agentService) ListUses(
 	response, holders := &apiv1.ListUsesResponse{}, map[[2]string]*apiv1.StyleHolder{}
 	styleNames := s.listStyleNames()
 	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
-		if slices.ContainsFunc(s.listUsedRevisions(record, styleNames), isSelected) {
+		revisions := s.listUsedRevisions(record, styleNames)
+		if slices.ContainsFunc(revisions, isSelected) {
 			if limit := int(request.Msg.GetLimit()); limit == 0 || len(response.Mixes) < limit {
 				response.Mixes = append(response.Mixes, s.buildView(getCaller(ctx), record))
 			}
+		}
+		if slices.ContainsFunc(removeGeneratorRevisions(revisions, record), isSelected) {
 			s.addHolders(holders, record, successors)
 		}
 		return nil
@@ -94,6 +97,14 @@ func (s *Server) listUsedRevisions(record *storepb.MixRecord, styleNames []strin
 		}
 	}
 	return revisions
+}
+
+// removeGeneratorRevisions deletes from revisions those of record that shaped only its generator, which stays in the studio.
+func removeGeneratorRevisions(revisions []*storepb.StyleRevision, record *storepb.MixRecord) []*storepb.StyleRevision {
+	uploadedCount := int(record.GetUploadedRevisionCount())
+	return slices.DeleteFunc(revisions, func(used *storepb.StyleRevision) bool {
+		return uploadedCount > 0 && slices.Index(record.GetUsedRevisions(), used) >= uploadedCount
+	})
 }
 
 func (s *Server) getOwnStyle(spec *apiv1.MixSpec) string {

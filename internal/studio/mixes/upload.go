@@ -139,6 +139,7 @@ func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
 		record.DisclosureUnixMs = time.Now().UnixMilli()
 	}
 	record.Disclosure, record.UsedRevisions = max(disclosure, record.GetDisclosure()), usedRevisions
+	record.UploadedRevisionCount = uint32(len(usedRevisions))
 	return m.runner.saveRecord(record)
 }
 
