@@ -10,7 +10,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 // Each restore creates a cluster, and the records of several may survive. Within one cluster, the newest roster is right. A
@@ -129,7 +128,7 @@ func restrictStudio(latest, other *apiv1.Studio, isConsentLater bool) (isConflic
 	if latest.IsRemoved {
 		latest.Sharing = nil
 	} else if !isConsentLater && !proto.Equal(latest.Sharing, other.Sharing) {
-		latest.Sharing, isConflict = consent.MergeRestoredSharing(latest.Sharing, other.Sharing), true
+		latest.Sharing, isConflict = apiv1.IntersectSharing(latest.Sharing, other.Sharing), true
 		latest.SharingRevision++
 	}
 	return isConflict
@@ -153,7 +152,7 @@ func discardUntrustedChanges(merged, backup *apiv1.Roster) (removedStudios []str
 		if latest.IsRemoved && !trusted.IsRemoved {
 			latest.IsRemoved, latest.Sharing = false, trusted.Sharing
 		} else if latest.Sharing != nil && !proto.Equal(latest.Sharing, trusted.Sharing) {
-			latest.Sharing = consent.MergeRestoredSharing(latest.Sharing, trusted.Sharing)
+			latest.Sharing = apiv1.IntersectSharing(latest.Sharing, trusted.Sharing)
 			latest.SharingRevision++
 		}
 	}

@@ -72,22 +72,6 @@ func ComputeTag(sharing *apiv1.Sharing, style string) string {
 	return hex.EncodeToString(hash[:8])
 }
 
-// MergeRestoredSharing returns the consent of a studio of which a cluster's restore has found two records of unknown order.
-func MergeRestoredSharing(first, second *apiv1.Sharing) *apiv1.Sharing {
-	return intersectSharing(first, second)
-}
-
-// intersectSharing returns what both consents allow, in a canonical form.
 func intersectSharing(first, second *apiv1.Sharing) *apiv1.Sharing {
-	common := &apiv1.Sharing{ForbidsPrivateRequests: first.GetForbidsPrivateRequests() || second.GetForbidsPrivateRequests()}
-	for _, style := range slices.Concat(ListStyleNames(first), ListStyleNames(second)) {
-		firstStyle, secondStyle := first.FindStyle(style), second.FindStyle(style)
-		isExcluded := func(studio string) bool { return !firstStyle.IsSharedWith(studio) || !secondStyle.IsSharedWith(studio) }
-		ReplaceStyle(common, style, &apiv1.Sharing{
-			IsSharedWithAll:  firstStyle.GetIsSharedWithAll() && secondStyle.GetIsSharedWithAll(),
-			Studios:          slices.DeleteFunc(slices.Concat(firstStyle.GetStudios(), secondStyle.GetStudios()), isExcluded),
-			RequiresApproval: firstStyle.GetRequiresApproval() || secondStyle.GetRequiresApproval(),
-		})
-	}
-	return common
+	return apiv1.IntersectSharing(first, second)
 }
