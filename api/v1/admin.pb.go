@@ -732,7 +732,7 @@ type InviteRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Studio                string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
 	InvitationFingerprint []byte                 `protobuf:"bytes,2,opt,name=invitation_fingerprint,json=invitationFingerprint,proto3" json:"invitation_fingerprint,omitempty"`
-	// The node adds this to its own clock, so the administrator's clock plays no part.
+	// The node adds this to the median of the nodes' clocks, so the administrator's clock plays no part.
 	LifetimeMs   uint64 `protobuf:"varint,3,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	BaseRevision uint64 `protobuf:"varint,4,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
 	// Refuse the invitation if a studio has ever joined under this ID.

@@ -2,7 +2,6 @@ package adminserver
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -33,7 +32,7 @@ func (s *Server) Invite(
 ) (*connect.Response[apiv1.InviteResponse], error) {
 	invite := &statepb.Invite{
 		InvitationFingerprint: request.Msg.GetInvitationFingerprint(),
-		ExpiresUnixMs:         time.Now().UnixMilli() + int64(request.Msg.GetLifetimeMs()),
+		ExpiresUnixMs:         s.config.Proposer.GetClusterTime().UnixMilli() + int64(request.Msg.GetLifetimeMs()),
 	}
 	if request.Msg.GetRequiresUnusedId() {
 		err := s.readState(ctx, func(machine *state.Machine, _ kv.Reader) error {
@@ -120,7 +119,7 @@ func (s *Server) GetOverview(
 				overview.RetiredModels = append(overview.RetiredModels, manifest.GetName())
 			}
 		}
-		overview.UninvitedStudios, err = s.auditIndex.ListUninvitedStudios(machine, store, time.Now().UnixMilli())
+		overview.UninvitedStudios, err = s.auditIndex.ListUninvitedStudios(machine, store, s.config.Proposer.GetClusterTime().UnixMilli())
 		return err
 	})
 	if err == nil {

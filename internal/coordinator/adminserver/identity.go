@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -32,7 +31,7 @@ func (s *Server) enrollStudio(
 		InvitationFingerprint: caller.KeyFingerprint,
 		KeyFingerprint:        pki.HashPublicKey(request.GetPublicKey()),
 		Sharing:               request.GetSharing(),
-		UnixMs:                time.Now().UnixMilli(),
+		UnixMs:                s.config.Proposer.GetClusterTime().UnixMilli(),
 	}
 	// Anyone can present a self-signed certificate. This read keeps a caller without an invitation out of the log.
 	err := s.readState(ctx, func(machine *state.Machine, store kv.Reader) error {

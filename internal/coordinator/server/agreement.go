@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -116,7 +117,10 @@ func decodeAnnouncement(metadata []byte) *statepb.NodeAnnouncement {
 
 // compareStates announces this node's state hash, and compares it with those that the peers have announced.
 func (s *Server) compareStates(status replica.Status, detector divergenceDetector) {
-	announcement := &statepb.NodeAnnouncement{SupportedLevel: apiv1.MaxFeatureLevel, StateHash: s.stateMachine.hashes.getLatest()}
+	announcement := &statepb.NodeAnnouncement{
+		SupportedLevel: apiv1.MaxFeatureLevel, StateHash: s.stateMachine.hashes.getLatest(), UnixMs: time.Now().UnixMilli(),
+	}
+	s.peerClocks.computeMedianTime(status, time.Now()) // This dates the peers' announcements.
 	if encoded, err := announcement.MarshalVT(); err == nil {
 		s.node.SetMetadata(encoded)
 	}

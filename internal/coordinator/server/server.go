@@ -55,6 +55,7 @@ type Config struct {
 
 // Server implements CoordinatorService.
 type Server struct {
+	peerClocks   peerClocks
 	node         Node
 	stateMachine *StateMachine
 	directory    *directory

@@ -901,7 +901,7 @@ type Enroll struct {
 	InvitationFingerprint []byte                 `protobuf:"bytes,1,opt,name=invitation_fingerprint,json=invitationFingerprint,proto3" json:"invitation_fingerprint,omitempty"`
 	KeyFingerprint        []byte                 `protobuf:"bytes,2,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
 	Sharing               *v1.Sharing            `protobuf:"bytes,3,opt,name=sharing,proto3" json:"sharing,omitempty"`
-	// The proposing node's wall clock.
+	// The median of the nodes' wall clocks, as the proposing node knows it.
 	UnixMs        int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1007,8 +1007,10 @@ type NodeAnnouncement struct {
 	// The highest feature level of the node's build.
 	SupportedLevel uint32     `protobuf:"varint,1,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
 	StateHash      *StateHash `protobuf:"bytes,2,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node's wall clock, or 0.
+	UnixMs        int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeAnnouncement) Reset() {
@@ -1053,6 +1055,13 @@ func (x *NodeAnnouncement) GetStateHash() *StateHash {
 		return x.StateHash
 	}
 	return nil
+}
+
+func (x *NodeAnnouncement) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 var File_internal_coordinator_state_statepb_record_proto protoreflect.FileDescriptor
@@ -1157,11 +1166,12 @@ const file_internal_coordinator_state_statepb_record_proto_rawDesc = "" +
 	"\tStateHash\x12\x1d\n" +
 	"\n" +
 	"tick_count\x18\x01 \x01(\x04R\ttickCount\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"y\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x92\x01\n" +
 	"\x10NodeAnnouncement\x12'\n" +
 	"\x0fsupported_level\x18\x01 \x01(\rR\x0esupportedLevel\x12<\n" +
 	"\n" +
-	"state_hash\x18\x02 \x01(\v2\x1d.sketchmix.state.v1.StateHashR\tstateHashBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
+	"state_hash\x18\x02 \x01(\v2\x1d.sketchmix.state.v1.StateHashR\tstateHash\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMsBCZAgithub.com/sketchmix/sketchmix/internal/coordinator/state/statepbb\x06proto3"
 
 var (
 	file_internal_coordinator_state_statepb_record_proto_rawDescOnce sync.Once
