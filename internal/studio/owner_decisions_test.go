@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
@@ -277,4 +278,18 @@ func TestApprovingAnUnsealedMixKeepsThePinnedKey(t *testing.T) {
 	callAgent(member, member.api.ApproveMix, selector)
 	runExternalTrainers(studios...)
 	require.True(t, member.agent.keyring.HasKeyChanged(unsealed.GetSpec()), "a key is still pinned")
+}
+
+func TestDropInTheResultOfACallIsPermanent(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	requester := studios[0]
+	startAgents(requester)
+	earlier := requester.createMix("coats", "b", "c").GetMix()
+	result := proto.CloneOf(earlier)
+	result.Status.Members[2].DropReason = "its owner vetoed the mix"
+	require.NoError(t, requester.agent.mixes.RecordResponse(result))
+	requester.agent.mixes.HandleEvent(client.Event{Spec: earlier.GetSpec(), Status: earlier.GetStatus()})
+	record, err := requester.agent.store.GetMix(1)
+	require.NoError(t, err)
+	require.False(t, record.GetMix().GetStatus().GetMembers()[2].IsActive())
 }

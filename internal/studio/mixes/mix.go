@@ -118,7 +118,7 @@ func (m *liveMix) getMembership() scheduler.Membership {
 func (m *liveMix) saveStatus(status *apiv1.MixStatus) error {
 	record := proto.CloneOf(m.record)
 	m.markUnrecordedUploads(record, status)
-	record.Mix.Status = status
+	record.Mix.Status = mergeDrops(status, m.getStatus())
 	if status.GetState() != apiv1.MixState_MIX_STATE_RUNNING {
 		m.paceStart = time.Time{}
 	} else if m.paceStart.IsZero() {

@@ -48,15 +48,33 @@ func (r *Runner) RecordResponse(mix *apiv1.Mix) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	live, err := r.trackMix(mix)
-	// Two statuses of one version have no known order. A newer version is stored, because the caller may show it.
-	if live == nil || err != nil || mix.GetStatus().GetVersion() <= live.getStatus().GetVersion() {
+	if live == nil || err != nil {
 		return err
 	}
 	if err := r.validateMix(mix); err != nil {
 		return err
 	}
+	// Two statuses of one version have no known order. A newer version is stored, because the caller may show it.
+	status := mix.GetStatus()
+	if status.GetVersion() <= live.getStatus().GetVersion() {
+		if status = mergeDrops(live.getStatus(), status); status == live.getStatus() {
+			return nil
+		}
+	}
 	defer live.reconcileWork()
-	return live.saveStatus(mix.GetStatus())
+	return live.saveStatus(status)
+}
+
+// mergeDrops returns status, or a copy of it with the further drops of other. A drop is permanent, whichever status is newer.
+func mergeDrops(status, other *apiv1.MixStatus) *apiv1.MixStatus {
+	for index, member := range other.GetMembers() {
+		if !member.IsActive() && status.GetMembers()[index].IsActive() {
+			status = proto.CloneOf(status)
+			dropped := status.GetMembers()[index]
+			dropped.DropReason, dropped.Role, dropped.IsAwaited = member.GetDropReason(), member.GetRole(), member.GetIsAwaited()
+		}
+	}
+	return status
 }
 
 // trackMix records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status.
