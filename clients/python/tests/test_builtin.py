@@ -5,9 +5,10 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import safetensors.torch
 import torch
 
-from sketchmix.builtin import blend, load_generator, plane
+from sketchmix.builtin import blend, finder, load_generator, network, plane
 from sketchmix.builtin.generator import PHOTO_SHAPES
 
 REPOSITORY = Path(__file__).parents[3]
@@ -42,6 +43,26 @@ def test_blend_of_thin_and_thick_lines_equals_that_of_go(samples: Path, model: s
     blended = plane.encode_bytes(blend.transport_ink(plane.decode_bytes(lines), torch.tensor([0.5, 0.5]))).numpy()
     assert np.abs(lines.numpy().mean(0) - expected).max() > 50
     assert np.abs(blended - expected).max() <= 2
+
+
+@pytest.mark.parametrize("model", ["sketch128-v2", "sketch256-v2"])
+def test_blur_rounds_as_that_of_go(samples: Path, model: str) -> None:
+    """The blurred mask scales every byte of a prepared photo, and one different byte can change a sketch by many levels."""
+    size = PHOTO_SHAPES[model][0]
+    image = torch.from_numpy(np.fromfile(samples / f"{model}.lines-blend", np.uint8).reshape(size, size))
+    expected = np.fromfile(samples / f"{model}.lines-blurred", "<f4").reshape(size, size)
+    np.testing.assert_array_equal(plane.blur_with_replicated_border(plane.decode_bytes(image), size / 180).numpy(), expected)
+
+
+def test_mask_rounds_as_that_of_go(samples: Path, request: pytest.FixtureRequest) -> None:
+    weights = network.select_weights(safetensors.torch.load_file(samples / "finder.safetensors"), "finder.")
+    photo = torch.from_numpy(np.fromfile(samples / "finder.photo", np.uint8).reshape(PHOTO_SHAPES["sketch128-v2"]))
+    mask = finder.find_mask(weights, plane.decode_bytes(photo).permute(2, 0, 1)).numpy().flatten()
+    expected = np.fromfile(samples / "finder.mask", "<f4")
+    np.testing.assert_allclose(mask, expected, atol=1e-3)
+    reason = "known bug connectors/11: the finder's convolutions sum in another order, which rarely changes a byte of the mask"
+    request.applymarker(pytest.mark.xfail(reason=reason, strict=True))
+    np.testing.assert_array_equal(mask, expected)
 
 
 def test_outline_detector_is_that_of_go() -> None:

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"log"
 	"math"
@@ -16,6 +17,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/gan/blend"
+	"github.com/sketchmix/sketchmix/internal/gan/finder"
+	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -33,6 +36,7 @@ func main() {
 	for _, builtIn := range gan.ListTestModels() {
 		group.Go(func() error { return writeSamples(builtIn, filepath.Join(os.Args[1], builtIn.GetName())) })
 	}
+	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "finder")) })
 	if err := group.Wait(); err != nil {
 		log.Fatal(err)
 	}
@@ -74,6 +78,19 @@ func trainGenerator(ctx context.Context, builtIn training.Model, pairs *dataset.
 	return gan.LoadGenerator(result.GetGenerator())
 }
 
+// writeFinderSample writes the public finder, a photo and its mask.
+func writeFinderSample(pathPrefix string) error {
+	public, err := finder.LoadPublic()
+	if err != nil {
+		return err
+	}
+	photo := renderPairs(finder.Size).GetPhoto(0)
+	tensors, tensorsErr := safetensors.EncodeTensors(network.ListTensors(public.ListParameters()), nil)
+	mask, maskErr := binary.Append(nil, binary.LittleEndian, public.FindMask(plane.DecodeBytes(photo, finder.Size)).Values)
+	return errors.Join(tensorsErr, maskErr, os.WriteFile(pathPrefix+".safetensors", tensors, 0o600),
+		os.WriteFile(pathPrefix+".photo", photo, 0o600), os.WriteFile(pathPrefix+".mask", mask, 0o600))
+}
+
 // blendLines returns two sketches of concentric black circles, one thin and one thick, and their equal blend. A briefly trained
 // generator draws gray lines, for which TransportInk is a cross-fade.
 func blendLines(size int) (sketches, blended []uint8) {
@@ -106,6 +123,8 @@ func writeSamples(builtIn training.Model, pathPrefix string) error {
 		}
 	}
 	files["lines"], files["lines-blend"] = blendLines(builtIn.ImageSize)
+	blurred := plane.DecodeBytes(files["lines-blend"], builtIn.ImageSize)[0].Blur(float64(builtIn.ImageSize) / 180)
+	files["lines-blurred"], err = binary.Append(nil, binary.LittleEndian, blurred.Values)
 	for extension, content := range files {
 		err = errors.Join(err, os.WriteFile(pathPrefix+"."+extension, content, 0o600))
 	}

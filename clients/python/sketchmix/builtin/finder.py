@@ -67,7 +67,9 @@ def prepare_photo(weights: Weights, photo: Tensor) -> Tensor:
     core = (3 * plane.blur_with_replicated_border(mask, len(mask) / 180) - 2).clamp(0, 1)
     mean, deviation = plane.compute_weighted_moments(luminance, core)
     red, blue = (chroma - plane.compute_weighted_moments(chroma, core)[0] for chroma in photo[::2] - luminance)
-    channels = torch.stack([(luminance - mean) / (3 * deviation + 0.03), 2 * luminance - 1, 2 * red.hypot(blue)])
+    # These are Go's float32 operations, in its order: the networks amplify a byte that is rounded differently.
+    tone_scale = (3 * torch.tensor(deviation) + 0.03).reciprocal()
+    channels = torch.stack([(luminance - mean) * tone_scale, 2 * luminance - 1, 2 * (red * red + blue * blue).sqrt()])
     return torch.cat([plane.encode_bytes(mask[None]), (NEUTRAL_VALUE + 127 * core * channels.clamp(-1, 1) + 0.5).byte()])
 
 

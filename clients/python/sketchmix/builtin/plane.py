@@ -20,18 +20,26 @@ def compress_values(values: Tensor) -> Tensor:
     return values / (1 + values * values).sqrt()
 
 
-def apply_gaussian(image: Tensor, sigma: float, radius: int, padding_mode: str) -> Tensor:
-    taps = (-0.5 * torch.arange(-radius, radius + 1).square() / sigma**2).softmax(0)
-    padded = functional.pad(image.reshape(-1, 1, *image.shape[-2:]), [radius] * 4, padding_mode)
-    return functional.conv2d(functional.conv2d(padded, taps.view(1, 1, -1, 1)), taps.view(1, 1, 1, -1)).view(image.shape)
-
-
 def blur_with_replicated_border(image: Tensor, sigma: float) -> Tensor:
-    return apply_gaussian(image, sigma, int(3 * sigma + 0.5), "replicate")
+    """Rounds as Go's Plane.Blur does, so that a constant region has the same value in both."""
+    indexes = torch.arange(size := image.shape[-1])
+    taps = torch.tensor([math.exp(-0.5 * offset**2 / (sigma**2 + 1e-12)) for offset in range(int(3 * sigma + 0.5) + 1)])
+    total = sum(2 * taps, torch.tensor(-1.0))
+    taps[0] /= 2
+    for _ in range(2):
+        result = torch.zeros_like(image)
+        for offset, tap in enumerate(taps / total):
+            above, below = (indexes - offset).clamp(min=0), (indexes + offset).clamp(max=size - 1)
+            result += tap * (image[..., above, :] + image[..., below, :])
+        image = result.transpose(-1, -2)
+    return image
 
 
 def blur_with_zero_border(image: Tensor, sigma: float) -> Tensor:
-    return apply_gaussian(image, sigma, math.ceil(2.5 * sigma), "constant")
+    radius = math.ceil(2.5 * sigma)
+    taps = (-0.5 * torch.arange(-radius, radius + 1).square() / sigma**2).softmax(0)
+    padded = functional.pad(image.reshape(-1, 1, *image.shape[-2:]), [radius] * 4)
+    return functional.conv2d(functional.conv2d(padded, taps.view(1, 1, -1, 1)), taps.view(1, 1, 1, -1)).view(image.shape)
 
 
 def resize_image(image: Tensor, size: int) -> Tensor:
