@@ -413,7 +413,8 @@ func (x *DrawTask) GetChannelCount() uint32 {
 type RenewLeaseRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	LeaseId string                 `protobuf:"bytes,1,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
-	// The lease is lost if completed_fraction does not grow for the model's round timeout.
+	// The lease is lost if completed_fraction does not grow for the model's round timeout. A DrawTask whose lease is
+	// renewed has that timeout for each photo.
 	Progress      *GeneratorResult `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
