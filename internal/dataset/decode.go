@@ -31,9 +31,14 @@ const (
 const (
 	// decodeBytesPerPixel is the size of the widest decoded pixel, which is 16-bit RGBA.
 	decodeBytesPerPixel = 8
+	// moduleBaseBytes is the memory of a decoder process before it has read a pixel.
+	moduleBaseBytes = 80 << 20
 	// decodeBudgetBytes admits one image of the largest size, or six of 12 megapixels.
 	decodeBudgetBytes = decodeBytesPerPixel * MaxImagePixels
 )
+
+// moduleBytesPerPixel holds the peak memory of each format with a WebAssembly decoder, which keeps several copies of the image.
+var moduleBytesPerPixel = map[string]int64{"AVIF": 66, "HEIC": 18}
 
 // decodeBudget bounds the memory of the images that the whole process decodes at once.
 var decodeBudget = semaphore.NewWeighted(decodeBudgetBytes)
@@ -54,7 +59,7 @@ const signatureBytes = 48
 
 var formats = []format{
 	{"PNG", matchPrefix("\x89PNG"), wrapStream(png.DecodeConfig), wrapDecoder(png.Decode), wrapExif(findPNGExif)},
-	{"JPEG", matchPrefix("\xff\xd8"), wrapStream(jpeg.DecodeConfig), wrapDecoder(jpeg.Decode), wrapExif(findJPEGExif)},
+	{"JPEG", matchPrefix("\xff\xd8"), wrapStream(jpeg.DecodeConfig), decodeJPEG, wrapExif(findJPEGExif)},
 	{"WebP", matchPrefix("RIFF"), wrapStream(webp.DecodeConfig), wrapDecoder(decodeWebP), wrapExif(findWebPExif)},
 	{"BMP", matchPrefix("BM"), decodeBMPConfig, decodeBMP, getUprightOrientation},
 	{"TIFF", matchPrefix("II*\x00", "MM\x00*", "II+\x00", "MM\x00+"), decodeTIFFConfig, decodeTIFF, readOrientation},
@@ -109,7 +114,8 @@ func (f *format) runDecoder(decode func() error) (err error) {
 			err = fmt.Errorf("%v", cause)
 		}
 		if err != nil {
-			err = fmt.Errorf("corrupt or unsupported %s file (%s); copy it again or export it as PNG", f.name, err.Error())
+			cause, _, _ := strings.Cut(err.Error(), "\n") // A stack trace may follow.
+			err = fmt.Errorf("corrupt or unsupported %s file (%s); copy it again or export it as PNG", f.name, cause)
 		}
 	}()
 	return decode()
@@ -142,26 +148,50 @@ func decodeImage(ctx context.Context, file *io.SectionReader, target reduction) 
 	if err != nil {
 		return nil, err
 	}
+	orientation := fileFormat.readOrientation(file)
+	if target.part != wholeImage && orientation >= firstTransposedOrientation {
+		return nil, errors.New("a side-by-side pair must not be stored rotated; export it without an orientation tag")
+	}
 	if target.part != wholeImage && config.Width <= config.Height {
 		return nil, fmt.Errorf("image of %dx%d pixels is not a side-by-side pair, which is wider than high",
 			config.Width, config.Height)
 	}
-	memoryBytes := min(decodeBudgetBytes, int64(config.Width)*int64(config.Height)*decodeBytesPerPixel)
+	memoryBytes := min(decodeBudgetBytes, fileFormat.estimateMemoryBytes(config))
 	if err := decodeBudget.Acquire(ctx, memoryBytes); err != nil {
 		return nil, err
 	}
 	defer decodeBudget.Release(memoryBytes)
-	err = fileFormat.runDecoder(func() error {
-		decoded, err := fileFormat.decode(file)
+	if fileFormat.isWebAssembly() {
+		reduced, err = reduceInSubprocess(ctx, file, target)
+	} else {
+		reduced, err = fileFormat.reduceFile(file, target)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reduced.applyOrientation(orientation), nil
+}
+
+func (f *format) isWebAssembly() bool { return moduleBytesPerPixel[f.name] > 0 }
+
+func (f *format) estimateMemoryBytes(config image.Config) int64 {
+	pixelCount := int64(config.Width) * int64(config.Height)
+	if f.isWebAssembly() {
+		return moduleBaseBytes + pixelCount*moduleBytesPerPixel[f.name]
+	}
+	return pixelCount * decodeBytesPerPixel
+}
+
+// reduceFile decodes and reduces file in this process.
+func (f *format) reduceFile(file *io.SectionReader, target reduction) (reduced *reducedImage, err error) {
+	err = f.runDecoder(func() error {
+		decoded, err := f.decode(file)
 		if err == nil {
 			reduced, err = reduceImage(decoded, target)
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return reduced.applyOrientation(fileFormat.readOrientation(file)), nil
+	return reduced, err
 }
 
 func detectFormat(file *io.SectionReader) (*format, error) {

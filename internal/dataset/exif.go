@@ -3,12 +3,15 @@ package dataset
 import (
 	"encoding/binary"
 	"io"
+	"iter"
 )
 
 // Metadata is optional: every function here treats a malformed structure as an absent one.
 
 const (
 	uprightOrientation = 1
+	// The orientations from firstTransposedOrientation exchange the width and the height.
+	firstTransposedOrientation = 5
 	// maxChunkCount bounds the walk over a file's segments or chunks.
 	maxChunkCount = 1 << 16
 )
@@ -39,27 +42,40 @@ func hasExifPrefix(file *io.SectionReader, offset int64) bool {
 	return string(readBytes(file, offset, len(exifPrefix))) == exifPrefix
 }
 
-// findJPEGExif walks the segments (0xff, marker, 16-bit length that includes itself) up to the first scan.
+// jpegSegment locates a segment's payload.
+type jpegSegment struct {
+	marker         byte
+	offset, length int64
+}
+
+// iterateJPEGSegments walks the segments (0xff, marker, 16-bit length that includes itself) up to the first scan's header.
+func iterateJPEGSegments(file *io.SectionReader) iter.Seq[jpegSegment] {
+	return func(yield func(jpegSegment) bool) {
+		offset := int64(2)
+		for range maxChunkCount {
+			header := readBytes(file, offset, 4)
+			if header == nil {
+				return
+			}
+			if header[0] != 0xff || header[1] == 0xff || header[1] == 0 { // padding between segments
+				offset++
+				continue
+			}
+			length := int64(binary.BigEndian.Uint16(header[2:]))
+			if length < 2 || !yield(jpegSegment{header[1], offset + 4, length - 2}) || header[1] == startOfScanMarker {
+				return
+			}
+			offset += 2 + length
+		}
+	}
+}
+
 func findJPEGExif(file *io.SectionReader) *io.SectionReader {
-	const startOfScan, application1 = 0xda, 0xe1
-	offset := int64(2)
-	for range maxChunkCount {
-		header := readBytes(file, offset, 4)
-		if header == nil {
-			break
+	const application1 = 0xe1
+	for segment := range iterateJPEGSegments(file) {
+		if segment.marker == application1 && hasExifPrefix(file, segment.offset) {
+			return selectExif(file, segment.offset, segment.length)
 		}
-		if header[0] != 0xff || header[1] == 0xff || header[1] == 0 { // padding between segments
-			offset++
-			continue
-		}
-		length := int64(binary.BigEndian.Uint16(header[2:]))
-		if header[1] == startOfScan || length < 2 {
-			break
-		}
-		if header[1] == application1 && hasExifPrefix(file, offset+4) {
-			return selectExif(file, offset+4, length-2)
-		}
-		offset += 2 + length
 	}
 	return nil
 }

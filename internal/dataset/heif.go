@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"image"
+	"image/color"
 	"io"
 	"iter"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/gen2brain/avif"
 	"github.com/gen2brain/heic"
@@ -18,15 +21,18 @@ import (
 // those.
 
 const (
-	// maxContainerHeaderBytes covers the metadata box, which is at the start of the file.
-	maxContainerHeaderBytes = 1 << 20
+	// maxContainerHeaderBytes bounds the metadata box.
+	maxContainerHeaderBytes = 16 << 20
 	// fullBoxHeaderBytes is the size of the version and the flags with which some boxes start.
 	fullBoxHeaderBytes = 4
 	// minHEICWidth is the width below which the HEIC module assumes a wrong row length for the chroma planes.
 	minHEICWidth = 128
 )
 
-var errMalformedContainer = errors.New("no image properties")
+var (
+	errMalformedContainer = errors.New("no image properties")
+	errIncompleteDecoding = errors.New("the decoder stopped before the end of the image")
+)
 
 // box is one element of the container.
 type box struct {
@@ -70,8 +76,7 @@ func consumeInteger(content *[]byte, byteCount int) (value int) {
 
 // readImageProperties returns the properties of the primary image in the order of their application, and those of all images.
 func readImageProperties(file *io.SectionReader) (primary, all []box) {
-	metadata := findBox(iterateBoxes(readBytes(file, 0, int(min(file.Size(), maxContainerHeaderBytes)))), "meta", 0)
-	consumeInteger(&metadata, fullBoxHeaderBytes)
+	metadata := readMetadata(file)
 	// An item ID has 2 bytes in version 0 of a box, and 4 bytes in later ones.
 	getIDBytes := func(header int) int { return 2 << min(1, header>>24) }
 	primaryItem := findBox(iterateBoxes(metadata), "pitm", 0)
@@ -94,27 +99,41 @@ func readImageProperties(file *io.SectionReader) (primary, all []box) {
 	return primary, all
 }
 
-// isContainerComplete reports whether the file holds its whole box of media data. The decoders return a blank image otherwise.
-func isContainerComplete(file *io.SectionReader) bool {
-	const untilEndOfFile, hasLongSize = 0, 1
-	for offset, boxCount := int64(0), 0; boxCount < maxChunkCount; boxCount++ {
-		header := readBytes(file, offset, 16)
+// locateBox returns the position of the payload of the first top-level box of a kind, or false unless the file holds all of it.
+func locateBox(file *io.SectionReader, kind string) (start, end int64, isFound bool) {
+	const untilEndOfFile, hasLongSize, shortHeaderBytes, longHeaderBytes = 0, 1, 8, 16
+	for range maxChunkCount {
+		header := readBytes(file, end, shortHeaderBytes)
 		if header == nil {
 			break
 		}
 		size := uint64(binary.BigEndian.Uint32(header))
-		if size == hasLongSize {
-			size = binary.BigEndian.Uint64(header[8:])
+		start = end + shortHeaderBytes
+		if longSize := readBytes(file, start, longHeaderBytes-shortHeaderBytes); size == hasLongSize && longSize != nil {
+			start, size = end+longHeaderBytes, binary.BigEndian.Uint64(longSize)
+		} else if size == untilEndOfFile {
+			size = uint64(file.Size() - end)
 		}
-		if offset += int64(min(size, MaxFileBytes)); size == untilEndOfFile || string(header[4:8]) == "mdat" {
-			return offset <= file.Size()
+		if end += int64(min(size, MaxFileBytes+1)); end < start || end > file.Size() {
+			break
+		}
+		if string(header[4:]) == kind {
+			return start, end, true
 		}
 	}
-	return false
+	return 0, 0, false
+}
+
+// readMetadata returns the boxes inside the metadata box, which Samsung's cameras write after the media data.
+func readMetadata(file *io.SectionReader) []byte {
+	start, end, _ := locateBox(file, "meta")
+	metadata := readBytes(file, start, int(min(end-start, maxContainerHeaderBytes)))
+	consumeInteger(&metadata, fullBoxHeaderBytes)
+	return metadata
 }
 
 func decodeContainerConfig(file *io.SectionReader) (image.Config, error) {
-	if !isContainerComplete(file) {
+	if _, _, isFound := locateBox(file, "mdat"); !isFound { // The decoders would return a blank image.
 		return image.Config{}, io.ErrUnexpectedEOF
 	}
 	properties, _ := readImageProperties(file)
@@ -129,15 +148,21 @@ func decodeContainerConfig(file *io.SectionReader) (image.Config, error) {
 // decodeHEIC refuses what the module would decode wrongly. The module applies the rotation itself.
 func decodeHEIC(file *io.SectionReader) (rowSource, error) {
 	properties, all := readImageProperties(file)
-	if slices.ContainsFunc(all, func(property box) bool {
-		return property.kind == "auxC" && (bytes.Contains(property.payload, []byte("auxid:1")) ||
-			bytes.Contains(property.payload, []byte(":alpha")))
-	}) {
+	if hasAlphaItem(all) {
 		return nil, errors.New("transparency")
 	}
-	decoded, err := heic.Decode(io.NewSectionReader(file, 0, file.Size()))
+	if hasZeroFilledItem(file) {
+		return nil, errors.New("part of the coded image is zeros")
+	}
+	// The module refuses the generic major brand mif1, even with heic as a compatible one.
+	const brandOffset, brand = 8, "heic"
+	decoded, err := heic.Decode(io.MultiReader(io.NewSectionReader(file, 0, brandOffset), strings.NewReader(brand),
+		io.NewSectionReader(file, int64(brandOffset+len(brand)), file.Size())))
 	if err != nil {
 		return nil, err
+	}
+	if hasUndecodedPixels(decoded) {
+		return nil, errIncompleteDecoding
 	}
 	if width := decoded.Bounds().Dx(); width < minHEICWidth {
 		return nil, fmt.Errorf("width of %d pixels, expected at least %d", width, minHEICWidth)
@@ -154,10 +179,58 @@ func decodeHEIC(file *io.SectionReader) (rowSource, error) {
 	return standardImage{decoded}, nil
 }
 
+// decodeAVIF applies the clean aperture, which the module ignores.
 func decodeAVIF(file *io.SectionReader) (rowSource, error) {
 	decoded, err := avif.Decode(io.NewSectionReader(file, 0, file.Size()))
+	if err != nil {
+		return nil, err
+	}
 	repairFirstPixels(decoded)
-	return standardImage{decoded}, err
+	properties, all := readImageProperties(file)
+	// The module reports success if the codec fails, and returns zeros.
+	if _, _, _, opacity := decoded.At(decoded.Bounds().Dx()/2, decoded.Bounds().Dy()/2).RGBA(); opacity == 0 && !hasAlphaItem(all) {
+		return nil, errIncompleteDecoding
+	}
+	aperture := findBox(slices.Values(properties), "clap", 0)
+	if aperture == nil {
+		return standardImage{decoded}, nil
+	}
+	area := parseCleanAperture(aperture, decoded.Bounds().Size())
+	if area.Empty() || !area.In(decoded.Bounds()) {
+		return nil, fmt.Errorf("clean aperture %v is not inside the image %v", area, decoded.Bounds())
+	}
+	return standardImage{croppedImage{decoded.(image.RGBA64Image), area}}, nil
+}
+
+func hasAlphaItem(properties []box) bool {
+	return slices.ContainsFunc(properties, func(property box) bool {
+		return property.kind == "auxC" && (bytes.Contains(property.payload, []byte("auxid:1")) ||
+			bytes.Contains(property.payload, []byte(":alpha")))
+	})
+}
+
+// parseCleanAperture takes four fractions: the width, the height, and the two offsets of the center from the image's.
+func parseCleanAperture(payload []byte, size image.Point) image.Rectangle {
+	var values [4]float64
+	for index := range values {
+		numerator := int32(consumeInteger(&payload, 4))
+		values[index] = float64(numerator) / float64(max(1, consumeInteger(&payload, 4)))
+	}
+	round := func(value float64) int { return int(math.Round(value)) }
+	corner := image.Pt(round(values[2]+(float64(size.X)-values[0])/2), round(values[3]+(float64(size.Y)-values[1])/2))
+	return image.Rectangle{corner, corner.Add(image.Pt(round(values[0]), round(values[1])))}
+}
+
+// croppedImage is an area of an image, moved to the origin, as far as standardImage reads it.
+type croppedImage struct {
+	image.RGBA64Image
+	area image.Rectangle
+}
+
+func (c croppedImage) Bounds() image.Rectangle { return c.area.Sub(c.area.Min) }
+
+func (c croppedImage) RGBA64At(x, y int) color.RGBA64 {
+	return c.RGBA64Image.RGBA64At(x+c.area.Min.X, y+c.area.Min.Y)
 }
 
 // repairFirstPixels copies the start of the second row to the first. Both modules free their output before they return it, so

@@ -171,7 +171,7 @@ func (r *reducedImage) applyOrientation(orientation int) *reducedImage {
 	}
 	oriented := new(*r)
 	oriented.cells = make([]cell, len(r.cells))
-	isTransposed := orientation >= 5
+	isTransposed := orientation >= firstTransposedOrientation
 	if isTransposed {
 		oriented.width, oriented.height = r.height, r.width
 	}

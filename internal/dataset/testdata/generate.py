@@ -11,7 +11,7 @@ import zlib
 from pathlib import Path
 
 import numpy as np
-from PIL import Image, ImageDraw
+from PIL import Image, ImageDraw, ImageOps
 
 OUTPUT_DIRECTORY = Path(__file__).parent / "formats"
 
@@ -112,6 +112,7 @@ def write_color_files() -> None:
         (color, "convert stored.png PNG48:stored.png && heif-enc -q 80 -b 10 stored.png -o color_lossy_10bit.heic"),
         (color, "avifenc stored.png color_lossy.avif"),
         (color, "avifenc -d 10 -y 420 -r limited stored.png color_lossy_10bit.avif"),
+        (ImageOps.expand(color, (10, 4, 30, 20)), "avifenc --crop 10,4,150,100 stored.png color_lossy_cropped.avif"),
         (color.transpose(transpose.ROTATE_270), "avifenc --irot 1 stored.png color_lossy_rotated.avif"),
         (color.transpose(transpose.TRANSPOSE), "avifenc --irot 1 --imir 0 stored.png color_lossy_transposed.avif"),
         (color.transpose(transpose.FLIP_LEFT_RIGHT), "avifenc --imir 1 stored.png color_lossy_mirrored.avif"),

@@ -1,0 +1,65 @@
+package dataset
+
+import (
+	"bytes"
+	"image/jpeg"
+	"io"
+	"strings"
+)
+
+// The markers of JPEG segments.
+const (
+	baselineFrameMarker, extendedFrameMarker = 0xc0, 0xc1
+	firstRestartMarker, lastRestartMarker    = 0xd0, 0xd7
+	startOfScanMarker                        = 0xda
+)
+
+// decodeJPEG also reads a file whose only scan is complete but is not followed by the end marker, as in Samsung's panoramas.
+func decodeJPEG(file *io.SectionReader) (rowSource, error) {
+	decoded, err := wrapDecoder(jpeg.Decode)(file)
+	if err == nil {
+		return decoded, nil
+	}
+	if end := findOnlyScanEnd(file); end > 0 {
+		const endMarker = "\xff\xd9"
+		completed, retryErr := jpeg.Decode(io.MultiReader(io.NewSectionReader(file, 0, end), strings.NewReader(endMarker)))
+		if retryErr == nil {
+			return standardImage{completed}, nil
+		}
+	}
+	return nil, err
+}
+
+// findOnlyScanEnd returns the offset after the first scan if that holds the whole image, and otherwise 0. It also returns 0 if the
+// scan ends in zeros: an interrupted copy leaves them, and they decode without an error.
+func findOnlyScanEnd(file *io.SectionReader) int64 {
+	const componentCountOffset, maxZeroCount = 5, 16
+	var frameComponentCount []byte
+	for segment := range iterateJPEGSegments(file) {
+		switch segment.marker {
+		case baselineFrameMarker, extendedFrameMarker:
+			frameComponentCount = readBytes(file, segment.offset+componentCountOffset, 1)
+		case startOfScanMarker:
+			start := segment.offset + segment.length
+			if start > file.Size() || !bytes.Equal(frameComponentCount, readBytes(file, segment.offset, 1)) {
+				return 0
+			}
+			scan := cutAtMarker(readBytes(file, start, int(file.Size()-start)))
+			if bytes.HasSuffix(scan, make([]byte, maxZeroCount)) {
+				return 0
+			}
+			return start + int64(len(scan))
+		}
+	}
+	return 0
+}
+
+// cutAtMarker returns the entropy-coded data at the start of content.
+func cutAtMarker(content []byte) []byte {
+	for index := 1; index < len(content); index++ {
+		if value := content[index]; content[index-1] == 0xff && value != 0 && (value < firstRestartMarker || value > lastRestartMarker) {
+			return content[:index-1]
+		}
+	}
+	return content
+}

@@ -1,0 +1,20 @@
+# HEIC and AVIF decoding froze the agent and took gigabytes (files/09, files/08)
+
+Found by an independent tester (a model).
+
+**How it showed.** Six large HEIC photos kept the agent from answering for 15 s. Twelve AVIF photos of 12 megapixels took 4 to 7 GB.
+
+**Cause.** Go cannot preempt compiled WebAssembly, so a garbage collection stopped everything until a decoder returned. The budget
+charged 8 bytes per pixel, but a module holds several copies of the image, and its memory is copied whenever it grows.
+
+**Fix.** Both formats are decoded and reduced in child processes of the same executable, and charged their measured peak. The modules
+create their own runtime and context, so neither `WithCloseOnContextDone` nor a memory allocator can be set from outside.
+
+**Failed attempts.** One process per file compiled the module each time, and raised the CPU time of a check of one small file from 1.1 to
+5.2 s, so idle processes are now kept for 10 s. A memory limit in the child left the peak of one 12-megapixel AVIF at 852 MiB and tripled its
+CPU time; `GOGC=5` gave 853 MiB against 879.
+
+**Tests.** `TestWebAssemblyDecodersRunInAReusedChildProcess`, `TestWebAssemblyDecodersAreChargedTheirMeasuredMemory`.
+
+**Cost.** At 12 megapixels, AVIF files are decoded one at a time and HEIC files two at a time, instead of six. One AVIF above
+9 megapixels still exceeds the 640 MB budget by itself.
