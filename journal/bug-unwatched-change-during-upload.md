@@ -10,7 +10,5 @@
   waits for the session before its check.
 - **What no check can close.** Without notifications, a file can change just after its status was read. An upload therefore outruns a change
   by up to two passes plus 0.1 s, and by the age of a network file system's attribute cache. Only locking the owner's files could end that.
-- **Also fixed.** The check recorded a linked directory under its target's path, so it missed the replacement of a link outside the data set.
-- **Tests.** `TestUploadEndsAtTheFirstCheckAfterAnUnwatchedFileHasChanged`, `TestUploadOfUnwatchedFilesIsCheckedAgainAfterAnOutage`,
-  `TestUploadCheckSeesAReplacedLinkOutsideTheDataSet`.
+- **Tests.** `TestUploadEndsAtTheFirstCheckAfterAnUnwatchedFileHasChanged`, `TestUploadOfUnwatchedFilesIsCheckedAgainAfterAnOutage`.
 - **Cost.** Such a data set's files are checked almost continuously while an upload runs.

@@ -35,7 +35,8 @@ func newStyleAddCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:   "add NAME DIR...",
 		Short: "Define a private style as some subdirectories of the photos, without moving files",
-		Long: "Each DIR is relative to photos/ in the data directory. Its pairs leave the style that they are in.\n" +
+		Long: "Each DIR is relative to photos/ in the data directory. Its pairs leave the style that they are in,\n" +
+			"except for a subdirectory that another private style lists. Single photos of one are held back until you release them.\n" +
 			"The definition is the file styles/NAME.txt in the data directory.",
 		Example: "  sketchmix studio style add flats 2025/flats 2026/flats",
 		Args:    cobra.MinimumNArgs(2),

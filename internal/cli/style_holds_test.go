@@ -43,6 +43,8 @@ func TestOwnerControlsWhichPairsEnterASharedStyle(t *testing.T) {
 	require.NoError(t, os.Rename(annaPath, filepath.Join(outside, "anna")))
 	waitForList("it is not in the data directory")
 	owner.requireFailure("add --allow-wider-sharing", "studio", "style", "remove", "client")
+	owner.requireSuccess("studio", "style", "remove", "client", "--allow-wider-sharing")
+	require.Contains(t, owner.requireSuccess("studio", "status"), "style anna: it is shared, but not in the data directory")
 
 	require.NoError(t, os.Rename(filepath.Join(outside, "other"), annaPath))
 	waitForList(`\nanna +\d +- +none `)

@@ -5,7 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,6 +98,15 @@ func (s *Style) ExcludePairs(paths map[string]bool) {
 		}
 		return paths[pair[photoSide].path]
 	})
+}
+
+// ExcludeNewPairs is ExcludePairs for a style around an unmatched line. It reports each pair as a problem.
+func (s *Style) ExcludeNewPairs(paths map[string]bool) {
+	s.ExcludePairs(paths)
+	for _, name := range slices.Sorted(maps.Keys(paths)) {
+		s.problems = append(s.problems, Problem{name, fmt.Sprintf("the new pair may be a renamed one of %q, "+
+			"where a line matches no pair; correct or remove that line", s.unmatchedDefinition.path)})
+	}
 }
 
 // ComputeEntryIDs returns, by path, the Entry.ID that each selected photo's pair has, without decoding it. It covers excluded

@@ -34,6 +34,8 @@ type definition struct {
 	name, path string
 	prefixes   []string
 	isValid    bool
+	// isMissing is set if no file lists the lines.
+	isMissing bool
 }
 
 // ValidateStyleName returns an error unless name can be that of a named style.
@@ -124,9 +126,14 @@ func (l *Listing) listPaths() iter.Seq[string] {
 	}
 }
 
-// hasPath reports whether name is itself one of the paths.
-func (s PathSet) hasPath(name string) bool {
+// HasPath reports whether name is itself one of the paths.
+func (s PathSet) HasPath(name string) bool {
 	return slices.ContainsFunc(listPathKeys(name), func(key string) bool { return len(s[key]) > 0 })
+}
+
+// ContainsLine reports whether a line of a definition is at or below one of the paths.
+func (s PathSet) ContainsLine(line string) bool {
+	return slices.ContainsFunc(listPathKeys(line), func(key string) bool { return len(s.FindContaining(key)) > 0 })
 }
 
 // FindContaining returns the indexes of the paths that contain the file, grouped by path, the longest first.
@@ -211,21 +218,31 @@ func (l *Listing) findEnclosingStyle(line string) *Style {
 
 // DefineStyle writes or replaces the definition that makes the pairs at paths a style, without moving them. Each path is that
 // of a photo or a directory of photos. It is absolute, or relative to directory or to its photos directory.
+// It counts every other style as private.
 func DefineStyle(ctx context.Context, directory, name string, paths []string) error {
+	_, err := DefineStyleWithDefinitions(ctx, directory, name, paths, nil, func(string) bool { return true })
+	return err
+}
+
+// DefineStyleWithDefinitions is DefineStyle with previous as in ScanWithDefinitions. It takes the lines at and below paths from
+// the other definitions and returns them, except that a directory below paths stays in a style that isPrivate.
+func DefineStyleWithDefinitions(
+	ctx context.Context, directory, name string, paths []string, previous Definitions, isPrivate func(styleName string) bool,
+) (taken Definitions, err error) {
 	if err := ValidateStyleName(name); err != nil {
-		return err
+		return nil, err
 	}
-	listing, err := Scan(ctx, directory)
+	listing, err := ScanWithDefinitions(ctx, directory, previous, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(paths) == 0 {
-		return fmt.Errorf("style %q needs at least one subdirectory", name)
+		return nil, fmt.Errorf("style %q needs at least one subdirectory", name)
 	}
 	lines := MakePathsRelative(directory, paths)
 	resolved, isMatched := ResolvePaths(lines, listing.listPaths())
 	if index := slices.Index(isMatched, false); index >= 0 {
-		return fmt.Errorf("style %q: %q matches no pair; correct or remove it", name, lines[index])
+		return nil, fmt.Errorf("style %q: %q matches no pair; correct or remove it", name, lines[index])
 	}
 	// A line that is relative to the data set's directory keeps its meaning when other directories appear.
 	for key, indexes := range resolved {
@@ -236,7 +253,44 @@ func DefineStyle(ctx context.Context, directory, name string, paths []string) er
 		}
 	}
 	if index := slices.IndexFunc(lines, func(line string) bool { return strings.ContainsAny(line, "\r\n") }); index >= 0 {
-		return fmt.Errorf("path %q contains a line break; rename it", lines[index])
+		return nil, fmt.Errorf("path %q contains a line break; rename it", lines[index])
+	}
+	if err := WriteStyleDefinition(directory, name, lines); err != nil {
+		return nil, err
+	}
+	// After a crash at this point, the pairs of equal lines are in two definitions and therefore in no style.
+	set, taken := NewPathSet(lines), Definitions{}
+	for _, other := range listing.definitions {
+		if foldName(other.name) == foldName(name) {
+			continue
+		}
+		isTaken := map[string]bool{}
+		otherKeys, _ := ResolvePaths(other.prefixes, listing.listPaths())
+		for key, indexes := range otherKeys {
+			isPhoto := slices.Contains(imageExtensions, path.Ext(key))
+			for _, index := range indexes {
+				isTaken[other.prefixes[index]] = len(resolved.FindContaining(key)) > 0 && (isPhoto || !isPrivate(other.name))
+			}
+		}
+		var remaining []string
+		for _, line := range other.prefixes {
+			if isTaken[line] || set.HasPath(line) {
+				taken[other.name] = append(taken[other.name], line)
+			} else {
+				remaining = append(remaining, line)
+			}
+		}
+		if len(remaining) < len(other.prefixes) && !other.isMissing {
+			err = errors.Join(err, writeDefinition(filepath.Join(directory, other.path), remaining))
+		}
+	}
+	return taken, err
+}
+
+// WriteStyleDefinition writes or replaces a definition without checking its lines.
+func WriteStyleDefinition(directory, name string, lines []string) error {
+	if err := ValidateStyleName(name); err != nil {
+		return err
 	}
 	definitionPath, err := getDefinitionPath(directory, name)
 	if err != nil {
@@ -245,18 +299,7 @@ func DefineStyle(ctx context.Context, directory, name string, paths []string) er
 	if err := os.MkdirAll(filepath.Dir(definitionPath), 0o750); err != nil {
 		return err
 	}
-	if err := errors.Join(syncDirectory(directory), writeDefinition(definitionPath, lines)); err != nil {
-		return err
-	}
-	// After a crash at this point, the pairs are in two definitions and therefore in no style.
-	set := NewPathSet(lines)
-	for _, other := range listing.definitions {
-		remaining := slices.DeleteFunc(slices.Clone(other.prefixes), set.hasPath)
-		if otherPath := filepath.Join(directory, other.path); otherPath != definitionPath && len(remaining) < len(other.prefixes) {
-			err = errors.Join(err, writeDefinition(otherPath, remaining))
-		}
-	}
-	return err
+	return errors.Join(syncDirectory(directory), writeDefinition(definitionPath, lines))
 }
 
 func writeDefinition(path string, lines []string) error {

@@ -19,9 +19,6 @@ type LoadOptions struct {
 	Size, ChannelCount int
 	// Cache may be nil.
 	Cache *Cache
-	// IsKnownPair, if set, reports whether the style's previous import had the pair of this Entry.ID. While another style's
-	// definition has a line inside the style that matches no pair, Import accepts only those pairs.
-	IsKnownPair func(id uint64) bool
 	// RunParallel calls process for each index below count until one fails. If it is nil, every core is used.
 	RunParallel func(ctx context.Context, count int, process func(ctx context.Context, index int) error) error
 }
@@ -100,11 +97,6 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	index := &Index{Problems: slices.Concat(s.problems, problems), Warnings: warnings}
 	distinctSketches := map[[sha256.Size]byte]bool{}
 	for position, pair := range pairs {
-		if s.unmatchedDefinition.path != "" && options.IsKnownPair != nil && pair.isComplete() &&
-			!options.IsKnownPair(pair.computeID()) {
-			pair.images[photoSide], pair.failures[photoSide] = nil, fmt.Errorf("the new pair may be a renamed one of %q, "+
-				"where a line matches no pair; correct or remove that line", s.unmatchedDefinition.path)
-		}
 		if index.addPair(files[position], pair); pair.isComplete() {
 			distinctSketches[sketchDigests[position]] = true
 		}

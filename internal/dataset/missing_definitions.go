@@ -39,7 +39,7 @@ func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleR
 		return slices.ContainsFunc(roots, func(root styleRoot) bool { return foldName(root.name) == foldName(name) })
 	}
 	for _, name := range slices.Sorted(maps.Keys(previous)) {
-		unlisted := slices.DeleteFunc(slices.Clone(previous[name]), listed.hasPath)
+		unlisted := slices.DeleteFunc(slices.Clone(previous[name]), listed.HasPath)
 		if remaining := linesByName[foldName(name)]; remaining != nil && len(unlisted) > 0 {
 			unlisted = l.selectEffectiveLines(unlisted, remaining, lines)
 			for number := 1; previous[name] != nil || linesByName[name] != nil || hasDirectory(name); number++ {
@@ -49,7 +49,7 @@ func (l *Listing) addMissingDefinitions(definitions []definition, roots []styleR
 		if len(unlisted) == 0 {
 			continue
 		}
-		missing := definition{name, path.Join(StylesDirectory, name+definitionExtension), unlisted, !hasDirectory(name)}
+		missing := definition{name, path.Join(StylesDirectory, name+definitionExtension), unlisted, !hasDirectory(name), true}
 		definitions, linesByName[name] = append(definitions, missing), unlisted
 		l.Problems = append(l.Problems, Problem{missing.path, fmt.Sprintf("no file lists %q any more, so it is kept in the style %s; "+
 			"list it again, or release it with `sketchmix studio style remove %[2]s`", unlisted[0], name)})

@@ -24,12 +24,15 @@ type Listing struct {
 	Styles []*Style
 	// Problems lists the entries of the styles directory that give no style.
 	Problems []Problem
+	// UnreadablePaths holds the entries of the styles' directories that the file system could not read, each under its own path
+	// and under that of its counterpart on the other side.
+	UnreadablePaths map[string]Problem
 	// IsWatched is set if the scan's Watcher reports every change of an image.
 	IsWatched bool
 	// visited holds the resolved directories of all images.
-	visited           map[string]string
-	directoryStatuses directoryStatuses
-	definitions       []definition
+	visited                           map[string]string
+	directoryStatuses, layoutStatuses directoryStatuses
+	definitions                       []definition
 	// invalidStyles holds the pairs of the definitions with an invalid name. Each has the name of its file's path.
 	invalidStyles []*Style
 }
@@ -70,7 +73,9 @@ func Scan(ctx context.Context, directory string) (*Listing, error) {
 func ScanWithDefinitions(ctx context.Context, directory string, previous Definitions, watcher *Watcher) (*Listing, error) {
 	images := newWalker(directory)
 	images.watcher = watcher
-	listing := &Listing{directoryStatuses: images.directoryStatuses}
+	listing := &Listing{
+		directoryStatuses: images.directoryStatuses, layoutStatuses: images.layoutStatuses, UnreadablePaths: map[string]Problem{},
+	}
 	roots, definitions, err := listing.findStyles(directory)
 	if err != nil {
 		return nil, err
@@ -82,6 +87,8 @@ func ScanWithDefinitions(ctx context.Context, directory string, previous Definit
 	}
 	for _, root := range roots {
 		style, err := images.scanStyle(ctx, root.name, root.path, root.subdirectories)
+		listing.addUnreadablePaths(root, images.unreadable)
+		images.unreadable = nil
 		switch {
 		case err == nil:
 			style.root = root.path
@@ -99,9 +106,18 @@ func ScanWithDefinitions(ctx context.Context, directory string, previous Definit
 	return listing, nil
 }
 
+func (l *Listing) addUnreadablePaths(root styleRoot, problems []Problem) {
+	for _, problem := range problems {
+		_, name, _ := strings.Cut(strings.TrimPrefix(problem.Path, root.path+"/"), "/")
+		for _, subdirectory := range root.subdirectories {
+			l.UnreadablePaths[path.Join(root.path, subdirectory, name)] = problem
+		}
+	}
+}
+
 // findStyles returns an error unless directory has at least one style.
 func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions []definition, err error) {
-	l.directoryStatuses.recordStatus(directory)
+	l.layoutStatuses.recordStatus(directory)
 	subdirectories, layoutErr := findLayout(directory)
 	if layoutErr == nil {
 		roots = append(roots, styleRoot{DefaultStyle, ".", subdirectories})
@@ -112,7 +128,7 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 	if err != nil {
 		return nil, nil, err
 	}
-	l.directoryStatuses.recordStatus(filepath.Join(directory, stylesName))
+	l.layoutStatuses.recordStatus(filepath.Join(directory, stylesName))
 	pathsByName := map[string]string{}
 	for _, entry := range entries {
 		entryPath := path.Join(stylesName, entry.Name())
@@ -126,7 +142,7 @@ func (l *Listing) findStyles(directory string) (roots []styleRoot, definitions [
 			err = fmt.Errorf("%q has the same style name; rename one of them", pathsByName[foldName(name)])
 		}
 		pathsByName[foldName(name)] = entryPath
-		l.directoryStatuses.recordStatus(filepath.Join(directory, entryPath))
+		l.layoutStatuses.recordStatus(filepath.Join(directory, entryPath))
 		if isDefinition {
 			// Without the definition, a private style's pairs would be part of the style that they were taken from. So an
 			// unreadable one fails the scan, and one with an invalid name still removes its pairs.
@@ -164,7 +180,7 @@ func readStylesDirectory(directory string) (name string, entries []os.DirEntry, 
 
 // CheckLayout returns an error unless directory has the subdirectories of at least one style. It reads no image.
 func CheckLayout(directory string) error {
-	_, _, err := (&Listing{directoryStatuses: directoryStatuses{}}).findStyles(directory)
+	_, _, err := (&Listing{layoutStatuses: directoryStatuses{}}).findStyles(directory)
 	return err
 }
 
@@ -193,13 +209,12 @@ func (l *Listing) ContainsPath(path string) bool {
 // HasChangedDirectory reports whether a file has been added, removed or renamed since the scan. It reads only the status of
 // each directory and definition, so it misses an image that was overwritten in place.
 func (l *Listing) HasChangedDirectory() bool {
-	for path, scanned := range l.directoryStatuses {
-		if current, _ := readFileStatus(path); current != scanned {
-			return true
-		}
-	}
-	return false
+	return l.HasChangedLayout() || l.directoryStatuses.hasChanged()
 }
+
+// HasChangedLayout is the part of HasChangedDirectory that a Watcher does not cover: it reports whether a style, a definition or
+// the target of a link to a directory has changed.
+func (l *Listing) HasChangedLayout() bool { return l.layoutStatuses.hasChanged() }
 
 // HasChangedFile reports whether a pair's file has changed since the scan. It returns false once ctx has ended.
 func (s *Style) HasChangedFile(ctx context.Context) bool {
@@ -260,7 +275,7 @@ func (s *Style) GetFingerprint() string {
 			digest.Write(key[:])
 		}
 	}
-	_, _ = fmt.Fprint(digest, s.problems, s.unmatchedDefinition.path)
+	_, _ = fmt.Fprint(digest, s.problems)
 	return hex.EncodeToString(digest.Sum(nil))
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // Problem names a file or directory and what is wrong with it.
@@ -35,6 +36,10 @@ type walker struct {
 	visited map[string]string
 	// directoryStatuses holds the status that each directory had before it was read.
 	directoryStatuses directoryStatuses
+	// layoutStatuses is the part of the data set whose changes no watcher reports. See Listing.HasChangedLayout.
+	layoutStatuses directoryStatuses
+	// unreadable holds the problems that are errors of the file system.
+	unreadable []Problem
 	// reserved maps the resolved root of each tree that will be walked to its relative path.
 	reserved map[string]string
 	// pendingLinks holds the symbolic links to directories that walkTree has yet to follow.
@@ -49,6 +54,15 @@ type directoryStatuses map[string]fileStatus
 
 func (d directoryStatuses) recordStatus(path string) { d[path], _ = readFileStatus(path) }
 
+func (d directoryStatuses) hasChanged() bool {
+	for path, scanned := range d {
+		if current, _ := readFileStatus(path); current != scanned {
+			return true
+		}
+	}
+	return false
+}
+
 func isSystemEntry(entry fs.DirEntry) bool {
 	return strings.HasPrefix(entry.Name(), ".") || slices.Contains(systemNames, strings.ToLower(entry.Name()))
 }
@@ -56,6 +70,7 @@ func isSystemEntry(entry fs.DirEntry) bool {
 func newWalker(root string) *walker {
 	return &walker{
 		root: root, visited: map[string]string{}, reserved: map[string]string{}, directoryStatuses: directoryStatuses{},
+		layoutStatuses: directoryStatuses{},
 	}
 }
 
@@ -93,10 +108,12 @@ func (w *walker) reserveTree(directory string) {
 
 // walkTree follows symbolic links only after the real directories, so that a directory keeps its own name.
 func (w *walker) walkTree(ctx context.Context, directory string) error {
+	w.layoutStatuses.recordStatus(filepath.Join(w.root, directory))
 	err := w.walkDirectory(ctx, directory)
 	for ; len(w.pendingLinks) > 0; w.pendingLinks = w.pendingLinks[1:] {
+		w.layoutStatuses.recordStatus(filepath.Join(w.root, w.pendingLinks[0]))
 		if failure := w.followLink(ctx, w.pendingLinks[0]); failure != nil {
-			w.problems = append(w.problems, newProblem(w.pendingLinks[0], failure))
+			w.addProblem(w.pendingLinks[0], failure)
 		}
 	}
 	return errors.Join(err, ctx.Err())
@@ -128,7 +145,7 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 	}
 	w.visited[resolved] = directory
 	w.hasUnwatchedFile = !w.watcher.addDirectory(resolved) || w.hasUnwatchedFile
-	w.directoryStatuses.recordStatus(filepath.Join(w.root, directory)) // It also changes if a link on the way is replaced.
+	w.directoryStatuses.recordStatus(resolved)
 	entries, err := os.ReadDir(resolved)
 	if err != nil {
 		return err
@@ -148,7 +165,7 @@ func (w *walker) walkDirectory(ctx context.Context, directory string) error {
 			w.hasUnwatchedFile = w.hasUnwatchedFile || entry.Type() == fs.ModeSymlink || file.status.hasOtherLinks
 		}
 		if failure != nil {
-			w.problems = append(w.problems, newProblem(file.path, failure))
+			w.addProblem(file.path, failure)
 		}
 	}
 	return ctx.Err()
@@ -167,6 +184,14 @@ func (w *walker) addEntry(ctx context.Context, file imageFile) error {
 	}
 	w.files = append(w.files, file)
 	return nil
+}
+
+func (w *walker) addProblem(relativePath string, cause error) {
+	problem := newProblem(relativePath, cause)
+	_, isErrno := errors.AsType[syscall.Errno](cause) // readFileStatus does not wrap it.
+	if w.problems = append(w.problems, problem); isErrno || isReadError(cause) {
+		w.unreadable = append(w.unreadable, problem)
+	}
 }
 
 // newProblem drops the absolute path that a file system error repeats.

@@ -1,6 +1,9 @@
 package studio
 
-import apiv1 "github.com/sketchmix/sketchmix/api/v1"
+import (
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
 
 func (a *Agent) buildProfile() *apiv1.StudioProfile {
 	if a.compute.Styles.IsRestarting() {
@@ -10,9 +13,15 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 	for _, enabled := range a.compute.ListModels() {
 		profile.Models = append(profile.Models, enabled.GetManifest().GetName())
 	}
-	for _, style := range a.compute.Styles.ListStyles() {
+	statuses := a.compute.Styles.ListStyles()
+	for _, style := range statuses {
+		revision := a.compute.Styles.GetLatestRevision(style.Name)
+		// Without a revision, partners do not select a default style that is only the remainder of the named ones.
+		if style.Name == dataset.DefaultStyle && style.PairCount < dataset.MinPairCount && len(statuses) > 1 {
+			revision = 0
+		}
 		profile.Styles = append(profile.Styles, &apiv1.StyleProfile{
-			Style: style.Name, Revision: a.compute.Styles.GetLatestRevision(style.Name), ImageSize: uint32(style.ImageSize),
+			Style: style.Name, Revision: revision, ImageSize: uint32(style.ImageSize),
 		})
 	}
 	return profile

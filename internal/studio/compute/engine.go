@@ -192,6 +192,10 @@ func (e *Engine) FindProblem() string {
 				return status.Problem
 			}
 		}
+		if name := e.Styles.FindAbsentSharedStyle(); name != "" {
+			return "style " + name + ": it is shared, but not in the data directory; restore it, or run " +
+				"`sketchmix studio share none --style " + name + "`"
+		}
 	}
 	return e.failures.findAny()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 const definitionsFormatVersion = 1
@@ -68,37 +69,108 @@ func (l *Library) scanStyles(ctx context.Context) (*Snapshot, error) {
 	return snapshot, nil
 }
 
-// DefineStyle is dataset.DefineStyle for the studio's data directory. It returns once the library has the style.
+// DefineStyle is dataset.DefineStyleWithDefinitions for the studio's data directory. It returns once the library has the style.
 func (l *Library) DefineStyle(ctx context.Context, name string, paths []string) error {
-	return l.changeDefinition(ctx, func(directory string) error { return dataset.DefineStyle(ctx, directory, name, paths) })
+	return l.changeDefinition(ctx, func(directory string) error {
+		definitions, err := l.readDefinitions()
+		if err != nil {
+			return err
+		}
+		isPrivate := func(styleName string) bool { return consent.IsPrivate(l.config.GetSharing(), styleName) }
+		taken, err := dataset.DefineStyleWithDefinitions(ctx, directory, name, paths, definitions, isPrivate)
+		if err != nil {
+			return err
+		}
+		named := dataset.NewPathSet(dataset.MakePathsRelative(directory, paths))
+		err = l.updateMembership(func(next *membership) error {
+			next.TakenLines[name] = taken
+			for originName, lines := range taken {
+				// The owner may not know that her directory has photos of another private style, and may share the new one.
+				implied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath))
+				for _, pair := range l.scanned[originName].pairs {
+					if isPrivate(originName) && (implied.HasPath(pair.Paths[0]) || implied.HasPath(pair.Paths[1])) {
+						next.Holds[pair.ContentID] = []hold{newHold(name, pair)}
+					}
+				}
+			}
+			return nil
+		})
+		if err != nil || len(definitions) == 0 {
+			return err
+		}
+		for originName, lines := range taken {
+			// A scan drops the lines that the new file lists. It would keep those below them in force.
+			isImplied := dataset.NewPathSet(slices.DeleteFunc(slices.Clone(lines), named.HasPath)).HasPath
+			if definitions[originName] = slices.DeleteFunc(definitions[originName], isImplied); len(definitions[originName]) == 0 {
+				delete(definitions, originName)
+			}
+		}
+		return l.writeDefinitions(definitions)
+	})
 }
 
-// RemoveStyle reverts DefineStyle. The pairs return to the style in whose directories they are, and take its sharing.
+// RemoveStyle reverts DefineStyle. The pairs return to the definition from which it took them, or else to the style in whose
+// directories they are, and take its sharing.
 func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 	return l.changeDefinition(ctx, func(directory string) error {
 		definitions, err := l.readDefinitions()
 		if err != nil {
 			return err
 		}
-		listing, err := dataset.Scan(ctx, directory)
-		if isFileMissing := err == nil && listing.ListDefinitions()[name] == nil; !isFileMissing || definitions[name] == nil {
-			if err := dataset.RemoveStyleDefinition(directory, name); err != nil {
-				return err
-			}
-		}
-		delete(definitions, name)
-		if err := l.writeDefinitions(definitions); err != nil {
-			return err
+		var listed dataset.Definitions
+		listing, scanErr := dataset.Scan(ctx, directory)
+		if scanErr == nil {
+			listed = listing.ListDefinitions()
 		}
 		return l.updateMembership(func(next *membership) error {
+			originNames, err := returnTakenLines(directory, name, next.TakenLines[name], definitions, listed)
+			if err != nil {
+				return err
+			}
+			if isFileMissing := scanErr == nil && listed[name] == nil; !isFileMissing || definitions[name] == nil {
+				if err := dataset.RemoveStyleDefinition(directory, name); err != nil {
+					return err
+				}
+			}
+			delete(definitions, name)
+			delete(next.TakenLines, name)
 			for _, id := range next.removeStyle(name) {
+				for _, originName := range originNames {
+					next.addPair(originName, id)
+				}
 				if next.Styles[id] == nil {
 					delete(next.Holds, id)
 				}
 			}
-			return nil
+			return l.writeDefinitions(definitions)
 		})
 	})
+}
+
+// returnTakenLines gives the taken lines that the style still has back to their definitions, in stored and in their files, whose
+// lines are listed. It returns the styles with a line that has been edited since, and whose pairs the style may still have.
+func returnTakenLines(directory, name string, taken, stored, listed dataset.Definitions) (originNames []string, err error) {
+	if stored[name] == nil {
+		return nil, nil
+	}
+	current := dataset.NewPathSet(stored[name])
+	for originName, lines := range taken {
+		returned := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return !current.ContainsLine(line) })
+		if len(returned) < len(lines) {
+			originNames = append(originNames, originName)
+		}
+		if len(returned) == 0 || dataset.ValidateStyleName(originName) != nil {
+			continue
+		}
+		// If no file can be written, as after a directory has taken the name, the stored lines stay in force.
+		if listed[originName] != nil {
+			err = errors.Join(err, dataset.WriteStyleDefinition(directory, originName, slices.Concat(listed[originName], returned)))
+		} else if listed != nil && stored[originName] == nil {
+			_ = dataset.WriteStyleDefinition(directory, originName, returned)
+		}
+		stored[originName] = slices.Concat(stored[originName], returned)
+	}
+	return originNames, err
 }
 
 func (l *Library) changeDefinition(ctx context.Context, change func(directory string) error) error {

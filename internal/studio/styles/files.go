@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
@@ -93,13 +94,14 @@ func (l *Library) removeBases(styleName, retainedModel string) (err error) {
 	return err
 }
 
-// removeDeletedData removes the cached images that snapshot lacks, and the bases of the styles that it lacks.
+// removeDeletedData removes the cached images that snapshot lacks, and the bases of the styles that it lacks or that
+// are too small for a training to replace them.
 func (l *Library) removeDeletedData(snapshot *Snapshot) (err error) {
 	l.mutex.Lock()
 	styles := l.listStyles()
 	l.mutex.Unlock()
 	for _, target := range styles {
-		if snapshot.Styles[target.name] == nil {
+		if scanned := snapshot.Styles[target.name]; scanned == nil || scanned.GetPairCount() < dataset.MinPairCount {
 			err = errors.Join(err, l.removeBases(target.name, ""))
 		}
 	}

@@ -102,6 +102,7 @@ func (l *Library) applyMembership(ctx context.Context, snapshot *Snapshot) error
 	if err != nil {
 		return err
 	}
+	l.scanned = scanned
 	previous, importedPaths := l.membership, l.listImportedPaths()
 	if previous == nil {
 		previous = inferMembership(scanned, importedPaths)
@@ -123,12 +124,15 @@ func (l *Library) applyMembership(ctx context.Context, snapshot *Snapshot) error
 	}
 	snapshot.holds = map[string][]dataset.Problem{}
 	for _, listed := range snapshot.listing.Styles {
-		heldPaths := map[string]bool{}
+		heldPaths, newPaths := map[string]bool{}, map[string]bool{}
 		for _, pair := range scanned[listed.Name].pairs {
-			if !l.membership.hasPair(listed.Name, pair.ContentID) {
+			if l.membership.isHeld(listed.Name, pair) {
 				heldPaths[pair.Paths[0]] = true
+			} else if !l.membership.hasPair(listed.Name, pair.ContentID) {
+				newPaths[pair.Paths[0]] = true
 			}
 		}
+		listed.ExcludeNewPairs(newPaths)
 		if len(heldPaths) > 0 {
 			listed.ExcludePairs(heldPaths)
 			snapshot.holds[listed.Name] = l.membership.describeHolds(listed.Name, scanned[listed.Name].pairs)
@@ -150,7 +154,7 @@ func (l *Library) identifyPairs(ctx context.Context, listing *dataset.Listing) (
 		return nil, err
 	}
 	if encoded := (&bytes.Buffer{}); !maps.Equal(digests, l.digests) && gob.NewEncoder(encoded).Encode(digests) == nil {
-		_ = blobfile.Write(cachePath, encoded.Bytes())
+		_ = blobfile.WriteUnsynced(cachePath, encoded.Bytes())
 	}
 	l.digests = digests
 	scanned := map[string]scannedStyle{}
@@ -191,7 +195,7 @@ func (m *membership) describeHolds(styleName string, pairs []dataset.IdentifiedP
 	type holdGroup struct{ path, originName string }
 	counts := map[holdGroup]int{}
 	for _, pair := range pairs {
-		if !m.hasPair(styleName, pair.ContentID) {
+		if m.isHeld(styleName, pair) {
 			group := holdGroup{newHold(styleName, pair).Path, strings.Join(m.Styles[pair.ContentID], ", ")}
 			if !hasUsedPair[path.Dir(group.path)] {
 				group.path = path.Dir(group.path)

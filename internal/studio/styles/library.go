@@ -57,11 +57,13 @@ type Library struct {
 	scanTrigger, changeTrigger              chan struct{}
 	startedScanCount, startedFullCheckCount atomic.Uint64
 
-	// definitionMutex orders the scans and the changes of definitions, and guards the next two fields.
+	// definitionMutex orders the scans and the changes of definitions, and guards the next three fields.
 	definitionMutex sync.Mutex
 	// membership is the stored one. It is nil until it has been read, and while there is none.
 	membership *membership
 	digests    dataset.DigestCache
+	// scanned is from the latest scan that had a membership.
+	scanned map[string]scannedStyle
 	// fullCheckMutex is held during checkUnwatchedFiles.
 	fullCheckMutex   sync.Mutex
 	fullCheckEndTime atomic.Pointer[time.Time]

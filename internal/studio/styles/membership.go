@@ -2,6 +2,7 @@ package styles
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -27,6 +28,8 @@ type membership struct {
 	Holds map[uint64][]hold `json:"holds"`
 	// AbsentStyles is the set of styles that have been absent from a scan, and have had no pair since.
 	AbsentStyles map[string]bool `json:"absent_styles"`
+	// TakenLines holds, for each style of DefineStyle, the lines that it took from other definitions. The values are immutable.
+	TakenLines map[string]dataset.Definitions `json:"taken_lines"`
 }
 
 // hold is a photo that its directory or a definition puts in a style, and that this style does not use.
@@ -49,7 +52,9 @@ type scannedStyle struct {
 }
 
 func newMembership() *membership {
-	return &membership{membershipFormatVersion, map[uint64][]string{}, map[uint64][]hold{}, map[string]bool{}}
+	return &membership{
+		membershipFormatVersion, map[uint64][]string{}, map[uint64][]hold{}, map[string]bool{}, map[string]dataset.Definitions{},
+	}
 }
 
 // cloneMembership also replaces nil maps.
@@ -58,12 +63,13 @@ func (m *membership) cloneMembership() *membership {
 	maps.Copy(clone.Styles, m.Styles)
 	maps.Copy(clone.Holds, m.Holds)
 	maps.Copy(clone.AbsentStyles, m.AbsentStyles)
+	maps.Copy(clone.TakenLines, m.TakenLines)
 	return clone
 }
 
 func (m *membership) isEqual(other *membership) bool {
 	return maps.EqualFunc(m.Styles, other.Styles, slices.Equal) && maps.EqualFunc(m.Holds, other.Holds, slices.Equal) &&
-		maps.Equal(m.AbsentStyles, other.AbsentStyles)
+		maps.Equal(m.AbsentStyles, other.AbsentStyles) && reflect.DeepEqual(m.TakenLines, other.TakenLines)
 }
 
 // listStyleNames returns the set of styles to which a pair belongs.
@@ -79,6 +85,10 @@ func (m *membership) listStyleNames() map[string]bool {
 
 func (m *membership) hasPair(styleName string, id uint64) bool {
 	return slices.Contains(m.Styles[id], styleName)
+}
+
+func (m *membership) isHeld(styleName string, pair dataset.IdentifiedPair) bool {
+	return slices.Contains(m.Holds[pair.ContentID], newHold(styleName, pair))
 }
 
 func (m *membership) addPair(styleName string, id uint64) {
@@ -102,6 +112,7 @@ func (m *membership) removeStyle(styleName string) (ids []uint64) {
 
 // assignPairs returns the membership after a scan. A pair that is found outside its styles moves to the new one only if that
 // cannot widen its sharing, now or when the owner later shares a style into which it has merely fallen. Otherwise it is held.
+// A style around an unmatched line takes no pair, because any may be an edited and renamed one of that line.
 func (m *membership) assignPairs(scanned map[string]scannedStyle, sharing *apiv1.Sharing) *membership {
 	hasPairs, heldIDs := m.listStyleNames(), map[hold]uint64{}
 	for id, holds := range m.Holds {
@@ -125,10 +136,12 @@ func (m *membership) assignPairs(scanned map[string]scannedStyle, sharing *apiv1
 			switch {
 			case m.Styles[id] == nil && isHeldPath:
 				next.Styles[id], found.Holds[id] = m.Styles[editedID], append(found.Holds[id], location)
-			case m.hasPair(name, id) || !mustHold(name, id):
+			case m.hasPair(name, id):
 				found.addPair(name, id)
-			default:
+			case mustHold(name, id):
 				found.Holds[id] = append(found.Holds[id], location)
+			case scanned[name].nestedUnmatchedStyle == "":
+				found.addPair(name, id)
 			}
 			delete(next.AbsentStyles, name)
 		}
@@ -221,4 +234,5 @@ func (m *membership) addMembership(other *membership) {
 	}
 	maps.Copy(m.Holds, other.Holds)
 	maps.Copy(m.AbsentStyles, other.AbsentStyles)
+	maps.Copy(m.TakenLines, other.TakenLines)
 }

@@ -40,16 +40,12 @@ func (l *Library) GetRevision(styleName string) uint64 {
 	return 0
 }
 
-// GetLatestRevision is GetRevision, except that the revision of the last import stays while the next import is pending, as it is
-// throughout a pause. It describes the style, and does not show that its pairs still exist.
+// GetLatestRevision returns the revision of the style's last import, or 0 if that had no pair or the style is absent. Unlike
+// GetRevision, it stays while the next import is pending, as throughout a pause, and while there are too few pairs.
 func (l *Library) GetLatestRevision(styleName string) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch target := l.styles[styleName]; {
-	case target == nil:
-	case target.isUsable():
-		return target.revision.number
-	case target.hasChanged() && !target.isVerified && target.historyPairCount >= dataset.MinPairCount:
+	if target := l.styles[styleName]; target != nil && target.snapshot != nil && target.historyPairCount > 0 {
 		return target.history.Changes[len(target.history.Changes)-1].Revision
 	}
 	return 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ func (l *Library) getMinScanInterval() time.Duration {
 
 func (l *Library) runScanLoop(ctx context.Context) {
 	var purgedFingerprints map[string]string
+	var previousDuration time.Duration
 	lastNonEmptyTime := time.Now()
 	for {
 		start, scanNumber := time.Now(), l.startedScanCount.Add(1)
@@ -55,7 +57,10 @@ func (l *Library) runScanLoop(ctx context.Context) {
 			return
 		}
 		fingerprints, pairCount := snapshot.summarizeStyles()
-		interval := min(l.config.MaxScanInterval, max(minScanInterval, scanIntervalFactor*time.Since(start)))
+		// One scan that has read new files and stored their styles must not delay the next.
+		duration := time.Since(start)
+		interval := min(l.config.MaxScanInterval, max(minScanInterval, scanIntervalFactor*min(duration, previousDuration)))
+		previousDuration = duration
 		l.measureNewStyles(snapshot)
 		// Deletions take effect at once, but imports start only after the cache has learned of the new files.
 		l.mutex.Lock()
@@ -150,6 +155,9 @@ func (s *style) hasChanged() bool {
 
 // reconcileImport imports a style whose files have changed or could not all be read. It requires the mutex.
 func (l *Library) reconcileImport(target *style) {
+	if target.snapshot != nil && !target.hasChanged() && target.revision.index.ReadErrorCount == 0 {
+		target.importing.problem = "" // The files that an import could not read are back unchanged.
+	}
 	if target.snapshot == nil || !target.importing.canStart() {
 		return
 	}
@@ -177,11 +185,12 @@ func (l *Library) reconcileImport(target *style) {
 
 // importRevision fills next, and returns the history that ends with it once that is durable.
 func (l *Library) importRevision(ctx context.Context, target *style, next *revision, previous *history) (_ *history, err error) {
+	if err := l.checkDirectoriesReadable(previous); err != nil {
+		return nil, err
+	}
 	selected := l.measureStyle(target, next.snapshot) // A partner may request a mix during the import.
 	options := l.buildLoadOptions(selected.ImageSize, dataset.GetModelChannelCount(selected.ImageSize),
 		&target.importing, StageImport)
-	previousPairs := previous.listLatestPairs()
-	options.IsKnownPair = func(id uint64) bool { return previousPairs[id] != nil }
 	if next.index, err = next.snapshot.Import(ctx, options); err != nil {
 		return nil, err
 	}
@@ -196,11 +205,32 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	}
 	if len(next.index.Entries) > 0 && len(extended.Changes[len(extended.Changes)-1].Removed) > 0 {
 		// The default model's base is replaced by the training that follows. Until then, the pairs may still return.
-		if err := l.removeBases(target.name, next.defaultModel); err != nil {
+		retainedModel := next.defaultModel
+		if next.index.DistinctSketchCount < dataset.MinPairCount {
+			retainedModel = "" // No training follows.
+		}
+		if err := l.removeBases(target.name, retainedModel); err != nil {
 			return nil, err
 		}
 	}
 	return extended, writeHistory(l.config.Home, target.name, extended)
+}
+
+// checkDirectoriesReadable fails while the latest scan could not read a directory in which the last import found pairs. They
+// would otherwise count as deleted, and mixes would go on without them.
+func (l *Library) checkDirectoriesReadable(previous *history) error {
+	listing := l.getListing()
+	if listing == nil || len(listing.UnreadablePaths) == 0 {
+		return nil
+	}
+	for _, photoPaths := range previous.listLatestPairs() {
+		for name := path.Dir(photoPaths[0]); name != "."; name = path.Dir(name) {
+			if problem, isUnreadable := listing.UnreadablePaths[name]; isUnreadable {
+				return fmt.Errorf("the directory %q had pairs and cannot be read: %s; restore or remove it", problem.Path, problem.Reason)
+			}
+		}
+	}
+	return nil
 }
 
 func (l *Library) selectDefaultModel(snapshot StyleSnapshot) training.Model {

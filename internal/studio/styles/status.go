@@ -9,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 // Status describes one style.
@@ -127,6 +128,22 @@ func (l *Library) ExplainDelay(modelName, styleName string) (problem string, pro
 	default:
 		return prepared.problem, cmp.Or(prepared.progress, Progress{Stage: StageTraining})
 	}
+}
+
+// FindAbsentSharedStyle returns a named style that is shared and that the latest scan did not find, or "".
+func (l *Library) FindAbsentSharedStyle() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.snapshot == nil {
+		return ""
+	}
+	sharing := l.config.GetSharing()
+	for _, named := range sharing.GetStyles() {
+		if l.snapshot.Styles[named.GetStyle()] == nil && !consent.IsPrivate(sharing, named.GetStyle()) {
+			return named.GetStyle()
+		}
+	}
+	return ""
 }
 
 // IsRestarting reports whether an earlier run has imported a style, and the first scan of this one has not ended.

@@ -130,7 +130,8 @@ func (l *Library) checkUnwatchedFiles() {
 func (l *Library) waitForCurrentScan(ctx context.Context) error {
 	l.changeCheckMutex.Lock()
 	listing := l.getListing()
-	if listing != nil && (l.watcher.DrainEvents() || runCheckIfDue(&l.nextDirectoryCheckTime, listing.HasChangedDirectory)) {
+	if listing != nil && (l.watcher.DrainEvents() || listing.HasChangedLayout() ||
+		runCheckIfDue(&l.nextDirectoryCheckTime, listing.HasChangedDirectory)) {
 		l.requireNewScan()
 	}
 	l.changeCheckMutex.Unlock()

@@ -63,7 +63,18 @@ func TestUploadCheckSeesAReplacedLinkOutsideTheDataSet(t *testing.T) {
 		require.NoError(t, os.Chtimes(filepath.Join(outside, "first"), time.Time{}, time.Unix(1, 0)))
 		f.restartLibrary()
 		sources := f.FindBase(smallModel, "").Sources
+		f.nextDirectoryCheckTime = time.Now().Add(time.Hour)
 		require.NoError(t, errors.Join(os.Remove(linkPath), os.Symlink(filepath.Join(f.directory, "other/sketches"), linkPath)))
+		require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
+	})
+}
+
+func TestUploadCheckSeesANewDefinitionBeforeTheCheckOfTheDirectoriesIsDue(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		sources := f.FindBase(smallModel, "").Sources
+		f.nextDirectoryCheckTime = time.Now().Add(time.Hour)
+		f.writeDefinition("client.txt", "000003.png")
 		require.ErrorIs(t, f.CheckSourcesOnDisk(t.Context(), "", sources), ErrInvalidSources)
 	})
 }

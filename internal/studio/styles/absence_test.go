@@ -1,0 +1,51 @@
+package styles
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUnreadableSubdirectoryPausesItsStyleUntilItIsRestoredOrRemoved(t *testing.T) {
+	for _, side := range []string{"photos", "sketches"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writeDirectory(".", "season", "linked")
+			linkPath, target := filepath.Join(f.directory, side, "season"), filepath.Join(f.directory, "server")
+			require.NoError(t, errors.Join(os.Rename(linkPath, target), os.Symlink(target, linkPath)))
+			f.restartLibrary()
+			sources := f.FindBase(smallModel, "").Sources
+			for _, observeChange := range []func(){f.advanceToNextScan, f.restartLibrary} {
+				f.renameFile("server", "unmounted")
+				observeChange()
+				require.Contains(t, f.ListStyles()[0].Problem, side+`/season" had pairs and cannot be read`)
+				require.ErrorIs(t, f.checkSources("", sources), context.DeadlineExceeded)
+				f.renameFile("unmounted", "server")
+				f.advanceToNextScan()
+				require.Empty(t, f.ListStyles()[0].Problem)
+				require.Equal(t, "base 1", f.getBaseText(smallModel, ""))
+			}
+			f.removeFiles("server")
+			f.advanceToNextScan()
+			f.removeFiles(side + "/season")
+			f.advanceToNextScan()
+			require.Equal(t, "base 2", f.getBaseText(smallModel, ""))
+		})
+	}
+}
+
+func TestUndersizedStyleHasANewRevisionAndNoStoredBase(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		revision, basePath := f.GetLatestRevision(""), f.getBasePath("", smallModel, baseExtension)
+		require.FileExists(t, basePath)
+		f.removeFiles("photos")
+		f.writePairs(".", smallPairCount)
+		f.advanceToNextScan()
+		require.NotContains(t, []uint64{0, revision}, f.GetLatestRevision(""))
+		require.NoFileExists(t, basePath)
+	})
+}

@@ -1,0 +1,79 @@
+package styles
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNewStyleTakesThePhotosThatAnotherListsBelowItsDirectory(t *testing.T) {
+	for _, isShared := range []bool{true, false} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writeDirectory(".", "archive", "public")
+			f.writeDirectory(".", "client", "secret")
+			f.writeDirectory(".", "client", "listed")
+			f.restartLibrary()
+			require.NoError(t, f.DefineStyle(t.Context(), "flats",
+				[]string{"archive", "client/listed-0.png", "client/listed-1.png", "client/listed-2.png"}))
+			if isShared {
+				f.shareStyles("flats")
+			}
+			require.NoError(t, f.DefineStyle(t.Context(), "client", []string{"client"}))
+			f.requireSeeds("flats", "public")
+			require.Len(t, f.ListStyles(), 3)
+			if !isShared {
+				f.requireSeeds("client", "secret")
+				require.NoError(t, f.ReleasePairs(t.Context(), []string{"client"}))
+			}
+			f.requireSeeds("client", "listed", "secret")
+
+			require.NoError(t, f.RemoveStyle(t.Context(), "client"))
+			f.requireSeeds("flats", "listed", "public")
+			f.requireSeeds("", "secret")
+		})
+	}
+}
+
+func TestRemovedStyleReturnsItsPairsToTheDefinitionThatHadThem(t *testing.T) {
+	for _, lines := range [][]string{{"client"}, {"main", "client"}} {
+		for _, isRenamed := range []bool{false, true} {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.writeDirectory(".", "main", "other")
+				f.writeDirectory(".", "client", "secret")
+				f.writeDefinition("archive.txt", lines...)
+				f.restartLibrary()
+				require.NoError(t, f.DefineStyle(t.Context(), "campaign", []string{"client"}))
+				if isRenamed {
+					f.renamePair("client", "client-2026")
+					f.writeDefinition("campaign.txt", "client-2026")
+				}
+				f.requireSeeds("campaign", "secret")
+				require.NoError(t, f.RemoveStyle(t.Context(), "campaign"))
+				f.restartLibrary()
+				require.NotContains(t, f.listSeeds(""), "secret")
+				if isRenamed {
+					require.Contains(t, f.ListStyles()[0].Holds[0].Reason, "from style archive")
+				} else {
+					require.Contains(t, f.listSeeds("archive"), "secret")
+					require.Empty(t, f.ListStyles()[0].FileProblems)
+				}
+			})
+		}
+	}
+}
+
+func TestStyleAroundAnUnmatchedLineKeepsItsPairsThroughAnOutageAndTakesNoNewOnes(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startWithClient()
+		f.writeDefinition("client.txt", "client", "deleted.png")
+		f.advanceToNextScan()
+		f.writeDirectory(".", "main", "new")
+		f.renameFile("photos/main", "unmounted")
+		f.requireSeeds("")
+		f.renameFile("unmounted", "photos/main")
+		f.requireSeeds("", "public")
+		require.Contains(t, f.ListStyles()[0].FileProblems[0].Reason, `may be a renamed one of "styles/client.txt"`)
+		f.writeDefinition("client.txt", "client")
+		f.requireSeeds("", "new", "public")
+	})
+}

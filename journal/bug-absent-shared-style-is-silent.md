@@ -1,0 +1,8 @@
+# A shared style whose directory was gone raised no problem (studio/10)
+
+- **Found by** an independent tester (a model).
+- **Symptom.** Partners' mixes waited, the agent's state was `ready`, and the owner's hook got no event.
+- **Cause.** `FindProblem` looked only at the styles of the latest scan.
+- **Fix.** It also reports a named style that is shared and absent.
+- **Test.** `TestOwnerControlsWhichPairsEnterASharedStyle`.
+- **Cost.** After deleting a shared style for good, the owner must also stop sharing it. The message gives the command.
