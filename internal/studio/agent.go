@@ -48,6 +48,7 @@ type Agent struct {
 	consent     *consent.Registry
 	compute     *compute.Engine
 	mixes       *mixes.Runner
+	events      *events.Log
 	detector    *events.Detector
 	localAPI    *localapi.Server
 }
@@ -132,7 +133,12 @@ func (a *Agent) openConsent() (err error) {
 }
 
 func (a *Agent) openMixes() (err error) {
-	a.detector = events.NewDetector(a.studio)
+	if a.events, err = events.Open(a.store, pki.GetStateDirectory(a.config.Home), a.logger); err != nil {
+		return err
+	}
+	if a.detector, err = events.OpenDetector(a.studio, a.store); err != nil {
+		return err
+	}
 	a.mixes, err = mixes.Open(mixes.Config{
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring,
 		RetiredModels: retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,

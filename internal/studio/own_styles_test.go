@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 func startStudiosWithOwnStyles(t *testing.T) (*coordinatortest.Cluster, *testStudio) {
@@ -170,5 +171,24 @@ func TestDefaultModelSuitsTheFilesOfEveryMember(t *testing.T) {
 	})
 	for partner, expected := range map[string]string{"b": "large", "c": testModelName} {
 		require.Equal(t, expected, requester.createMix("with-"+partner, partner).GetMix().GetSpec().GetRequest().GetModel())
+	}
+}
+
+func TestDefaultModelSuitsEveryOwnStyle(t *testing.T) {
+	large := newTestModel(t, "large", time.Hour)
+	_, studios := enrollStudios(t, 1, newTestModel(t, testModelName, time.Hour), large)
+	requester, source := studios[0], styles.RenderedSource{}
+	for name, description := range map[string]string{"": "1:0:64:32", "fine": "1:1:64:32", "small": "1:2:64:16"} {
+		parsed, err := simdata.ParseDrawnData(description)
+		require.NoError(t, err)
+		source[name] = parsed[""]
+	}
+	config := &requester.config
+	config.Data, config.Models = source, append(config.Models, config.Models[0])
+	config.Models[1].Definition, config.Models[1].ImageSize = large, 2*testImageSize
+	startAgents(requester)
+	for style, expected := range map[string]string{"fine": "large", "small": testModelName} {
+		request := &apiv1.CreateLocalMixRequest{Weights: []*apiv1.StudioWeight{{Studio: "a", Style: style}}}
+		require.Equal(t, expected, callAgent(requester, requester.api.PlanMix, request).GetModel())
 	}
 }

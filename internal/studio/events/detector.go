@@ -2,6 +2,7 @@ package events
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -38,40 +40,62 @@ const minOutageDuration = time.Minute
 type Condition struct {
 	Problem     string
 	IsConnected bool
+	// IsReady is false while a starting agent may not have found its problems yet.
+	IsReady bool
 	// Revisions holds the revision of each usable style.
 	Revisions map[string]uint64
 }
 
-type mixEvent struct {
-	kind   string
-	record *storepb.MixRecord
-}
-
 type waitingMix struct {
 	record *storepb.MixRecord
-	// since is zero until DetectEvents has seen the mix.
+	// since is zero until RecordCondition has seen the mix.
 	since      time.Time
 	isReported bool
 }
 
-// Detector derives events from the changes of mixes and of the agent's condition. It has no clock and no I/O, and is safe for
-// concurrent use.
+// Detector derives events from the changes of mixes and of the agent's condition. It has no clock, and is safe for concurrent use.
 type Detector struct {
 	studio string
+	store  *store.Store
 
 	mutex   sync.Mutex
-	pending []mixEvent
 	waiting map[uint64]waitingMix
-	// reported is the condition that the events so far describe.
-	reported       Condition
-	lastConnection time.Time
+	// reported is the stored value.
+	reported *storepb.ReportedCondition
+	// isProblemInherited is set while reported.Problem is one that an earlier process found.
+	isProblemInherited        bool
+	startTime, lastConnection time.Time
 }
 
-// NewDetector returns a detector for the agent of studio.
-func NewDetector(studio string) *Detector {
-	return &Detector{
-		studio: studio, waiting: map[uint64]waitingMix{}, reported: Condition{IsConnected: true, Revisions: map[string]uint64{}},
+// OpenDetector returns a detector for the agent of studio that continues from the condition which records has as reported.
+func OpenDetector(studio string, records *store.Store) (*Detector, error) {
+	reported, err := records.GetReportedCondition()
+	liveRecords, listErr := records.ListLiveMixes()
+	if err := errors.Join(err, listErr); err != nil {
+		return nil, err
 	}
+	detector := &Detector{
+		studio: studio, store: records, waiting: map[uint64]waitingMix{},
+		reported: cmp.Or(reported, &storepb.ReportedCondition{}), isProblemInherited: reported.GetProblem() != "",
+	}
+	for _, record := range liveRecords {
+		if number := record.GetMix().GetSpec().GetNumber(); detector.isOwnMixWaiting(record) {
+			detector.waiting[number] = waitingMix{record: record, isReported: slices.Contains(reported.GetWaitingMixes(), number)}
+		}
+	}
+	return detector, nil
+}
+
+func (d *Detector) isOwnMixWaiting(record *storepb.MixRecord) bool {
+	mix := record.GetMix()
+	return mix.GetStatus().GetState() == apiv1.MixState_MIX_STATE_WAITING && mix.GetSpec().GetRequester() == d.studio
+}
+
+func newMixEvent(kind string, record *storepb.MixRecord) *storepb.Event {
+	spec := record.GetMix().GetSpec()
+	return &storepb.Event{Record: record, Event: &apiv1.StudioEvent{
+		Kind: kind, Mix: spec.GetNumber(), Requester: spec.GetRequester(), Designer: spec.GetRequest().GetDesigner(),
+	}}
 }
 
 func (d *Detector) getOwnMember(record *storepb.MixRecord) *apiv1.MemberStatus {
@@ -91,7 +115,7 @@ func isPausedForApproval(member *apiv1.MemberStatus) bool {
 }
 
 // classifyChange returns the kind of event that a change of a mix is, or "".
-func (d *Detector) classifyChange(previous, current *storepb.MixRecord) string {
+func (d *Detector) classifyChange(previous, current *storepb.MixRecord, isHistory bool) string {
 	state, member, previousMember := current.GetMix().GetStatus().GetState(), d.getOwnMember(current), d.getOwnMember(previous)
 	switch {
 	case previous.GetMix().GetStatus().GetState().IsFinal() || current.GetIsVetoed() || !previousMember.IsActive():
@@ -100,8 +124,8 @@ func (d *Detector) classifyChange(previous, current *storepb.MixRecord) string {
 		return kindApprovalExpired
 	case isPausedForApproval(previousMember) && state.IsFinal() && current.GetDisclosure() < apiv1.Disclosure_DISCLOSURE_DELTAS:
 		return kindApprovalExpired
-	case previous == nil && state.IsFinal():
-		return "" // The record is copied from the coordinator's history.
+	case isHistory && state.IsFinal():
+		return ""
 	case needsApproval(member) && !needsApproval(previousMember):
 		return kindApprovalRequested
 	case state.IsFinal() && current.GetMix().GetSpec().GetRequester() == d.studio:
@@ -121,61 +145,62 @@ func (d *Detector) hasSentStyle(record *storepb.MixRecord) bool {
 		((isRecorded && record.GetDisclosureUnixMs() != 0) || (hasEnded && (isRecorded || member.GetRowCount() > 0)))
 }
 
-// RecordMixChange notes a change of a mix's record. previous is nil for a new mix. It does not block.
-func (d *Detector) RecordMixChange(previous, current *storepb.MixRecord) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+// RecordMixChange is a mixes.Config.OnChange.
+func (d *Detector) RecordMixChange(previous, current *storepb.MixRecord, isHistory bool) (events []*storepb.Event) {
 	wasLive := previous != nil && !previous.GetMix().GetStatus().GetState().IsFinal()
 	if wasLive && d.hasSentStyle(current) && !d.hasSentStyle(previous) {
-		d.pending = append(d.pending, mixEvent{kindStyleDelivered, proto.CloneOf(current)})
+		events = append(events, newMixEvent(kindStyleDelivered, current))
 	}
-	if kind := d.classifyChange(previous, current); kind != "" {
-		d.pending = append(d.pending, mixEvent{kind, proto.CloneOf(current)})
+	if kind := d.classifyChange(previous, current, isHistory); kind != "" {
+		events = append(events, newMixEvent(kind, current))
 	}
-	spec := current.GetMix().GetSpec()
-	if current.GetMix().GetStatus().GetState() != apiv1.MixState_MIX_STATE_WAITING || spec.GetRequester() != d.studio {
-		delete(d.waiting, spec.GetNumber())
-		return
-	}
-	waiting := d.waiting[spec.GetNumber()]
-	waiting.record = proto.CloneOf(current)
-	d.waiting[spec.GetNumber()] = waiting
-}
-
-// DetectEvents returns the events since its previous call. It calls explainMix without a lock.
-func (d *Detector) DetectEvents(
-	now time.Time, condition Condition, explainMix func(*storepb.MixRecord) string,
-) []*apiv1.StudioEvent {
 	d.mutex.Lock()
-	events, mixEvents := d.compareCondition(now, condition), append(d.pending, d.findLongWaits(now)...)
-	d.pending = nil
-	d.mutex.Unlock()
-	for _, event := range mixEvents {
-		spec := event.record.GetMix().GetSpec()
-		events = append(events, &apiv1.StudioEvent{
-			Kind: event.kind, Message: d.describeMixEvent(event, explainMix(event.record)),
-			Mix: spec.GetNumber(), Requester: spec.GetRequester(), Designer: spec.GetRequest().GetDesigner(),
-		})
+	defer d.mutex.Unlock()
+	if number := current.GetMix().GetSpec().GetNumber(); d.isOwnMixWaiting(current) {
+		waiting := d.waiting[number]
+		waiting.record = proto.CloneOf(current)
+		d.waiting[number] = waiting
+	} else {
+		delete(d.waiting, number)
 	}
 	return events
 }
 
-func (d *Detector) findLongWaits(now time.Time) (events []mixEvent) {
+// RecordCondition stores the events by which condition and the long waits differ from what has been reported. Calls must not
+// overlap.
+func (d *Detector) RecordCondition(now time.Time, condition Condition) error {
+	d.mutex.Lock()
+	previous := d.reported
+	d.reported = proto.CloneOf(previous)
+	events := append(d.compareCondition(now, condition), d.findLongWaits(now)...)
+	current := d.reported
+	d.mutex.Unlock()
+	if len(events) == 0 && proto.Equal(previous, current) {
+		return nil
+	}
+	return d.store.PutReportedCondition(current, events...)
+}
+
+func (d *Detector) findLongWaits(now time.Time) (events []*storepb.Event) {
+	d.reported.WaitingMixes = nil
 	for _, number := range slices.Sorted(maps.Keys(d.waiting)) {
 		waiting := d.waiting[number]
 		if waiting.since = cmp.Or(waiting.since, now); !waiting.isReported && now.Sub(waiting.since) >= minOutageDuration {
-			events, waiting.isReported = append(events, mixEvent{kindMixWaiting, waiting.record}), true
+			events, waiting.isReported = append(events, newMixEvent(kindMixWaiting, waiting.record)), true
 		}
-		d.waiting[number] = waiting
+		if d.waiting[number] = waiting; waiting.isReported {
+			d.reported.WaitingMixes = append(d.reported.WaitingMixes, number)
+		}
 	}
 	return events
 }
 
-func (d *Detector) describeMixEvent(event mixEvent, explanation string) string {
-	spec := event.record.GetMix().GetSpec()
+// DescribeMixEvent returns the message of an event that has a record. explanation describes that record.
+func (d *Detector) DescribeMixEvent(event *storepb.Event, explanation string) string {
+	record, spec := event.GetRecord(), event.GetRecord().GetMix().GetSpec()
 	style := apiv1.FormatLabel(spec.GetRequest().GetCohort()[spec.FindMember(d.studio)])
 	subject := fmt.Sprintf("Mix %d of %s", spec.GetNumber(), spec.GetRequester())
-	switch event.kind {
+	switch event.GetEvent().GetKind() {
 	case kindApprovalRequested:
 		return fmt.Sprintf("%s waits for your approval to use %s.", subject, style)
 	case kindApprovalExpired:
@@ -183,36 +208,46 @@ func (d *Detector) describeMixEvent(event mixEvent, explanation string) string {
 	case kindStyleDelivered:
 		return fmt.Sprintf("%s was sent %s, and its requester can draw in it.", subject, style)
 	case kindStudioDropped:
-		return fmt.Sprintf("%s no longer includes this studio: %s.", subject, d.getOwnMember(event.record).GetDropReason())
+		return fmt.Sprintf("%s no longer includes this studio: %s.", subject, d.getOwnMember(record).GetDropReason())
 	}
-	return fmt.Sprintf("Mix %q: %s", cmp.Or(event.record.GetName(), spec.GetRequest().GetId()), explanation)
+	return fmt.Sprintf(`Mix "%s": %s`, cmp.Or(record.GetName(), spec.GetRequest().GetId()), explanation)
 }
 
-func (d *Detector) compareCondition(now time.Time, condition Condition) (events []*apiv1.StudioEvent) {
+func (d *Detector) compareCondition(now time.Time, condition Condition) (events []*storepb.Event) {
 	addEvent := func(kind, message string) {
-		events = append(events, &apiv1.StudioEvent{Kind: kind, Message: strings.ToValidUTF8(message, "?")})
+		events = append(events, &storepb.Event{Event: &apiv1.StudioEvent{Kind: kind, Message: message}})
 	}
-	// The text of a lasting problem can change with each attempt, which is no new event.
-	if condition.Problem != "" && d.reported.Problem == "" {
-		addEvent(kindProblem, "The agent has a problem: "+condition.Problem+".")
-	} else if condition.Problem == "" && d.reported.Problem != "" {
+	d.startTime = cmp.Or(d.startTime, now)
+	switch problem := strings.ToValidUTF8(condition.Problem, "?"); {
+	case problem != "":
+		// The text of a lasting problem can change with each attempt, which is no new event.
+		if d.reported.Problem == "" || (d.isProblemInherited && problem != d.reported.Problem) {
+			addEvent(kindProblem, "The agent has a problem: "+problem+".")
+			d.reported.Problem = problem
+		}
+		d.isProblemInherited = false
+	case d.reported.Problem != "" && (!d.isProblemInherited || condition.IsReady || now.Sub(d.startTime) >= minOutageDuration):
 		addEvent(kindProblemResolved, "The agent's problem is resolved.")
+		d.reported.Problem, d.isProblemInherited = "", false
 	}
 	if condition.IsConnected || d.lastConnection.IsZero() {
 		d.lastConnection = now
 	}
-	isConnected := now.Sub(d.lastConnection) < minOutageDuration
-	if isConnected && !d.reported.IsConnected {
+	if condition.IsConnected && d.reported.IsDisconnected {
 		addEvent(kindConnected, "The agent is connected to the coordinator again.")
-	} else if !isConnected && d.reported.IsConnected {
+		d.reported.IsDisconnected = false
+	} else if now.Sub(d.lastConnection) >= minOutageDuration && !d.reported.IsDisconnected {
 		addEvent(kindDisconnected, "The agent is not connected to the coordinator. Finished mixes still draw.")
+		d.reported.IsDisconnected = true
 	}
-	d.reported.Problem, d.reported.IsConnected = condition.Problem, isConnected
 	for _, style := range slices.Sorted(maps.Keys(condition.Revisions)) {
 		if reported := d.reported.Revisions[style]; reported != 0 && reported != condition.Revisions[style] {
 			addEvent(kindStyleChanged, fmt.Sprintf("The pairs of %s have changed, so its finished mixes are outdated.",
 				apiv1.FormatLabel(&apiv1.Share{Studio: d.studio, Style: style})))
 		}
+	}
+	if d.reported.Revisions == nil {
+		d.reported.Revisions = map[string]uint64{}
 	}
 	maps.Copy(d.reported.Revisions, condition.Revisions)
 	return events

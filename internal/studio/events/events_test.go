@@ -1,20 +1,23 @@
 package events
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
@@ -28,8 +31,70 @@ func newRecord(state apiv1.MixState, member *apiv1.MemberStatus) *storepb.MixRec
 	}}
 }
 
-func detectKinds(detector *Detector, elapsed time.Duration, condition Condition) (kinds []string) {
-	for _, event := range detector.DetectEvents(time.Unix(0, 0).Add(elapsed), condition, func(*storepb.MixRecord) string { return "" }) {
+// testAgent holds the events of a studio on a file system that can lose its unsynced writes.
+type testAgent struct {
+	t                 *testing.T
+	studio, directory string
+	fileSystem        *vfs.MemFS
+	store             *store.Store
+	log               *Log
+	detector          *Detector
+	lastSequence      uint64
+}
+
+func openTestAgent(t *testing.T, studio, directory string) *testAgent {
+	agent := &testAgent{t: t, studio: studio, directory: directory, fileSystem: vfs.NewCrashableMem()}
+	agent.openComponents()
+	t.Cleanup(func() { require.NoError(t, agent.store.Close()) })
+	return agent
+}
+
+func (a *testAgent) openComponents() {
+	logger := slog.New(slog.DiscardHandler)
+	var err error
+	a.store, err = store.Open(a.fileSystem, filepath.Join(a.directory, "store"), a.studio, logger)
+	require.NoError(a.t, err)
+	a.log, err = Open(a.store, a.directory, logger)
+	require.NoError(a.t, err)
+	a.detector, err = OpenDetector(a.studio, a.store)
+	require.NoError(a.t, err)
+}
+
+func (a *testAgent) cutPower() {
+	a.fileSystem = a.fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(a.t, a.store.Close())
+	a.openComponents()
+}
+
+func (a *testAgent) changeMix(previous, current *storepb.MixRecord, isHistory bool) {
+	require.NoError(a.t, a.store.PutMix(current, a.detector.RecordMixChange(previous, current, isHistory)...))
+}
+
+func (a *testAgent) publishEvents() {
+	require.NoError(a.t, a.log.PublishEvents(func(event *storepb.Event) string { return a.detector.DescribeMixEvent(event, "Done.") }))
+}
+
+func (a *testAgent) appendProblems(count int, message string) {
+	for range count {
+		require.NoError(a.t, a.store.PutReportedCondition(nil, &storepb.Event{Event: &apiv1.StudioEvent{Kind: kindProblem, Message: message}}))
+	}
+	a.publishEvents()
+}
+
+// listNewEvents returns the visible events since its previous call.
+func (a *testAgent) listNewEvents() []*apiv1.StudioEvent {
+	ended, cancel := context.WithCancel(a.t.Context())
+	cancel()
+	response, err := a.log.ListEvents(ended, a.lastSequence)
+	require.NoError(a.t, err)
+	a.lastSequence = response.GetLastSequence()
+	return response.GetEvents()
+}
+
+func detectKinds(agent *testAgent, elapsed time.Duration, condition Condition) (kinds []string) {
+	require.NoError(agent.t, agent.detector.RecordCondition(time.Unix(0, 0).Add(elapsed), condition))
+	agent.publishEvents()
+	for _, event := range agent.listNewEvents() {
 		kinds = append(kinds, event.GetKind())
 	}
 	return kinds
@@ -59,47 +124,112 @@ func TestChangesOfAMixGiveEachEventOnce(t *testing.T) {
 		{"b", "", []*storepb.MixRecord{nil, cancelled}},
 		{"a", "", []*storepb.MixRecord{nil, cancelled}},
 	} {
-		detector := NewDetector(test.studio)
+		agent := openTestAgent(t, test.studio, t.TempDir())
 		for i, record := range test.records[1:] {
-			detector.RecordMixChange(test.records[i], record)
+			agent.changeMix(test.records[i], record, test.records[i] == nil)
 		}
-		require.Equal(t, test.expected, strings.Join(detectKinds(detector, 0, Condition{}), " "))
+		require.Equal(t, test.expected, strings.Join(detectKinds(agent, 0, Condition{}), " "))
 	}
 }
 
 func TestOnlyALongOutageIsAnEvent(t *testing.T) {
-	detector := NewDetector("a")
-	detector.RecordMixChange(nil, newRecord(apiv1.MixState_MIX_STATE_WAITING, &apiv1.MemberStatus{}))
-	require.Empty(t, detectKinds(detector, 0, Condition{Revisions: map[string]uint64{"": 1}}))
-	require.Equal(t, []string{kindProblem}, detectKinds(detector, minOutageDuration-1, Condition{Problem: "first attempt"}))
+	agent := openTestAgent(t, "a", t.TempDir())
+	agent.changeMix(nil, newRecord(apiv1.MixState_MIX_STATE_WAITING, &apiv1.MemberStatus{}), false)
+	require.Empty(t, detectKinds(agent, 0, Condition{Revisions: map[string]uint64{"": 1}}))
+	require.Equal(t, []string{kindProblem}, detectKinds(agent, minOutageDuration-1, Condition{Problem: "first attempt"}))
 	require.Equal(t, []string{kindDisconnected, kindMixWaiting},
-		detectKinds(detector, minOutageDuration, Condition{Problem: "second"}))
+		detectKinds(agent, minOutageDuration, Condition{Problem: "second"}))
 	require.Equal(t, []string{kindProblemResolved, kindConnected, kindStyleChanged},
-		detectKinds(detector, time.Hour, Condition{IsConnected: true, Revisions: map[string]uint64{"": 2}}))
+		detectKinds(agent, time.Hour, Condition{IsConnected: true, Revisions: map[string]uint64{"": 2}}))
 }
 
-func TestHookReceivesTheEventsThatARestartInterrupted(t *testing.T) {
-	if runtime.GOOS == "windows" {
-		t.Skip("the hook is a POSIX command")
-	}
-	t.Chdir(t.TempDir())
-	const command, message = `cat >> received; printf '%s\n' "$SKETCHMIX_EVENT_MESSAGE" >> received`, "$(echo expanded)"
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	log := Open(".", slog.New(slog.DiscardHandler))
-	log.AppendEvents([]*apiv1.StudioEvent{{Kind: "before_the_hook"}})
-	require.NoError(t, log.OpenHook(command).Run(ended))
-	log.AppendEvents([]*apiv1.StudioEvent{{Kind: kindProblem, Message: message}})
+func TestEventOfADurableChangeOutlastsAPowerLoss(t *testing.T) {
+	agent := openTestAgent(t, "a", t.TempDir())
+	complete := newRecord(apiv1.MixState_MIX_STATE_COMPLETE, &apiv1.MemberStatus{})
+	complete.Name = "\"نیم\u200cفاصله\" \\"
+	agent.changeMix(newRecord(apiv1.MixState_MIX_STATE_RUNNING, &apiv1.MemberStatus{}), complete, false)
+	require.NoError(t, agent.store.Sync())
+	agent.cutPower()
+	require.Empty(t, agent.listNewEvents(), "the event has no message yet")
+	agent.publishEvents()
+	agent.cutPower()
+	events := agent.listNewEvents()
+	require.Len(t, events, 1)
+	require.Equal(t, `Mix "`+complete.GetName()+`": Done.`, events[0].GetMessage())
+	require.Empty(t, detectKinds(agent, 0, Condition{}))
+}
 
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() { _ = Open(".", log.logger).OpenHook(command).Run(ctx) })
-	var received []byte
-	require.Eventually(t, func() bool {
-		received, _ = os.ReadFile(filepath.Join(".", "received"))
-		return strings.Count(string(received), "\n") >= 2
-	}, time.Minute, 10*time.Millisecond)
-	require.Regexp(t, `^\{"sequence":2,.*"kind":"problem".*\}\n\$\(echo expanded\)\n$`, string(received))
+func TestConditionIsComparedAcrossRestarts(t *testing.T) {
+	agent := openTestAgent(t, "a", t.TempDir())
+	agent.changeMix(nil, newRecord(apiv1.MixState_MIX_STATE_WAITING, &apiv1.MemberStatus{}), false)
+	failing := Condition{Problem: "no data", Revisions: map[string]uint64{"": 1}}
+	require.Equal(t, []string{kindProblem}, detectKinds(agent, 0, failing))
+	agent.cutPower()
+	require.Empty(t, detectKinds(agent, 0, Condition{}), "a starting agent has not found its problem yet")
+	require.Equal(t, []string{kindDisconnected, kindMixWaiting}, detectKinds(agent, time.Hour, failing))
+	agent.cutPower()
+	require.Empty(t, detectKinds(agent, 0, Condition{}))
+	healthy := Condition{IsConnected: true, IsReady: true, Revisions: map[string]uint64{"": 2}}
+	require.Equal(t, []string{kindProblemResolved, kindConnected, kindStyleChanged}, detectKinds(agent, time.Hour, healthy))
+}
+
+func TestFilesOfFormatVersion1AreImported(t *testing.T) {
+	encoded, err := proto.Marshal(&apiv1.ListEventsResponse{LastSequence: 5, Events: []*apiv1.StudioEvent{
+		{Sequence: 4, UnixMs: 1, Kind: kindProblem}, {Sequence: 5, UnixMs: 2, Kind: kindProblemResolved},
+	}})
+	require.NoError(t, err)
+	for name, test := range map[string]struct {
+		positionFile     []byte
+		expectedPosition uint64
+	}{"intact": {blobfile.Encode([]byte{4}), 4}, "emptied by a power loss": {[]byte{}, 0}, "absent": {nil, 5}} {
+		directory := t.TempDir()
+		require.NoError(t, blobfile.Write(filepath.Join(directory, "events-1"), encoded))
+		if test.positionFile != nil {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, "hook-position"), test.positionFile, 0o600))
+		}
+		agent := openTestAgent(t, "a", directory)
+		agent.cutPower()
+		hook, err := agent.log.OpenHook("true")
+		require.NoError(t, err)
+		require.Equal(t, test.expectedPosition, hook.lastSequence, name)
+		require.Equal(t, []string{kindProblem, kindProblemResolved, kindProblem}, detectKinds(agent, 0, Condition{Problem: "new"}))
+		require.Equal(t, uint64(6), agent.lastSequence)
+	}
+
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "events-1"), encoded, 0o600)) // It lacks its checksum.
+	agent := openTestAgent(t, "a", directory)
+	agent.appendProblems(1, "")
+	require.Greater(t, agent.listNewEvents()[0].GetSequence(), uint64(5))
+}
+
+func TestDamagedBitCostsAtMostItsEvent(t *testing.T) {
+	for _, damagedMessage := range []string{"event-1", "event-3"} {
+		agent := openTestAgent(t, "a", t.TempDir())
+		for _, message := range []string{"event-1", "event-2", "event-3"} {
+			agent.appendProblems(1, message)
+		}
+		agent.fileSystem = agent.fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, agent.store.Close())
+		require.Equal(t, 1, damageText(t, agent.fileSystem, filepath.Join(agent.directory, "store"), damagedMessage))
+		agent.openComponents()
+		agent.appendProblems(1, "event-4")
+		require.Len(t, agent.listNewEvents(), 3)
+		require.Equal(t, uint64(4), agent.lastSequence)
+	}
+}
+
+// damageText flips one bit of text in each file of directory that has it, and returns their count.
+func damageText(t *testing.T, fileSystem *vfs.MemFS, directory, text string) (fileCount int) {
+	names, err := fileSystem.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		contents, err := fileSystem.UnsafeGetFileDataBuffer(filepath.Join(directory, name))
+		require.NoError(t, err)
+		if index := bytes.Index(contents, []byte(text)); index >= 0 {
+			contents[index] ^= 1
+			fileCount++
+		}
+	}
+	return fileCount
 }

@@ -3,20 +3,15 @@ package events
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"runtime"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/clock"
-	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 // hookTimeout allows for a slow mail server, and keeps a hook that hangs from delaying later events for long.
@@ -50,43 +45,47 @@ type Hook struct {
 	lastSequence uint64
 }
 
-// OpenHook returns a hook that continues where the previous one stopped, or else begins with the next event.
-func (l *Log) OpenHook(command string) *Hook {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	hook := &Hook{log: l, command: command, lastSequence: l.contents.GetLastSequence()}
-	if encoded, err := blobfile.Read(hook.getPositionPath()); err == nil {
-		hook.lastSequence, _ = binary.Uvarint(encoded)
+// OpenHook returns a hook that continues where the previous one stopped. If the agent last ran with an empty command, it begins
+// with the next event.
+func (l *Log) OpenHook(command string) (*Hook, error) {
+	state, err := l.store.GetHookState()
+	if err != nil {
+		return nil, err
 	}
-	return hook
+	position := state.GetPosition()
+	if state.GetIsDisabled() {
+		position, _ = l.getLastSequence()
+	}
+	hook := &Hook{log: l, command: command}
+	return hook, hook.storePosition(position)
 }
 
-func (h *Hook) getPositionPath() string { return filepath.Join(h.log.directory, "hook-position") }
-
-// Run delivers events until ctx ends. With an empty command, it only forgets the position.
+// Run delivers events until ctx ends or the store fails. With an empty command, it returns at once.
 func (h *Hook) Run(ctx context.Context) error {
-	if h.command == "" {
-		if err := os.Remove(h.getPositionPath()); !errors.Is(err, fs.ErrNotExist) {
-			return err
+	for h.command != "" && ctx.Err() == nil {
+		response, err := h.log.ListEvents(ctx, h.lastSequence)
+		if err != nil {
+			return fmt.Errorf("read the events for --hook: %w", err)
 		}
-		return nil
-	}
-	for h.storePosition(h.lastSequence); ctx.Err() == nil; {
-		for _, event := range h.log.ListEvents(ctx, h.lastSequence).GetEvents() {
+		for _, event := range response.GetEvents() {
 			if h.deliverEvent(ctx, event); ctx.Err() != nil {
 				break
 			}
-			h.storePosition(event.GetSequence())
+			if err := h.storePosition(event.GetSequence()); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (h *Hook) storePosition(sequence uint64) {
+func (h *Hook) storePosition(sequence uint64) error {
 	h.lastSequence = sequence
-	if err := blobfile.WriteUnsynced(h.getPositionPath(), binary.AppendUvarint(nil, sequence)); err != nil {
-		h.log.logger.Warn("cannot store the position of --hook", "error", err)
+	state := &storepb.HookState{IsDisabled: h.command == "", Position: sequence}
+	if err := errors.Join(h.log.store.PutHookState(state), h.log.store.Sync()); err != nil {
+		return fmt.Errorf("store the position of --hook: %w", err)
 	}
+	return nil
 }
 
 func (h *Hook) deliverEvent(ctx context.Context, event *apiv1.StudioEvent) {
@@ -105,10 +104,7 @@ func (h *Hook) deliverEvent(ctx context.Context, event *apiv1.StudioEvent) {
 func (h *Hook) runCommand(ctx context.Context, event *apiv1.StudioEvent) error {
 	ctx, cancel := context.WithTimeout(ctx, hookTimeout)
 	defer cancel()
-	process := exec.CommandContext(ctx, "/bin/sh", "-c", h.command)
-	if runtime.GOOS == "windows" {
-		process = exec.CommandContext(ctx, "powershell", "-NoProfile", "-Command", h.command)
-	}
+	process := newShellProcess(ctx, h.command)
 	process.Stdin, process.Stderr, process.WaitDelay = bytes.NewReader(EncodeJSON(event)), os.Stderr, time.Second
 	process.Env = append(os.Environ(), "SKETCHMIX_EVENT_KIND="+event.GetKind(), "SKETCHMIX_EVENT_MESSAGE="+event.GetMessage(),
 		fmt.Sprint("SKETCHMIX_EVENT_MIX=", event.GetMix()))

@@ -4,87 +4,115 @@ package events
 import (
 	"context"
 	"errors"
-	"io/fs"
+	"fmt"
 	"log/slog"
-	"path/filepath"
-	"slices"
+	"strings"
 	"sync"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
-	"github.com/sketchmix/sketchmix/internal/studio/blobfile"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-// maxEventCount is the number of events that are kept. It covers ten peaks of the busiest studio, in a file of 150 KB.
+// maxEventCount is the number of events that are kept besides those that the hook has not received. It covers ten peaks of the
+// busiest studio.
 const maxEventCount = 1000
 
-// Log is safe for concurrent use. An event is visible only once it is durable.
+// Log publishes the events in the store. It is safe for concurrent use. An event is visible only once it is durable.
 type Log struct {
-	directory string
-	logger    *slog.Logger
+	store  *store.Store
+	logger *slog.Logger
 
 	mutex sync.Mutex
-	// contents is immutable, and is also the format of the file. appended is closed when it is replaced.
-	contents *apiv1.ListEventsResponse
-	appended chan struct{}
+	// lastSequence is that of the newest visible event. appended is closed when it rises.
+	lastSequence uint64
+	appended     chan struct{}
 }
 
-// Open reads the events in directory. A damaged file costs its events.
-func Open(directory string, logger *slog.Logger) *Log {
-	log := &Log{directory: directory, logger: logger, contents: &apiv1.ListEventsResponse{}, appended: make(chan struct{})}
-	encoded, err := blobfile.Read(log.getPath())
+// Open returns the log of records, after it has moved the files of format version 1 in stateDirectory there.
+func Open(records *store.Store, stateDirectory string, logger *slog.Logger) (*Log, error) {
+	log := &Log{store: records, logger: logger, appended: make(chan struct{})}
+	err := log.importVersion1(stateDirectory)
 	if err == nil {
-		err = proto.Unmarshal(encoded, log.contents)
+		log.lastSequence, err = records.GetEventSequence()
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		logger.Warn("cannot read the earlier events", "error", err)
+	if err == nil {
+		err = records.VisitEvents(0, log.lastSequence, func(stored *storepb.Event) error {
+			if stored.GetRecord() == nil {
+				return nil
+			}
+			log.lastSequence = stored.GetEvent().GetSequence() - 1
+			return store.ErrStop
+		})
 	}
-	return log
+	if err := errors.Join(err, records.Sync()); err != nil {
+		return nil, fmt.Errorf("open the events: %w", err)
+	}
+	return log, nil
 }
 
-func (l *Log) getPath() string { return filepath.Join(l.directory, "events-1") }
+func (l *Log) getLastSequence() (lastSequence uint64, appended chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastSequence, l.appended
+}
 
-// AppendEvents numbers, logs and stores events. If they cannot be stored, they last until the agent stops.
-func (l *Log) AppendEvents(events []*apiv1.StudioEvent) {
-	if len(events) == 0 {
-		return
+// PublishEvents makes the stored events durable and visible, and logs them. describeEvent returns the message of an event that
+// has a record. Calls must not overlap.
+func (l *Log) PublishEvents(describeEvent func(*storepb.Event) string) error {
+	publishedSequence, _ := l.getLastSequence()
+	storedSequence, err := l.store.GetEventSequence()
+	if err != nil || storedSequence == publishedSequence {
+		return err
+	}
+	if storedSequence < publishedSequence { // Damage has cost the newest events and the counter.
+		return l.store.RaiseEventSequence(publishedSequence)
+	}
+	err = l.store.VisitEvents(publishedSequence, storedSequence, func(stored *storepb.Event) (err error) {
+		if stored.GetRecord() != nil {
+			stored.Event.Message, stored.Record = strings.ToValidUTF8(describeEvent(stored), "?"), nil
+			err = l.store.PutEvent(stored)
+		}
+		l.logger.Info("event", "kind", stored.GetEvent().GetKind(), "message", stored.GetEvent().GetMessage())
+		return err
+	})
+	if err := errors.Join(err, l.pruneEvents(storedSequence), l.store.Sync()); err != nil {
+		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	sequence := l.contents.GetLastSequence()
-	for _, event := range events {
-		sequence++
-		event.Sequence, event.UnixMs = sequence, time.Now().UnixMilli()
-		l.logger.Info("event", "kind", event.GetKind(), "message", event.GetMessage())
-	}
-	events = slices.Concat(l.contents.GetEvents(), events)
-	l.contents = &apiv1.ListEventsResponse{Events: events[max(0, len(events)-maxEventCount):], LastSequence: sequence}
-	encoded, err := proto.Marshal(l.contents)
-	if err == nil {
-		err = blobfile.Write(l.getPath(), encoded)
-	}
-	if err != nil {
-		l.logger.Warn("cannot store the events", "error", err)
-	}
 	close(l.appended)
-	l.appended = make(chan struct{})
+	l.lastSequence, l.appended = storedSequence, make(chan struct{})
+	return nil
+}
+
+func (l *Log) pruneEvents(lastSequence uint64) error {
+	hook, err := l.store.GetHookState()
+	if err != nil || lastSequence <= maxEventCount {
+		return err
+	}
+	if hook.GetIsDisabled() {
+		return l.store.PruneEvents(lastSequence - maxEventCount)
+	}
+	return l.store.PruneEvents(min(hook.GetPosition(), lastSequence-maxEventCount))
 }
 
 // ListEvents returns the events after a sequence number. If there is none, it waits for one until ctx ends. A sequence number
 // beyond the last is from before the loss of the state directory, and selects all events.
-func (l *Log) ListEvents(ctx context.Context, afterSequence uint64) *apiv1.ListEventsResponse {
+func (l *Log) ListEvents(ctx context.Context, afterSequence uint64) (*apiv1.ListEventsResponse, error) {
 	for {
-		l.mutex.Lock()
-		events, lastSequence, appended := l.contents.GetEvents(), l.contents.GetLastSequence(), l.appended
-		l.mutex.Unlock()
-		if afterSequence <= lastSequence {
-			events = events[len(events)-int(min(lastSequence-afterSequence, uint64(len(events)))):]
+		lastSequence, appended := l.getLastSequence()
+		if afterSequence > lastSequence {
+			afterSequence = 0
 		}
-		if len(events) > 0 || lifecycle.WaitForTrigger(ctx, appended) != nil {
-			return &apiv1.ListEventsResponse{Events: slices.Clone(events), LastSequence: lastSequence}
+		response := &apiv1.ListEventsResponse{LastSequence: lastSequence}
+		err := l.store.VisitEvents(afterSequence, lastSequence, func(stored *storepb.Event) error {
+			response.Events = append(response.Events, stored.GetEvent())
+			return nil
+		})
+		if err != nil || len(response.GetEvents()) > 0 || lifecycle.WaitForTrigger(ctx, appended) != nil {
+			return response, err
 		}
 	}
 }

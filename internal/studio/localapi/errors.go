@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -77,6 +78,13 @@ func writeError(writer http.ResponseWriter, request *http.Request, err error) {
 // coordinatorTimeout bounds a coordinator call that a user waits for. It covers an election and a reconnection.
 const coordinatorTimeout = 30 * time.Second
 
+// isUnanswered tells the errors of a coordinator call from those of the local work around it, such as a failed write.
+func isUnanswered(err error) bool {
+	_, isConnectError := errors.AsType[*connect.Error](err)
+	return isConnectError || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) ||
+		errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrWrongAuthority)
+}
+
 // callCoordinator returns an error with timeoutCode if call gets no answer.
 func callCoordinator[T any](
 	ctx context.Context, timeoutCode apiv1.AgentErrorCode, call func(context.Context) (T, error),
@@ -89,6 +97,8 @@ func callCoordinator[T any](
 		// The error holds an unauthenticated status, which on the local API would refer to the caller's token.
 		err = connect.NewError(connect.CodeFailedPrecondition, errors.New(err.Error()))
 	case err == nil || apiv1.FindRefusal(err) != nil:
+	case !isUnanswered(err):
+		err = connect.NewError(connect.CodeInternal, fmt.Errorf("the studio's agent failed: %w", err))
 	case timeoutCode == codeOutcomeUnknown:
 		err = apiv1.NewAgentError(timeoutCode, "the coordinator did not answer, so the request may or may not have taken effect (%v)",
 			err)

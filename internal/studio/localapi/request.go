@@ -80,15 +80,19 @@ func (s *Server) limitModel(ctx context.Context, id string, plan *apiv1.MixPlan)
 	return name, nil
 }
 
-// selectModel also checks that each of the studio's styles among weights can train the model.
+// selectModel also checks that each of the studio's styles among weights can train the model. Without a name, it returns the
+// smallest of their default models.
 func (s *Server) selectModel(ctx context.Context, name string, weights []*apiv1.StudioWeight) (string, error) {
+	isDefault := name == ""
 	for _, entry := range weights {
 		if entry.GetStudio() == s.studio && (name == "" || s.compute.GetImageSize(name) != 0) {
 			suitable, err := s.compute.Styles.SelectModel(ctx, entry.GetStyle())
 			if err != nil {
 				return "", apiv1.NewAgentError(codeDataUnusable, "%s cannot train: %v", apiv1.FormatLabel(entry), err)
 			}
-			name = cmp.Or(name, suitable)
+			if name == "" || (isDefault && s.compute.GetImageSize(suitable) < s.compute.GetImageSize(name)) {
+				name = suitable
+			}
 		}
 	}
 	if _, err := s.compute.FindLayout(name); err != nil {

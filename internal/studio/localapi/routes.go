@@ -56,7 +56,7 @@ func (s *Server) Serve() {
 		BaseContext: func(net.Listener) context.Context { return group.GetContext() },
 	}
 	s.config.Logger.Info("the local API and the designer's page are listening", "url", s.GetURL(), "lan_urls", s.endpoints.lanURLs)
-	group.StartLoop(s.events.OpenHook(s.config.HookCommand).Run)
+	group.StartLoop(s.hook.Run)
 	group.StartLoop(s.runEventLoop)
 	for _, listener := range s.endpoints.listeners {
 		group.StartLoop(func(context.Context) error { return server.Serve(listener) })

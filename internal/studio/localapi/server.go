@@ -12,7 +12,6 @@ import (
 	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/lru"
-	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
@@ -47,6 +46,7 @@ type Config struct {
 	Compute    *compute.Engine
 	Consent    *consent.Registry
 	Mixes      *mixes.Runner
+	Events     *events.Log
 	// Detector must receive the changes of Mixes.
 	Detector *events.Detector
 	Logger   *slog.Logger
@@ -64,6 +64,7 @@ type Server struct {
 	accounts   *account.Registry
 	workspaces *workspace.Store
 	events     *events.Log
+	hook       *events.Hook
 	calls      callRegistry
 	endpoints  endpoints
 	catalog    partnerCatalog
@@ -84,7 +85,7 @@ func Listen(config Config) (_ *Server, err error) {
 	server := &Server{
 		config: config, studio: config.Studio, store: config.Store, client: config.Client,
 		compute: config.Compute, consent: config.Consent, mixes: config.Mixes,
-		events:     events.Open(pki.GetStateDirectory(config.Home), config.Logger),
+		events:     config.Events,
 		generators: lru.NewCache[generatorKey, *drawing.Generator](maxCachedGeneratorCount),
 		photos:     lru.NewCache[drawing.PhotoKey, *dataset.Photo](photoCacheBytes),
 		groups:     lru.NewCache[uint64, []styleGroup](maxCachedRevisionCount),
@@ -93,6 +94,9 @@ func Listen(config Config) (_ *Server, err error) {
 		bodyBudget: semaphore.NewWeighted(maxDrawRequestBytes), generatorSlots: semaphore.NewWeighted(generatorSlotCount),
 	}
 	if server.accounts, err = account.Open(config.Home); err != nil {
+		return nil, err
+	}
+	if server.hook, err = config.Events.OpenHook(config.HookCommand); err != nil {
 		return nil, err
 	}
 	quotaBytes := cmp.Or(config.WorkspaceQuotaBytes, workspace.DefaultQuotaBytes)

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// eventInterval separates the searches for events. The events of one search share one write.
+	// eventInterval separates the searches for events. The events of one search share one fsync.
 	eventInterval = 250 * time.Millisecond
 	// maxEventWait is below the idle timeout of common proxies and firewalls.
 	maxEventWait = time.Minute
@@ -27,29 +27,42 @@ func (s *agentService) ListEvents(
 ) (*connect.Response[apiv1.ListEventsResponse], error) {
 	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(request.Msg.GetWaitMs())*time.Millisecond, maxEventWait))
 	defer cancel()
-	response := s.events.ListEvents(ctx, request.Msg.GetAfterSequence())
+	response, err := s.events.ListEvents(ctx, request.Msg.GetAfterSequence())
+	if err != nil {
+		return nil, err
+	}
 	caller, err := s.accounts.Authenticate(getBearerToken(request.Header())) // The account may have been removed meanwhile.
 	response.Events = slices.DeleteFunc(response.Events, func(event *apiv1.StudioEvent) bool {
-		return !caller.IsOwner && event.GetMix() != 0 && (event.GetRequester() != s.studio || event.GetDesigner() != caller.Name)
+		if caller.IsOwner || event.GetMix() == 0 {
+			return false
+		}
+		record, readErr := s.store.GetMix(event.GetMix())
+		err = cmp.Or(err, readErr)
+		return record == nil || !s.hasRequested(caller, record)
 	})
 	return buildResponse(response, err)
 }
 
-// runEventLoop stores the detector's events until ctx ends.
+// runEventLoop stores the events of the agent's condition, and publishes all events, until ctx ends.
 func (s *Server) runEventLoop(ctx context.Context) error {
-	explainMix := func(record *storepb.MixRecord) string { return s.buildView(account.Account{}, record).GetExplanation() }
+	describeEvent := func(event *storepb.Event) string {
+		return s.config.Detector.DescribeMixEvent(event, s.buildView(account.Account{}, event.GetRecord()).GetExplanation())
+	}
 	for isRunning := true; isRunning; {
 		isRunning = clock.Sleep(ctx, eventInterval) == nil
 		session := s.mixes.GetSessionStatus()
 		condition := events.Condition{
 			Problem: cmp.Or(session.Problem, s.compute.FindProblem()), IsConnected: session.IsConnected, Revisions: map[string]uint64{},
+			IsReady: s.compute.IsReady() && session.HasSynchronized,
 		}
 		for _, style := range s.listStyleNames() {
 			if revision := s.compute.Styles.GetRevision(style); revision != 0 {
 				condition.Revisions[style] = revision
 			}
 		}
-		s.events.AppendEvents(s.config.Detector.DetectEvents(time.Now(), condition, explainMix))
+		if err := cmp.Or(s.config.Detector.RecordCondition(time.Now(), condition), s.events.PublishEvents(describeEvent)); err != nil {
+			return s.config.Group.CheckStoreError(err)
+		}
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -60,7 +61,9 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	r.ownStyles.unansweredRequests.Store(request.Mix, nil)
 	mix, err := r.client.CreateMix(ctx, request.Mix)
 	if err == nil {
-		err = r.RecordResponse(mix)
+		if err = r.RecordResponse(mix); err != nil {
+			err = fmt.Errorf("mix %d was created, but this agent cannot record it: %w", mix.GetSpec().GetNumber(), err)
+		}
 	}
 	if err == nil || apiv1.FindRefusal(err) != nil {
 		r.ownStyles.unansweredRequests.Delete(request.Mix)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -107,7 +108,7 @@ func (r *Runner) createGenerator(ctx context.Context, kind scheduler.Kind, input
 		return err
 	}
 	if err := r.store.PutGenerator(inputs.record, generator); err != nil {
-		return err
+		return r.group.CheckStoreError(fmt.Errorf("write the generator of mix %d: %w", number, err))
 	}
 	r.storeWarmStarts(number, result.Output.GetGenerator(), generator.GetInfo())
 	return r.publishGenerator(number, generator.GetInfo(), result.Sources)

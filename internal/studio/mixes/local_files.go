@@ -78,16 +78,19 @@ func (r *Runner) reconcileLocalMixes() error {
 
 func (r *Runner) restoreLocalMix(saved *storepb.MixRecord) error {
 	record, err := r.store.GetMix(saved.GetMix().GetSpec().GetNumber())
+	var events []*storepb.Event
 	switch {
 	case err != nil:
 		return err
 	case record == nil:
 		record = saved
 	case isSameMix(record.GetMix().GetSpec(), saved.GetMix().GetSpec()) && !record.GetMix().GetStatus().GetState().IsFinal():
+		previous := proto.CloneOf(record)
 		record.Mix = saved.GetMix()
+		events = r.config.OnChange(previous, record, false)
 	default:
 		return nil
 	}
 	r.deletions.markIfDeleted(record)
-	return r.store.PutMix(record)
+	return r.store.PutMix(record, events...)
 }

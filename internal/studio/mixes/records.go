@@ -162,14 +162,24 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
 	if r.isRequester(spec) {
 		r.deletions.markIfDeleted(record)
 	}
-	err = r.store.PutMix(record)
+	err = r.putRecord(previous, record)
 	if previous == nil || status.GetState().IsFinal() || status.GetVersion() > previous.GetMix().GetStatus().GetVersion() {
 		r.progressWriteCount = r.store.GetWriteCount()
 	}
-	if r.config.OnChange != nil {
-		r.config.OnChange(previous, record)
-	}
 	return err
+}
+
+// putRecord stores record together with the events of its change.
+func (r *Runner) putRecord(previous, record *storepb.MixRecord) error {
+	isHistory := false
+	if previous == nil {
+		hasCopiedHistory, err := r.store.HasCopiedHistory()
+		if err != nil {
+			return err
+		}
+		isHistory = !hasCopiedHistory
+	}
+	return r.store.PutMix(record, r.config.OnChange(previous, record, isHistory)...)
 }
 
 // UpdateRecord applies update to a copy of an existing record, and saves it unless update fails.

@@ -32,8 +32,9 @@ type Config struct {
 	ConflictCheckInterval time.Duration
 	// NewCodec is the function NewCodec, except in a load test.
 	NewCodec func(plan *model.Layout) Codec
-	// OnChange, if set, receives each change of a record. previous is nil for a new mix. It must not block or call the runner.
-	OnChange func(previous, current *storepb.MixRecord)
+	// OnChange receives each change of a record, and returns the events to store with it. previous is nil for a new record, which
+	// isHistory marks as possibly one that a lost state directory held. OnChange must not block or call the runner.
+	OnChange func(previous, current *storepb.MixRecord, isHistory bool) []*storepb.Event
 
 	Group    *lifecycle.Group
 	Store    *store.Store

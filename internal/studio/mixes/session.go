@@ -143,5 +143,8 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 		cursor = page[len(page)-1].GetSpec().GetNumber()
 		err = r.store.PutListCursor(cursor)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.store.MarkHistoryCopied()
 }

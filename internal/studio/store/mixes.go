@@ -28,11 +28,11 @@ func (s *Store) getStudio() string {
 	return studio
 }
 
-// PutMix stores record. If the mix has ended, its live state is deleted, and if record marks it as deleted, so are its
-// generator and its warm starts.
-func (s *Store) PutMix(record *storepb.MixRecord) error {
+// PutMix atomically stores record and appends events. If the mix has ended, its live state is deleted, and if record marks it as
+// deleted, so are its generator and its warm starts.
+func (s *Store) PutMix(record *storepb.MixRecord, events ...*storepb.Event) error {
 	mix := record.GetMix().GetSpec().GetNumber()
-	err := s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error {
+	err := s.commitWithEvents(events, func(batch *pebble.Batch) error {
 		if err := s.setMix(s.database, batch, record); err != nil || !record.GetMix().GetStatus().GetState().IsFinal() {
 			return err
 		}

@@ -81,7 +81,7 @@ func (s *Store) openIntactDatabase() (*pebble.DB, error) {
 	default:
 		err = visitRawRange(database, keyRange{}, func(_, _ []byte) error { return nil })
 		if err == nil && version < FormatVersion {
-			err = s.writeHeader(database) // Version 3 only adds fields to the records of version 2.
+			err = s.writeHeader(database) // Version 3 only adds keys and fields to version 2.
 		}
 	}
 	if err == nil {

@@ -3,7 +3,7 @@
 // Writes of records reach the log in call order and are durable after the next Sync. Concurrent Sync calls share one fsync.
 // So a crash loses a suffix of the unsynced writes, and never an earlier write without the later ones.
 //
-// Damage costs at most the damaged generator, mix record or ledger entry, and what can be downloaded or computed again.
+// Damage costs at most the damaged generator, mix record, ledger entry or event, and what can be downloaded or computed again.
 // The store rebuilds a damaged database by itself (rebuild.go).
 //
 // Keys begin with one byte. Numbers are big-endian, so that keys sort by them. All values but those of f and s are in an
@@ -20,6 +20,8 @@
 //	d mix            storepb.Delta, while the mix is live
 //	t mix            storepb.TrainingState, while the mix is live
 //	e time sequence  apiv1.LedgerEntry
+//	a sequence       storepb.Event
+//	x name           the state from which the events continue (events.go)
 package store
 
 import (
@@ -54,6 +56,9 @@ const (
 	prefixDelta     = 'd'
 	prefixTraining  = 't'
 	prefixLedger    = 'e'
+
+	prefixEvent      = 'a'
+	prefixEventState = 'x'
 )
 
 // Store is safe for concurrent use. A getter returns nil for a record that does not exist.
@@ -69,6 +74,9 @@ type Store struct {
 	sequence atomic.Uint64
 	// hasNumberedLocalMix is set by the first FindNextLocalMix.
 	hasNumberedLocalMix atomic.Bool
+
+	// eventMutex makes events reach the log in the order of their sequence numbers. It is taken before mutex.
+	eventMutex sync.Mutex
 
 	// mutex guards database. Each use of the database holds a read lock, and its replacement the write lock.
 	mutex    sync.RWMutex
@@ -178,11 +186,7 @@ func getMessage[T any, P messagePointer[T]](store *Store, key []byte) (P, error)
 }
 
 func (s *Store) putMessage(key []byte, message proto.Message) error {
-	value, err := proto.Marshal(message)
-	if err != nil {
-		return err
-	}
-	return s.putValue(key, value)
+	return s.commitBatch(pebble.NoSync, func(batch *pebble.Batch) error { return s.setMessage(batch, key, message) })
 }
 
 func visitMessages[T any, P messagePointer[T]](store *Store, keys keyRange, visit func(P) error) error {

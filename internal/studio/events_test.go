@@ -1,0 +1,91 @@
+package studio
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+)
+
+func (s *testStudio) waitForHistory() {
+	coordinatortest.WaitUntil(s.t, "the coordinator's list is copied", func() bool {
+		hasCopiedHistory, err := s.agent.store.HasCopiedHistory()
+		return err == nil && hasCopiedHistory
+	})
+}
+
+func TestMixThatEndedWhileTheAgentWasStoppedIsAnEventButHistoryIsNot(t *testing.T) {
+	_, studios := enrollStudios(t, 3)
+	requester, absent := studios[0], studios[1]
+	startAgents(studios...)
+	absent.waitForHistory()
+	absent.stopAgent()
+	requester.createMix("coats", "b", "c")
+	callAgent(requester, requester.api.FinishMix, &apiv1.FinishMixRequest{Mix: "coats", WithoutStudios: []string{"b"}})
+	requester.requireFinalState("coats", apiv1.MixState_MIX_STATE_PARTIAL)
+	startAgents(absent)
+	absent.waitForEvent("studio_dropped")
+
+	absent.restartWithout()
+	absent.waitForHistory()
+	sequence, err := absent.agent.store.GetEventSequence()
+	require.NoError(t, err)
+	require.Zero(t, sequence)
+}
+
+func TestAddedAccountDoesNotReadItsPredecessorsEvents(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	host, account := studios[0], &apiv1.Account{Name: "maria"}
+	startAgents(studios...)
+	listEvents := func(token string) string {
+		statusCode, body := host.postWithToken(host.ctx, apiv1connect.AgentServiceListEventsProcedure, token, strings.NewReader("{}"))
+		require.Equal(t, http.StatusOK, statusCode)
+		return string(body)
+	}
+	token := callAgent(host, host.api.AddAccount, account).GetToken()
+	callAgent(host, agentclient.New(host.agent.GetURL(), token).CreateMix, newCreateRequest("coats", "b"))
+	host.waitForEvent("mix_complete")
+	require.Contains(t, listEvents(token), "mix_complete")
+	callAgent(host, host.api.RemoveAccount, account)
+	require.NotContains(t, listEvents(callAgent(host, host.api.AddAccount, account).GetToken()), "mix_complete")
+}
+
+func TestAgentExitsIfItCannotStoreAGenerator(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(studios[1])
+	blocker := requester.blockGenerators()
+	agent, err := New(requester.config)
+	require.NoError(t, err)
+	api, err := agentclient.Open(requester.config.Home)
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() { result <- agent.Run(requester.ctx) }()
+	callAgent(requester, api.CreateMix, newCreateRequest("coats", "b"))
+	blocker.waitUntilReached(t)
+	directory := store.GetGeneratorDirectory(store.GetDirectory(requester.config.Home))
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.WriteFile(directory, nil, 0o600))
+	close(blocker.opened)
+	require.ErrorContains(t, <-result, "write the generator of mix 1")
+}
+
+func TestFailedWriteOfARequestIsNotBlamedOnTheCoordinator(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	request := newCreateRequest("coats", "b")
+	request.Weights = append(request.Weights, &apiv1.StudioWeight{Studio: "a", Style: "ben"})
+	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(requester.config.Home)+"/own-styles.json/occupied", 0o700))
+	_, err := requester.api.CreateMix(requester.ctx, connect.NewRequest(request))
+	require.Equal(t, connect.CodeInternal, connect.CodeOf(err), err)
+	require.NotContains(t, err.Error(), "did not answer")
+}
