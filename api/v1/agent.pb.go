@@ -676,7 +676,8 @@ func (x *ListUsesResponse) GetHolders() []*StyleHolder {
 type StyleHolder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
-	Style  string                 `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
+	// A style that now has pairs from which the studio has received something. Deleted pairs count for the style that was mixed.
+	Style string `protobuf:"bytes,2,opt,name=style,proto3" json:"style,omitempty"`
 	// The most that it received in any mix.
 	Disclosure Disclosure `protobuf:"varint,3,opt,name=disclosure,proto3,enum=sketchmix.v1.Disclosure" json:"disclosure,omitempty"`
 	// The mixes in which it received that much.

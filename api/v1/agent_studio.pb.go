@@ -397,8 +397,8 @@ func (x *DefineStyleRequest) GetSubdirectories() []string {
 type RemoveStyleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Its pairs return to the style in whose directories they are. Without this, the request is refused while any style is
-	// shared more widely than the removed one.
+	// Its pairs return to the definition from which they were taken, or else to the style in whose directories they are. Without
+	// this, the request is refused while any style is shared more widely than the removed one.
 	AllowsWiderSharing bool `protobuf:"varint,2,opt,name=allows_wider_sharing,json=allowsWiderSharing,proto3" json:"allows_wider_sharing,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
