@@ -515,8 +515,10 @@ type LocalMix struct {
 	IsDeleted bool `protobuf:"varint,18,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// The agent cannot tell all the pairs that shaped its uploads, as after a restore. ListUses then lists the mix for any pair.
 	HasUnknownPairs bool `protobuf:"varint,19,opt,name=has_unknown_pairs,json=hasUnknownPairs,proto3" json:"has_unknown_pairs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The styles that the intermediate generator draws, as STUDIO or STUDIO/NAME. It lacks those that have not arrived.
+	PreviewLabels []string `protobuf:"bytes,20,rep,name=preview_labels,json=previewLabels,proto3" json:"preview_labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocalMix) Reset() {
@@ -680,6 +682,13 @@ func (x *LocalMix) GetHasUnknownPairs() bool {
 		return x.HasUnknownPairs
 	}
 	return false
+}
+
+func (x *LocalMix) GetPreviewLabels() []string {
+	if x != nil {
+		return x.PreviewLabels
+	}
+	return nil
 }
 
 // MixStyle is one style of a mix.
@@ -1753,7 +1762,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\fStudioWeight\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05style\x18\x03 \x01(\tR\x05style\"\xea\x05\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\x91\x06\n" +
 	"\bLocalMix\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -1779,7 +1788,8 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x06timing\x18\x11 \x01(\tR\x06timing\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x12 \x01(\bR\tisDeleted\x12*\n" +
-	"\x11has_unknown_pairs\x18\x13 \x01(\bR\x0fhasUnknownPairsB\t\n" +
+	"\x11has_unknown_pairs\x18\x13 \x01(\bR\x0fhasUnknownPairs\x12%\n" +
+	"\x0epreview_labels\x18\x14 \x03(\tR\rpreviewLabelsB\t\n" +
 	"\a_eta_ms\"\x8d\x01\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,6 +22,8 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	require.NoError(t, err)
 	cluster := coordinatortest.StartCluster(t, 3, definition)
 	cluster.EnrollStudio("lagos")
+	_, err = cluster.Admin.Invite(t.Context(), "seoul", time.Hour)
+	require.NoError(t, err)
 	_, err = cluster.EnrollStudio("paris").NewClient(t).CreateMix(coordinatortest.NewContext(t), &apiv1.MixRequest{
 		Id: "coats", Model: definition.GetManifest().GetName(), Designer: browsertest.Markup,
 		Cohort: []*apiv1.Share{{Studio: "paris", WeightPpm: 500_000}, {Studio: "lagos", WeightPpm: 500_000}},
@@ -55,6 +58,7 @@ func TestDashboardNamesWhoBlocksAMix(t *testing.T) {
 	page.WaitForText("#mixes tr", "coats by "+browsertest.Markup)
 	page.WaitForText("#mixes tr", "lagos (offline)")
 	page.WaitForText("#studios tr", "lagosoffline1 mix: #1")
+	page.WaitForText("#studio-count", "of 2 online")
 	page.WaitForCount("img", "", 0)
 	page.WaitForText("main > :first-child li", "lagos (offline)")
 	page.CheckLayout("dashboard")

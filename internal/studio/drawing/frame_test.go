@@ -142,11 +142,14 @@ func TestSVGHasThePhotosSizeAndFewVertices(t *testing.T) {
 		Height int `xml:"height,attr"`
 		Paths  []struct {
 			Data string `xml:"d,attr"`
-		} `xml:"path"`
+		} `xml:"g>path"`
 	}
 	require.NoError(t, xml.Unmarshal(file, &document))
 	require.Equal(t, image.Pt(300, 400), image.Pt(document.Width, document.Height))
-	require.Regexp(t, `^M[\d. ]+(L[\d. ]+){3,40}Z$`, document.Paths[len(toneLayers)-1].Data)
+	require.Len(t, document.Paths, toneCount)
+	for _, path := range document.Paths {
+		require.Regexp(t, `^M[\d. ]+(L[\d. ]+){3,40}Z$`, path.Data)
+	}
 	require.True(t, IsSketch(file[:SketchPrefixBytes]))
 }
 

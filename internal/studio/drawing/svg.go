@@ -18,15 +18,16 @@ const (
 	traceScale = 4
 	// traceTolerancePixels is how far a simplified outline may be from the traced one, in traced pixels.
 	traceTolerancePixels = 0.2
+	// toneCount is the number of equal steps from paper to black. A tone is then within 11 of 255 levels of the ink.
+	toneCount = 12
 )
 
-// toneLayers are the groups of an SVG sketch. Each covers the ink at or above minInk. The light ones keep pencil and washes,
-// and a designer can delete each as a whole.
+// toneLayers are the groups of an SVG sketch. Each has the tones after the previous group's, up to lastTone. The light ones keep
+// pencil and washes, and a designer can delete each as a whole.
 var toneLayers = []struct {
-	id      string
-	minInk  uint8
-	opacity float64
-}{{"tint", 20, 0.12}, {"shading", 56, 0.27}, {"lines", 128, 1}}
+	id       string
+	lastTone int
+}{{"tint", 2}, {"shading", toneCount / 2}, {"lines", toneCount}}
 
 type point struct{ x, y float64 }
 
@@ -44,18 +45,33 @@ func encodeSVG(ink []uint8, output frame, isTransparent bool, metadata map[strin
 	if !isTransparent {
 		file = fmt.Appendf(file, "<rect id=\"paper\" width=\"%d\" height=\"%d\" fill=\"#fff\"/>\n", traced.Rect.Dx(), traced.Rect.Dy())
 	}
+	tone := 1
 	for _, layer := range toneLayers {
-		file = fmt.Appendf(file, `<path id="%s" fill-rule="evenodd" fill-opacity="%g" d="`, layer.id, layer.opacity)
-		for _, outline := range traceOutlines(traced, layer.minInk) {
-			command := byte('M')
-			for _, vertex := range simplifyPath(nil, outline) {
-				file, command = appendTenths(append(appendTenths(append(file, command), vertex.x), ' '), vertex.y), 'L'
-			}
-			file = append(file, 'Z')
+		file = fmt.Appendf(file, "<g id=\"%s\" fill-rule=\"evenodd\">\n", layer.id)
+		for ; tone <= layer.lastTone; tone++ {
+			file = appendTonePath(file, traced, tone)
 		}
-		file = append(file, "\"/>\n"...)
+		file = append(file, "</g>\n"...)
 	}
 	return append(file, "</svg>\n"...)
+}
+
+// appendTonePath appends a path, unless it is empty, around the ink that rounds to tone or a darker one. Its opacity darkens the
+// paths of the lighter tones below it by one step.
+func appendTonePath(file []byte, ink *image.Alpha, tone int) []byte {
+	outlines := traceOutlines(ink, uint8(math.Ceil((float64(tone)-0.5)*math.MaxUint8/toneCount)))
+	if len(outlines) == 0 {
+		return file
+	}
+	file = fmt.Appendf(file, `<path fill-opacity="%.4g" d="`, 1/float64(toneCount-tone+1))
+	for _, outline := range outlines {
+		command := byte('M')
+		for _, vertex := range simplifyPath(nil, outline) {
+			file, command = appendTenths(append(appendTenths(append(file, command), vertex.x), ' '), vertex.y), 'L'
+		}
+		file = append(file, 'Z')
+	}
+	return append(file, "\"/>\n"...)
 }
 
 // appendTenths appends a coordinate that is not negative with one decimal.

@@ -56,7 +56,7 @@ func (s *Server) runEventLoop(ctx context.Context) error {
 			IsReady: s.compute.IsReady() && session.HasSynchronized,
 		}
 		for _, style := range s.listStyleNames() {
-			if revision := s.compute.Styles.GetRevision(style); revision != 0 {
+			if revision := s.compute.Styles.GetLatestRevision(style); revision != 0 {
 				condition.Revisions[style] = revision
 			}
 		}

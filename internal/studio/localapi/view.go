@@ -36,6 +36,9 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		HasPreview: progress.Preview != nil, EtaMs: progress.RemainingMs,
 		IsDeleted: record.GetIsDeleted(), HasUnknownPairs: s.hasUnknownPairs(record),
 	}
+	for _, style := range progress.Preview.GetInfo().GetStyles() {
+		view.PreviewLabels = append(view.PreviewLabels, apiv1.FormatLabel(style))
+	}
 	if layout, err := s.compute.FindLayout(spec.GetRequest().GetModel()); err == nil && !mixes.IsLocal(spec) {
 		view.PlannedRoundCount = layout.ResolvePlan(spec).GetRoundCount()
 	}

@@ -29,7 +29,7 @@ func openWaitingMix(t *testing.T) (*browsertest.Page, *testStudio, string) {
 	return page, paris, token
 }
 
-// startHeldUploads adds count photos. The first three are not sent until the test calls releaseUploads() in the page.
+// startHeldUploads adds count photos. None is sent until the test calls releaseUploads() in the page.
 func startHeldUploads(t *testing.T, page *browsertest.Page, count int) {
 	browsertest.Evaluate[any](page, `((prototype, send) => {
 		globalThis.heldUploads = [];
@@ -42,7 +42,7 @@ func startHeldUploads(t *testing.T, page *browsertest.Page, count int) {
 		require.NoError(t, os.WriteFile(paths[index], encodePhoto(t, index), 0o644))
 	}
 	page.ChooseFiles("input[type=file]", paths...)
-	page.WaitUntil("heldUploads.length === 3")
+	page.WaitUntil("heldUploads.length")
 }
 
 func (s *testStudio) listFiles(token string) []*apiv1.WorkspaceFile {
@@ -56,7 +56,7 @@ func TestTabKeepsItsAccountWhenAnotherTabSignsIn(t *testing.T) {
 	startHeldUploads(t, page, 5)
 	// A tab gets no event for its own write, so it stays as after a refused reload.
 	browsertest.Evaluate[any](page, fmt.Sprintf(`(localStorage.setItem("sketchmix-token", %q), releaseUploads())`, bobToken))
-	page.WaitUntil(`!(await import("/js/photos.js")).countUnfinishedUploads()`)
+	page.WaitUntil(waitForUploadsExpression)
 	require.Empty(t, paris.listFiles(bobToken))
 	require.Len(t, paris.listFiles(aliceToken), 5)
 

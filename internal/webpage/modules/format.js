@@ -12,12 +12,12 @@ const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", tim
 export const formatList = (items) => listFormat.format(items);
 export const formatTime = (unixMs) => timeFormat.format(Number(unixMs));
 
-/** Returns whole percentages of the total of weights that sum to 100, by the largest remainder method. */
-export function computePercentages(weights) {
+/** Returns integers in proportion to weights that sum to unitCount, by the largest remainder method. */
+export function computePercentages(weights, unitCount = 100) {
   const total = weights.reduce((sum, weight) => sum + weight, 0);
-  const exact = weights.map((weight) => (100 * weight) / total);
+  const exact = weights.map((weight) => unitCount && (unitCount * weight) / total);
   const rounded = exact.map(Math.floor);
-  const missingCount = 100 - rounded.reduce((sum, value) => sum + value, 0);
+  const missingCount = unitCount - rounded.reduce((sum, value) => sum + value, 0);
   const indices = [...exact.keys()].sort((left, right) => (exact[right] % 1) - (exact[left] % 1));
   for (const index of indices.slice(0, missingCount)) rounded[index]++;
   return rounded;

@@ -133,7 +133,8 @@ function renderStatus(status) {
     createElement("div", "card", createElement("strong", "", status.mix_counts[state]), createState(state))));
   recordUplinkSample(status.studios);
   const onlineCount = status.studios.filter((studio) => ["online", "stalled"].includes(studio.state)).length;
-  setChildren("studio-count", [`${onlineCount} of ${status.studios.length} online`]);
+  const offlineCount = status.studios.filter((studio) => studio.state === "offline").length;
+  setChildren("studio-count", [`${onlineCount} of ${onlineCount + offlineCount} online`]);
   setRows("studios",
     status.studios.toSorted((left, right) => right.blocked_mixes.length - left.blocked_mixes.length).map(createStudioRow));
   const mixCount = status.live_mixes.length;

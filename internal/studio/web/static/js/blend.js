@@ -43,6 +43,18 @@ export function setShare(styles, target, share, minShare, getProportion = (style
   });
 }
 
+/** Returns each style's percentage. They sum to 100. A locked one has a decimal, and the others only if the rest has one. */
+function computeShownShares(styles) {
+  const groups = [styles.filter((style) => style.isLocked), styles.filter((style) => !style.isLocked)];
+  const weights = groups.map((group) => group.map((style) => style.weight));
+  const tenthCounts = computePercentages(weights.map(sumValues), 1000);
+  return new Map(groups.flatMap((group, index) => {
+    const tenthsPerUnit = group[0]?.isLocked || tenthCounts[index] % 10 ? 1 : 10;
+    return computePercentages(weights[index], tenthCounts[index] / tenthsPerUnit)
+      .map((unitCount, position) => [group[position], (unitCount * tenthsPerUnit) / 10]);
+  }));
+}
+
 /** Fills container with a slider for each of styles, each { index, label, weight, isLocked }, which it changes in place. */
 export function renderBlendControl(container, styles, { minShare = 0, onChange = () => {} }) {
   // The weights before the current slider was first moved, so that moving it to its maximum and back loses nothing.
@@ -58,12 +70,12 @@ export function renderBlendControl(container, styles, { minShare = 0, onChange =
   }
 
   function renderShares() {
-    computePercentages(styles.map((style) => style.weight)).forEach((rounded, position) => {
-      const { weight, isLocked } = styles[position];
+    const shares = computeShownShares(styles);
+    styles.forEach((style, position) => {
       const slider = sliders[position];
-      slider.input.value = slider.share.value = isLocked ? Number((100 * weight).toFixed(1)) : rounded;
+      slider.input.value = slider.share.value = shares.get(style);
       slider.input.ariaValueText = `${slider.share.value}%`;
-      slider.lock.ariaPressed = String(Boolean(isLocked));
+      slider.lock.ariaPressed = String(Boolean(style.isLocked));
     });
     renderBlendBar(bar, styles);
   }

@@ -1,23 +1,27 @@
 // Drawing with a mix: the photos, their sketches, and the downloads.
 
 import { cloneTemplate, setMessage, setText } from "../modules/dom.js";
+import { formatList } from "../modules/format.js";
 import { callAgent } from "./api.js";
 import { createBlendPanel } from "./blend-panel.js";
 import { downloadArchive, downloadSketch, keepSketch } from "./downloads.js";
 import { openDialog, runAction, showToast } from "./feedback.js";
 import { createPngImage, formatBytes, formatPngUrl } from "./files.js";
+import { formatLabel } from "./mix.js";
 import { addPhotos, countUnfinishedUploads, fetchSamplePhotos, listOwnPhotos, removePhotos, selectPhotos } from "./photos.js";
-import { createCoalescedTask } from "./tasks.js";
+import { createCoalescedTask, startPolling } from "./tasks.js";
 import { createTileUpdater } from "./tiles.js";
-import { getWorkspace, workspaceEvents } from "./workspace.js";
+import { getWorkspace, updateWorkspace, workspaceEvents } from "./workspace.js";
 
 const MAX_PREVIEW_COUNT = 8;
 /** About one screen of tiles. A moved slider waits for at most one batch. */
 const BATCH_SIZE = 6;
 /** Fills a tile on a screen with two pixels per CSS pixel. */
 const TILE_FORMAT = { size: 384 };
+/** Another tab or computer of the account can add and remove photos. */
+const WORKSPACE_INTERVAL_MS = 5000;
 
-const canDraw = (mix) => Boolean(mix.hasGenerator || mix.hasPreview);
+const isDrawable = (mix, style) => mix.hasGenerator || mix.previewLabels.includes(formatLabel(style));
 const getStyleKey = (mix) => mix.activeStyles.map((style) => style.label).join();
 
 function isInViewport(element) {
@@ -59,14 +63,18 @@ export function createBoard(container, signal) {
   let samplePhotos = [];
   // A Sketch by its photo's key, with the `drawingKey` that it was drawn under.
   const sketches = new Map();
-  const getDrawingKey = () => JSON.stringify([panel.getSettings(), mix.hasGenerator || mix.completedFraction]);
+  // A preview lacks the styles that have not arrived, and the others divide their shares.
+  const getSettings = () =>
+    ({ ...panel.getSettings(), weights: panel.getSettings().weights.filter((style) => isDrawable(mix, style)) });
+  const canDraw = () => getSettings().weights.some((style) => style.weight > 0);
+  const getDrawingKey = () => JSON.stringify([getSettings(), mix.hasGenerator || mix.completedFraction]);
   const listPhotos = () => (listOwnPhotos().length ? listOwnPhotos() : samplePhotos);
   const getFormat = () => ({
     size: Number(board.format.value) || 1024, isSvg: board.format.value === "svg", isTransparent: board.isTransparent.checked,
   });
   const updateTiles = createTileUpdater(board.tiles, {
-    downloadSketch: (photo) => downloadSketch(panel.getSettings(), getFormat(), photo),
-    keepSketch: (photo) => keepSketch(panel.getSettings(), getFormat(), photo, mix.number),
+    downloadSketch: (photo) => downloadSketch(getSettings(), getFormat(), photo),
+    keepSketch: (photo) => keepSketch(getSettings(), getFormat(), photo, mix.number),
   });
 
   function listTiles() {
@@ -77,6 +85,13 @@ export function createBoard(container, signal) {
     });
   }
 
+  function describePendingStyles() {
+    if (!mix.hasGenerator && !mix.hasPreview) return "The first sketches appear while the mix learns.";
+    if (!canDraw()) return "None of this blend’s styles has arrived yet.";
+    const labels = panel.getSettings().weights.filter((style) => style.weight > 0 && !isDrawable(mix, style)).map(formatLabel);
+    return labels.length ? `This preview lacks ${formatList(labels)}, which the mix has not received yet.` : "";
+  }
+
   function renderTiles() {
     const ownCount = listOwnPhotos().length;
     const { usedBytes, quotaBytes } = getWorkspace();
@@ -85,9 +100,9 @@ export function createBoard(container, signal) {
     setText(board.hint,
       `${!ownCount && samplePhotos.length ? "These are samples of your studio’s photos. " : ""}Drop or paste photos ` +
       `anywhere on this page. Your studio keeps them for you: ${formatBytes(usedBytes)} of ${formatBytes(quotaBytes)} used.`);
-    board.pendingNote.hidden = canDraw(mix);
+    setMessage(board.pendingNote, describePendingStyles());
     board.clear.hidden = !ownCount;
-    board.downloadAll.hidden = !canDraw(mix) || !listPhotos().length;
+    board.downloadAll.hidden = !canDraw() || !listPhotos().length;
   }
 
   /** Returns the stale photos to draw next: those on the screen, if there are any. */
@@ -103,10 +118,10 @@ export function createBoard(container, signal) {
       samplePhotos = await fetchSamplePhotos(mix.model, mix.styles[0].style);
       renderTiles();
     }
-    for (let photos = selectBatch(); photos.length && canDraw(mix) && !signal.aborted; photos = selectBatch()) {
+    for (let photos = selectBatch(); photos.length && canDraw() && !signal.aborted; photos = selectBatch()) {
       const drawingKey = getDrawingKey();
       const response =
-        await callAgent("Draw", { ...panel.getSettings(), ...selectPhotos(photos), format: TILE_FORMAT, allowsPreview: true });
+        await callAgent("Draw", { ...getSettings(), ...selectPhotos(photos), format: TILE_FORMAT, allowsPreview: true });
       photos.forEach((photo, index) => sketches.set(photo.key, { ...response.sketches[index], drawingKey }));
       const firstPng = sketches.get(listPhotos()[0]?.key)?.png;
       if (response.isPreview && firstPng) appendPreview(board, firstPng);
@@ -131,8 +146,9 @@ export function createBoard(container, signal) {
   }
 
   async function downloadAll() {
-    const [settings, format] = [panel.getSettings(), getFormat()];
+    const [settings, format] = [getSettings(), getFormat()];
     await waitForUploads();
+    await updateWorkspace("GetWorkspace");
     const photos = listPhotos().filter((photo) => !photo.file && !sketches.get(photo.key)?.error);
     const omittedCount = listPhotos().length - photos.length;
     if (photos.length) await downloadArchive(settings, format, photos, mix.name || mix.id);
@@ -152,6 +168,7 @@ export function createBoard(container, signal) {
   });
   board.downloadAll.addEventListener("click", () => runAction(board.downloadAll, downloadAll));
   container.append(board.element);
+  startPolling(signal, () => WORKSPACE_INTERVAL_MS, () => updateWorkspace("GetWorkspace"), () => {}); // The banner reports outages.
 
   function showMix(latestMix) {
     if (!mix || getStyleKey(mix) !== getStyleKey(latestMix)) panel.showMix(latestMix);

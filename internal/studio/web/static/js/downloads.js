@@ -9,8 +9,15 @@ import { encodeZip } from "./zip.js";
 
 /** Few enough that a batch of the largest sketches is drawn within the timeout of a request. */
 const BATCH_SIZE = 4;
+/** Leaves room for the suffixes within the 255 bytes that file systems allow a name. */
+const MAX_STEM_BYTES = 200;
 
-const getSketchStem = (photo) => `${sanitizeFileName(photo.name.replace(/\.[^.]+$/, ""))}-sketch`;
+function getSketchStem(photo) {
+  const stem = sanitizeFileName(photo.name.replace(/\.[^.]+$/, ""));
+  const { read: keptLength } = new TextEncoder().encodeInto(stem, new Uint8Array(MAX_STEM_BYTES));
+  return `${stem.slice(0, keptLength)}-sketch`;
+}
+
 const getExtension = (format) => (format.isSvg ? "svg" : "png");
 
 /** Returns the file of each photo's sketch in a SketchFormat, or throws. */

@@ -42,8 +42,11 @@ export function handleChange(control, property, save) {
   }));
 }
 
-/** Asks before action(value) runs. The dialog has a text field if initialValue is defined, and stays open after an error. */
-export function openDialog({ title, text, confirmLabel, initialValue }, action) {
+/**
+ * Asks before action(value) runs. The dialog has a text field if initialValue is defined, and stays open after an error.
+ * showResult gets the result of action once the dialog has returned the focus.
+ */
+export function openDialog({ title, text, confirmLabel, initialValue }, action, showResult = () => {}) {
   const dialog = cloneTemplate("dialog");
   dialog.title.textContent = title;
   dialog.text.textContent = text;
@@ -55,8 +58,9 @@ export function openDialog({ title, text, confirmLabel, initialValue }, action) 
   dialog.dismiss.addEventListener("click", () => dialog.element.close());
   dialog.element.addEventListener("close", () => dialog.element.remove());
   handleSubmit(dialog.form, dialog.confirm, dialog.error, async () => {
-    await action(dialog.input.value.trim());
+    const result = await action(dialog.input.value.trim());
     dialog.element.close();
+    showResult(result);
   });
   document.querySelector("main").append(dialog.element);
   dialog.element.showModal();

@@ -141,6 +141,8 @@ export function createNewMixView(session, signal) {
     }
     if (attempt.key !== JSON.stringify(request)) attempt = { key: JSON.stringify(request), id: generateMixId() };
     const created = await callAgent("CreateMix", { ...request, name, id: attempt.id });
+    // An earlier attempt may have created the mix under another name.
+    if ((created.name ?? "") !== name) await callAgent("RenameMix", { mix: `#${created.mix.spec.number}`, name });
     if (!signal.aborted) location.hash = `#/mixes/${created.mix.spec.number}`;
   }
 
@@ -151,7 +153,11 @@ export function createNewMixView(session, signal) {
   view.model.append(new Option("Automatic", ""), ...models.map((model) => new Option(model)));
   view.model.addEventListener("change", refreshPlan);
   view.filter.addEventListener("input", renderEntries);
-  view.filter.addEventListener("keydown", (event) => event.key === "Enter" && event.preventDefault());
+  // A browser submits a form on Enter in any of its inputs.
+  view.element.addEventListener("keypress", (event) => {
+    const { key, target } = event;
+    if (key === "Enter" && target.form && target.matches("input") && target !== view.name) event.preventDefault();
+  });
   handleSubmit(view.element, view.submit, view.error, createMix);
   selectOwnStyle();
   startPolling(signal, () => PARTNER_INTERVAL_MS, loadPartners, () => partners ||

@@ -14,10 +14,12 @@ function showInvitation(view, { pageCertificateFingerprint: fingerprint }, name,
   view.link.value = signInLink;
   view.linkHint.textContent = `Send it privately: it works like a password, and it is shown only now. ${fingerprint
     ? `Their browser asks once about the studio’s certificate. Its SHA-256 fingerprint must be ${fingerprint}.`
-    : "It opens on this computer only, until the agent stops. For a lasting link, start the agent with --lan-listen :7443. " +
-      `On the command line, their token is ${token}.`}`;
+    : "It opens on this computer only, until the agent stops or they sign out. For a lasting link, start the agent with " +
+      `--lan-listen :7443. On the command line, their token is ${token}.`}`;
   view.invitation.hidden = false;
+  view.invitation.dataset.account = name;
   view.link.focus();
+  view.invitation.scrollIntoView({ block: "nearest" });
   view.link.select();
 }
 
@@ -38,7 +40,7 @@ function createAccountRow(view, status, { name, defaultStyle = "" }) {
   row.reset.addEventListener("click", () => {
     const text = "Their present link stops working at once. They keep their mixes, photos and sketches.";
     openDialog({ title: `Make a new link for ${name}?`, text, confirmLabel: "Make a new link" },
-      async () => showInvitation(view, status, name, await callAgent("ResetToken", { name })));
+      () => callAgent("ResetToken", { name }), (response) => showInvitation(view, status, name, response));
   });
   function update(account) {
     setText(row.role, isOwner(account) ? "Owner" : "Designer");
@@ -51,8 +53,15 @@ export function createPeopleView(session, signal) {
   const view = cloneTemplate("people");
   const updateRows =
     createRowUpdater(view.rows, (account) => account.name, (account) => createAccountRow(view, session.status, account));
+  let accounts = [];
+  const isInvitedListed = () => accounts.some((account) => account.name === view.invitation.dataset.account);
   async function loadAccounts() {
-    updateRows((await callAgent("ListAccounts")).accounts);
+    const response = await callAgent("ListAccounts");
+    // A list that lacks the account can also be older than the account.
+    const wasListed = isInvitedListed();
+    accounts = response.accounts;
+    if (wasListed && !isInvitedListed()) view.invitation.hidden = true;
+    updateRows(accounts);
     setMessage(view.message, "");
   }
   handleSubmit(view.form, view.add, view.error, async () => {

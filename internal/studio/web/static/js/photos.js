@@ -8,15 +8,16 @@ import { announceChange, getWorkspace, removeFiles, updateWorkspace } from "./wo
 const MAX_PHOTO_COUNT = 200;
 /** The agent's limit on one file. */
 const MAX_PHOTO_BYTES = 128 << 20;
-/** A browser allows six connections to the agent. The others stay free for drawing. */
-const MAX_ACTIVE_UPLOAD_COUNT = 3;
 
 // An upload also has `fraction` once it has started, and `error` once it has failed.
 let uploads = [];
+/** The upload in progress, also if it has been removed from uploads, and the promise of its end. */
+let activeUpload, activeTransfer;
 
 const listStoredPhotos = () => getWorkspace().files.filter((file) => !file.mix).map(({ id, name }) => ({ key: id, id, name }));
 export const listOwnPhotos = () => [...listStoredPhotos(), ...uploads];
-export const countUnfinishedUploads = () => uploads.filter((upload) => !upload.error).length;
+export const countUnfinishedUploads = () =>
+  uploads.filter((upload) => !upload.error && upload !== activeUpload).length + (activeUpload ? 1 : 0);
 
 export async function fetchSamplePhotos(model, style) {
   const { photos = [] } = await callAgent("ListSamplePhotos", { model, style });
@@ -45,24 +46,27 @@ async function sendUpload(upload) {
   upload.fraction = 0;
   try {
     await checkFile(upload.file);
-    await uploadFile(upload.file, { name: upload.name }, (fraction) => {
+    const { id } = await uploadFile(upload.file, { name: upload.name }, (fraction) => {
       upload.fraction = fraction;
       announceChange();
     });
     await updateWorkspace("GetWorkspace");
+    // A removed upload is completed and then undone, because the agent may store the file of an aborted request.
+    if (!uploads.includes(upload)) await removeFiles([id]);
     uploads = uploads.filter((other) => other !== upload);
   } catch (error) {
     upload.error = error;
   }
+  activeUpload = undefined;
   startUploads();
 }
 
-/** The smallest files go first, so that a large one holds up no other. */
+/** Uploads one file at a time, because the workspace lists its files in the order of their arrival. */
 function startUploads() {
-  const waiting =
-    uploads.filter((upload) => upload.fraction === undefined).sort((left, right) => left.file.size - right.file.size);
-  const activeCount = countUnfinishedUploads() - waiting.length;
-  waiting.slice(0, MAX_ACTIVE_UPLOAD_COUNT - activeCount).forEach(sendUpload);
+  if (!activeUpload) {
+    activeUpload = uploads.find((upload) => upload.fraction === undefined);
+    if (activeUpload) activeTransfer = sendUpload(activeUpload);
+  }
   announceChange();
 }
 
@@ -81,11 +85,13 @@ export function retryUpload(upload) {
   startUploads();
 }
 
-/** Removes stored photos and failed uploads. */
+/** Removes stored photos and uploads. */
 export async function removePhotos(photos) {
-  uploads = uploads.filter((upload) => !upload.error || !photos.includes(upload));
+  const [removedUpload, transfer] = photos.includes(activeUpload) ? [activeUpload, activeTransfer] : [];
+  uploads = uploads.filter((upload) => !photos.includes(upload));
   announceChange();
-  await removeFiles(photos.map((photo) => photo.id).filter(Boolean));
+  await Promise.all([removeFiles(photos.map((photo) => photo.id).filter(Boolean)), transfer]);
+  if (removedUpload?.error?.code === "unreachable") throw removedUpload.error;
 }
 
 // Without a token, no upload can finish.

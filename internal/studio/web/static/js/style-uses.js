@@ -18,10 +18,11 @@ function createStyleUseRow(ownStudio, created) {
   const row = cloneTemplate("style-use");
   const { selector, designer, members: [{ studio: requester }] } = created;
   const { label } = created.styles.find((style) => style.studio === ownStudio);
+  let latest = created;
   row.name.append(`${selector} · ${requester}, `, createElement("bdi", "", designer));
   row.approve.addEventListener("click", () => {
     const text =
-      `${formatShares(created)}. ${requester} will be able to draw in ${label}, also unmixed. That cannot be taken back.`;
+      `${formatShares(latest)}. ${requester} will be able to draw in ${label}, also unmixed. That cannot be taken back.`;
     openDialog({ title: `Approve mix ${selector} of ${requester}?`, text, confirmLabel: "Approve" },
       () => callAgent("ApproveMix", { mix: selector }));
   });
@@ -32,6 +33,7 @@ function createStyleUseRow(ownStudio, created) {
       callAgent("VetoMix", { mix: selector }));
   });
   function update(mix) {
+    latest = mix;
     const { revision } = mix.styles.find((style) => style.label === label);
     const details = [formatShares(mix), formatTime(mix.createdUnixMs), mix.model, revision && `our revision ${revision}`];
     renderState(row.state, mix);

@@ -1,0 +1,84 @@
+package web_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
+	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
+)
+
+const waitForUploadsExpression = `!(await import("/js/photos.js")).countUnfinishedUploads()`
+
+func TestClearAlsoRemovesThePhotosThatAreUploading(t *testing.T) {
+	t.Parallel()
+	page, paris, token := openWaitingMix(t)
+	startHeldUploads(t, page, 5)
+	page.Click("button", "Clear")
+	page.Click("dialog button", "Remove")
+	browsertest.Evaluate[any](page, "releaseUploads()")
+	page.WaitUntil(waitForUploadsExpression)
+	page.WaitForCount("dialog", "", 0)
+	require.Empty(t, paris.listFiles(token))
+}
+
+func TestTilesKeepTheOrderOfThePhotosAndFollowAnotherTab(t *testing.T) {
+	t.Parallel()
+	page, paris, token := openWaitingMix(t)
+	var names, paths []string
+	for index := range 5 {
+		names = append(names, fmt.Sprintf("photo-%d.jpg", index))
+		paths = append(paths, filepath.Join(t.TempDir(), names[index]))
+		padding := make([]byte, (5-index)<<16) // The first is the largest.
+		require.NoError(t, os.WriteFile(paths[index], append(encodePhoto(t, index), padding...), 0o644))
+	}
+	page.ChooseFiles("input[type=file]", paths...)
+	page.WaitForText("h2", "(5)")
+	page.WaitUntil(waitForUploadsExpression)
+	require.Equal(t, names, browsertest.Evaluate[[]string](page,
+		`[...document.querySelectorAll(".tile [data-part=name]")].map((name) => name.textContent)`))
+
+	removal := &apiv1.RemoveFilesRequest{Ids: []string{paris.listFiles(token)[0].GetId()}}
+	studiotest.CallMethod(t, agentclient.New(paris.URL, token).RemoveFiles, removal)
+	page.WaitForText("h2", "(4)")
+}
+
+func TestPreviewDrawsTheStylesThatHaveArrived(t *testing.T) {
+	t.Parallel()
+	page, model := browsertest.OpenPage(t), gan.ListTestModels()[0]
+	cluster := coordinatortest.StartCluster(t, 1, model.Definition)
+	paris := enrollTrainingStudio(t, cluster, "paris", 0, model).startAgent()
+	enrollTrainingStudio(t, cluster, "lagos", 1, model).startAgent()
+	cluster.EnrollStudio("seoul")
+	studiotest.CallMethod(t, paris.CreateMix,
+		&apiv1.CreateLocalMixRequest{Id: "coats", Weights: []*apiv1.StudioWeight{{Studio: "lagos"}, {Studio: "seoul"}}})
+	page.Navigate(paris.getOwnerLink())
+	page.Click(".mix-row", "")
+	page.WaitForCount(".tile .sketch", "", 6)
+	page.WaitForText(".pending-note", "seoul")
+
+	path := filepath.Join(t.TempDir(), strings.Repeat("é", 125)+".jpg")
+	require.NoError(t, os.WriteFile(path, encodePhoto(t, 0), 0o644))
+	page.ChooseFiles("input[type=file]", path)
+	page.Click("button", "Download all")
+	encoded := page.ReadDownload("coats.zip")
+	archive, err := zip.NewReader(bytes.NewReader(encoded), int64(len(encoded)))
+	require.NoError(t, err)
+	require.Equal(t, strings.Repeat("é", 100)+"-sketch.png", archive.File[0].Name)
+
+	page.TypeInto(".slider [name=seoul]", kb.End)
+	page.WaitForText(".pending-note", "None of this blend’s styles has arrived")
+	page.WaitForCount(".tile.stale", "", 1)
+}
