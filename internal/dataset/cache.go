@@ -25,7 +25,7 @@ import (
 const (
 	// cacheNameFormat takes the side, the image size and N. Its version must increase with any change to the record layout
 	// or to the pixels that a file decodes to.
-	cacheNameFormat = "images-v2-%d-%d-%d.cache"
+	cacheNameFormat = "images-v3-%d-%d-%d.cache"
 	digestOffset    = len(versionKey{})
 	widthOffset     = digestOffset + 8
 	heightOffset    = widthOffset + 4

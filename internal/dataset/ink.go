@@ -33,16 +33,30 @@ func getAnalysisSize(size, sidePixels int) int {
 // convertToSketch returns size×size values of ink: the fraction of the paper's luminance that is absorbed. Transparency,
 // padding and whatever surrounds the sheet are paper. reduced.size must be a multiple of size.
 func convertToSketch(reduced *reducedImage, size int) ([]uint8, error) {
+	// Uneven light must not be taken for the edge of a sheet, and a strip of scanner lid can hide it until the sheet is found.
+	reduced.equalizeIllumination(reduced.findBounds())
 	sheet := reduced.findSheet()
+	if sheet != reduced.findBounds() {
+		reduced.equalizeIllumination(sheet)
+	}
 	paper, err := reduced.measurePaper(sheet)
 	if err != nil {
 		return nil, err
 	}
 	means, peaks := make([]float64, len(reduced.cells)), make([]float64, len(reduced.cells))
 	for index, value := range reduced.cells {
-		if image.Pt(index%reduced.size, index/reduced.size).In(sheet) {
-			means[index] = value.coverage * white * (1 - value.flattenAlpha(luminancePlane, white)/paper)
-			peaks[index] = white * (1 - (white-value.maxDarkness)/paper)
+		means[index] = value.coverage * white * (1 - value.flattenAlpha(luminancePlane, white)/paper)
+		peaks[index] = white * (1 - (white-value.maxDarkness)/paper)
+	}
+	if max(reduced.width, reduced.height) >= minScanSidePixels {
+		// findSheet takes a line on the image's edge for a strip. A border may also have two lines.
+		for _, page := range []image.Rectangle{reduced.findBounds(), sheet, sheet} {
+			removePageBorder(means, peaks, page, reduced.size)
+		}
+	}
+	for index := range means {
+		if !image.Pt(index%reduced.size, index/reduced.size).In(sheet) {
+			means[index], peaks[index] = 0, 0
 		}
 	}
 	factor := reduced.size / size

@@ -99,7 +99,11 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 		p.reportProgress(progress)
 		return training.Yield(ctx)
 	}
-	trained, err := teacher.Train(ctx, p.pairs, options)
+	views, err := teacher.SelectFirstViews(ctx, p.pairs)
+	if err != nil {
+		return err
+	}
+	trained, err := teacher.Train(ctx, views, options)
 	if err != nil {
 		return err
 	}
@@ -108,7 +112,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 	for index := range reals.getCount() {
 		pairIndex := index * p.pairs.GetCount() / reals.getCount()
 		copy(reals.getPhoto(index), p.preparer.Prepare(p.pairs.GetPhoto(pairIndex)))
-		copy(reals.getSketch(index), trained.MatchProportions(p.pairs.GetSketch(pairIndex), reals.getPhoto(index)))
+		copy(reals.getSketch(index), trained.MatchProportions(views.GetSketch(pairIndex), reals.getPhoto(index)))
 	}
 	p.Fit = p.measureTeacherFit(p.teacher, reals, reals.getCount())
 	return nil

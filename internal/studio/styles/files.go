@@ -23,7 +23,7 @@ import (
 const (
 	historyPrefix, historyExtension    = "revisions-", ".json"
 	baseExtension, checkpointExtension = ".base", ".checkpoint"
-	baseFormatVersion                  = 1
+	baseFormatVersion                  = 2
 )
 
 // writeHistory writes to the identity directory, which a backup includes, because a history cannot be recomputed.
