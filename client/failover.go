@@ -42,6 +42,8 @@ type supervisor struct {
 	lastAddress        string
 	prefersLastAddress bool
 	roundTripTime      time.Duration
+	// redialStartTime is when the client began to replace the last connection, or zero.
+	redialStartTime time.Time
 }
 
 // startSupervisor returns the running supervisor, and starts one if there is none.
@@ -83,11 +85,11 @@ func (s *supervisor) waitForConnection(ctx context.Context) (*connection, error)
 // run tries every node once, without a delay, before each backoff.
 func (s *supervisor) run() error {
 	backoff := minBackoff
-	var replacement *connection
+	var replacement, failed *connection
 	for s.ctx.Err() == nil {
 		conn := replacement
 		if conn == nil {
-			conn = s.dialAnyNode(s.ctx)
+			conn = s.returnAfterOutage(s.ctx, s.dialAnyNode(s.ctx), failed)
 		}
 		if conn == nil {
 			if err := s.findPermanentFailure(); err != nil {
@@ -99,7 +101,7 @@ func (s *supervisor) run() error {
 			clear(s.failures)
 			continue
 		}
-		s.lastAddress, s.roundTripTime = conn.address, conn.roundTripTime
+		s.lastAddress, s.roundTripTime, s.redialStartTime = conn.address, conn.roundTripTime, time.Time{}
 		replacements := make(chan *connection, 1)
 		s.client.goroutines.Go(func() { replacements <- s.watchSilence(conn) })
 		err := s.useConnection(conn)
@@ -108,7 +110,9 @@ func (s *supervisor) run() error {
 			return err
 		}
 		conn.fail(err)
-		replacement = <-replacements
+		if replacement, failed = <-replacements, conn; s.redialStartTime.IsZero() {
+			s.redialStartTime = time.Now()
+		}
 		s.client.reportDisconnect(fmt.Errorf("node %s: %w", conn.address, err))
 		// If only the link has failed, the same node is the best choice, because it holds the first part of an upload.
 		s.prefersLastAddress = conn.isBroken.Load() && conn.hasPartialTransfer.Load()
@@ -174,7 +178,7 @@ func (s *supervisor) dialAnyNode(ctx context.Context) *connection {
 			s.client.goroutines.Go(func() { s.client.attemptDial(ctx, address, attempts) })
 		}
 		if len(candidates) > 0 {
-			timeout = time.After(hedgeDelay + hedgeRoundTripCount*s.roundTripTime)
+			timeout = time.After(s.getHedgeDelay())
 		} else if len(s.failures) > 0 {
 			// A silent node must not delay the next attempt on the nodes that have refused.
 			timeout = time.After(silenceTimeout + hedgeRoundTripCount*s.roundTripTime)
@@ -197,6 +201,27 @@ func (s *supervisor) dialAnyNode(ctx context.Context) *connection {
 		}
 	}
 	return nil
+}
+
+func (s *supervisor) getHedgeDelay() time.Duration {
+	return hedgeDelay + hedgeRoundTripCount*s.roundTripTime
+}
+
+// returnAfterOutage replaces conn with a connection to the node of failed, which may hold the first part of an upload, if no
+// other node answered promptly either: then the link was down, not that node. conn and failed may be nil.
+func (s *supervisor) returnAfterOutage(ctx context.Context, conn, failed *connection) *connection {
+	if conn == nil || failed == nil || conn.address == failed.address || !failed.hasPartialTransfer.Load() ||
+		time.Since(s.redialStartTime) < s.getHedgeDelay() {
+		return conn
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.getHedgeDelay())
+	defer cancel()
+	returned, err := s.client.openConnection(ctx, failed.address, 0)
+	if err != nil {
+		return conn
+	}
+	conn.fail(context.Canceled)
+	return returned
 }
 
 type dialAttempt struct {

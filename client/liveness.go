@@ -109,6 +109,7 @@ func (s *supervisor) watchSilence(conn *connection) (replacement *connection) {
 		}
 		if s.client.getSubscription() == nil {
 			if replacement = s.dialWhileSilent(conn, lastRead); replacement == nil && conn.lastRead.Load() != lastRead {
+				s.redialStartTime = time.Time{}
 				continue
 			}
 		}
@@ -128,7 +129,8 @@ func (s *supervisor) dialWhileSilent(conn *connection, lastRead int64) *connecti
 		}
 		cancel()
 	})
-	replacement := s.dialAnyNode(ctx)
+	s.redialStartTime = time.Now()
+	replacement := s.returnAfterOutage(ctx, s.dialAnyNode(ctx), conn)
 	if replacement != nil && conn.lastRead.Load() != lastRead {
 		replacement.fail(context.Canceled)
 		return nil

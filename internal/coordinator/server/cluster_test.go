@@ -60,7 +60,9 @@ type testNode struct {
 	registry     *prometheus.Registry
 	// peerLink carries the node's connections to and from its peers.
 	peerLink *faultyLink
-	stop     func()
+	// isSimulated is set in runOnSimulatedClock.
+	isSimulated bool
+	stop        func()
 	// applyGate, while locked, keeps the node's state stale.
 	applyGate sync.Mutex
 	// applyDelay is added to the duration of each Apply, in nanoseconds.
@@ -69,6 +71,8 @@ type testNode struct {
 	rewriteCommand atomic.Pointer[func(command []byte) []byte]
 	// interceptProposal, if set, runs before each proposal. Its error replaces the result of the applied command.
 	interceptProposal atomic.Pointer[func(command []byte) error]
+	// rejectProposal, if set, runs before each call of Propose. If it returns an error, the command is not proposed.
+	rejectProposal atomic.Pointer[func(command []byte) error]
 }
 
 type gatedStateMachine struct {
@@ -97,6 +101,11 @@ func (n *testNode) getInjectedError(command []byte) error {
 }
 
 func (n *testNode) Propose(ctx context.Context, command []byte) (any, error) {
+	if reject := n.rejectProposal.Load(); reject != nil {
+		if err := (*reject)(command); err != nil {
+			return nil, err
+		}
+	}
 	injected := n.getInjectedError(command)
 	result, err := n.Node.Propose(ctx, command)
 	if injected != nil {
@@ -113,6 +122,9 @@ func (n *testNode) ProposeAsync(command []byte, onDone func(any, error)) error {
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
+	if isSimulated(t) {
+		return listenInMemory()
+	}
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	return listener
@@ -155,6 +167,7 @@ func (c *testCluster) startNode(peers []replica.Peer, peer replica.Peer, peerLis
 	require.NoError(c.t, replica.Bootstrap(directory, peer.Name, "test", peers))
 	node := &testNode{
 		peer: peer, stateMachine: server.NewStateMachine(), registry: prometheus.NewRegistry(), peerLink: new(faultyLink),
+		isSimulated: isSimulated(c.t),
 	}
 	var err error
 	node.Node, err = replica.Open(replica.Config{

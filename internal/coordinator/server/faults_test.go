@@ -211,24 +211,25 @@ func TestReplyIsNoLaterThanItsEvent(t *testing.T) {
 }
 
 func TestWaitingOfferTakesOverFromFailedSender(t *testing.T) {
-	t.Parallel()
-	cluster, mix := startMix(t, 3, 2, largeDeltaBytes)
-	studio := mix.cohort[0]
-	header, payload := mix.newDelta(1, 0)
-	_, other := mix.newDelta(1, 5)
-	offerOnNode := func(nodeIndex int, payload []byte, token uint64) *rawUpload {
-		return sendOffer(cluster.ctx, studio.newRawClient(cluster.nodes[nodeIndex]), newOffer(header, payload, token))
-	}
-	failing := offerOnNode(0, payload, 1)
-	requireBodyRequest(t, failing)
-	successor := offerOnNode(1, payload, 2)
-	sendBody(failing, payload[:100])
-	requireBodyRequest(t, successor)
-	duplicate, conflicting := offerOnNode(2, payload, 3), offerOnNode(0, other, 4)
-	sendBody(successor, payload)
-	require.NoError(t, receiveResult(t, successor))
-	require.NoError(t, receiveResult(t, duplicate))
-	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, receiveResult(t, conflicting))
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster, mix := startMix(t, 3, 2, largeDeltaBytes)
+		studio := mix.cohort[0]
+		header, payload := mix.newDelta(1, 0)
+		_, other := mix.newDelta(1, 5)
+		offerOnNode := func(nodeIndex int, payload []byte, token uint64) *rawUpload {
+			return sendOffer(cluster.ctx, studio.newRawClient(cluster.nodes[nodeIndex]), newOffer(header, payload, token))
+		}
+		failing := offerOnNode(0, payload, 1)
+		requireBodyRequest(t, failing)
+		successor := offerOnNode(1, payload, 2)
+		sendBody(failing, payload[:100])
+		requireBodyRequest(t, successor)
+		duplicate, conflicting := offerOnNode(2, payload, 3), offerOnNode(0, other, 4)
+		sendBody(successor, payload)
+		require.NoError(t, receiveResult(t, successor))
+		require.NoError(t, receiveResult(t, duplicate))
+		requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_CONFLICT, receiveResult(t, conflicting))
+	})
 }
 
 func TestBodyIsStoppedWhenItsMixEnds(t *testing.T) {

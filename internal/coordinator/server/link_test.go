@@ -47,7 +47,7 @@ func (l *faultyLink) dialAddress(ctx context.Context, address string) (net.Conn,
 		return nil, errors.New("the test refuses this address")
 	}
 	l.dialCount.Add(1)
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +99,13 @@ func (l *faultyLink) setPartition(isPartitioned bool) {
 	} else {
 		l.cutConnections()
 	}
+}
+
+// endPartition lets new connections work. Unlike setPartition, it leaves the silent ones open, as a real link does.
+func (l *faultyLink) endPartition() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isSilent = false
 }
 
 // cutAfterBytes closes a connection at the transfer that passes offsetBytes in one direction. It acts once, and the

@@ -8,60 +8,64 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 )
 
 // slowApplyDelay lets a node apply a proposal of its own often enough, and each after 1 to 2 times that delay.
 const slowApplyDelay = 1800 * time.Millisecond
 
 func TestLaggingNodeShedsItsClientsUntilItHasCaughtUp(t *testing.T) {
-	t.Parallel()
-	cluster, mix := startMix(t, 3, 2, smallDeltaBytes)
-	lagging, studio := cluster.findNode(false), mix.cohort[0]
-	studio.moveToNode(lagging)
-	synchronizationCount := studio.getSynchronizationCount()
-	lagging.applyDelay.Store(int64(slowApplyDelay))
-	cluster.waitUntil(func() bool { return studio.getSynchronizationCount() > synchronizationCount })
-	mix.runRounds(1, 2)
-	require.False(t, lagging.server.CanServe())
-	lagging.applyDelay.Store(0)
-	cluster.waitUntil(lagging.server.CanServe)
-	mix.requireFullRounds(2)
-	cluster.checkHistory()
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster, mix := startMix(t, 3, 2, smallDeltaBytes)
+		lagging, studio := cluster.findNode(false), mix.cohort[0]
+		studio.moveToNode(lagging)
+		synchronizationCount := studio.getSynchronizationCount()
+		lagging.applyDelay.Store(int64(slowApplyDelay))
+		cluster.waitUntil(func() bool { return studio.getSynchronizationCount() > synchronizationCount })
+		mix.runRounds(1, 2)
+		require.False(t, lagging.server.CanServe())
+		lagging.applyDelay.Store(0)
+		cluster.waitUntil(lagging.server.CanServe)
+		mix.requireFullRounds(2)
+		cluster.checkHistory()
+	})
 }
 
 func TestEquallySlowNodesKeepTheirClients(t *testing.T) {
-	t.Parallel()
-	cluster, mix := startMix(t, 3, 3, smallDeltaBytes)
-	var dialCounts []int64
-	for i, studio := range mix.cohort {
-		studio.moveToNode(cluster.nodes[i])
-		dialCounts = append(dialCounts, studio.link.dialCount.Load())
-	}
-	for _, node := range cluster.nodes {
-		node.applyDelay.Store(int64(slowApplyDelay))
-	}
-	mix.runRounds(1, 2)
-	for i, studio := range mix.cohort {
-		require.Equal(t, dialCounts[i], studio.link.dialCount.Load())
-		cluster.nodes[i].applyDelay.Store(0)
-	}
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster, mix := startMix(t, 3, 3, smallDeltaBytes)
+		var dialCounts []int64
+		for i, studio := range mix.cohort {
+			studio.moveToNode(cluster.nodes[i])
+			dialCounts = append(dialCounts, studio.link.dialCount.Load())
+		}
+		for _, node := range cluster.nodes {
+			node.applyDelay.Store(int64(slowApplyDelay))
+		}
+		mix.runRounds(1, 2)
+		for i, studio := range mix.cohort {
+			require.Equal(t, dialCounts[i], studio.link.dialCount.Load())
+			cluster.nodes[i].applyDelay.Store(0)
+		}
+	})
 }
 
 func TestIdleUnsubscribedConnectionIsSilentAndStaysOpen(t *testing.T) {
-	t.Parallel()
-	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
-	link := new(faultyLink)
-	workstation := cluster.newClient(client.Config{TLS: mix.cohort[0].tls, Dial: link.dialAddress})
-	header, payload := mix.newDelta(1, 0)
-	require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
-	cluster.waitUntil(func() bool {
-		sentBefore, receivedBefore := workstation.GetByteCounts()
-		time.Sleep(2500 * time.Millisecond)
-		sent, received := workstation.GetByteCounts()
-		return sent == sentBefore && received == receivedBefore
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
+		link := new(faultyLink)
+		workstation := cluster.newClient(client.Config{TLS: mix.cohort[0].tls, Dial: link.dialAddress})
+		header, payload := mix.newDelta(1, 0)
+		require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+		cluster.waitUntil(func() bool {
+			sentBefore, receivedBefore := workstation.GetByteCounts()
+			time.Sleep(2500 * time.Millisecond)
+			sent, received := workstation.GetByteCounts()
+			return sent == sentBefore && received == receivedBefore
+		})
+		require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
+		require.EqualValues(t, 1, link.dialCount.Load())
 	})
-	require.NoError(t, workstation.UploadDelta(cluster.ctx, header, payload))
-	require.EqualValues(t, 1, link.dialCount.Load())
 }
 
 // startWorkstation returns a connected, unsubscribed client of the mix's first studio.
@@ -134,4 +138,28 @@ func TestUnsubscribedClientStaysWhileItsUplinkIsCongested(t *testing.T) {
 		require.Fail(t, "the client has closed its connection")
 	default:
 	}
+}
+
+func TestOnlyTheNodeWithASlowNetworkShedsItsClients(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster, mix := startMix(t, 3, 2, smallDeltaBytes)
+		slow, moving, staying := cluster.findNode(false), mix.cohort[0], mix.cohort[1]
+		moving.moveToNode(slow)
+		staying.moveToNode(cluster.findNode(true))
+		synchronizationCount, dialCount := moving.getSynchronizationCount(), staying.link.dialCount.Load()
+		slow.peerLink.onTransfer.Store(new(func(_ *faultyConn, isWrite bool, _ int) {
+			if !isWrite {
+				time.Sleep(150 * time.Millisecond)
+			}
+		}))
+		cluster.waitUntil(func() bool { return moving.getSynchronizationCount() > synchronizationCount })
+		require.Equal(t, protocol.DegradedNetwork, slow.GetStatus().Degradation)
+		require.True(t, slow.GetStatus().IsDraining)
+		mix.runRounds(1, 2)
+		require.False(t, slow.server.CanServe())
+		slow.peerLink.onTransfer.Store(nil)
+		cluster.waitUntil(slow.server.CanServe)
+		mix.requireFullRounds(2)
+		require.Equal(t, dialCount, staying.link.dialCount.Load())
+	})
 }

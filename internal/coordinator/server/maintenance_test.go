@@ -15,11 +15,11 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/server"
 )
 
-// GetStatus hides a slow disk or network from the server. No test here injects either, so it comes from a loaded host, and it
-// would end the calls that a test has sent to a specific node. Package clustertest tests their detection, on a simulated clock.
+// GetStatus hides a slow disk or network from a server on the real clock. No such test injects either, so it comes from a loaded
+// host, and it would end the calls that a test has sent to a specific node. On the simulated clock it hides nothing.
 func (n *testNode) GetStatus() replica.Status {
 	status := n.Node.GetStatus()
-	if status.Degradation == protocol.DegradedDisk || status.Degradation == protocol.DegradedNetwork {
+	if !n.isSimulated && (status.Degradation == protocol.DegradedDisk || status.Degradation == protocol.DegradedNetwork) {
 		status.IsDraining = false
 	}
 	return status

@@ -1,19 +1,22 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 const (
-	// A client sends one body at a time, so the second entry of a studio is for its other connections.
-	maxPartialBodiesPerStudio = 2
-	// maxPartialBodyCount bounds their memory to 100 MB.
-	maxPartialBodyCount = 256
+	maxBodyBytesPerStudio = 4 << 20
+	// maxPartialBytesPerStudio holds all the bodies that a studio can have in progress: the last one may exceed the limit.
+	maxPartialBytesPerStudio = maxBodyBytesPerStudio + apiv1.MaxBudgetBytes
+	maxPartialBytes          = 100 << 20
 	// partialBodyLifetime covers a link that is down for several reconnection attempts.
 	partialBodyLifetime = 2 * time.Minute
 )
@@ -35,18 +38,24 @@ type partialBodies struct {
 	bodies []partialBody // oldest first
 }
 
+// storeBody drops the oldest bodies beyond the limits of the studio and of the node.
 func (p *partialBodies) storeBody(key partialBodyKey, payload []byte) {
+	// The clone releases the capacity that was reserved for the rest of the body.
+	added := partialBody{key: key, payload: bytes.Clone(payload), expiryTime: time.Now().Add(partialBodyLifetime)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.bodies = append(p.bodies, partialBody{key: key, payload: payload, expiryTime: time.Now().Add(partialBodyLifetime)})
-	studioCount := 0
+	p.bodies = append(p.bodies, added)
+	studioBytes, totalBytes := 0, 0
 	for index := len(p.bodies) - 1; index >= 0; index-- {
-		if p.bodies[index].key.studio == key.studio {
-			studioCount++
+		costBytes := max(len(p.bodies[index].payload), apiv1.MaxInlineBytes) // The minimum bounds the count of bodies.
+		isOwn := p.bodies[index].key.studio == key.studio
+		if isOwn {
+			studioBytes += costBytes
 		}
-		if studioCount > maxPartialBodiesPerStudio || index == 0 && len(p.bodies) > maxPartialBodyCount {
+		if isOwn && studioBytes > maxPartialBytesPerStudio || totalBytes+costBytes > maxPartialBytes {
 			p.bodies = slices.Delete(p.bodies, index, index+1)
-			return
+		} else {
+			totalBytes += costBytes
 		}
 	}
 }

@@ -98,7 +98,7 @@ func New(config Config) *Server {
 		bodyTimeout: cmp.Or(config.BodyTimeout, defaultBodyTimeout), startTime: time.Now(),
 
 		inlinePool:        newMemoryPool("small requests", 2<<20, 32<<20),
-		bodyPool:          newMemoryPool("large uploads", 4<<20, 512<<20),
+		bodyPool:          newMemoryPool("large uploads", maxBodyBytesPerStudio, 512<<20),
 		downloadPool:      newMemoryPool("downloads", 4<<20, 256<<20),
 		validationSlots:   semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 		proposedBodyBytes: semaphore.NewWeighted(maxProposedBodyBytes),

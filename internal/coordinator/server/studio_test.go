@@ -7,9 +7,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"regexp"
 	"sync"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -34,8 +32,6 @@ type testStudio struct {
 	recorder *history.Recorder
 	// sessionResult receives the error of RunSession.
 	sessionResult chan error
-	// hasTimedOut is set by a disconnection that no test has caused, as on an overloaded machine.
-	hasTimedOut atomic.Bool
 
 	mutex                sync.Mutex // guards the fields below
 	mixes                map[uint64]*mixView
@@ -62,6 +58,9 @@ func (c *testCluster) listAddresses() []string {
 func (c *testCluster) newClient(config client.Config) *client.Client {
 	if config.Addresses == nil {
 		config.Addresses = c.listAddresses()
+	}
+	if config.Dial == nil && isSimulated(c.t) {
+		config.Dial = dialSocket
 	}
 	created, err := client.New(config)
 	require.NoError(c.t, err)
@@ -134,13 +133,7 @@ func (s *testStudio) ListKnownMixes() (known []client.KnownMix) {
 	return known
 }
 
-// timeoutPattern matches a silence timeout and a node that reports itself unhealthy, but no reaction to a broken link.
-var timeoutPattern = regexp.MustCompile(`no data received|node "[^"]+" .*; use another node`)
-
 func (s *testStudio) HandleDisconnect(err error) {
-	if timeoutPattern.MatchString(err.Error()) {
-		s.hasTimedOut.Store(true)
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isFenced = s.isFenced || apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED

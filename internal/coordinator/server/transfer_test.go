@@ -3,7 +3,6 @@ package server_test
 import (
 	"io"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,17 +16,19 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
-// limitConnections closes every connection once it has carried limitBytes in one direction. With isReset, the node may
-// lose bytes that it has not read yet. Without, it first reads them all, as it does when the link is the bottleneck.
+// limitConnections closes every connection once it has carried limitBytes in one direction. With isReset, the node
+// loses bytes that it has not read yet. Without, it first reads them all, as it does when the link is the bottleneck.
 func (l *faultyLink) limitConnections(isOutbound, isReset bool, limitBytes int64) {
 	var byteCounts sync.Map
 	l.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
 		count, _ := byteCounts.LoadOrStore(conn, new(atomic.Int64))
 		if isWrite == isOutbound && count.(*atomic.Int64).Add(int64(sizeBytes)) > limitBytes {
 			conn.isSilent.Store(true)
-			if !isReset {
-				_ = conn.Conn.(*net.TCPConn).CloseWrite()
-				_, _ = io.Copy(io.Discard, conn.Conn)
+			if socket := conn.Conn.(*memoryConn); isReset {
+				socket.discardUnreadBytes()
+			} else {
+				socket.closeWrite()
+				_, _ = io.Copy(io.Discard, socket)
 			}
 			_ = conn.Close()
 		}
@@ -39,45 +40,11 @@ func (s *testStudio) getReceivedBytes() int {
 	return int(received)
 }
 
-// boundChecker checks the bounds of one measurement.
-type boundChecker struct {
-	t *testing.T
-	// isInconclusive is set if a bound was exceeded after a timeout, which makes the client start again on another node.
-	isInconclusive bool
-}
-
-func (b *boundChecker) requireLess(studio *testStudio, actual, limit int) {
-	b.t.Helper()
-	if actual >= limit && studio.hasTimedOut.Load() {
-		b.t.Logf("measured %d after a timeout, expected less than %d", actual, limit)
-		b.isInconclusive = true
-		return
-	}
-	require.Less(b.t, actual, limit)
-}
-
-// requireMeasurement passes only if one call of measure meets all its bounds. It repeats only an inconclusive call.
-func requireMeasurement(t *testing.T, measure func(*testing.T, *boundChecker)) {
-	const maxAttemptCount = 5
-	for range maxAttemptCount {
-		var bounds boundChecker
-		hasPassed := t.Run("attempt", func(t *testing.T) {
-			bounds.t = t
-			measure(t, &bounds)
-		})
-		if !hasPassed || !bounds.isInconclusive {
-			return
-		}
-	}
-	t.Fatalf("all %d attempts timed out and exceeded a bound", maxAttemptCount)
-}
-
 func TestTransfersResumeOnALinkThatBreaksBeforeEachEnds(t *testing.T) {
-	t.Parallel()
-	requireMeasurement(t, measureResumedTransfers)
+	runOnSimulatedClock(t, measureResumedTransfers)
 }
 
-func measureResumedTransfers(t *testing.T, bounds *boundChecker) {
+func measureResumedTransfers(t *testing.T) {
 	const deltaBytes, limitBytes = 384_000, 100_000
 	cluster, mix := startMix(t, 3, 2, deltaBytes)
 	sender, receiver := mix.cohort[0], mix.cohort[1]
@@ -85,7 +52,7 @@ func measureResumedTransfers(t *testing.T, bounds *boundChecker) {
 	receiver.link.limitConnections(false, true, limitBytes)
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
-	bounds.requireLess(sender, sender.getSentBytes(), 2*deltaBytes)
+	require.Less(t, sender.getSentBytes(), 2*deltaBytes)
 	require.Greater(t, sender.getSentBytes(), 3*limitBytes)
 	require.Greater(t, sender.link.dialCount.Load(), int64(3), "the upload needs 4 connections")
 	require.Greater(t, receiver.link.dialCount.Load(), int64(1), "the download was interrupted")
@@ -96,7 +63,7 @@ func measureResumedTransfers(t *testing.T, bounds *boundChecker) {
 	sentBytes, dialCount := sender.getSentBytes(), sender.link.dialCount.Load()
 	mix.runRounds(2, 2)
 	require.Greater(t, sender.link.dialCount.Load(), dialCount, "the upload was reset")
-	bounds.requireLess(sender, sender.getSentBytes()-sentBytes, deltaBytes+maxLostBytes)
+	require.Less(t, sender.getSentBytes()-sentBytes, deltaBytes+maxLostBytes)
 	mix.requireFullRounds(2)
 
 	manifest, values := mix.layout.GetManifest().CloneVT(), make([]float32, 4*deltaBytes)
@@ -128,11 +95,10 @@ func (c *versionCounter) ObserveVersion(_ uint64, version *apiv1.Version) {
 }
 
 func TestVersionsThatOvertakeADownloadAreSentOnce(t *testing.T) {
-	t.Parallel()
-	requireMeasurement(t, measureOvertakingVersions)
+	runOnSimulatedClock(t, measureOvertakingVersions)
 }
 
-func measureOvertakingVersions(t *testing.T, bounds *boundChecker) {
+func measureOvertakingVersions(t *testing.T) {
 	cluster, mix := startMix(t, 1, 2, 2*largeDeltaBytes)
 	counter := &versionCounter{isReleased: make(chan struct{})}
 	synchronizationCount := mix.cohort[0].getSynchronizationCount()
@@ -151,16 +117,14 @@ func measureOvertakingVersions(t *testing.T, bounds *boundChecker) {
 	close(counter.isReleased)
 	mix.requireFullRounds(2)
 	require.EqualValues(t, 2, counter.count.Load())
-	lateVersionCount := 2 - int(countBeforeRelease) // Version 2 must arrive in its event.
-	bounds.requireLess(mix.cohort[0], lateVersionCount, 1)
+	require.EqualValues(t, 2, countBeforeRelease, "version 2 must arrive in its event")
 }
 
 func TestReconnectionWithHundredsOfMixesTakesAFewKilobytes(t *testing.T) {
-	t.Parallel()
-	requireMeasurement(t, measureReconnection)
+	runOnSimulatedClock(t, measureReconnection)
 }
 
-func measureReconnection(t *testing.T, bounds *boundChecker) {
+func measureReconnection(t *testing.T) {
 	cluster, mix := startMix(t, 1, 2, smallDeltaBytes)
 	var requests sync.WaitGroup
 	for range 30 {
@@ -178,7 +142,7 @@ func measureReconnection(t *testing.T, bounds *boundChecker) {
 	sentBytes, receivedBytes = studio.getSentBytes()-sentBytes, studio.getReceivedBytes()-receivedBytes
 	t.Logf("sent %d bytes and received %d, with the TLS handshake", sentBytes, receivedBytes)
 	require.Positive(t, min(sentBytes, receivedBytes))
-	bounds.requireLess(studio, max(sentBytes, receivedBytes), 8000)
+	require.Less(t, max(sentBytes, receivedBytes), 8000)
 	mix.runRounds(1, 1)
 	mix.requireFullRounds(1)
 }

@@ -153,6 +153,7 @@ func (u *largeUpload) transferDelta(ctx context.Context) error {
 	payload, err := u.receiveBody(ctx)
 	if err == nil {
 		err = u.proposeDelta(ctx, payload)
+		u.storeInterruptedBody(payload, err)
 	}
 	if err != nil && !errors.Is(err, errDelivered) {
 		u.releaseClaim()
@@ -240,11 +241,10 @@ func (u *largeUpload) getDeadline(body *bodyProgress) time.Time {
 // receiveBody continues the body of an interrupted call, and keeps what it has received if it is interrupted itself.
 func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
 	body := &bodyProgress{requestTime: time.Now()}
-	key := partialBodyKey{studio: u.studio.id, digest: string(u.offer.GetDigest()), sizeBytes: u.offer.GetSizeBytes()}
 	if u.canResume {
 		u.studio.supersedeUpload(ctx, u)
 		defer u.studio.removeUpload(u)
-		body.payload = u.server.partialBodies.takeBody(key)
+		body.payload = u.server.partialBodies.takeBody(u.getPartialBodyKey())
 	}
 	err := u.stream.sendMessage(&apiv1.UploadDeltaResponse{IsBodyRequested: true, OffsetBytes: uint32(len(body.payload))})
 	if err == nil {
@@ -253,12 +253,21 @@ func (u *largeUpload) receiveBody(ctx context.Context) ([]byte, error) {
 	if err != nil && errors.Is(context.Cause(ctx), context.Canceled) {
 		u.drainChunks(body)
 	}
+	u.storeInterruptedBody(body.payload, err)
+	return body.payload, err
+}
+
+func (u *largeUpload) getPartialBodyKey() partialBodyKey {
+	return partialBodyKey{studio: u.studio.id, digest: string(u.offer.GetDigest()), sizeBytes: u.offer.GetSizeBytes()}
+}
+
+// storeInterruptedBody keeps payload, which may be the whole body, if the client will repeat its offer after err.
+func (u *largeUpload) storeInterruptedBody(payload []byte, err error) {
 	refusal := apiv1.FindRefusal(err)
 	isInterrupted := err != nil && !errors.Is(err, errDelivered) && (refusal == nil || refusal.GetRetryAfterMs() > 0)
-	if isInterrupted && u.canResume && len(body.payload) > 0 {
-		u.server.partialBodies.storeBody(key, body.payload)
+	if isInterrupted && u.canResume && len(payload) > 0 {
+		u.server.partialBodies.storeBody(u.getPartialBodyKey(), payload)
 	}
-	return body.payload, err
 }
 
 func (u *largeUpload) receiveChunks(ctx context.Context, body *bodyProgress) error {

@@ -1,0 +1,148 @@
+package server_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
+)
+
+// An upload of resumedDeltaBytes with a fault after faultOffsetBytes stays under the budget only if it resumes.
+const resumedDeltaBytes, faultOffsetBytes = 260_000, 240_000
+
+// measureUploadWithFault returns the bytes that uploader sends over link for the first delta of mix. When faultOffsetBytes
+// have passed, the connection goes silent and runFault starts on a new goroutine.
+func measureUploadWithFault(t *testing.T, mix *testMix, uploader *client.Client, link *faultyLink, runFault func()) uint64 {
+	var writtenBytes atomic.Int64
+	var hasFaulted atomic.Bool
+	link.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
+		if isWrite && writtenBytes.Add(int64(sizeBytes)) > faultOffsetBytes && !hasFaulted.Swap(true) {
+			conn.isSilent.Store(true)
+			go runFault()
+		}
+	}))
+	header, payload := mix.newDelta(1, 0)
+	sentBefore, _ := uploader.GetByteCounts()
+	require.NoError(t, uploader.UploadDelta(mix.cluster.ctx, header, payload))
+	require.True(t, hasFaulted.Load())
+	sent, _ := uploader.GetByteCounts()
+	t.Logf("sent %d bytes for a delta of %d", sent-sentBefore, len(payload))
+	return sent - sentBefore
+}
+
+func TestUploadResumesOnItsNodeAfterAnOutageOfTheLink(t *testing.T) {
+	for _, isSubscribed := range []bool{true, false} {
+		t.Run(fmt.Sprintf("subscribed %t", isSubscribed), func(t *testing.T) {
+			runOnSimulatedClock(t, func(t *testing.T) {
+				_, mix := startMix(t, 3, 2, resumedDeltaBytes)
+				uploader, link := mix.cohort[0].Client, mix.cohort[0].link
+				if !isSubscribed {
+					uploader, link = startWorkstation(mix, client.Config{})
+				}
+				sentBytes := measureUploadWithFault(t, mix, uploader, link, func() {
+					link.setPartition(true)
+					time.Sleep(3 * time.Second)
+					link.endPartition()
+				})
+				require.Less(t, sentBytes, uint64(apiv1.MaxBudgetBytes))
+			})
+		})
+	}
+}
+
+func TestUploadStaysUnderTheBudgetWhenItsNodeIsLost(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster, mix := startMix(t, 3, 2, resumedDeltaBytes)
+		lost, studio := cluster.findNode(false), mix.cohort[0]
+		studio.moveToNode(lost)
+		var violation error
+		if sentBytes := measureUploadWithFault(t, mix, studio.Client, studio.link, lost.stop); sentBytes >= apiv1.MaxBudgetBytes {
+			violation = fmt.Errorf("the round's upload took %d bytes, expected fewer than %d", sentBytes, apiv1.MaxBudgetBytes)
+		}
+		knownbug.ExpectFailure(t, "K6", violation)
+	})
+}
+
+func TestCompleteBodyIsSentOnceIfTheLogIsOverloaded(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster, mix := startMix(t, 1, 2, resumedDeltaBytes)
+		var refusalCount atomic.Int64
+		cluster.nodes[0].rejectProposal.Store(new(func(encoded []byte) error {
+			command := new(statepb.Command)
+			if proto.Unmarshal(encoded, command) == nil && command.GetUpload() != nil && refusalCount.Add(1) <= 2 {
+				return replica.ErrOverloaded
+			}
+			return nil
+		}))
+		sentBytes := mix.cohort[0].getSentBytes()
+		mix.runRounds(1, 1)
+		mix.requireFullRounds(1)
+		require.EqualValues(t, 4, refusalCount.Load(), "2 refused and 2 accepted proposals")
+		require.Less(t, mix.cohort[0].getSentBytes()-sentBytes, apiv1.MaxBudgetBytes)
+		require.Less(t, mix.cohort[1].getSentBytes(), apiv1.MaxBudgetBytes)
+		cluster.checkHistory()
+	})
+}
+
+func TestEveryInterruptedBodyOfAStudioResumes(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		const mixCount, partBytes = 15, 50_000
+		cluster, first := startMix(t, 1, 2, largeDeltaBytes)
+		service := first.cohort[0].newRawClient(cluster.nodes[0])
+		offerDelta := func(mix *testMix) (stream *rawUpload, rest []byte) {
+			header, payload := mix.newDelta(1, 0)
+			stream = service.UploadDelta(cluster.ctx)
+			require.NoError(t, stream.Send(&apiv1.UploadDeltaRequest{Offer: newOffer(header, payload, 1), CanResume: true}))
+			response, err := stream.Receive()
+			require.NoError(t, err)
+			require.True(t, response.GetIsBodyRequested(), "response: %v", response)
+			return stream, payload[response.GetOffsetBytes():]
+		}
+		mixes, streams := []*testMix{first}, []*rawUpload{}
+		for len(mixes) < mixCount {
+			mixes = append(mixes, cluster.createMix(first.layout, 0, first.cohort...))
+		}
+		for _, mix := range mixes {
+			stream, rest := offerDelta(mix)
+			require.NoError(t, stream.Send(&apiv1.UploadDeltaRequest{Chunk: rest[:partBytes]}))
+			streams = append(streams, stream)
+		}
+		for _, stream := range streams {
+			requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_BODY_TIMEOUT, receiveResult(t, stream))
+			_ = stream.CloseRequest()
+		}
+		for _, mix := range mixes {
+			stream, rest := offerDelta(mix)
+			_, payload := mix.newDelta(1, 0)
+			require.Equal(t, partBytes, len(payload)-len(rest), "offset_bytes")
+			sendBody(stream, rest)
+			require.NoError(t, receiveResult(t, stream))
+		}
+	})
+}
+
+// The state machine refuses the same deltas, but only after they have entered the log.
+func TestPromise4DeltaOverTheBudgetIsNeverProposed(t *testing.T) {
+	runForBothSizes(t, func(t *testing.T, deltaBytes int) {
+		cluster, valid := startMix(t, 1, 2, deltaBytes)
+		_, payload := valid.newDelta(1, 0)
+		header, _ := cluster.createMix(valid.layout, len(payload), valid.cohort...).newDelta(1, 0)
+		cluster.nodes[0].interceptProposal.Store(new(func(encoded []byte) error {
+			command := new(statepb.Command)
+			if proto.Unmarshal(encoded, command) == nil && (command.GetUpload() != nil || command.GetClaim() != nil) {
+				t.Errorf("the node proposed a command for a delta of %d bytes, which is the mix's budget", len(payload))
+			}
+			return nil
+		}))
+		requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET, valid.cohort[0].UploadDelta(cluster.ctx, header, payload))
+	})
+}

@@ -1,0 +1,33 @@
+# An interrupted upload started again at byte 0
+
+K6, and promise D5. The project's own records admitted K6, and an independent tester (a model) suspected the limit of two bodies.
+
+## How it showed
+
+Bytes that the client sent for one delta of 337,961 bytes, with TLS, on a simulated clock. The first and last fault come after 300,000.
+
+| Fault | Before | After | Test |
+|---|---|---|---|
+| The studio's link is down for 3 s | 657,585 to 663,160 | 365,000 to 395,000 | `TestUploadResumesOnItsNodeAfterAnOutageOfTheLink` |
+| The log refuses the complete body as overloaded | 681,779 | under 400,000 | `TestCompleteBodyIsSentOnceIfTheLogIsOverloaded` |
+| The node is lost | 654,564 | the same | `TestUploadStaysUnderTheBudgetWhenItsNodeIsLost`, expected to fail |
+
+Of 15 interrupted bodies of one studio, the first started again at byte 0 (`TestEveryInterruptedBodyOfAStudioResumes`).
+
+## Causes and fixes
+
+- After a silence, the client blamed the node and tried it last. Now, if no other node answers within the hedge delay either, it
+  returns to that node once the link works. Trying it first was rejected, because that would delay each failover from a paused node.
+- A node kept a body only if its transfer failed. It now also keeps a complete one whose proposal failed for a transient reason.
+- A node kept 2 bodies per studio and 256 in all, but a studio's workstations and interleaved uploads can have 4 MiB in progress. The
+  limits are now in bytes: all that a studio can have in progress, and 100 MiB per node, as before.
+
+The cost is one more handshake after an outage. If the old node is down too, the reconnection takes up to one hedge delay longer
+(250 ms plus 3 round trips).
+
+## Still open
+
+- Only the node that received a part holds it. To resume elsewhere, each chunk would have to be replicated before the delta is validated,
+  which needs a new protocol between nodes. It was not attempted.
+- Bytes in flight at a fault are sent twice, and the largest delta leaves only 4,000 bytes for that and for framing.
+- Heartbeats continue while a round waits, so no margin covers every duration: a round of 245 s took 403,751 bytes at 178d49d.
