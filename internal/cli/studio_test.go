@@ -103,7 +103,7 @@ func TestDesignerAndOwnerCommands(t *testing.T) {
 	replacement := testHome{t, filepath.Join(directory, "replacement")}
 	replacement.requireSuccess("studio", "restore", archive, "--passphrase-file", passphrase)
 	cluster.StopNode("node-1")
-	replacement.startAgent("--data", t.TempDir()) // Drawing needs no pairs.
+	replacement.startAgent("--data", data)
 	replacement.requireSuccess("draw", "spring coats", photo, "--output", filepath.Join(directory, "restored"), "--token", token)
 	require.Equal(t, blend, readTestFile(t, directory, "restored", "000256.png"))
 	require.Contains(t, replacement.requireWarnings("studio", "share", "studoi-b"), "the spelling of the studio IDs is not checked")

@@ -281,3 +281,23 @@ func TestDeltaIsNeverInflated(t *testing.T) {
 	}
 	require.Less(t, measureGain(t, newFlatLayout(t, size, 100), 0, values, size/60), 1.0, "the budget raises the step")
 }
+
+// With the fitted step, the decoded delta is the projection of the values on its levels, so the values have a gain of 1 along it.
+// What the projection omits is the residual, which TestErrorOfTheCommittedSumStaysBounded follows.
+func TestDecodedDeltaIsAProjectionOfTheValues(t *testing.T) {
+	const size = 100_000
+	values := generateNormalValues(size, 0.01, 1)
+	requireProjection := func(stepPermille uint32, budgetBytes int) {
+		layout := newFlatLayout(t, size, stepPermille)
+		var product, squareSum float64
+		for i, value := range layout.phases[0].convertToFloat(decodeValues(t, layout, 0, encodeValues(t, layout, 0, values, budgetBytes))) {
+			product += float64(value) * float64(values[i])
+			squareSum += float64(value) * float64(value)
+		}
+		require.InDelta(t, 1, product/squareSum, 0.04, "step %d, budget %d", stepPermille, budgetBytes)
+	}
+	for _, stepPermille := range []uint32{100, 2000, 3000, 4000, 5000, maxStepPermille} {
+		requireProjection(stepPermille, apiv1.MaxBudgetBytes)
+	}
+	requireProjection(100, size/60)
+}

@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,8 +29,11 @@ func TestEveryKernelSetAndBothPathsReachTheSameMergedVersion(t *testing.T) {
 				version := mix.commitRound(generateNormalValues(size, deviation, uint64(round)), generateNormalValues(size, deviation, 9))
 				if receipt := version.Receipt; receipt.Version == roundCount {
 					merged, err := following.ComputeMergedUpdate(version.Update)
-					if require.NoError(t, err); merged == nil {
-						t.Skip("a change exceeds maxUpdateNorm")
+					require.NoError(t, err)
+					maxChange := max(slices.Max(mix.weights.shared), -slices.Min(mix.weights.shared)) // The initial weights are 0.
+					require.Equal(t, maxChange > maxUpdateNorm, merged == nil, "the largest change is %d", maxChange)
+					if merged == nil {
+						return
 					}
 					receipt.MergedUpdateDigest = Digest(merged)
 					receipt.Hash = HashReceipt(following.GetHash(), receipt)

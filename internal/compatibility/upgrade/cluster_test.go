@@ -46,6 +46,8 @@ func buildCommit(t *testing.T, commit string) string {
 	archivePath := filepath.Join(directory, "source.tar")
 	if err := exec.CommandContext(t.Context(), "git", "-C", repositoryDirectory, "archive", "-o",
 		archivePath, commit).Run(); err != nil {
+		isShallow, _ := exec.CommandContext(t.Context(), "git", "-C", repositoryDirectory, "rev-parse", "--is-shallow-repository").Output()
+		require.NotEqual(t, "false\n", string(isShallow), "a clone with the whole history must have commit %s: %v", commit, err)
 		t.Skipf("this checkout lacks commit %s: %v", commit, err)
 	}
 	runCommand(t, directory, "tar", "-xf", archivePath)

@@ -54,6 +54,10 @@ func (m *mixChecker) completeOldRecords(assumedLevel uint32) {
 			level = current.Spec.GetFeatureLevel()
 		case current.Receipt != nil:
 			normLimits[current.Receipt.GetVersion()] = current.Receipt.GetNormLimit()
+			if current.Receipt.GetNormLimit() == unrecordedNormLimit {
+				m.reportViolation(RuleWrongWeights, []*event{current}, "the norm_limit of version %d is %d, which is above every norm",
+					current.Receipt.GetVersion(), current.Receipt.GetNormLimit())
+			}
 		}
 	}
 	for _, current := range m.events {

@@ -9,11 +9,14 @@ import (
 	"github.com/sketchmix/sketchmix/internal/lab/sim/scenario"
 )
 
-// workloads holds costs like those of the built-in models, and two plans that saturate the uplinks.
+// workloads holds costs like those of the built-in models, three slower plans, and two plans that saturate the uplinks.
 var workloads = []workload{
 	{"16", 10, 0.004, 0.0015, 0.07, [2]int{1500, 6000}},
 	{"32", 10, 0.02, 0.005, 0.19, [2]int{3300, 7000}},
 	{"128", 16, 0.07, 0.035, 1, [2]int{4900, 7000}},
+	{"16, slower", 8, 0.008, 0.006, 0.06, [2]int{1500, 5000}},
+	{"32, slower", 12, 0.02, 0.015, 0.25, [2]int{2500, 8000}},
+	{"128, slower", 12, 0.2, 0.15, 2.5, [2]int{4000, 12000}},
 	{"inline", 11, 0.001, 0, 0, [2]int{8000, 8000}},
 	{"large", 11, 0.001, 0, 0, [2]int{390_000, 390_000}},
 }
