@@ -39,6 +39,28 @@ func (c *cluster) listVersionHashes() (hashes [][]byte) {
 	return hashes
 }
 
+func (c *cluster) archiveState(path string) {
+	file, err := os.Create(path)
+	require.NoError(c.t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(c.t, archive.AddFS(os.DirFS(pki.GetStateDirectory(c.getPath("node-1")))))
+	require.NoError(c.t, archive.Close())
+	require.NoError(c.t, file.Close())
+}
+
+// startFromArchive starts a single node on the state that archiveState has written to path.
+func startFromArchive(t *testing.T, binary, path string) *cluster {
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	defer archive.Close()
+	c := initCluster(t, binary, 1)
+	stateDirectory := pki.GetStateDirectory(c.getPath("node-1"))
+	require.NoError(t, os.RemoveAll(stateDirectory))
+	require.NoError(t, os.CopyFS(stateDirectory, archive))
+	c.restartNodes(binary, c.nodes...)
+	return c
+}
+
 func TestWriteNewFixture(t *testing.T) {
 	if *commitFlag == "" {
 		t.Skip("needs -new-fixture")
@@ -53,12 +75,7 @@ func TestWriteNewFixture(t *testing.T) {
 	require.NoError(t, err)
 	c.processes["node-1"].Kill()
 
-	file, err := os.Create(filepath.Join("testdata", *commitFlag+".zip"))
-	require.NoError(t, err)
-	archive := zip.NewWriter(file)
-	require.NoError(t, archive.AddFS(os.DirFS(pki.GetStateDirectory(c.getPath("node-1")))))
-	require.NoError(t, archive.Close())
-	require.NoError(t, file.Close())
+	c.archiveState(filepath.Join("testdata", *commitFlag+".zip"))
 
 	c.restartNodes(binary, c.nodes...)
 	require.NoError(t, studios.finishMix(ctx, spec))
@@ -79,15 +96,7 @@ func TestMixOfAKilledNodeContinuesWithTheSameHashes(t *testing.T) {
 			require.NoError(t, err)
 			var expectedHashes [][]byte
 			require.NoError(t, json.Unmarshal(encoded, &expectedHashes))
-			archive, err := zip.OpenReader(path)
-			require.NoError(t, err)
-			defer archive.Close()
-			c, ctx := initCluster(t, present, 1), coordinatortest.NewContext(t)
-			stateDirectory := pki.GetStateDirectory(c.getPath("node-1"))
-			require.NoError(t, os.RemoveAll(stateDirectory))
-			require.NoError(t, os.CopyFS(stateDirectory, archive))
-
-			c.restartNodes(present, c.nodes...)
+			c, ctx := startFromArchive(t, present, path), coordinatortest.NewContext(t)
 			require.Equal(t, expectedHashes[:fixtureDeltaCount/2], c.listVersionHashes())
 			studios := c.startCohort()
 			mix, err := studios.clients[0].GetMix(ctx, 1)
