@@ -19,6 +19,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/gan"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
@@ -33,6 +34,9 @@ var node = pki.Node{Name: "node-1", ClientAddress: "node-1.invalid:7400", PeerAd
 
 // studioIDs begins with the requester.
 var studioIDs = []string{"paris", "lagos"}
+
+// namedStyle is the requester's second style.
+const namedStyle = "flats"
 
 // runningNode is the node whose home, like the administrator's, is in a given directory.
 type runningNode struct {
@@ -117,8 +121,12 @@ func (n *runningNode) enrollStudio(id, home string) *pki.Credentials {
 }
 
 func (n *runningNode) getAgentConfig(directory string, studioIndex int) studio.Config {
+	data := simdata.NewDrawnSource(1, studioIndex, 256)
+	if studioIndex == 0 {
+		data[namedStyle] = simdata.NewDrawnSource(1, len(studioIDs), dataset.MinPairCount)[dataset.DefaultStyle]
+	}
 	return studio.Config{
 		Home: filepath.Join(directory, studioIDs[studioIndex]), SlotCount: 1, ProxyURL: n.proxyURL,
-		Data: simdata.NewDrawnSource(1, studioIndex, 256), Models: gan.ListTestModels(),
+		Data: data, Models: gan.ListTestModels(),
 	}
 }

@@ -116,6 +116,36 @@ func (f *fixture) requireRequesterData(requester *studiotest.Agent) {
 	require.Greater(t, len(ledger.GetEntries()), len(expectedLedger.GetEntries()))
 	ledger.Entries = ledger.GetEntries()[:len(expectedLedger.GetEntries())]
 	requireMessage(t, expectedLedger, ledger)
+	if f.hasFile(expectedLocalMixFile) {
+		expected, actual := readMessage(f, expectedLocalMixFile, &apiv1.LocalMix{}),
+			studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: localMixID})
+		requireMessage(t, expected.GetMix(), actual.GetMix())
+		requireMessage(t, expected.GetGenerator(), actual.GetGenerator())
+		requireMessage(t, readMessage(f, expectedLimitsFile, &apiv1.ComputeLimits{}), readLimits(t, requester))
+	}
+}
+
+func (f *fixture) hasFile(name string) bool {
+	_, err := os.Stat(f.getPath(name))
+	return err == nil
+}
+
+func readLimits(t *testing.T, agent *studiotest.Agent) *apiv1.ComputeLimits {
+	return studiotest.CallMethod(t, agent.UpdateLimits, &apiv1.ComputeLimits{})
+}
+
+// requireEvents checks that the requester's events begin with those of the fixture.
+func (f *fixture) requireEvents(requester *studiotest.Agent) {
+	if !f.hasFile(expectedEventsFile) {
+		return
+	}
+	expected := readMessage(f, expectedEventsFile, &apiv1.ListEventsResponse{}).GetEvents()
+	actual := studiotest.CallMethod(f.t, requester.ListEvents, &apiv1.ListEventsRequest{}).GetEvents()
+	require.NotEmpty(f.t, expected)
+	require.GreaterOrEqual(f.t, len(actual), len(expected))
+	for index, event := range expected {
+		requireMessage(f.t, event, actual[index])
+	}
 }
 
 // requireMixes checks the finished mix on the coordinator, and returns the other one's status.
@@ -146,6 +176,7 @@ func TestDataDirectoriesOpenAndTheUnfinishedMixContinuesUnlessItsModelIsRetired(
 		}
 		requester := f.startAgent(running, 0)
 		f.requireRequesterData(requester)
+		f.requireEvents(requester)
 		f.startAgent(running, 1)
 		requester.RequireFinalState(unfinishedMixID, expectedState)
 		requester.RequestMix("new", "", studioIDs[1])

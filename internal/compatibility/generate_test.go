@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -50,9 +51,13 @@ const (
 	expectedAccountsFile = "expected-accounts.json"
 	expectedLedgerFile   = "expected-ledger.json"
 	expectedSketchFile   = "expected-sketch.png"
+	// The fixtures of the releases 1dd2685 and 178d49d lack these.
+	expectedLocalMixFile = "expected-local-mix.json"
+	expectedLimitsFile   = "expected-limits.json"
+	expectedEventsFile   = "expected-events.json"
 )
 
-const finishedMixID, unfinishedMixID = "finished", "unfinished"
+const finishedMixID, unfinishedMixID, localMixID = "finished", "unfinished", "local"
 
 const blockedVersion = 2
 
@@ -142,10 +147,29 @@ func runConsortiumUntilKilled(t *testing.T, directory string) {
 	studiotest.CallMethod(t, requester.AddAccount, &apiv1.Account{Name: "designer"})
 	requester.RequestMix(finishedMixID, "Spring coats", studioIDs[1])
 	requester.RequireFinalState(finishedMixID, apiv1.MixState_MIX_STATE_COMPLETE)
+	ownStyle := &apiv1.StudioWeight{Studio: studioIDs[0], Style: namedStyle}
+	studiotest.CallMethod(t, requester.CreateMix, &apiv1.CreateLocalMixRequest{Id: localMixID, Weights: []*apiv1.StudioWeight{ownStyle}})
+	requester.RequireFinalState(localMixID, apiv1.MixState_MIX_STATE_COMPLETE)
+	studiotest.CallMethod(t, requester.UpdateLimits, &apiv1.ComputeLimits{MaxUplinkKbps: new(uint32(50_000))})
+	coordinatortest.WaitUntil(t, "both mixes have their events", func() bool {
+		return len(studiotest.CallMethod(t, requester.ListEvents, &apiv1.ListEventsRequest{}).GetEvents()) >= 2
+	})
 	writeExpectations(t, directory, requester)
 
+	// The second mix has sealed own styles and a recorded approval.
+	setApproval := func(isRequired bool) {
+		sharing := &apiv1.Sharing{Studios: studioIDs, RequiresApproval: isRequired}
+		studiotest.CallMethod(t, agents[1].SetSharing, &apiv1.SetLocalSharingRequest{Sharing: sharing})
+	}
 	isBlocking.Store(true)
-	requester.RequestMix(unfinishedMixID, "", studioIDs[1])
+	setApproval(true)
+	studiotest.CallMethod(t, requester.CreateMix,
+		&apiv1.CreateLocalMixRequest{Id: unfinishedMixID, Weights: []*apiv1.StudioWeight{ownStyle, {Studio: studioIDs[1]}}})
+	coordinatortest.WaitUntil(t, "the partner has approved the mix", func() bool {
+		_, err := agents[1].ApproveMix(t.Context(), connect.NewRequest(&apiv1.MixSelector{Mix: "2"}))
+		return err == nil
+	})
+	setApproval(false)
 	require.Eventually(t, func() bool {
 		mixes, _ := running.admin.ListMixes(t.Context(), 0)
 		return len(mixes) == 2 && mixes[1].GetStatus().GetVersion() == blockedVersion &&
@@ -167,6 +191,9 @@ func writeExpectations(t *testing.T, directory string, requester *studiotest.Age
 		expectedMixFile:      studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: finishedMixID}),
 		expectedAccountsFile: studiotest.CallMethod(t, requester.ListAccounts, &apiv1.ListAccountsRequest{}),
 		expectedLedgerFile:   readDeltaLedger(t, requester),
+		expectedLocalMixFile: studiotest.CallMethod(t, requester.GetMix, &apiv1.MixSelector{Mix: localMixID}),
+		expectedLimitsFile:   readLimits(t, requester),
+		expectedEventsFile:   studiotest.CallMethod(t, requester.ListEvents, &apiv1.ListEventsRequest{}),
 	} {
 		files[name] = []byte(protojson.Format(message))
 	}
