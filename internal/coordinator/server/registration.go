@@ -43,7 +43,8 @@ func (s *Server) proposeModelInPieces(ctx context.Context, command *statepb.Comm
 		for ; int(index) < len(pieces) && err == nil && result.Refusal == nil; index++ {
 			piece := &statepb.ModelPiece{Digest: digest, Index: index, Data: pieces[index], IsLast: int(index) == len(pieces)-1}
 			result, err = s.Propose(ctx, &statepb.Command{
-				Administrator: command.GetAdministrator(), Operation: &statepb.Command_ModelPiece{ModelPiece: piece},
+				Administrator: command.GetAdministrator(), RevocationSequence: command.RevocationSequence,
+				Operation: &statepb.Command_ModelPiece{ModelPiece: piece},
 			})
 		}
 		if result.Refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {

@@ -14,9 +14,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
-func TestLargeModelIsReplicatedOnceInSmallEntries(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, 1)
+func newLargeModel(t *testing.T) *apiv1.Model {
 	template, err := loadmodel.NewModel(largeDeltaBytes)
 	require.NoError(t, err)
 	random, values := rand.New(rand.NewPCG(1, 1)), make([]float32, 4*largeDeltaBytes)
@@ -25,7 +23,13 @@ func TestLargeModelIsReplicatedOnceInSmallEntries(t *testing.T) {
 	}
 	registered, err := model.NewModel(template.GetManifest(), values, values)
 	require.NoError(t, err)
+	return registered
+}
 
+func TestLargeModelIsReplicatedOnceInSmallEntries(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 1)
+	registered := newLargeModel(t)
 	node, entrySizes := cluster.nodes[0], []int{}
 	node.interceptProposal.Store(new(func(encoded []byte) error {
 		if command, _ := state.DecodeCommand(encoded); command.GetTick() == nil && command.GetPresence() == nil {
@@ -36,7 +40,7 @@ func TestLargeModelIsReplicatedOnceInSmallEntries(t *testing.T) {
 		return nil
 	}))
 	command := &statepb.Command{Operation: &statepb.Command_RegisterModel{RegisterModel: registered}}
-	_, err = node.server.Propose(cluster.ctx, command)
+	_, err := node.server.Propose(cluster.ctx, command)
 	require.ErrorIs(t, err, context.Canceled)
 	cluster.proposeCommand(command)
 	cluster.proposeCommand(command)
@@ -54,4 +58,16 @@ func TestLargeModelIsReplicatedOnceInSmallEntries(t *testing.T) {
 	result, err := node.server.Propose(cluster.ctx, command)
 	require.NoError(t, err)
 	require.Equal(t, apiv1.RefusalCode_REFUSAL_CODE_MODEL_EXISTS, result.Refusal.GetCode())
+}
+
+func TestLargeModelIsRefusedIfTheRevocationsChangedAfterItsCheck(t *testing.T) {
+	t.Parallel()
+	cluster, registered := startCluster(t, 1), newLargeModel(t)
+	result, err := cluster.nodes[0].server.Propose(cluster.ctx, &statepb.Command{
+		Administrator: "maria", RevocationSequence: new(uint64(7)), Operation: &statepb.Command_RegisterModel{RegisterModel: registered},
+	})
+	require.NoError(t, err)
+	require.Contains(t, result.Refusal.GetMessage(), "a certificate was revoked")
+	_, err = cluster.startStudios(1)[0].GetModel(cluster.ctx, registered.GetManifest().GetName())
+	requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_MODEL_UNKNOWN, err)
 }
