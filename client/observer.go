@@ -27,7 +27,8 @@ type Observer interface {
 // UnknownMixObserver is an optional extension of an Observer.
 type UnknownMixObserver interface {
 	// ObserveUnknownMix reports that the session which began at requestTime has no record of a mix that the client knows.
-	ObserveUnknownMix(mix uint64, requestTime time.Time)
+	// receiptRetentionMs is how long the coordinator keeps an ended mix, or 0 if the node did not report it.
+	ObserveUnknownMix(mix uint64, requestTime time.Time, receiptRetentionMs uint64)
 }
 
 // NopObserver ignores everything. Embed it to implement a part of Observer.

@@ -217,7 +217,7 @@ func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTi
 		if response.GetIsSynchronized() {
 			for _, number := range response.GetUnknownMixes() {
 				if observer, isObserver := s.client.config.Observer.(UnknownMixObserver); isObserver {
-					observer.ObserveUnknownMix(number, requestTime)
+					observer.ObserveUnknownMix(number, requestTime, response.GetReceiptRetentionMs())
 				}
 				s.forgetMix(number)
 			}

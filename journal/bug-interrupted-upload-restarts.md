@@ -30,4 +30,4 @@ The cost is one more handshake after an outage. If the old node is down too, the
 - Only the node that received a part holds it. To resume elsewhere, each chunk would have to be replicated before the delta is validated,
   which needs a new protocol between nodes. It was not attempted.
 - Bytes in flight at a fault are sent twice, and the largest delta leaves only 4,000 bytes for that and for framing.
-- Heartbeats continue while a round waits, so no margin covers every duration: a round of 245 s took 403,751 bytes at 178d49d.
+- Without faults, the largest rounds of two real agents at 1 Mbit/s took 394,568 bytes in 9 s. Heartbeats continue while a round waits, so no margin covers every duration: a round of 245 s took 403,751 bytes at 178d49d.

@@ -527,15 +527,17 @@ type SessionResponse struct {
 	Events  []*MixEvent            `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
 	// The events so far cover every live or known mix, at a state no older than the Hello.
 	IsSynchronized bool `protobuf:"varint,3,opt,name=is_synchronized,json=isSynchronized,proto3" json:"is_synchronized,omitempty"`
-	// Known mixes of the Hello that the coordinator has no record of, as after a restore from an older backup.
+	// Known mixes of the Hello that the coordinator has no record of: they have expired, or an older backup was restored.
 	UnknownMixes []uint64 `protobuf:"varint,4,rep,packed,name=unknown_mixes,json=unknownMixes,proto3" json:"unknown_mixes,omitempty"`
 	// Client addresses of all nodes; present when they have changed.
 	NodeAddresses []string `protobuf:"bytes,5,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
 	// The cluster's feature level; present in the first message, unless the node has only protocol version 1. A change
 	// of level ends the session.
-	FeatureLevel  uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevel uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// With unknown_mixes: how long the coordinator keeps the record of an ended mix. 0 if the node does not report it.
+	ReceiptRetentionMs uint64 `protobuf:"varint,7,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SessionResponse) Reset() {
@@ -606,6 +608,13 @@ func (x *SessionResponse) GetNodeAddresses() []string {
 func (x *SessionResponse) GetFeatureLevel() uint32 {
 	if x != nil {
 		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *SessionResponse) GetReceiptRetentionMs() uint64 {
+	if x != nil {
+		return x.ReceiptRetentionMs
 	}
 	return 0
 }
@@ -2305,14 +2314,15 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x1f\n" +
 	"\vround_count\x18\x04 \x01(\rR\n" +
 	"roundCount\x12\"\n" +
-	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\x8a\x02\n" +
+	"\rround_cost_us\x18\x05 \x01(\rR\vroundCostUs\"\xbc\x02\n" +
 	"\x0fSessionResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.sketchmix.v1.ReplyR\areplies\x12.\n" +
 	"\x06events\x18\x02 \x03(\v2\x16.sketchmix.v1.MixEventR\x06events\x12'\n" +
 	"\x0fis_synchronized\x18\x03 \x01(\bR\x0eisSynchronized\x12#\n" +
 	"\runknown_mixes\x18\x04 \x03(\x04R\funknownMixes\x12%\n" +
 	"\x0enode_addresses\x18\x05 \x03(\tR\rnodeAddresses\x12#\n" +
-	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\"W\n" +
+	"\rfeature_level\x18\x06 \x01(\rR\ffeatureLevel\x120\n" +
+	"\x14receipt_retention_ms\x18\a \x01(\x04R\x12receiptRetentionMs\"W\n" +
 	"\x05Reply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12/\n" +

@@ -205,6 +205,7 @@ func (m *SessionResponse) CloneVT() *SessionResponse {
 	r := new(SessionResponse)
 	r.IsSynchronized = m.IsSynchronized
 	r.FeatureLevel = m.FeatureLevel
+	r.ReceiptRetentionMs = m.ReceiptRetentionMs
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -1010,6 +1011,11 @@ func (m *SessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReceiptRetentionMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptRetentionMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.FeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
@@ -2078,6 +2084,9 @@ func (m *SessionResponse) SizeVT() (n int) {
 	}
 	if m.FeatureLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
+	}
+	if m.ReceiptRetentionMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiptRetentionMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3760,6 +3769,25 @@ func (m *SessionResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptRetentionMs", wireType)
+			}
+			m.ReceiptRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiptRetentionMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7014,6 +7042,25 @@ func (m *SessionResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeatureLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptRetentionMs", wireType)
+			}
+			m.ReceiptRetentionMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiptRetentionMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

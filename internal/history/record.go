@@ -24,7 +24,7 @@ const (
 	KindVersion      Kind = "version"       // Receipt, Payload (the update), Rows
 	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows, Velocity, IsMerged
 	KindDelivery     Kind = "delivery"      // Version, Digest (the version's hash)
-	KindUnknownMix   Kind = "unknown_mix"   // RequestTimeNs
+	KindUnknownMix   Kind = "unknown_mix"   // RequestTimeNs, ReceiptRetentionMs
 	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
 )
 
@@ -61,6 +61,8 @@ type Record struct {
 	Velocity      *Payload           `json:"velocity,omitempty"`
 	// IsMerged is set if a checkpoint's Payload is a merged update.
 	IsMerged bool `json:"is_merged,omitempty"`
+	// ReceiptRetentionMs is how long the coordinator keeps an ended mix, or 0 if the node did not report it.
+	ReceiptRetentionMs uint64 `json:"receipt_retention_ms,omitempty"`
 }
 
 // Row is the payload of one member's per-member tensors.

@@ -205,6 +205,6 @@ func (r *Recorder) ObserveDelivery(mix uint64, receipt *apiv1.Receipt) {
 }
 
 // ObserveUnknownMix records that the session which began at requestTime has no record of a mix that the client knows.
-func (r *Recorder) ObserveUnknownMix(mix uint64, requestTime time.Time) {
-	r.writeRecord(KindUnknownMix, mix, &Record{RequestTimeNs: requestTime.UnixNano()})
+func (r *Recorder) ObserveUnknownMix(mix uint64, requestTime time.Time, receiptRetentionMs uint64) {
+	r.writeRecord(KindUnknownMix, mix, &Record{RequestTimeNs: requestTime.UnixNano(), ReceiptRetentionMs: receiptRetentionMs})
 }

@@ -42,8 +42,8 @@ func (o trafficObserver) ObserveUploadSent(header *apiv1.DeltaHeader, digest []b
 	o.Observer.ObserveUploadSent(header, digest)
 }
 
-func (o trafficObserver) ObserveUnknownMix(mix uint64, requestTime time.Time) {
+func (o trafficObserver) ObserveUnknownMix(mix uint64, requestTime time.Time, receiptRetentionMs uint64) {
 	if observer, isObserver := o.Observer.(client.UnknownMixObserver); isObserver {
-		observer.ObserveUnknownMix(mix, requestTime)
+		observer.ObserveUnknownMix(mix, requestTime, receiptRetentionMs)
 	}
 }

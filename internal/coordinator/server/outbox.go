@@ -59,6 +59,7 @@ type outbox struct {
 	initialMixes                   map[uint64]bool
 	isSnapshotDone, isSynchronized bool
 	unknownMixes                   []uint64
+	receiptRetentionMs             uint64
 }
 
 func newOutbox(onOverflow func()) *outbox {
@@ -127,13 +128,13 @@ func (o *outbox) promoteEvent(index int) {
 }
 
 // finishSnapshot sends is_synchronized after the events that are queued now.
-func (o *outbox) finishSnapshot(unknownMixes []uint64) {
+func (o *outbox) finishSnapshot(unknownMixes []uint64, receiptRetentionMs uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, number := range o.dirtyOrder {
 		o.initialMixes[number] = true
 	}
-	o.isSnapshotDone, o.unknownMixes = true, unknownMixes
+	o.isSnapshotDone, o.unknownMixes, o.receiptRetentionMs = true, unknownMixes, receiptRetentionMs
 	sendSignal(o.hasContent)
 }
 
@@ -192,6 +193,9 @@ func (o *outbox) takeResponse() (*apiv1.SessionResponse, bool) {
 	}
 	if o.isSnapshotDone && len(o.initialMixes) == 0 {
 		response.IsSynchronized, response.UnknownMixes = true, o.unknownMixes
+		if len(o.unknownMixes) > 0 {
+			response.ReceiptRetentionMs = o.receiptRetentionMs
+		}
 		o.isSnapshotDone, o.isSynchronized, o.unknownMixes = false, true, nil
 	}
 	return response, len(response.Replies) > 0 || len(response.Events) > 0 || response.IsSynchronized

@@ -142,6 +142,7 @@ func TestPromise2StudioOutsideCohortSeesAndChangesNothing(t *testing.T) {
 			return response.GetIsSynchronized()
 		})
 		require.Equal(t, []uint64{mix.number}, response.GetUnknownMixes())
+		require.Positive(t, response.GetReceiptRetentionMs())
 		mix.requireFullRounds(1)
 		require.Nil(t, nonMember.getView(mix).status)
 	})

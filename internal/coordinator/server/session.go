@@ -186,9 +186,9 @@ func (s *session) recordHeartbeat(message *apiv1.SessionRequest) {
 
 // synchronizeState brings the studio online, and queues the state of its mixes as of a linearizable read.
 func (s *session) synchronizeState(hello *apiv1.Hello) error {
-	isOnline := false
+	isOnline, receiptRetentionMs := false, uint64(0)
 	err := s.server.viewLinearizable(s.ctx, func(machine *state.Machine, _ kv.Reader) error {
-		isOnline = machine.GetStudio(s.studio.id).GetIsOnline()
+		isOnline, receiptRetentionMs = machine.GetStudio(s.studio.id).GetIsOnline(), machine.GetSettings().GetReceiptRetentionMs()
 		return nil
 	})
 	if err == nil && !isOnline {
@@ -200,7 +200,7 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 		unknownMixes, err = s.subscribeToMixes(hello)
 	}
 	if err == nil {
-		s.outbox.finishSnapshot(unknownMixes)
+		s.outbox.finishSnapshot(unknownMixes, receiptRetentionMs)
 	}
 	return err
 }

@@ -30,9 +30,14 @@ func TestCorrectHistoriesWithDeparturesPass(t *testing.T) {
 			checkpoint.Rows = checkpoint.GetRows()[:3]
 			s.recorders[0].ObserveCheckpoint(s.spec.GetNumber(), checkpoint)
 		},
+		"a mix ends and expires while its studios are offline": func(s *script) {
+			s.commitRound(0, 1, 2)
+			time.Sleep(time.Minute)
+			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
+		},
 		"an ended mix expires": func(s *script) {
 			s.endMix(apiv1.MixState_MIX_STATE_CANCELLED)
-			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now())
+			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -56,7 +61,7 @@ func TestLossesThatOnlyOtherEvidenceShowsAreReported(t *testing.T) {
 		},
 		"a live mix is forgotten": func(s *script) {
 			s.commitRound(0, 1, 2)
-			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now())
+			s.recorders[1].ObserveUnknownMix(s.spec.GetNumber(), time.Now(), 60_000)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/history"
@@ -177,7 +178,8 @@ func (m *mixChecker) checkDeliveries() {
 	}
 }
 
-// checkUnknownReports checks that the coordinator forgets no live mix. An ended one may expire.
+// checkUnknownReports checks that the coordinator forgets no live mix. An ended one may expire, so without a final
+// status the report is wrong only if it comes within the receipt retention of a time at which the mix was live.
 func (m *mixChecker) checkUnknownReports() {
 	if slices.ContainsFunc(m.statuses, func(current *event) bool { return current.Status.GetState().IsFinal() }) {
 		return
@@ -187,7 +189,11 @@ func (m *mixChecker) checkUnknownReports() {
 			m.isEverDropped(memberIndex) {
 			continue
 		}
-		if i := slices.IndexFunc(m.statuses, func(seen *event) bool { return m.isBefore(seen, current.Source, current.RequestTimeNs) }); i >= 0 {
+		isTooRecentToExpire := func(seen *event) bool {
+			maxAgeMs := uint64(max(0, current.TimeNs-seen.RequestTimeNs+m.toleranceNs) / int64(time.Millisecond))
+			return m.isBefore(seen, current.Source, current.RequestTimeNs) && maxAgeMs < current.ReceiptRetentionMs
+		}
+		if i := slices.IndexFunc(m.statuses, isTooRecentToExpire); i >= 0 {
 			m.reportViolation(RuleLostDelta, []*event{m.statuses[i], current},
 				"studio %s was told that the mix is unknown, after studio %s saw it", current.Studio, m.statuses[i].Studio)
 			return
