@@ -168,3 +168,11 @@ func CreateDirectory(directory string, permissions fs.FileMode) error {
 	}
 	return cmp.Or(CreateDirectory(parent, permissions), os.MkdirAll(directory, permissions), SyncDirectory(parent))
 }
+
+// CopyAccess gives replacement the owner, the group and all permissions of the file at path, as far as the file system allows.
+func CopyAccess(path string, replacement *os.File) {
+	if info, err := os.Stat(path); err == nil {
+		copyOwnership(path, replacement)
+		_ = replacement.Chmod(info.Mode().Perm())
+	}
+}

@@ -122,11 +122,12 @@ func writeSketchFile(item drawItem, contents []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	// Unlike atomicfile.WriteFile, this leaves the permissions to the umask, because colleagues open sketches.
+	// Unlike atomicfile.WriteFile, this leaves the permissions of a new file to the umask, because colleagues open sketches.
 	file, err := os.OpenFile(filepath.Join(filepath.Dir(path), "."+rand.Text()+".tmp"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
+	atomicfile.CopyAccess(path, file)
 	_, err = file.Write(contents)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = atomicfile.Rename(file.Name(), path)

@@ -34,12 +34,16 @@ func TestSketchIsNeverWrittenUnderItsFinalName(t *testing.T) {
 	first, link := []byte(earlierSketch+"first"), filepath.Join(directory, "link")
 	require.NoError(t, writeSketchFile(item, first))
 	require.NoError(t, os.Link(item.sketchPath, link))
+	require.NoError(t, os.Chmod(item.sketchPath, 0o660))
 	require.NoError(t, writeSketchFile(item, []byte(earlierSketch+"second")))
 	require.Equal(t, first, readTestFile(t, link))
 	require.Equal(t, earlierSketch+"second", string(readTestFile(t, item.sketchPath)))
 	entries, err := os.ReadDir(filepath.Dir(item.sketchPath))
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
+	info, err := entries[0].Info()
+	require.NoError(t, err)
+	require.EqualValues(t, 0o660, info.Mode().Perm())
 }
 
 const earlierSketch = "<svg sketchmix_mix_id "

@@ -63,6 +63,8 @@ func restoreStudio(command *cobra.Command, path string) error {
 	notice := "The backup's tokens and workers were not restored. " + newTokenAdvice
 	if isIdentityRestored {
 		restored = "the key, accounts, mixes, generators, ledger and workspaces"
+	}
+	if backup.HasRestoredTokens(getHome(command)) {
 		notice = "Tokens and workers are as of the backup. If the old machine is lost, run `studio join` first, which ends them."
 	}
 	_, err = fmt.Fprintf(

@@ -32,6 +32,9 @@ func TestJoinAfterARestoreEndsTheLostMachinesTokens(t *testing.T) {
 
 	restored := testHome{t, t.TempDir()}
 	restored.requireSuccess("studio", "restore", archive, "--passphrase-file", passphrase)
+	// A kill before the last step leaves no store.
+	require.NoError(t, os.RemoveAll(store.GetDirectory(restored.path)))
+	require.Contains(t, restored.requireSuccess("studio", "restore", archive, "--passphrase-file", passphrase), "are as of the backup")
 	joinStudio := func() {
 		invitation := administrator.requireSuccess("admin", "invite", "studio-a", "--replace")
 		restored.requireSuccess("studio", "join", invitation, "--share-with", "all")

@@ -2,12 +2,14 @@ package studio
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 )
 
 // createNamedMix completes a mix of the studio's own styles for designer, and returns its number.
@@ -74,4 +76,24 @@ func TestRepeatedRefreshWithOneIDReturnsOneMix(t *testing.T) {
 		expected := callAgent(studio, studio.api.RepeatMix, request).GetMix().GetSpec().GetNumber()
 		require.Equal(t, expected, callAgent(studio, studio.api.RepeatMix, request).GetMix().GetSpec().GetNumber())
 	}
+}
+
+func TestColleaguesSiblingRefreshIsNotTheCallersMix(t *testing.T) {
+	_, studio := startStudiosWithOwnStyles(t)
+	original := studio.createNamedMix("owner", "spring-1", "Spring", 0)
+	own := studio.createNamedMix("owner", "spring-2", "Spring", original)
+	studio.createNamedMix("ana", "spring-3", "Spring", original)
+	require.Equal(t, own, studio.resolveSelector("Spring"))
+
+	// The name follows a colleague's refresh of the caller's newest mix, but a change must not reach it unnoticed.
+	successor := studio.createNamedMix("ana", "spring-4", "Spring", own)
+	require.Equal(t, successor, studio.resolveSelector("Spring"))
+	_, err := studio.api.RenameMix(studio.ctx, connect.NewRequest(&apiv1.RenameMixRequest{Mix: "Spring", Name: "Fall"}))
+	require.ErrorContains(t, err, fmt.Sprint("#", own))
+
+	token := callAgent(studio, studio.api.AddAccount, &apiv1.Account{Name: "maria"}).GetToken()
+	marias := studio.createNamedMix("maria", "coats-1", "Coats", 0)
+	studio.createNamedMix("ana", "coats-2", "Coats", marias)
+	studio.postWithToken(studio.ctx, apiv1connect.AgentServiceRenameMixProcedure, token, strings.NewReader(`{"mix": "Coats", "name": "Old"}`))
+	require.Equal(t, marias, studio.resolveSelector("Old"))
 }

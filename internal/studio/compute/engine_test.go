@@ -229,6 +229,5 @@ func TestLaterOfOwnersLimitAndStartSettingWins(t *testing.T) {
 
 	version1 := []byte(`{"format_version": 1, "limits": {"slot_count": 1}}`)
 	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "limits.json"), version1, 0o600))
-	require.EqualValues(t, 1, restartEngine(4, nil))
-	require.EqualValues(t, 3, restartEngine(3, nil))
+	require.EqualValues(t, 4, restartEngine(4, nil), "the start setting was in effect under the release that wrote the file")
 }

@@ -55,9 +55,10 @@ func (e *Engine) openLimits() error {
 		MaxUplinkKbps: new(uint32(0)), ActiveHours: new(""),
 	}
 	stored, start := mergeLimits(file.Limits), mergeLimits(e.config.Limits)
-	// The later decision wins: a start setting replaces the owner's limit only if it has changed since.
+	// The later decision wins: a start setting replaces the owner's limit only if it has changed since. With format
+	// version 1 it always did.
 	for field, value := range start.ProtoReflect().Range {
-		if previous := file.StartLimits.ProtoReflect(); file.StartLimits != nil && (!previous.Has(field) || !previous.Get(field).Equal(value)) {
+		if previous := file.StartLimits.ProtoReflect(); !previous.Has(field) || !previous.Get(field).Equal(value) {
 			stored.ProtoReflect().Clear(field)
 		}
 	}

@@ -3,6 +3,7 @@ package localapi
 import (
 	"context"
 	"io"
+	"net/http"
 	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/studio/account"
@@ -86,4 +87,17 @@ func (b authenticatedBody) Read(buffer []byte) (int, error) {
 		return 0, encodeError(tokenErr)
 	}
 	return count, err
+}
+
+// authenticatedWriter ends a download with its call's token.
+type authenticatedWriter struct {
+	http.ResponseWriter
+	ctx context.Context
+}
+
+func (w authenticatedWriter) Write(data []byte) (int, error) {
+	if err := findTokenError(w.ctx); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
 }

@@ -35,7 +35,7 @@ func (s *Server) listMeanings(caller account.Account, selector string) (meanings
 	number, _ := strconv.ParseUint(strings.TrimPrefix(selector, "#"), 10, 64) // No mix has the number 0.
 	byID, idErr := s.listVisibleRecord(caller, idNumber)
 	byNumber, numberErr := s.listVisibleRecord(caller, number)
-	byName, err := s.listLineagesByName(selector)
+	byName, err := s.listLineagesByName(caller, selector)
 	if err := errors.Join(findErr, idErr, numberErr, err); err != nil {
 		return nil, err
 	}
@@ -44,9 +44,7 @@ func (s *Server) listMeanings(caller account.Account, selector string) (meanings
 			byID = lineage // A name that equals its mix's ID also follows a refresh.
 		}
 	}
-	isOwn := func(lineage []*storepb.MixRecord) bool {
-		return slices.ContainsFunc(lineage, func(record *storepb.MixRecord) bool { return s.hasRequested(caller, record) })
-	}
+	isOwn := func(lineage []*storepb.MixRecord) bool { return s.findOwnIndex(caller, lineage) >= 0 }
 	if slices.ContainsFunc(byName, isOwn) {
 		byName = slices.DeleteFunc(byName, func(lineage []*storepb.MixRecord) bool { return !isOwn(lineage) })
 	}
@@ -100,34 +98,50 @@ func (s *Server) listVisibleRecord(caller account.Account, number uint64) ([]*st
 	return []*storepb.MixRecord{record}, err
 }
 
-// listLineagesByName groups the mixes that have name by the first mix of their chain of repetitions.
-func (s *Server) listLineagesByName(name string) (lineages [][]*storepb.MixRecord, err error) {
+// listLineagesByName groups the mixes that have name by the first mix of their chain of repetitions. If a group has a mix of caller,
+// it omits the colleagues' later mixes, except those that repeat her newest one and are not partial.
+func (s *Server) listLineagesByName(caller account.Account, name string) (lineages [][]*storepb.MixRecord, err error) {
 	if name == "" || strings.HasPrefix(name, "#") {
 		return nil, nil
 	}
-	indexByOrigin := map[uint64]int{}
-	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
+	indexByOrigin, chains := map[uint64]int{}, map[*storepb.MixRecord][]uint64{}
+	err = s.store.VisitMixes(func(record *storepb.MixRecord) (err error) {
 		if _, isMatch := apiv1.MatchName([]string{record.GetName()}, name); !isMatch || record.GetIsDeleted() {
 			return nil
 		}
-		origin, err := s.findOrigin(record)
+		chains[record], err = s.listRepeatedMixes(record)
+		origin := chains[record][len(chains[record])-1]
 		if _, isKnown := indexByOrigin[origin]; !isKnown {
 			indexByOrigin[origin], lineages = len(lineages), append(lineages, nil)
 		}
 		lineages[indexByOrigin[origin]] = append(lineages[indexByOrigin[origin]], record)
 		return err
 	})
+	for i, lineage := range lineages {
+		if ownIndex := s.findOwnIndex(caller, lineage); ownIndex > 0 {
+			later := slices.DeleteFunc(slices.Clone(lineage[:ownIndex]), func(record *storepb.MixRecord) bool {
+				return !slices.Contains(chains[record], getMixNumber(lineage[ownIndex])) ||
+					record.GetMix().GetStatus().GetState() == apiv1.MixState_MIX_STATE_PARTIAL
+			})
+			lineages[i] = append(later, lineage[ownIndex:]...)
+		}
+	}
 	return lineages, err
 }
 
-// findOrigin follows repeated_mix, also through deleted and renamed mixes, and returns the last number.
-func (s *Server) findOrigin(record *storepb.MixRecord) (origin uint64, err error) {
-	origin = getMixNumber(record)
-	for isVisited := map[uint64]bool{}; record.GetRepeatedMix() != 0 && !isVisited[origin] && err == nil; {
-		isVisited[origin], origin = true, record.GetRepeatedMix()
-		record, err = s.store.GetMix(origin)
+// findOwnIndex returns the index of the caller's newest mix in lineage, or -1.
+func (s *Server) findOwnIndex(caller account.Account, lineage []*storepb.MixRecord) int {
+	return slices.IndexFunc(lineage, func(record *storepb.MixRecord) bool { return s.hasRequested(caller, record) })
+}
+
+// listRepeatedMixes returns the number of record, and those that follow from repeated_mix, also through deleted and renamed mixes.
+func (s *Server) listRepeatedMixes(record *storepb.MixRecord) (chain []uint64, err error) {
+	chain = []uint64{getMixNumber(record)}
+	for record.GetRepeatedMix() != 0 && !slices.Contains(chain, record.GetRepeatedMix()) && err == nil {
+		chain = append(chain, record.GetRepeatedMix())
+		record, err = s.store.GetMix(record.GetRepeatedMix())
 	}
-	return origin, err
+	return chain, err
 }
 
 // findRecord returns the newest mix that selector names.
@@ -159,6 +173,9 @@ func (s *Server) findChangeableMix(ctx context.Context, selector string) (*store
 	}
 	isChangeable := func(record *storepb.MixRecord) bool {
 		return s.hasRequested(caller, record) || caller.IsOwner && s.isRequester(record.GetMix().GetSpec())
+	}
+	if lineage := meanings[0].lineages[0]; s.findOwnIndex(caller, lineage) >= 0 {
+		record = lineage[s.findOwnIndex(caller, lineage)] // A colleague may have refreshed it.
 	}
 	if !isChangeable(record) {
 		designer := record.GetMix().GetSpec().GetRequest().GetDesigner()

@@ -85,6 +85,6 @@ func (s *Server) downloadFile(writer http.ResponseWriter, request *http.Request)
 	if isThumbnail {
 		http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(thumbnail))
 	} else {
-		http.ServeFile(writer, request, path)
+		http.ServeFile(authenticatedWriter{writer, request.Context()}, request, path)
 	}
 }
