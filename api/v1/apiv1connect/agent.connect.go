@@ -196,7 +196,7 @@ type AgentServiceClient interface {
 	// GetSessionToken returns a token of the caller's account that is valid until SignOut. Without TLS it also ends with
 	// the agent, because another program can listen at the address afterwards.
 	GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error)
-	// SignOut ends the session whose token the caller has sent.
+	// SignOut ends the session whose token the caller has sent, and the sessions that it has opened.
 	SignOut(context.Context, *connect.Request[v1.SignOutRequest]) (*connect.Response[v1.EmptyResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
 	SetSharing(context.Context, *connect.Request[v1.SetLocalSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)
@@ -872,7 +872,7 @@ type AgentServiceHandler interface {
 	// GetSessionToken returns a token of the caller's account that is valid until SignOut. Without TLS it also ends with
 	// the agent, because another program can listen at the address afterwards.
 	GetSessionToken(context.Context, *connect.Request[v1.GetSessionTokenRequest]) (*connect.Response[v1.GetSessionTokenResponse], error)
-	// SignOut ends the session whose token the caller has sent.
+	// SignOut ends the session whose token the caller has sent, and the sessions that it has opened.
 	SignOut(context.Context, *connect.Request[v1.SignOutRequest]) (*connect.Response[v1.EmptyResponse], error)
 	// SetSharing takes effect in the agent at once, even if the coordinator is unreachable.
 	SetSharing(context.Context, *connect.Request[v1.SetLocalSharingRequest]) (*connect.Response[v1.SetLocalSharingResponse], error)

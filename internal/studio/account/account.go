@@ -47,6 +47,8 @@ type Account struct {
 	// DurableSessions and transientSessions hold token hashes, oldest first. The latter end with the agent.
 	DurableSessions   [][]byte `json:"sessions,omitempty"`
 	transientSessions [][]byte
+	// transientParents holds, for each of transientSessions, the hash of the token that opened it.
+	transientParents [][]byte
 }
 
 // GetMessage returns the account as the API shows it.
@@ -158,7 +160,7 @@ func (r *Registry) ResetToken(name string) (string, error) {
 
 func (a *Account) replaceToken(token string) {
 	a.ID = a.GetID()
-	a.TokenHash, a.DurableSessions, a.transientSessions = agentclient.HashToken(token), nil, nil
+	a.TokenHash, a.DurableSessions, a.transientSessions, a.transientParents = agentclient.HashToken(token), nil, nil, nil
 }
 
 // SetDefaultStyle returns the changed account.

@@ -67,3 +67,21 @@ func TestReplacedTokenEndsItsSessionsAndKeepsTheID(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expectedID, maria.GetID())
 }
+
+func TestClosingASessionEndsTheSessionsThatItOpened(t *testing.T) {
+	registry := openRegistry(t, t.TempDir())
+	token, err := registry.AddAccount(Account{Name: "maria"})
+	require.NoError(t, err)
+	closed, kept := openSession(t, registry, token, true), openSession(t, registry, token, true)
+	for range maxSessionCount {
+		openSession(t, registry, closed, false)
+	}
+	expected := map[string]bool{closed: false, kept: true}
+	for parent, isKept := range map[string]bool{closed: false, kept: true, token: true} {
+		expected[openSession(t, registry, parent, false)] = isKept
+	}
+	require.NoError(t, registry.CloseSession(closed))
+	for candidate, isKept := range expected {
+		require.Equal(t, isKept, isValid(registry, candidate))
+	}
+}

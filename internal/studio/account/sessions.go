@@ -74,18 +74,19 @@ func (r *Registry) OpenSession(token string, isDurable bool) (string, error) {
 		return token, nil
 	}
 	session := rand.Text()
-	addSession := func(hashes [][]byte) [][]byte {
-		return append(slices.Clone(hashes[max(0, len(hashes)+1-maxSessionCount):]), agentclient.HashToken(session))
+	addHash := func(hashes [][]byte, added []byte) [][]byte {
+		return append(slices.Clone(hashes[max(0, len(hashes)+1-maxSessionCount):]), added)
 	}
 	if !isDurable || token == r.publishedToken {
-		r.accounts[index].transientSessions = addSession(holder.transientSessions)
+		r.accounts[index].transientSessions = addHash(holder.transientSessions, agentclient.HashToken(session))
+		r.accounts[index].transientParents = addHash(holder.transientParents, hash)
 		return session, nil
 	}
-	holder.DurableSessions = addSession(holder.DurableSessions)
+	holder.DurableSessions = addHash(holder.DurableSessions, agentclient.HashToken(session))
 	return session, r.storeAccounts(accounts)
 }
 
-// CloseSession ends the session that has token. It refuses any other token.
+// CloseSession ends the session that has token, and those that it has opened. It refuses any other token.
 func (r *Registry) CloseSession(token string) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -97,6 +98,13 @@ func (r *Registry) CloseSession(token string) error {
 	accounts := slices.Clone(r.accounts)
 	holder := &accounts[index]
 	holder.DurableSessions = slices.DeleteFunc(slices.Clone(holder.DurableSessions), isMatch)
-	holder.transientSessions = slices.DeleteFunc(slices.Clone(holder.transientSessions), isMatch)
+	sessions, parents := holder.transientSessions, holder.transientParents
+	holder.transientSessions, holder.transientParents = nil, nil
+	for i, session := range sessions {
+		if !isMatch(session) && !isMatch(parents[i]) {
+			holder.transientSessions = append(holder.transientSessions, session)
+			holder.transientParents = append(holder.transientParents, parents[i])
+		}
+	}
 	return r.storeAccounts(accounts)
 }
