@@ -1,4 +1,4 @@
-// Package descriptors divides a node's file descriptors, so that connections cannot take those that its storage needs.
+// Package descriptors divides a node's or an agent's file descriptors, so that connections cannot take those that its storage needs.
 package descriptors
 
 import (
@@ -23,6 +23,12 @@ func GetBudget() Budget {
 	limit := getProcessLimit()
 	reservedCount := min(limit/2, maxReservedCount)
 	return Budget{ClientCount: limit - reservedCount, PeerCount: reservedCount / 4, StoreCount: reservedCount / 4}
+}
+
+// LimitLANListener limits one of an agent's two ports on its local network, that of the page or that of the workers.
+func LimitLANListener(listener net.Listener, logger *slog.Logger) net.Listener {
+	const portCount = 2
+	return LimitListener(listener, func() int { return GetBudget().ClientCount / portCount }, logger)
 }
 
 type limitedListener struct {

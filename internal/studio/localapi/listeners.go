@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
@@ -34,7 +36,7 @@ func (e *endpoints) listPageURLs() []string { return append(slices.Clone(e.lanUR
 func (s *Server) openListeners() error {
 	err := s.endpoints.listenOnLoopback(s.config.ListenAddress)
 	if address := s.config.LANListenAddress; err == nil && address != "" {
-		if err = s.endpoints.listenOnLAN(s.config.Home, address); err != nil {
+		if err = s.endpoints.listenOnLAN(s.config.Home, address, s.config.Logger); err != nil {
 			err = fmt.Errorf("--lan-listen is %q: %w", address, err)
 		}
 	}
@@ -70,7 +72,7 @@ func (e *endpoints) listenOnLoopback(fixedAddress string) error {
 	return nil
 }
 
-func (e *endpoints) listenOnLAN(home, address string) error {
+func (e *endpoints) listenOnLAN(home, address string, logger *slog.Logger) error {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return fmt.Errorf("expected HOST:PORT or :PORT, such as :7443: %w", err)
@@ -83,10 +85,11 @@ func (e *endpoints) listenOnLAN(home, address string) error {
 	if err != nil {
 		return err
 	}
-	listener, err := tls.Listen("tcp", address, identity.GetBrowserTLS())
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
+	listener = tls.NewListener(descriptors.LimitLANListener(listener, logger), identity.GetBrowserTLS())
 	e.listeners, e.lanFingerprint = append(e.listeners, listener), identity.GetFingerprint()
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	for _, host := range hosts {

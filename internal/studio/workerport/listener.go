@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -97,7 +98,7 @@ func (l *Listener) Serve(ctx context.Context, registry *Registry, handler http.H
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	logger.Info("worker port is listening", "address", l.listener.Addr())
-	return server.ServeTLS(l.listener, "", "")
+	return server.ServeTLS(descriptors.LimitLANListener(l.listener, logger), "", "")
 }
 
 // requireWorker authenticates a request before its body is read. An unknown key passes the handshake, so that a revoked
