@@ -127,6 +127,22 @@ func Rename(oldPath, newPath string) error {
 	return SyncDirectory(filepath.Dir(newPath))
 }
 
+// MoveFile is Rename for a regular file whose newPath may be on another file system. A crash can leave both files.
+func MoveFile(oldPath, newPath string) error {
+	source, err := os.Open(oldPath)
+	if err != nil {
+		return err
+	}
+	err = replaceFile(newPath, func(writer io.Writer) error {
+		_, err := io.Copy(writer, source)
+		return err
+	})
+	if err = errors.Join(err, source.Close()); err != nil {
+		return err
+	}
+	return os.Remove(oldPath)
+}
+
 // SyncDirectory makes the entries of a directory durable, where the file system offers that operation.
 func SyncDirectory(path string) error {
 	if runtime.GOOS == "windows" {

@@ -111,11 +111,16 @@ func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err 
 	if err != nil {
 		return false, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
-	if err := extractArchive(bufio.NewReader(input), staging); err != nil {
+	defer func() { err = errors.Join(err, RemoveStagingDirectories(home)) }()
+	// The store is installed by one rename, and the state directory may be a file system of its own.
+	storeStaging, err := os.MkdirTemp(pki.GetStateDirectory(home), stagingPrefix)
+	if err != nil {
+		return false, err
+	}
+	if err := extractArchive(bufio.NewReader(input), staging, store.GetDirectory(storeStaging)); err != nil {
 		return false, fmt.Errorf("read the backup: %w", err)
 	}
-	generatorNames, err := store.SelectRestoredGenerators(store.GetDirectory(staging), store.GetDirectory(home))
+	generatorNames, err := store.SelectRestoredGenerators(store.GetDirectory(storeStaging), store.GetDirectory(home))
 	if err != nil {
 		return false, err
 	}
@@ -125,18 +130,21 @@ func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err 
 	if err := workspace.MergeWorkspaces(staging, home); err != nil {
 		return false, err
 	}
-	if err := moveGenerators(staging, home, generatorNames); err != nil {
+	if err := moveGenerators(storeStaging, home, generatorNames); err != nil {
 		return false, err
 	}
-	return isIdentityRestored, atomicfile.Rename(store.GetDirectory(staging), store.GetDirectory(home))
+	return isIdentityRestored, atomicfile.Rename(store.GetDirectory(storeStaging), store.GetDirectory(home))
 }
 
 // RemoveStagingDirectories deletes the copies of keys, generators and photos that interrupted restores have left. The caller holds
 // the lock of the store of home.
-func RemoveStagingDirectories(home string) error {
-	names, err := fs.Glob(os.DirFS(home), stagingPrefix+"*")
-	for _, name := range names {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(home, name)))
+func RemoveStagingDirectories(home string) (err error) {
+	for _, directory := range []string{home, pki.GetStateDirectory(home)} {
+		names, globErr := fs.Glob(os.DirFS(directory), stagingPrefix+"*")
+		err = errors.Join(err, globErr)
+		for _, name := range names {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+		}
 	}
 	return err
 }
@@ -210,7 +218,7 @@ func installIdentity(staging, home string) (bool, error) {
 	return false, errors.Join(err, account.RestoreWithoutTokens(staging, home), sealing.MergeKeyrings(staging, home))
 }
 
-func extractArchive(input *bufio.Reader, home string) (err error) {
+func extractArchive(input *bufio.Reader, home, storeDirectory string) (err error) {
 	options := protodelim.UnmarshalOptions{MaxSize: maxRecordBytes}
 	record := &storepb.BackupRecord{}
 	if err := options.UnmarshalFrom(input, record); err != nil {
@@ -226,7 +234,7 @@ func extractArchive(input *bufio.Reader, home string) (err error) {
 	if err := os.Mkdir(pki.GetIdentityDirectory(home), 0o700); err != nil {
 		return err
 	}
-	records, err := store.Open(vfs.Default, store.GetDirectory(home), record.GetOwner(), slog.New(slog.DiscardHandler))
+	records, err := store.Open(vfs.Default, storeDirectory, record.GetOwner(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}

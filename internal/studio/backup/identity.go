@@ -18,13 +18,13 @@ func moveIdentity(source, destination string) error {
 	err = errors.Join(err, atomicfile.CreateDirectory(destination, 0o700))
 	for _, entry := range entries {
 		if err == nil && entry.Name() != keyFile {
-			err = atomicfile.Rename(filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name()))
+			err = atomicfile.MoveFile(filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name()))
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return atomicfile.Rename(filepath.Join(source, keyFile), filepath.Join(destination, keyFile))
+	return atomicfile.MoveFile(filepath.Join(source, keyFile), filepath.Join(destination, keyFile))
 }
 
 func adoptConsortiumID(credentials *pki.Credentials, id string) error {

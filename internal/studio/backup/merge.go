@@ -42,7 +42,7 @@ func moveMissingFiles(sourceDirectory, destinationDirectory, pattern string) err
 	for _, name := range names {
 		destination := filepath.Join(destinationDirectory, name)
 		if _, statErr := os.Stat(destination); errors.Is(statErr, fs.ErrNotExist) {
-			err = errors.Join(err, atomicfile.Rename(filepath.Join(sourceDirectory, name), destination))
+			err = errors.Join(err, atomicfile.MoveFile(filepath.Join(sourceDirectory, name), destination))
 		}
 	}
 	return err

@@ -143,8 +143,8 @@ func (s *Store) moveMissingItems(source *Store, accountID string, index *apiv1.W
 		}
 		if _, readErr := s.readIntactFile(accountID, file); readErr != nil {
 			oldPath, newPath := source.getPath(accountID, file.GetId()), s.getPath(accountID, file.GetId())
-			err = errors.Join(err, ignoreNotExist(atomicfile.Rename(oldPath+thumbnailSuffix, newPath+thumbnailSuffix)),
-				ignoreNotExist(atomicfile.Rename(oldPath, newPath)))
+			err = errors.Join(err, ignoreNotExist(atomicfile.MoveFile(oldPath+thumbnailSuffix, newPath+thumbnailSuffix)),
+				ignoreNotExist(atomicfile.MoveFile(oldPath, newPath)))
 		}
 		if _, findErr := s.FindPath(accountID, file.GetId(), false); findErr == nil && !hasFile(index, file.GetId()) {
 			index.Files = append(index.Files, file)

@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"bytes"
+	"image"
+	"image/png"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+// endObserver is an empty reader that calls itself when it is read.
+type endObserver func()
+
+func (o endObserver) Read([]byte) (int, error) {
+	o()
+	return 0, io.EOF
+}
+
+// Each directory of a home may be a file system of its own, into which no file can be renamed.
+func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
+	original := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	designer := addDesigner(t, original)
+	_, workspaces := openWorkspaces(t, original)
+	var photo, archive bytes.Buffer
+	require.NoError(t, png.Encode(&photo, image.NewGray(image.Rect(0, 0, 16, 16))))
+	file := &apiv1.WorkspaceFile{Name: "coat.png", SizeBytes: uint64(photo.Len())}
+	require.NoError(t, workspaces.AddFile(t.Context(), designer.GetID(), file, &photo))
+	records := openStore(t, original)
+	require.NoError(t, records.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}}))
+	require.NoError(t, WriteArchive(&archive, original, records))
+
+	home, linkDirectory := t.TempDir(), t.TempDir()
+	listFiles := func(pattern string) (paths []string) {
+		roots, err := filepath.Glob(filepath.Join(home, pattern))
+		require.NoError(t, err)
+		for _, root := range roots {
+			require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+				if err == nil && !entry.IsDir() {
+					paths = append(paths, path)
+				}
+				return err
+			}))
+		}
+		return paths
+	}
+	var stagedFiles []fs.FileInfo
+	_, err := RestoreArchive(io.MultiReader(&archive, endObserver(func() {
+		for _, path := range listFiles(stagingPrefix + "*") {
+			link := filepath.Join(linkDirectory, strconv.Itoa(len(stagedFiles)))
+			require.NoError(t, os.Link(path, link)) // The link keeps the inode from being reused.
+			info, err := os.Stat(link)
+			require.NoError(t, err)
+			stagedFiles = append(stagedFiles, info)
+		}
+	})), home)
+	require.NoError(t, err)
+	require.NotEmpty(t, stagedFiles)
+	for _, directory := range []string{"identity", "state", "workspaces"} {
+		require.NotEmpty(t, listFiles(directory))
+		for _, path := range listFiles(directory) {
+			info, err := os.Stat(path)
+			require.NoError(t, err)
+			for _, staged := range stagedFiles {
+				require.False(t, os.SameFile(staged, info), path)
+			}
+		}
+	}
+	require.Empty(t, listFiles(filepath.Join("state", stagingPrefix+"*")))
+}
