@@ -190,8 +190,17 @@ func (g *Generator) GetTensors() []model.NamedTensor {
 
 // GetMetadata returns what LoadGeneratorFromTensors needs besides the tensors.
 func (g *Generator) GetMetadata() map[string]string {
-	encoded, _ := json.Marshal(g.header) // checkMembers has refused the weights that JSON cannot hold.
+	encoded, _ := json.Marshal(g.header) // It is empty for weights that checkMembers refuses.
 	return map[string]string{metadataKey: string(encoded)}
+}
+
+// BuildRetiredMetadata returns the result of GetMetadata for a generator of a retired model, with one weight per label.
+func BuildRetiredMetadata(modelName string, labels []string, weights []float64) map[string]string {
+	header := generatorHeader{Model: modelName}
+	for i, label := range labels {
+		header.Members = append(header.Members, member{Label: label, Weight: weights[i]})
+	}
+	return (&Generator{header: header}).GetMetadata()
 }
 
 // ReplaceStyle returns a copy of g that draws member index as other does. Both are of the same built-in model and members.

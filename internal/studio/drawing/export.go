@@ -3,9 +3,12 @@ package drawing
 import (
 	"fmt"
 	"maps"
+	"strconv"
+	"strings"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/gan"
+	"github.com/sketchmix/sketchmix/internal/retired"
 	"github.com/sketchmix/sketchmix/internal/safetensors"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -51,6 +54,11 @@ func ImportGenerator(file []byte) (*Generator, error) {
 		return nil, fmt.Errorf("its %s is %.80q, and only the export of a built-in model draws without an agent",
 			modelKey, metadata[modelKey])
 	}
+	if _, isRetired := retired.GetImageSize(metadata[modelKey]); isRetired {
+		if metadata, err = completeRetiredMetadata(metadata); err != nil {
+			return nil, err
+		}
+	}
 	tensors, err := safetensors.DecodeTensors(file)
 	if err != nil {
 		return nil, err
@@ -64,4 +72,21 @@ func ImportGenerator(file []byte) (*Generator, error) {
 		provenance[key] = metadata[key]
 	}
 	return newGenerator(generator, generator.GetMembers(), provenance), nil
+}
+
+// completeRetiredMetadata adds the generator's header, which an export of release 1dd2685 lacks, from its provenance.
+func completeRetiredMetadata(metadata map[string]string) (map[string]string, error) {
+	var labels []string
+	var weights []float64
+	for share := range strings.SplitSeq(metadata[weightsKey], ",") {
+		label, text, _ := strings.Cut(share, "=")
+		weight, err := strconv.ParseFloat(text, 64)
+		if err != nil {
+			return nil, fmt.Errorf("its %s has the entry %.80q, expected STUDIO=WEIGHT", weightsKey, share)
+		}
+		labels, weights = append(labels, label), append(weights, weight)
+	}
+	completed := gan.BuildRetiredMetadata(metadata[modelKey], labels, weights)
+	maps.Copy(completed, metadata)
+	return completed, nil
 }
