@@ -257,3 +257,19 @@ func TestHighWaterMarkSurvivesRestartAndUnknownMixFails(t *testing.T) {
 	handler.HandleSynchronized([]uint64{created.GetSpec().GetNumber()})
 	require.Contains(t, requester.requireFinalState("coats", stateFailed).GetExplanation(), "no record of this mix")
 }
+
+func TestMixThatIsCancelledAfterItsGeneratorIsStoredHasNoGenerator(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	blocker := requester.blockGenerators()
+	startAgents(studios...)
+	selector := getNumberSelector(requester.createMix("coats", "b"))
+	blocker.waitUntilReached(t)
+	cluster.StopNode("node-1")
+	close(blocker.opened)
+	requester.requireGenerator("coats", "a", "b")
+	cancelled := callAgent(requester, requester.api.GetMix, selector).GetMix()
+	cancelled.Status.State = stateCancelled
+	require.NoError(t, requester.agent.mixes.RecordResponse(cancelled))
+	require.Nil(t, requester.requireFinalState("coats", stateCancelled).GetGenerator())
+}

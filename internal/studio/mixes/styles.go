@@ -116,9 +116,11 @@ func isGeneratorCurrent(info *apiv1.GeneratorInfo, status *apiv1.MixStatus) bool
 	return info != nil && info.GetVersion() == status.GetVersion() && len(studios) == status.CountActiveMembers()
 }
 
-// GetCurrentGenerator hides a generator that still draws the style of a member that has since been dropped.
+// GetCurrentGenerator hides a generator that still draws the style of a member that has since been dropped, and one whose mix was
+// cancelled between its storage and the mix's completion.
 func GetCurrentGenerator(record *storepb.MixRecord) *apiv1.GeneratorInfo {
-	if isGeneratorCurrent(record.GetGenerator(), record.GetMix().GetStatus()) {
+	status := record.GetMix().GetStatus()
+	if status.GetState() != apiv1.MixState_MIX_STATE_CANCELLED && isGeneratorCurrent(record.GetGenerator(), status) {
 		return record.GetGenerator()
 	}
 	return nil
