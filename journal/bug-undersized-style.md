@@ -6,7 +6,7 @@
 - **Cause.** Both were left to a training that never starts: the base was to be replaced, and an unusable style had revision 0,
   which means unknown.
 - **Fix.** The bases of such a style are removed. Views and the catalogue use the last import's revision, whether or not it
-  suffices for training. An undersized default style beside named ones still publishes none, because partners take that as the
-  sign not to select it; their mixes of it are not marked.
-- **Test.** `TestUndersizedStyleHasANewRevisionAndNoStoredBase`.
+  suffices for training. An undersized default style beside named ones publishes it as `undersized_revision`, which the
+  coordinator keeps from feature level 3, because partners take a revision of 0 as the sign not to select the style.
+- **Test.** `TestUndersizedStyleHasANewRevisionAndNoStoredBase`, `TestMixOfAnUndersizedDefaultStyleBesideANamedOneIsOutdated`.
 - **Cost.** A style whose files return slowly after an outage may be trained again.

@@ -243,9 +243,12 @@ type StyleProfile struct {
 	// The coordinator sets it from the studio's consent.
 	RequiresApproval bool `protobuf:"varint,4,opt,name=requires_approval,json=requiresApproval,proto3" json:"requires_approval,omitempty"`
 	// The image size in pixels of the built-in model that suits the style's files, or 0 if that is unknown.
-	ImageSize     uint32 `protobuf:"varint,5,opt,name=image_size,json=imageSize,proto3" json:"image_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ImageSize uint32 `protobuf:"varint,5,opt,name=image_size,json=imageSize,proto3" json:"image_size,omitempty"`
+	// Replaces revision for a default style that has too few pairs beside named ones, and so should not be selected.
+	// The coordinator keeps it from feature level 3.
+	UndersizedRevision uint64 `protobuf:"varint,6,opt,name=undersized_revision,json=undersizedRevision,proto3" json:"undersized_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StyleProfile) Reset() {
@@ -309,6 +312,13 @@ func (x *StyleProfile) GetRequiresApproval() bool {
 func (x *StyleProfile) GetImageSize() uint32 {
 	if x != nil {
 		return x.ImageSize
+	}
+	return 0
+}
+
+func (x *StyleProfile) GetUndersizedRevision() uint64 {
+	if x != nil {
+		return x.UndersizedRevision
 	}
 	return 0
 }
@@ -560,14 +570,15 @@ const file_api_v1_studio_proto_rawDesc = "" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06models\x18\x02 \x03(\tR\x06models\x12\x19\n" +
 	"\bhead_key\x18\x03 \x01(\fR\aheadKey\x122\n" +
-	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\"\xae\x01\n" +
+	"\x06styles\x18\x04 \x03(\v2\x1a.sketchmix.v1.StyleProfileR\x06styles\"\xdf\x01\n" +
 	"\fStyleProfile\x12\x14\n" +
 	"\x05style\x18\x01 \x01(\tR\x05style\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12+\n" +
 	"\x11requires_approval\x18\x04 \x01(\bR\x10requiresApproval\x12\x1d\n" +
 	"\n" +
-	"image_size\x18\x05 \x01(\rR\timageSize\"\xaf\x03\n" +
+	"image_size\x18\x05 \x01(\rR\timageSize\x12/\n" +
+	"\x13undersized_revision\x18\x06 \x01(\x04R\x12undersizedRevision\"\xaf\x03\n" +
 	"\x06Studio\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12/\n" +
 	"\asharing\x18\x02 \x01(\v2\x15.sketchmix.v1.SharingR\asharing\x12'\n" +

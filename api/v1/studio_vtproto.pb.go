@@ -113,6 +113,7 @@ func (m *StyleProfile) CloneVT() *StyleProfile {
 	r.Revision = m.Revision
 	r.RequiresApproval = m.RequiresApproval
 	r.ImageSize = m.ImageSize
+	r.UndersizedRevision = m.UndersizedRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -409,6 +410,11 @@ func (m *StyleProfile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndersizedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndersizedRevision))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ImageSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImageSize))
@@ -728,6 +734,9 @@ func (m *StyleProfile) SizeVT() (n int) {
 	}
 	if m.ImageSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImageSize))
+	}
+	if m.UndersizedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndersizedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1436,6 +1445,25 @@ func (m *StyleProfile) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImageSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndersizedRevision", wireType)
+			}
+			m.UndersizedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndersizedRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2601,6 +2629,25 @@ func (m *StyleProfile) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImageSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndersizedRevision", wireType)
+			}
+			m.UndersizedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndersizedRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

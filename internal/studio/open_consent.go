@@ -15,14 +15,14 @@ func (a *Agent) buildProfile() *apiv1.StudioProfile {
 	}
 	statuses := a.compute.Styles.ListStyles()
 	for _, style := range statuses {
-		revision := a.compute.Styles.GetLatestRevision(style.Name)
+		published := &apiv1.StyleProfile{
+			Style: style.Name, Revision: a.compute.Styles.GetLatestRevision(style.Name), ImageSize: uint32(style.ImageSize),
+		}
 		// Without a revision, partners do not select a default style that is only the remainder of the named ones.
 		if style.Name == dataset.DefaultStyle && style.PairCount < dataset.MinPairCount && len(statuses) > 1 {
-			revision = 0
+			published.Revision, published.UndersizedRevision = 0, published.GetRevision()
 		}
-		profile.Styles = append(profile.Styles, &apiv1.StyleProfile{
-			Style: style.Name, Revision: revision, ImageSize: uint32(style.ImageSize),
-		})
+		profile.Styles = append(profile.Styles, published)
 	}
 	return profile
 }

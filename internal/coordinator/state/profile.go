@@ -45,9 +45,13 @@ func (t *transaction) setProfile(owner *studio, received *apiv1.StudioProfile) e
 		if err = cmp.Or(err, checkLength("a style's description", len(style.Description), maxDescriptionBytes)); style.Style != "" {
 			err = cmp.Or(err, apiv1.CheckStyleName(style.Style))
 		}
-		profile.Styles = append(profile.Styles, &apiv1.StyleProfile{
+		stored := &apiv1.StyleProfile{
 			Style: style.Style, Description: sanitizeText(style.Description), Revision: style.Revision, ImageSize: style.ImageSize,
-		})
+		}
+		if t.HasLevel3() {
+			stored.UndersizedRevision = style.UndersizedRevision
+		}
+		profile.Styles = append(profile.Styles, stored)
 	}
 	if err != nil {
 		return err

@@ -7,6 +7,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 )
 
+// ReasonDataUnusable is the Delay.Reason of a style that is absent, unreadable or too small.
+const ReasonDataUnusable = "its data set is not usable"
+
 // Delay says why the studio cannot train a mix now. Its zero value means that it can.
 type Delay struct {
 	// Reason is a fixed phrase that names no file and no error, so it may be sent to the partners.
@@ -29,7 +32,7 @@ func (e *Engine) ExplainDelay(mix uint64, modelName, style string) Delay {
 			builtInName = ""
 		}
 		if problem, progress := e.Styles.ExplainDelay(builtInName, style); problem != "" {
-			return Delay{Reason: "its data set is not usable", Detail: problem, NeedsOwner: true}
+			return Delay{Reason: ReasonDataUnusable, Detail: problem, NeedsOwner: true}
 		} else if progress.Stage != "" {
 			return Delay{Reason: "it is preparing its data set", Detail: "its " + progress.Describe()}
 		}

@@ -1,6 +1,7 @@
 package localapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ const (
 // partnerCatalog is the latest list of partners, from which views learn the current revisions of their styles.
 type partnerCatalog struct {
 	profiles atomic.Pointer[map[string]*apiv1.StudioProfile]
+	// revisions is by label, and also covers the styles that removeAbsentStyles has removed from profiles.
+	revisions atomic.Pointer[map[string]uint64]
 	// refreshMutex is held during a refresh, and guards expiry.
 	refreshMutex sync.Mutex
 	expiry       time.Time
@@ -48,11 +51,16 @@ func removeAbsentStyles(profile *apiv1.StudioProfile) {
 func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
 	response, err := callCoordinator(ctx, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
-		profiles := map[string]*apiv1.StudioProfile{}
+		profiles, revisions := map[string]*apiv1.StudioProfile{}, map[string]uint64{}
 		for _, partner := range response.GetPartners() {
+			for _, style := range partner.GetProfile().GetStyles() {
+				label := apiv1.FormatLabel(&apiv1.Share{Studio: partner.GetStudio(), Style: style.GetStyle()})
+				revisions[label] = cmp.Or(style.GetRevision(), style.GetUndersizedRevision())
+			}
 			removeAbsentStyles(partner.GetProfile())
 			profiles[partner.GetStudio()] = partner.GetProfile()
 		}
+		s.catalog.revisions.Store(&revisions)
 		s.catalog.profiles.Store(&profiles)
 	}
 	return response, err
@@ -105,10 +113,8 @@ func (s *Server) findCurrentRevision(reference apiv1.StyleReference) uint64 {
 	if reference.GetStudio() == s.studio {
 		return s.compute.Styles.GetLatestRevision(reference.GetStyle())
 	}
-	for _, style := range s.catalog.listStyles(reference.GetStudio()) {
-		if style.GetStyle() == reference.GetStyle() {
-			return style.GetRevision()
-		}
+	if revisions := s.catalog.revisions.Load(); revisions != nil {
+		return (*revisions)[apiv1.FormatLabel(reference)]
 	}
 	return 0
 }

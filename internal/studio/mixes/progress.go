@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/sketchmix/sketchmix/internal/studio/compute"
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
@@ -25,6 +26,23 @@ func (r *Runner) GetSessionStatus() SessionStatus {
 		IsConnected: r.isConnected, HasSynchronized: r.hasSynchronized, LiveMixCount: len(r.liveMixes),
 		Problem: cmp.Or(r.sessionProblem, r.conflictProblem),
 	}
+}
+
+// FindDataProblem returns why a style that a live mix needs cannot train, or "". With several, the result is still stable.
+func (r *Runner) FindDataProblem() (problem string) {
+	r.mutex.Lock()
+	neededStyles := map[string]struct{}{}
+	for _, mix := range r.liveMixes {
+		if mix.decision.reason == compute.ReasonDataUnusable {
+			neededStyles[mix.getStyle()] = struct{}{}
+		}
+	}
+	r.mutex.Unlock()
+	for style := range neededStyles {
+		styleProblem, _ := r.compute.Styles.ExplainDelay("", style)
+		problem = max(problem, styleProblem)
+	}
+	return problem
 }
 
 // Progress is what the runner knows of a live mix beyond its record.

@@ -1,0 +1,62 @@
+package studio
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
+)
+
+// useDefaultAndNamedStyle gives the studio a data directory with a default style and the style "anna", and returns it.
+func (s *testStudio) useDefaultAndNamedStyle() string {
+	directory := s.t.TempDir()
+	for index, path := range []string{directory, filepath.Join(directory, dataset.StylesDirectory, "anna")} {
+		pairs := simdata.NewDrawnSource(0, index, dataset.MinPairCount)[""].RenderPairs(testImageSize)
+		require.NoError(s.t, dataset.WritePairs(path, pairs))
+	}
+	s.config.Data = styles.DirectorySource(directory)
+	return directory
+}
+
+func TestMixOfAnUndersizedDefaultStyleBesideANamedOneIsOutdated(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	directory := member.useDefaultAndNamedStyle()
+	startAgents(studios...)
+	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "anna", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	requester.createMix("coats", "b")
+	require.False(t, requester.requireFinalState("coats", stateComplete).GetIsOutdated())
+	photoPaths, err := filepath.Glob(filepath.Join(directory, "photos", "*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(photoPaths[0]))
+	coordinatortest.WaitUntil(t, "only the named style is offered", func() bool {
+		offered := callAgent(requester, requester.api.ListPartners, &apiv1.ListPartnersRequest{}).GetPartners()[0].GetProfile().GetStyles()
+		return len(offered) == 1 && offered[0].GetStyle() == "anna"
+	})
+	requester.waitForMix("coats", "is outdated", (*apiv1.LocalMix).GetIsOutdated)
+}
+
+func TestAbsentDefaultStyleIsAProblemWhileAMixNeedsIt(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	directory := member.useDefaultAndNamedStyle()
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, side)))
+	}
+	startAgents(requester)
+	selector := getNumberSelector(requester.createMix("coats", "b"))
+	startAgents(member)
+	coordinatortest.WaitUntil(t, "the named style is ready", func() bool { return member.getStatus().GetIsReady() })
+	requester.waitForPause("coats", 1, "data set is not usable")
+	require.Contains(t, member.getStatus().GetProblem(), "no default style")
+	member.waitForEvent("problem")
+	callAgent(requester, requester.api.CancelMix, selector)
+	coordinatortest.WaitUntil(t, "the problem has ended", func() bool { return member.getStatus().GetProblem() == "" })
+}
