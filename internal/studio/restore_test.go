@@ -1,6 +1,8 @@
 package studio
 
 import (
+	"cmp"
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -120,4 +122,29 @@ func TestDeletedMixStaysDeletedAfterLostState(t *testing.T) {
 			require.Nil(t, generator)
 		})
 	}
+}
+
+func TestAgentUploadsNothingBeforeItHasComparedItsConsent(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	member.useDefaultAndNamedStyle()
+	startAgents(requester)
+	requester.createMix("coats", "b")
+	cluster.StopNode("node-1")
+	member.startAgent()
+	coordinatortest.WaitUntil(t, "both styles are ready", member.agent.compute.IsReady)
+	comparison := newBarrier()
+	go member.agent.consent.UpdateSharing(func(*apiv1.Sharing) error { //nolint:errcheck // It only holds the consent's lock.
+		return cmp.Or(comparison.waitUntilOpen(t.Context()), context.Canceled)
+	})
+	comparison.waitUntilReached(t)
+	cluster.StartNode("node-1")
+	coordinatortest.WaitUntil(t, "the session has begun", func() bool { return member.agent.mixes.GetSessionStatus().IsConnected })
+	// The only slot trains this mix after any round that was scheduled before it.
+	callAgent(member, member.api.CreateMix, &apiv1.CreateLocalMixRequest{Id: "local", Weights: []*apiv1.StudioWeight{{Studio: "b", Style: "anna"}}})
+	member.requireFinalState("local", stateComplete)
+	roundTasks, _ := member.trainer.getTasks()
+	require.Empty(t, roundTasks)
+	close(comparison.opened)
+	requester.requireFinalState("coats", stateComplete)
 }

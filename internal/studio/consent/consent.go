@@ -75,6 +75,7 @@ type Registry struct {
 	mutex        sync.Mutex
 	state        atomic.Pointer[State]
 	descriptions atomic.Pointer[descriptions]
+	isCompared   atomic.Bool
 }
 
 // Open reads the consent from the studio's home.

@@ -11,6 +11,10 @@ import (
 // RequestSynchronization makes RunSynchronizationLoop compare the consent and the profile with the coordinator's.
 func (r *Registry) RequestSynchronization() { lifecycle.SendTrigger(r.consentTrigger) }
 
+// IsCompared reports whether this process has compared its consent with the coordinator's. Until then, the consent may be that of
+// an old backup, and allow what the owner has since forbidden.
+func (r *Registry) IsCompared() bool { return r.isCompared.Load() }
+
 // RequestPublication makes RunSynchronizationLoop send the profile if it has changed.
 func (r *Registry) RequestPublication() { lifecycle.SendTrigger(r.profileTrigger) }
 
@@ -55,7 +59,16 @@ func (r *Registry) synchronizeConsent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.markCompared()
 	return r.pushConsent(ctx)
+}
+
+func (r *Registry) markCompared() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isCompared.Swap(true) {
+		r.config.OnChange()
+	}
 }
 
 func (r *Registry) narrowConsent(remote *apiv1.Sharing) error {

@@ -67,6 +67,8 @@ type mixInputs struct {
 	ownerRefusal string
 	// isApprovalPending is set if the owner requires approval and the agent has no record of it.
 	isApprovalPending bool
+	// isConsentUncompared is set until this process has compared its consent with the coordinator's, which may be narrower.
+	isConsentUncompared bool
 	// blockingReason forbids all work, and delayReason only explains why work does not advance.
 	blockingReason, delayReason string
 	// roundDuration is the mean duration of the recent rounds, or 0 if it is unknown.
@@ -110,6 +112,8 @@ func decideWork(inputs mixInputs) decision {
 		return decision{}
 	case inputs.isApprovalPending:
 		return decision{reason: ReasonNotApproved}
+	case inputs.isConsentUncompared:
+		return decision{reason: inputs.delayReason}
 	}
 	return decision{work: selectWork(inputs), preview: selectPreview(inputs), reason: inputs.delayReason}
 }

@@ -154,6 +154,8 @@ func (m *liveMix) collectInputs() mixInputs {
 		delayReason:   m.explainDelay().Reason,
 		roundDuration: m.getRoundDuration(), hasTrained: len(m.training.localState) > 0, hasSentHead: m.hasSentHead,
 	}
+	// This precedes getOwnerDecision, which must not read an earlier consent than the compared one.
+	inputs.isConsentUncompared = !IsLocal(m.spec) && !runner.config.Consent.IsCompared()
 	inputs.ownerRefusal, inputs.isApprovalPending = m.getOwnerDecision()
 	switch {
 	case m.record.GetIsVetoed():
