@@ -20,6 +20,8 @@ from sketchmix.tasks import DrawTask, GeneratorTask, Images, Pairs, RoundTask, T
 RETRY_INTERVAL_S = 1
 # Twice the duration of a RenewLease call.
 PROGRESS_INTERVAL_S = 2
+# A page of pairs counts as this fraction of a task. All pages together stay far below the fraction of a training step.
+PAGE_FRACTION = 1e-12
 
 logger = logging.getLogger("sketchmix")
 
@@ -110,6 +112,10 @@ class Lease:
             threading.Thread(target=self.renew_lease, args=("", is_sent), daemon=True).start()
             is_sent.wait(PROOF_TIMEOUT_S)
 
+    def report_page(self) -> None:
+        """Counts a page of pairs as progress. A cancelled task reads on, because its successor reuses the pairs."""
+        self.completed_fraction = min(1.0, max(self.completed_fraction, self.sent_fraction) + PAGE_FRACTION)
+
     def report_preview(self, tensors: Tensors) -> None:
         self.unsent_previews.append(encode_tensors(tensors))
 
@@ -181,7 +187,7 @@ class Slot:
             "style": style,
             "weights": decode_weights(fields.get("members") or fields.get("cohort", [])),
             "local_state": decode_tensors(fields.get("localState", "")),
-            "read_pairs": lambda: self.read_pairs(style),
+            "read_pairs": lambda: self.read_pairs(style, lease),
             "report_progress": lease.report_progress,
         }
         if "generator" in message["task"]:
@@ -219,11 +225,12 @@ class Slot:
             raise ValueError(f"the sketches are {sketches.dtype} of shape {sketches.shape}, expected uint8 of {photos.shape[:3]}")
         return {"sketches": b64encode(sketches.tobytes()).decode()}
 
-    def read_pairs(self, style: str) -> Pairs:
+    def read_pairs(self, style: str, lease: Lease) -> Pairs:
         version, photos, sketches = None, bytearray(), bytearray()
         while self.pairs is None:
             request = self.get_image_format() | {"style": style, "firstIndex": len(sketches) // self.image_size**2}
             page = self.agent.call_method("ExecutorService/ReadPairs", request | {"dataVersion": version or ""})
+            lease.report_page()
             if version not in (None, page["dataVersion"]):
                 version, photos, sketches = None, bytearray(), bytearray()
                 continue

@@ -1,11 +1,13 @@
 """Tests of a lease's renewals, without an agent."""
 
 import threading
+from base64 import b64encode
 from collections.abc import Callable
 from pathlib import Path
+from unittest.mock import Mock
 
 from sketchmix.agent import Agent, Message
-from sketchmix.runner import PROGRESS_INTERVAL_S, Lease
+from sketchmix.runner import PROGRESS_INTERVAL_S, Lease, Slot
 
 
 class UnresponsiveAgent(Agent):
@@ -35,3 +37,18 @@ def test_overdue_fraction_is_sent_before_report_progress_returns() -> None:
         assert agent.fractions == [0, 0.25, 0.5]
     finally:
         agent.has_ended.set()
+
+
+def test_each_page_of_pairs_counts_as_progress() -> None:
+    agent = UnresponsiveAgent()
+    agent.has_ended.set()
+    lease = Lease(agent, "lease")
+    fractions: list[float] = []
+
+    def read_page(method: str, request: Message) -> Message:
+        fractions.append(lease.completed_fraction)
+        pixels = b64encode(bytes(16 * 16)).decode()
+        return {"dataVersion": "1", "pairCount": 3, "photos": pixels, "sketches": pixels}
+
+    Slot(Mock(), "model", 16, Mock(call_method=read_page)).read_pairs("", lease)
+    assert fractions[0] < fractions[1] < fractions[2] < lease.completed_fraction < 1e-6
