@@ -4,11 +4,15 @@ package jsonfile
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 )
+
+// ErrNewerFormat is wrapped by the error of a file whose format_version is too high.
+var ErrNewerFormat = errors.New("install a newer sketchmix")
 
 // ReadFile decodes path into value, and refuses a format_version above maxFormatVersion. It accepts the byte order mark
 // that some editors add. If path does not exist, the error wraps fs.ErrNotExist.
@@ -22,8 +26,8 @@ func ReadFile(path string, maxFormatVersion int, value any) error {
 		FormatVersion int `json:"format_version"`
 	}
 	if json.Unmarshal(encoded, &header) == nil && header.FormatVersion > maxFormatVersion {
-		return fmt.Errorf("%s has format_version %d, and this release reads up to %d: install a newer sketchmix",
-			path, header.FormatVersion, maxFormatVersion)
+		return fmt.Errorf("%s has format_version %d, and this release reads up to %d: %w",
+			path, header.FormatVersion, maxFormatVersion, ErrNewerFormat)
 	}
 	if err := json.Unmarshal(encoded, value); err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -2,6 +2,7 @@ package mixes
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -40,8 +41,10 @@ func RegisterInstance(home string) ([]uint64, error) {
 	path := filepath.Join(home, "instances.json")
 	next := instancesFile{FormatVersion: instancesFormatVersion, Instances: []uint64{rand.Uint64() | 1}, Location: location}
 	// Without a readable file, the agent only waits until the coordinator finds its predecessor offline.
-	if previous := (instancesFile{}); jsonfile.ReadFile(path, instancesFormatVersion, &previous) == nil &&
-		previous.Location == next.Location {
+	var previous instancesFile
+	if err := jsonfile.ReadFile(path, instancesFormatVersion, &previous); errors.Is(err, jsonfile.ErrNewerFormat) {
+		return nil, err
+	} else if err == nil && previous.Location == next.Location {
 		next.Instances = append(next.Instances, previous.Instances[:min(len(previous.Instances), maxInstanceCount-1)]...)
 	}
 	return next.Instances, jsonfile.WriteFile(path, next)

@@ -23,3 +23,12 @@ func TestOnlyARestartInTheSameDirectoryIsASuccessor(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, cloned, 1)
 }
+
+func TestInstancesOfANewerFormatAreRefused(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(home, "instances.json"), []byte(`{"format_version": 99}`), 0o600))
+	for range 2 {
+		_, err := RegisterInstance(home)
+		require.ErrorContains(t, err, "format_version 99")
+	}
+}

@@ -43,7 +43,9 @@ func readHistories(home string, logger *slog.Logger) (map[string]*history, error
 			continue
 		}
 		path, content := filepath.Join(pki.GetIdentityDirectory(home), entry.Name()), &history{}
-		if err := jsonfile.ReadFile(path, historyFormatVersion, content); err != nil {
+		if err := jsonfile.ReadFile(path, historyFormatVersion, content); errors.Is(err, jsonfile.ErrNewerFormat) {
+			return nil, err
+		} else if err != nil {
 			logger.Error("cannot read a style's revisions", "renamed_to", path+".unreadable", "error", err)
 			if err := os.Rename(path, path+".unreadable"); err != nil {
 				return nil, err

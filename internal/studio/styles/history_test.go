@@ -23,3 +23,13 @@ func TestPairDeletedBetweenTwoConcatenatedHistoriesStaysDeleted(t *testing.T) {
 	require.Equal(t, map[uint64]bool{archived.Changes[0].Revision: false, rejoined.Changes[0].Revision: true},
 		histories["flats"].listIntactRevisions())
 }
+
+func TestHistoryOfANewerFormatIsRefusedAndKept(t *testing.T) {
+	home := t.TempDir()
+	require.NoError(t, os.MkdirAll(pki.GetIdentityDirectory(home), 0o700))
+	require.NoError(t, writeHistory(home, "flats", &history{FormatVersion: 99}))
+	for range 2 {
+		_, err := readHistories(home, slog.New(slog.DiscardHandler))
+		require.ErrorContains(t, err, "format_version 99")
+	}
+}
