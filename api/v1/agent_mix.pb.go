@@ -192,13 +192,14 @@ type CreateLocalMixRequest struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// At most 128 bytes. It stays in the studio.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Empty selects the largest built-in model that suits every member's files.
+	// Empty selects the first model of `studio run --models`, or else the largest built-in one that suits every member's files.
 	Model string `protobuf:"bytes,3,opt,name=model,proto3" json:"model,omitempty"`
 	// Relative weights of one style per partner and of any styles of this studio. Either every weight is positive, or all
 	// are 0, which selects equal weights. A mix without a partner needs no coordinator.
 	Weights     []*StudioWeight `protobuf:"bytes,4,rep,name=weights,proto3" json:"weights,omitempty"`
 	BudgetBytes uint32          `protobuf:"varint,5,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
-	// The style of this studio that trains with the partners. If weights lacks it, it gets their mean.
+	// The style of this studio that trains with the partners. If weights lacks it, it gets their mean. For shares of
+	// 100%, a client lists it with the remainder, as `sketchmix mix create` does.
 	// Absent selects the account's default style, and empty the studio's.
 	Style *string `protobuf:"bytes,6,opt,name=style,proto3,oneof" json:"style,omitempty"`
 	// Number of averaged rounds, at most that of the model. 0 selects the model's.

@@ -26,7 +26,8 @@ type TensorKind int32
 
 const (
 	TensorKind_TENSOR_KIND_UNSPECIFIED TensorKind = 0
-	// One copy for the cohort. A round adds the plain mean of its deltas.
+	// One copy for the cohort. A round adds the unweighted mean of its deltas, each clipped to twice their median norm.
+	// A mix that was created at feature level 1 has no clipping.
 	TensorKind_TENSOR_KIND_AVERAGED TensorKind = 1
 	// One row per member. A row accepts deltas only from its member, and is served only to that member and the requester.
 	// In a sealed mix the row is one opaque head, which only the requester can open.
@@ -222,7 +223,8 @@ type Manifest struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Tensors []*Tensor              `protobuf:"bytes,2,rep,name=tensors,proto3" json:"tensors,omitempty"`
 	Phases  []*Phase               `protobuf:"bytes,3,rep,name=phases,proto3" json:"phases,omitempty"`
-	// Time that an expected member may pass without an accepted delta on any mix before it counts as stalled.
+	// A round's deadline for reaching its quorum. It is also the time that an expected member may pass without an accepted delta
+	// on any mix before it counts as stalled, and the deadline extends, up to the maximum round duration, until then.
 	RoundTimeoutMs uint64 `protobuf:"varint,4,opt,name=round_timeout_ms,json=roundTimeoutMs,proto3" json:"round_timeout_ms,omitempty"`
 	// Server momentum, in thousandths, at most 950. An averaged round sets velocity = velocity * momentum + update and adds
 	// the velocity to the weights, in integers. Each phase starts at velocity 0. Feature level 2.

@@ -30,7 +30,8 @@ func newStudioJoinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "join TOKEN --data DIR --share-with all|none|LIST",
 		Short: "Join a consortium with the administrator's invitation",
-		Long: "Join a consortium. The studio's key is generated here and never leaves this machine.\n" +
+		Long: "Join a consortium. The studio's key is generated here and is never sent. Only `sketchmix studio backup`\n" +
+			"copies it, into a file that your passphrase encrypts.\n" +
 			"If the command is interrupted, run it again with the same token.\n\n" + sharingNotice,
 		Example: "  sketchmix studio join smx1_... --data ~/drawings --share-with studio-07,studio-19",
 		Args:    cobra.MinimumNArgs(1), // a token that a mail program has wrapped is several arguments

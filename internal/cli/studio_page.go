@@ -23,8 +23,9 @@ func newStudioPageCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:   "page",
 		Short: "Print the links that sign you in to the designer's page",
-		Long: "Print the links that sign you in to the designer's page. They hold your account's token, so do not pass them on.\n" +
-			"The http link works until the agent stops. An owner creates each designer's own link on the page, under People.",
+		Long: "Print the links that sign you in to the designer's page. Do not pass them on: they give your account's rights.\n" +
+			"An https link holds your token, and the http link a session that ends with the agent.\n" +
+			"An owner creates each designer's own link on the page, under People.",
 		Example: "  sketchmix studio page",
 		Args:    cobra.NoArgs,
 	}, func(call agentCall) error {

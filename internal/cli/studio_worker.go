@@ -72,7 +72,7 @@ func newStudioWorkerCommand() *cobra.Command {
 func newWorkerAddCommand() *cobra.Command {
 	return attachAgentQuery(&cobra.Command{
 		Use:     "add NAME",
-		Short:   "Admit a worker and print its token, which is shown only once and gives access to the studio's sketches",
+		Short:   "Admit a worker and print its token, which is shown only once and can draw in all of the studio's styles",
 		Example: "  sketchmix studio worker add desk-3",
 		Args:    cobra.ExactArgs(1),
 	}, func(call agentCall) error {
