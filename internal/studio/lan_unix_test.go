@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
+	"github.com/sketchmix/sketchmix/internal/descriptors"
 )
 
 // The test is not parallel, because it lowers a limit of the process.

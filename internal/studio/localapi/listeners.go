@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
+	"github.com/sketchmix/sketchmix/internal/descriptors"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )

@@ -13,7 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/sketchmix/sketchmix/internal/coordinator/descriptors"
+	"github.com/sketchmix/sketchmix/internal/descriptors"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
