@@ -125,6 +125,15 @@ def write_color_files() -> None:
     (OUTPUT_DIRECTORY / "stored.png").unlink()
 
 
+def write_unsupported_files() -> None:
+    """Writes valid JPEG files that Go's image/jpeg refuses to unsupported/."""
+    source, directory = OUTPUT_DIRECTORY / "color.png", OUTPUT_DIRECTORY.with_name("unsupported")
+    directory.mkdir(exist_ok=True)
+    Image.open(source).save(directory / "progressive_restart.jpg", quality=95, progressive=True, restart_marker_rows=1)
+    options = ["-colorspace", "CMYK", "-sampling-factor", "2x2", "-strip"]
+    subprocess.run(["convert", source, *options, directory / "subsampled_ycck.jpg"], check=True)
+
+
 def write_files() -> None:
     OUTPUT_DIRECTORY.mkdir(exist_ok=True)
     gray, bilevel = draw_sketch(170), draw_sketch(255).convert("1")
@@ -157,6 +166,7 @@ def write_files() -> None:
     save_image(bilevel, "bilevel_1bit.bmp")
     write_tiff_layouts(bilevel)
     write_color_files()
+    write_unsupported_files()
 
 
 if __name__ == "__main__":

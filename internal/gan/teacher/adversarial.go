@@ -21,6 +21,8 @@ const (
 	toneSigma = 1.5
 	// The weights of the other losses, where the tone loss of blank paper is 1.
 	adversarialWeight, maxEdgeWeight = 1.2, 0.42
+	// The band-pass filter of the edge reward, in pixels at size 128.
+	edgeFineSigma, edgeCoarseSigma = 0.6, 2
 	// pixelWeight is the share of an unblurred error, which removes the dots that the blurred one does not see.
 	pixelWeight = 0.12
 	// instanceNoise is added to the critic's input, so that it cannot tell real sketches by their exactly white paper.
@@ -150,6 +152,6 @@ func (r *run) addEdgeReward(photos, fakes *nn.Tensor) {
 			}
 		}
 	}
-	rewards := tape.Multiply(tape.Combine(tape.Blur(edges, r.fineTaps), 1, tape.Blur(edges, r.coarseTaps), -1), interior).Values
+	rewards := tape.Multiply(tape.Combine(tape.Blur(edges, r.fineTaps), 1, tape.Blur(edges, r.ridgeTaps), -1), interior).Values
 	nn.AddScaledValues(tape.GetGradients(fakes), rewards, -r.edgeWeight*r.toneWeight/float32(len(rewards)))
 }

@@ -75,10 +75,10 @@ type run struct {
 	prepared, registered [][]uint8
 	// waves are the periodic patterns of the sketches.
 	waves []wave
-	// toneTaps blurs the tone loss. fineTaps minus coarseTaps is a band-pass filter for lines.
-	toneTaps, fineTaps, coarseTaps []float32
-	toneWeight, edgeWeight         float32
-	tape                           nn.Tape
+	// toneTaps blurs the tone loss. fineTaps minus ridgeTaps is a band-pass filter for lines, and coarseTaps blurs the mask.
+	toneTaps, fineTaps, ridgeTaps, coarseTaps []float32
+	toneWeight, edgeWeight                    float32
+	tape                                      nn.Tape
 }
 
 // Train returns the teacher of a style with color photos. The result depends only on pairs and options, and not on the
@@ -102,6 +102,7 @@ func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher
 	}
 	r.scaleToneLoss()
 	r.scaleEdgeReward()
+	r.sharpenEdgeReward()
 	for r.stepIndex < r.plan.stepCount {
 		if err := r.prepareStep(ctx); err != nil {
 			return nil, err
@@ -182,7 +183,7 @@ func (r *run) scaleToneLoss() {
 		meanSquare += blurred.MultiplyValues(blurred).ComputeMean() / float32(len(indices))
 	}
 	r.toneTaps, r.toneWeight = nn.NewGaussianTaps(toneSigma*math.Sqrt(r.getScale())), 1/meanSquare
-	r.fineTaps, r.coarseTaps = nn.NewGaussianTaps(0.6*r.getScale()), nn.NewGaussianTaps(2*r.getScale())
+	r.coarseTaps = nn.NewGaussianTaps(edgeCoarseSigma * r.getScale())
 }
 
 // scaleEdgeReward gives the full reward to line drawings, which have a quarter of their ink inside the outline. It gives none

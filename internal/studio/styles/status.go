@@ -73,7 +73,8 @@ func (l *Library) describeStyle(target *style) Status {
 		if base := l.findBase(imported.defaultModel, target.name); base != nil {
 			status.Revision = base.GetRevision()
 			for _, warning := range base.Result.GetWarnings() {
-				status.FileProblems = append(status.FileProblems, dataset.Problem{Path: ".", Reason: warning})
+				status.FileProblems = append(status.FileProblems,
+					dataset.Problem{Path: ".", Reason: fmt.Sprintf("style %s: %s", formatStyleName(target.name), warning)})
 			}
 		}
 		status.FileProblems = slices.Concat(status.FileProblems, imported.index.Problems, imported.index.Warnings)
