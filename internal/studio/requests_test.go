@@ -2,6 +2,7 @@ package studio
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -53,7 +55,9 @@ func TestBlendThatIsNewerThanTheBackupReturnsOrIsReportedAsLost(t *testing.T) {
 	requester.requireBlend("coats", partnerBlend)
 
 	requester.restartWithout("own-styles.json", filepath.Base(sealing.GetKeyringPath("")))
-	require.Nil(t, requester.requireFinalState("coats", stateComplete).GetGenerator())
+	lost := requester.requireFinalState("coats", stateComplete)
+	require.Nil(t, lost.GetGenerator())
+	require.Contains(t, lost.GetExplanation(), "further styles")
 	_, err = requester.api.RepeatMix(requester.ctx, connect.NewRequest(&apiv1.RepeatMixRequest{Mix: "coats", Id: "again"}))
 	require.ErrorContains(t, err, "blend")
 }
@@ -160,4 +164,47 @@ func TestGeneratorOfAMixThatARestoreFailedIsReportedAsLost(t *testing.T) {
 		record, err := requester.agent.store.GetMix(number)
 		return err == nil && record.GetRecoveryError() != ""
 	})
+}
+
+func TestRepetitionOfAnEarlierReleasesRequestKeepsItsOwnStyles(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	// 178d49d sent no sealed_own_styles, and stored them by ID.
+	earlier := newPartnerRequest().Mix
+	earlier.HeadKey = requester.agent.keyring.GetPublicKey()
+	_, err := requester.agent.client.CreateMix(requester.ctx, earlier)
+	require.NoError(t, err)
+	requester.stopAgent()
+	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(requester.config.Home), "own-styles.json"),
+		[]byte(`{"format_version": 1, "mixes": {"coats": [{"studio": "a", "style": "anna", "weight": 0.75}, `+
+			`{"studio": "a", "style": "ben", "weight": 0.25}]}}`), 0o600))
+
+	// The agent does not run yet, so it has not copied the coordinator's list.
+	agent, err := New(requester.config)
+	require.NoError(t, err)
+	other := newPartnerRequest()
+	other.OwnStyles[0].Weight = 1
+	_, otherErr := agent.mixes.CreateMix(requester.ctx, other)
+	_, repetitionErr := agent.mixes.CreateMix(requester.ctx, newPartnerRequest())
+	ctx, cancel := context.WithCancel(requester.ctx)
+	cancel()
+	require.NoError(t, agent.Run(ctx))
+	require.ErrorContains(t, otherErr, "another request")
+	require.NoError(t, repetitionErr)
+	requester.startAgent()
+	requester.requireBlend("coats", partnerBlend)
+}
+
+func TestBlendThatWasRequestedBeforeLevel3AndAfterTheBackupReturns(t *testing.T) {
+	_, requester := startStudiosWithOwnStyles(t)
+	// This is all that remains of newPartnerRequest if the cluster dropped sealed_own_styles, and no backup has own-styles.json.
+	request := newPartnerRequest().Mix
+	request.HeadKey = requester.agent.keyring.GetPublicKey()
+	_, err := requester.agent.client.CreateMix(requester.ctx, request)
+	require.NoError(t, err)
+	var violation error
+	if styles := requester.requireFinalState("coats", stateComplete).GetGenerator().GetStyles(); len(styles) != len(partnerBlend) {
+		violation = fmt.Errorf("the generator has the styles %v, expected %v", styles, partnerBlend)
+	}
+	knownbug.ExpectFailure(t, "agent/01 before feature level 3", violation)
 }

@@ -123,8 +123,8 @@ func (t *transaction) findRepeatedMix(request *apiv1.MixRequest, number uint64) 
 	if err != nil && apiv1.FindRefusal(err) == nil {
 		return nil, err
 	}
-	if existing != nil && existing.Spec.FeatureLevel < 3 {
-		request.SealedOwnStyles = nil // The first attempt lost the field.
+	if existing != nil && len(existing.Spec.Request.SealedOwnStyles) == 0 {
+		request.SealedOwnStyles = nil // The first attempt may have preceded an upgrade, so the agent compares the styles.
 	}
 	if existing == nil || !proto.Equal(existing.Spec.Request, request) {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
@@ -19,7 +20,15 @@ func RestoreWithoutTokens(sourceHome, home string) error {
 	if err := errors.Join(sourceErr, err); err != nil {
 		return err
 	}
-	destination.accounts[0].DefaultStyle = cmp.Or(destination.accounts[0].DefaultStyle, source.accounts[0].DefaultStyle)
+	archived, archivedErr := pki.OpenCredentials(sourceHome)
+	existing, err := pki.OpenCredentials(home)
+	if err := errors.Join(archivedErr, err); err != nil {
+		return err
+	}
+	// In a home that has kept its key, an empty style is the owner's choice.
+	if !slices.Equal(archived.GetIdentity().KeyFingerprint, existing.GetIdentity().KeyFingerprint) {
+		destination.accounts[0].DefaultStyle = cmp.Or(destination.accounts[0].DefaultStyle, source.accounts[0].DefaultStyle)
+	}
 	for _, restored := range source.accounts {
 		restored.ID = restored.GetID()
 		hasSameID := func(other Account) bool { return other.GetID() == restored.ID }

@@ -158,3 +158,16 @@ func TestRestoreKeepsLocalMixesOfBothHomes(t *testing.T) {
 	restoreHome(t, archiveHome(t, home), rejoined)
 	require.FileExists(t, filepath.Join(pki.GetIdentityDirectory(rejoined), "local-mix-1000000001.json"))
 }
+
+func TestRestoreIntoAnIntactHomeKeepsTheOwnersStyle(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	accounts, _ := openWorkspaces(t, home)
+	_, err := accounts.SetDefaultStyle(account.OwnerName, "flats")
+	require.NoError(t, err)
+	archive := archiveHome(t, home)
+	_, err = accounts.SetDefaultStyle(account.OwnerName, "")
+	require.NoError(t, err)
+	restoreHome(t, archive, home)
+	accounts, _ = openWorkspaces(t, home)
+	require.Empty(t, accounts.ListAccounts()[0].DefaultStyle)
+}

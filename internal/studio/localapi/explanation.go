@@ -92,6 +92,9 @@ func (s *Server) explainRecovery(record *storepb.MixRecord) string {
 	switch {
 	case !s.mixes.NeedsRecovery(record):
 		return ""
+	case mixes.IsBlendLost(record):
+		return "Its generator is not on this machine, and this studio's share is divided among further styles, which only a lost key " +
+			"can decrypt. Restore a backup."
 	case record.GetRecoveryError() != "":
 		return fmt.Sprintf("Its generator is not on this machine and cannot be trained again: %s. "+
 			"Restore a backup or request the mix again.", record.GetRecoveryError())

@@ -68,7 +68,18 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	if err == nil || apiv1.FindRefusal(err) != nil {
 		r.ownStyles.unansweredRequests.Delete(request.Mix)
 	}
+	if err != nil {
+		return nil, err
+	}
+	record, err := r.store.GetMix(mix.GetSpec().GetNumber())
+	if err == nil && !areOwnStylesEqual(record.GetOwnStyles(), request.OwnStyles) {
+		return nil, newUsedIDError(request.Mix.GetId())
+	}
 	return mix, err
+}
+
+func newUsedIDError(id string) error {
+	return apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED, "mix ID %q belongs to another request; choose another ID", id)
 }
 
 // ListUnansweredIDs returns the IDs of this process's requests for designer that may have created a mix that is not recorded yet.
@@ -126,11 +137,7 @@ func (r *Runner) registerRequest(request Request) (*apiv1.Mix, error) {
 	case findErr != nil || err != nil:
 		return nil, errors.Join(findErr, err)
 	case existing != nil && !isSameRequest(existing, request):
-		return nil, apiv1.NewRefusal(
-			apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,
-			"mix ID %q belongs to another request; choose another ID",
-			id,
-		)
+		return nil, newUsedIDError(id)
 	case existing != nil:
 		return existing.GetMix(), nil
 	case len(request.Mix.GetCohort()) == 1:

@@ -76,12 +76,10 @@ func (r *Runner) findOwnStyles(spec *apiv1.MixSpec) []*apiv1.StudioWeight {
 	switch {
 	case len(request.GetSealedOwnStyles()) > 0:
 		return r.config.Keyring.OpenOwnStyles(spec)
-	case !isStored:
-		return r.ownStyles.Mixes[request.GetId()]
-	case spec.GetFeatureLevel() < 3:
+	case isStored && (len(stored) == 0 || spec.GetFeatureLevel() < 3):
 		return stored
 	}
-	return nil
+	return r.ownStyles.Mixes[request.GetId()] // An earlier release has sent the request.
 }
 
 // IsBlendLost reports whether the requester's share is divided among styles that its agent cannot decrypt.
