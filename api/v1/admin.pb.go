@@ -315,8 +315,10 @@ type RosterPosition struct {
 	RestoreCount  uint32                 `protobuf:"varint,1,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	RestoreUnixMs int64                  `protobuf:"varint,2,opt,name=restore_unix_ms,json=restoreUnixMs,proto3" json:"restore_unix_ms,omitempty"`
 	// The roster's audit_event_count plus its sharing revisions.
-	ChangeCount   uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
-	UnixMs        int64  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	ChangeCount uint64 `protobuf:"varint,3,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	UnixMs      int64  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// It distinguishes the clusters whose restore_unix_ms is 0.
+	LastMixNumber uint64 `protobuf:"varint,5,opt,name=last_mix_number,json=lastMixNumber,proto3" json:"last_mix_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *RosterPosition) GetChangeCount() uint64 {
 func (x *RosterPosition) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *RosterPosition) GetLastMixNumber() uint64 {
+	if x != nil {
+		return x.LastMixNumber
 	}
 	return 0
 }
@@ -2335,12 +2344,13 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x1aY\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01\"\x99\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01\"\xc1\x01\n" +
 	"\x0eRosterPosition\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\rR\frestoreCount\x12&\n" +
 	"\x0frestore_unix_ms\x18\x02 \x01(\x03R\rrestoreUnixMs\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"~\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
+	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\"~\n" +
 	"\rStudioHistory\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
 	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +

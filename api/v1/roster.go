@@ -38,12 +38,30 @@ const RosterFormatVersion = 2
 func (x *Roster) GetPosition() *RosterPosition {
 	return &RosterPosition{
 		RestoreCount: x.GetRestoreCount(), RestoreUnixMs: x.GetRestoreUnixMs(), ChangeCount: x.CountChanges(), UnixMs: x.GetUnixMs(),
+		LastMixNumber: x.GetLastMixNumber(),
 	}
 }
 
-// CompareClusters orders two clusters by their creation. It returns 0 for positions in the same cluster.
+// minClockMixNumber is below every Unix time in ms. A restore of the first release is not counted, but continues the mix numbers
+// from its time.
+const minClockMixNumber = 1e12
+
+// CompareClusters orders two clusters by their creation. It returns 0 for positions in the same cluster, and for those of two
+// restores that have the same count and have recorded no time.
 func (x *RosterPosition) CompareClusters(other *RosterPosition) int {
-	return cmp.Or(cmp.Compare(x.GetRestoreCount(), other.GetRestoreCount()), cmp.Compare(x.GetRestoreUnixMs(), other.GetRestoreUnixMs()))
+	return cmp.Or(cmp.Compare(x.GetRestoreCount(), other.GetRestoreCount()), cmp.Compare(x.GetRestoreUnixMs(), other.GetRestoreUnixMs()),
+		cmp.Compare(min(x.GetLastMixNumber()/minClockMixNumber, 1), min(other.GetLastMixNumber()/minClockMixNumber, 1)))
+}
+
+// Compare orders two positions by age.
+func (x *RosterPosition) Compare(other *RosterPosition) int {
+	return cmp.Or(x.CompareClusters(other), cmp.Compare(x.GetLastMixNumber(), other.GetLastMixNumber()),
+		cmp.Compare(x.GetChangeCount(), other.GetChangeCount()))
+}
+
+// Includes reports whether x is other or follows it in the same cluster, in which neither counter ever decreases.
+func (x *RosterPosition) Includes(other *RosterPosition) bool {
+	return x.CompareClusters(other) == 0 && x.GetChangeCount() >= other.GetChangeCount() && x.GetLastMixNumber() >= other.GetLastMixNumber()
 }
 
 // HasSameContents reports whether the rosters differ at most in their time and their last mix number.

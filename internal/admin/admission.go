@@ -68,9 +68,8 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 		}
 	}
 	if !isComplete {
-		// An earlier home of this name must not take the place of the new one.
-		if _, isPending := c.findPendingRevocation(node.Name); oldName != node.Name && (isPending || isMember) {
-			if err := c.revokeFormerNode(ctx, pki.Revocation{Role: pki.RoleNode, Name: node.Name}); !errors.Is(err, ErrNotRevoked) && err != nil {
+		if oldName != node.Name {
+			if err := c.revokeEarlierHomes(ctx, node.Name, isMember); err != nil {
 				return err
 			}
 		}
@@ -81,6 +80,25 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 	return errors.Join(revocationErr, c.setPendingAdmission(node, false))
 }
 
+// revokeEarlierHomes keeps an earlier home of this name from joining instead of the new one. Any administrator may have removed
+// such a node, and the cluster keeps no record of that.
+func (c *Client) revokeEarlierHomes(ctx context.Context, name string, isAdmitted bool) error {
+	entry := pki.Revocation{Role: pki.RoleNode, Name: name}
+	if _, isPending := c.findPendingRevocation(name); isPending || isAdmitted {
+		if err := c.revokeFormerNode(ctx, entry); !errors.Is(err, ErrNotRevoked) {
+			return err
+		}
+	} else if err := c.publishRevocation(ctx, entry); !isUpgradeRequired(err) {
+		return explainInterruption(err)
+	}
+	return nil
+}
+
+func isUpgradeRequired(err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnimplemented ||
+		apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED
+}
+
 // readNewNodeProfile returns the present members, and what a new node must know beyond the replicated state. The nodes know
 // that better than this home, which may have missed a `cluster move` or a restore.
 func (c *Client) readNewNodeProfile(ctx context.Context) (pki.Profile, error) {
@@ -89,7 +107,9 @@ func (c *Client) readNewNodeProfile(ctx context.Context) (pki.Profile, error) {
 		return pki.Profile{}, err
 	}
 	own := c.credentials.GetProfile()
-	profile := pki.Profile{AddressChanges: own.AddressChanges, ReplacedAddresses: own.ReplacedAddresses, RestoreTime: own.RestoreTime}
+	profile := pki.Profile{
+		AddressChanges: own.AddressChanges, ReplacedAddresses: own.ReplacedAddresses, RestoreTime: own.RestoreTime, IsTrial: own.IsTrial,
+	}
 	if roster.GetFormatVersion() >= 2 {
 		profile.AddressChanges = nil
 		for _, change := range roster.GetAddressChanges() {
@@ -206,8 +226,7 @@ func (c *Client) revokeFormerNode(ctx context.Context, entry pki.Revocation) err
 	switch {
 	case errors.Is(err, pki.ErrNoAuthorityKey):
 		return fmt.Errorf("node %q is removed, but %w: %s with the home that holds the authority's key", entry.Name, ErrNotRevoked, advice)
-	case connect.CodeOf(err) == connect.CodeUnimplemented ||
-		apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED:
+	case isUpgradeRequired(err):
 		return fmt.Errorf("node %q is removed, but %w: %s with this home once every node is upgraded", entry.Name, ErrNotRevoked, advice)
 	case err != nil:
 		return fmt.Errorf("node %q may still have a valid certificate, so repeat the command: %w", entry.Name, err)

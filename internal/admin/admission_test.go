@@ -153,3 +153,16 @@ func TestOldCopyOfTheHomeRenewsEveryMember(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"node-1", "node-2"}, names)
 }
+
+func TestAdditionRevokesTheNodeOfThatNameWhichAnotherHomeHasRemoved(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, home := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t), t.TempDir()
+	require.NoError(t, admin.IssueCertificate(cluster.GetHome(admin.AdminHomeName), home, pki.RoleAdmin, "maria"))
+	node, stolenDirectory := cluster.ReserveNode("node-2"), t.TempDir()
+	require.NoError(t, cluster.Admin.AddNode(ctx, node, stolenDirectory))
+	require.ErrorIs(t, openAdministrator(t, home).RemoveNode(ctx, "node-2"), admin.ErrNotRevoked)
+	require.NoError(t, cluster.Admin.AddNode(ctx, node, cluster.Directory))
+	stolen := readIdentity(t, filepath.Join(stolenDirectory, "node-2"))
+	require.ErrorIs(t, checkRevocation(t, cluster.GetHome("node-1"), stolen), pki.ErrRevoked)
+	require.NoError(t, checkRevocation(t, cluster.GetHome("node-1"), readIdentity(t, cluster.GetHome("node-2"))))
+}

@@ -39,7 +39,7 @@ func InitCluster(outputDirectory string, nodes []pki.Node) (isCreated bool, err 
 	clusterID := rand.Text()
 	err = createHomes(outputDirectory, append(listNames(nodes), AdminHomeName), func(name, home string) error {
 		if name == AdminHomeName {
-			return saveAdminHome(authority, home, nodes)
+			return saveAdminHome(authority, home, pki.Profile{Nodes: sortNodes(nodes)})
 		}
 		if err := saveNodeHome(authority, home, name, pki.Profile{Nodes: nodes}, pki.RevocationList{}); err != nil {
 			return err
@@ -62,11 +62,11 @@ func createHomes(outputDirectory string, names []string, create func(name, home 
 	if err := prepareOutputDirectory(outputDirectory, names); err != nil {
 		return err
 	}
-	temporaryDirectory, err := os.MkdirTemp(outputDirectory, ".incomplete-")
+	temporaryDirectory, remove, err := createTemporaryDirectory(outputDirectory)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(temporaryDirectory)
+	defer remove()
 	for _, name := range names {
 		if err := create(name, filepath.Join(temporaryDirectory, name)); err != nil {
 			return err
@@ -93,12 +93,12 @@ func prepareOutputDirectory(outputDirectory string, names []string) error {
 	return os.MkdirAll(outputDirectory, 0o700)
 }
 
-func saveAdminHome(authority *pki.Authority, home string, nodes []pki.Node) error {
+func saveAdminHome(authority *pki.Authority, home string, profile pki.Profile) error {
 	credentials, err := authority.IssueClient(pki.RoleAdmin, "admin")
 	if err != nil {
 		return err
 	}
-	if err := credentials.Save(home, pki.Profile{Nodes: sortNodes(nodes)}); err != nil {
+	if err := credentials.Save(home, profile); err != nil {
 		return err
 	}
 	return authority.Save(home)

@@ -175,7 +175,7 @@ func (p restorePlan) createHomes(administrator string, commit func(pki.Profile) 
 	}
 	err = createHomes(p.OutputDirectory, names, func(name, home string) error {
 		if name == AdminHomeName {
-			return saveAdminHome(p.authority, home, p.Nodes)
+			return saveAdminHome(p.authority, home, pki.Profile{Nodes: profile.Nodes, IsTrial: p.IsTrial})
 		}
 		if err := saveNodeHome(p.authority, home, name, profile, p.revocations); err != nil {
 			return err
@@ -194,7 +194,7 @@ func (p restorePlan) createHomes(administrator string, commit func(pki.Profile) 
 		return nil, err
 	}
 	isEarlier := func(position *apiv1.RosterPosition) bool {
-		return position.CompareClusters(p.records.backup.GetPosition()) < 0
+		return position.Compare(p.records.backup.GetPosition()) < 0
 	}
 	return &RestoreReport{
 		HasRoster: len(p.records.rosters) > 0, KeptPositions: slices.DeleteFunc(roster.MergedRosters, isEarlier),

@@ -20,10 +20,11 @@ import (
 // restoreRecords are all that a restore knows about the clusters before it.
 type restoreRecords struct {
 	// backupPath is a regular file.
-	backupPath  string
-	isTemporary bool
-	backup      *apiv1.Roster
-	rosters     []*apiv1.Roster
+	backupPath string
+	// removeTemporaryFile deletes backupPath if that is a copy.
+	removeTemporaryFile func()
+	backup              *apiv1.Roster
+	rosters             []*apiv1.Roster
 	// ignoredRosters name the other rosters, each with the reason.
 	ignoredRosters []string
 	// revocations is the union of all lists, and is not signed.
@@ -35,7 +36,7 @@ type restoreRecords struct {
 // readRestoreRecords reads the backup, the rosters in home and beside the backup, and credentials, which are those of home or
 // nil. The caller must call removeTemporaryFile, also after an error.
 func readRestoreRecords(request RestoreRequest, home string, credentials *pki.Credentials) (*restoreRecords, error) {
-	r := &restoreRecords{backupPath: request.BackupPath}
+	r := &restoreRecords{backupPath: request.BackupPath, removeTemporaryFile: func() {}}
 	if err := r.readBackup(request.OutputDirectory, home); err != nil {
 		return r, fmt.Errorf("restore %s: %w", request.BackupPath, err)
 	}
@@ -94,19 +95,17 @@ func (r *restoreRecords) copyStream(directory string) error {
 		return err
 	}
 	defer source.Close()
-	copied, err := os.CreateTemp(directory, ".incomplete-")
+	temporaryDirectory, remove, err := createTemporaryDirectory(directory)
 	if err != nil {
 		return err
 	}
-	r.backupPath, r.isTemporary = copied.Name(), true
+	r.backupPath, r.removeTemporaryFile = filepath.Join(temporaryDirectory, "backup"), remove
+	copied, err := os.Create(r.backupPath)
+	if err != nil {
+		return err
+	}
 	_, err = io.Copy(copied, source)
 	return errors.Join(err, copied.Close())
-}
-
-func (r *restoreRecords) removeTemporaryFile() {
-	if r.isTemporary {
-		_ = os.Remove(r.backupPath) // The restore's result does not depend on it.
-	}
 }
 
 func (r *restoreRecords) isForeign(roster *apiv1.Roster, credentials *pki.Credentials, isInHome bool) bool {

@@ -163,6 +163,10 @@ func TestRestoreIgnoresTheRosterOfATrial(t *testing.T) {
 	trialAdmin := openAdministrator(t, trialHome)
 	coordinatortest.WaitUntil(t, "the trial serves", func() bool { return trialAdmin.GetClusterStatus(ctx).IsAvailable })
 	require.NoError(t, os.Rename(getRosterPath(trialHome), backupPath+".roster"))
+	require.NoError(t, trialAdmin.AddNode(ctx, cluster.ReserveNode("added"), trialDirectory))
+	added, err := pki.OpenCredentials(filepath.Join(trialDirectory, "added"))
+	require.NoError(t, err)
+	require.True(t, added.GetProfile().IsTrial)
 
 	cluster.StopNode("node-1")
 	report, err := cluster.Admin.RestoreCluster(ctx, newRestoreRequest(cluster, backupPath))

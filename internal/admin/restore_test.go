@@ -117,8 +117,9 @@ func TestRestoreOfAScheduledBackupKeepsLaterRemovalsWithdrawalsAndJoins(t *testi
 				expected, err := backup.ReadRoster(deletedPath, adminHome)
 				require.NoError(t, err)
 				coordinatortest.WaitUntil(t, "the node has written the roster", func() bool {
-					roster, err := backup.ReadRoster(filepath.Join(schedule.Directory, "node-1.roster"), adminHome)
-					return err == nil && roster.Compare(expected) == 0
+					rosters, failures := backup.ReadRosters(schedule.Directory, adminHome)
+					return len(failures) == 0 && len(rosters) == 1 &&
+						rosters[filepath.Join(schedule.Directory, "node-1.roster")].Compare(expected) == 0
 				})
 			}
 			cluster.StopNode("node-1")

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,8 +46,8 @@ func (c *Client) storeRoster(roster *apiv1.Roster) error {
 	case errors.Is(err, backup.ErrNewerRoster):
 		return err
 	case err != nil:
-	case stored.GetPosition().CompareClusters(roster.GetPosition()) != 0:
-		name := fmt.Sprintf("restore-%d-%d.roster", stored.GetRestoreCount(), stored.GetRestoreUnixMs())
+	case !stored.GetPosition().Includes(roster.GetPosition()) && !roster.GetPosition().Includes(stored.GetPosition()):
+		name := fmt.Sprintf("restore-%d-%d.roster", stored.GetRestoreCount(), cmp.Or(stored.GetRestoreUnixMs(), stored.GetUnixMs()))
 		if err := atomicfile.Rename(path, filepath.Join(filepath.Dir(path), name)); err != nil {
 			return err
 		}

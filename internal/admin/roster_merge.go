@@ -37,6 +37,10 @@ func mergeRosters(
 	merged.LastMixNumber = state.ComputeRestoredMixNumber(slices.MaxFunc(rosters, (*apiv1.Roster).Compare), usedNumber,
 		restoreCount, unixMs)
 
+	backupRevisions := map[string]uint64{}
+	for _, studio := range backup.Studios {
+		backupRevisions[studio.Id] = studio.SharingRevision
+	}
 	studios, heads := map[string]*apiv1.Studio{}, selectHeads(rosters)
 	for _, head := range heads {
 		for _, other := range head.Studios {
@@ -45,15 +49,15 @@ func mergeRosters(
 				studios[other.Id] = proto.CloneOf(other)
 			case hasNeverJoined(other) || findJoinTime(rosters, latest) > head.UnixMs:
 			default:
-				// A restore of version 1 has not recorded what it applied, but it gave a later consent a higher revision.
-				isConsentLater := len(heads[0].MergedRosters) == 0 && heads[0].RestoreCount > head.RestoreCount &&
-					latest.SharingRevision > other.SharingRevision
-				if restrictStudio(latest, other, isConsentLater) {
+				// A restore of version 1 has not recorded what it applied, but each join and each consent raises the revision.
+				isLater := hasUnrecordedRestoreAfter(heads[0], head) && latest.SharingRevision > other.SharingRevision
+				if (!isLater || hasKeyFromBefore(rosters, latest, head)) && restrictStudio(latest, other, isLater) {
 					conflicts = append(conflicts, other.Id)
 				}
 			}
 			removalUnixMs := head.Histories[other.Id].GetRemovalUnixMs()
-			if other.IsRemoved && backup.Histories[other.Id].GetRemovalUnixMs() == 0 { // Version 1 has no histories.
+			if other.IsRemoved && (backup.Histories[other.Id].GetRemovalUnixMs() == 0 || // Version 1 has no histories.
+				other.SharingRevision > backupRevisions[other.Id]) {
 				removalUnixMs = cmp.Or(removalUnixMs, head.UnixMs)
 			}
 			if removalUnixMs > backup.Histories[other.Id].GetRemovalUnixMs() {
@@ -69,34 +73,62 @@ func mergeRosters(
 }
 
 // listNewestPositions returns the newest position in each cluster that rosters come from or stand for, oldest cluster first.
-func listNewestPositions(rosters []*apiv1.Roster) (positions []*apiv1.RosterPosition) {
+func listNewestPositions(rosters []*apiv1.Roster) (newest []*apiv1.RosterPosition) {
+	var positions []*apiv1.RosterPosition
 	for _, roster := range rosters {
 		positions = append(append(positions, roster.GetPosition()), roster.MergedRosters...)
 	}
 	slices.SortFunc(positions, func(left, right *apiv1.RosterPosition) int {
-		return cmp.Or(left.CompareClusters(right),
-			cmp.Compare(right.ChangeCount, left.ChangeCount), cmp.Compare(right.UnixMs, left.UnixMs))
+		return cmp.Or(right.Compare(left), cmp.Compare(right.UnixMs, left.UnixMs))
 	})
-	return slices.CompactFunc(positions, func(left, right *apiv1.RosterPosition) bool { return left.CompareClusters(right) == 0 })
+	for _, position := range positions {
+		if !isIncluded(position, newest) {
+			newest = append(newest, position)
+		}
+	}
+	slices.Reverse(newest)
+	return newest
 }
 
 // selectHeads returns the newest roster of each cluster, newest cluster first, without those that a restore has applied.
-func selectHeads(rosters []*apiv1.Roster) []*apiv1.Roster {
-	compareClusters := func(left, right *apiv1.Roster) int { return right.GetPosition().CompareClusters(left.GetPosition()) }
-	heads := slices.SortedFunc(slices.Values(rosters), func(left, right *apiv1.Roster) int {
-		return cmp.Or(compareClusters(left, right), cmp.Compare(right.CountChanges(), left.CountChanges()),
-			cmp.Compare(right.FormatVersion, left.FormatVersion), cmp.Compare(right.UnixMs, left.UnixMs))
-	})
-	heads = slices.CompactFunc(heads, func(left, right *apiv1.Roster) bool { return compareClusters(left, right) == 0 })
+func selectHeads(rosters []*apiv1.Roster) (heads []*apiv1.Roster) {
 	var applied []*apiv1.RosterPosition
-	for _, head := range heads {
-		applied = append(applied, head.MergedRosters...)
+	for _, roster := range slices.SortedFunc(slices.Values(rosters), func(left, right *apiv1.Roster) int {
+		return cmp.Or(right.GetPosition().Compare(left.GetPosition()),
+			cmp.Compare(right.FormatVersion, left.FormatVersion), cmp.Compare(right.UnixMs, left.UnixMs))
+	}) {
+		if !isIncluded(roster.GetPosition(), applied) {
+			heads = append(heads, roster)
+		}
+		applied = append(append(applied, roster.GetPosition()), roster.MergedRosters...)
 	}
-	return slices.DeleteFunc(heads, func(head *apiv1.Roster) bool {
-		own := head.GetPosition()
-		return slices.ContainsFunc(applied, func(position *apiv1.RosterPosition) bool {
-			return position.CompareClusters(own) == 0 && position.ChangeCount >= own.ChangeCount
-		})
+	return heads
+}
+
+func isIncluded(position *apiv1.RosterPosition, others []*apiv1.RosterPosition) bool {
+	return slices.ContainsFunc(others, func(other *apiv1.RosterPosition) bool { return other.Includes(position) })
+}
+
+// hasUnrecordedRestoreAfter reports whether newest comes from or stands for a cluster after that of head, whose restore may
+// have applied head or a later roster without recording it.
+func hasUnrecordedRestoreAfter(newest, head *apiv1.Roster) bool {
+	return slices.ContainsFunc(append(slices.Clone(newest.MergedRosters), newest.GetPosition()), func(position *apiv1.RosterPosition) bool {
+		return position.RestoreUnixMs == 0 && position.Compare(head.GetPosition()) > 0
+	})
+}
+
+// hasKeyFromBefore reports whether a roster shows that the studio had its key before head, so that head knows the key's fate.
+func hasKeyFromBefore(rosters []*apiv1.Roster, studio *apiv1.Studio, head *apiv1.Roster) bool {
+	return slices.ContainsFunc(rosters, func(roster *apiv1.Roster) bool {
+		joinUnixMs := roster.Histories[studio.Id].GetJoinUnixMs()
+		return hasStudioKey(roster, studio) &&
+			(head.GetPosition().Includes(roster.GetPosition()) || joinUnixMs != 0 && joinUnixMs <= head.UnixMs)
+	})
+}
+
+func hasStudioKey(roster *apiv1.Roster, studio *apiv1.Studio) bool {
+	return len(studio.KeyFingerprint) > 0 && slices.ContainsFunc(roster.Studios, func(other *apiv1.Studio) bool {
+		return other.Id == studio.Id && bytes.Equal(other.KeyFingerprint, studio.KeyFingerprint)
 	})
 }
 
@@ -106,11 +138,8 @@ func hasNeverJoined(studio *apiv1.Studio) bool {
 
 // findJoinTime returns when the studio has redeemed an invitation with its key, or 0 if no roster says so.
 func findJoinTime(rosters []*apiv1.Roster, studio *apiv1.Studio) (unixMs int64) {
-	hasKey := func(other *apiv1.Studio) bool {
-		return other.Id == studio.Id && len(studio.KeyFingerprint) > 0 && bytes.Equal(other.KeyFingerprint, studio.KeyFingerprint)
-	}
 	for _, roster := range rosters {
-		if slices.ContainsFunc(roster.Studios, hasKey) {
+		if hasStudioKey(roster, studio) {
 			unixMs = max(unixMs, roster.Histories[studio.Id].GetJoinUnixMs())
 		}
 	}

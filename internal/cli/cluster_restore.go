@@ -108,8 +108,8 @@ func describeRestore(report *admin.RestoreReport, isNewAuthority bool) string {
 	lines = append(lines, fmt.Sprintf("%s are kept up to at least %s. Repeat any later ones.",
 		kept, formatTime(report.KeptPositions[0].GetUnixMs())))
 	for _, position := range report.KeptPositions[1:] {
-		lines = append(lines, fmt.Sprintf("Those made on the cluster of restore %d are also kept, up to at least %s.",
-			position.GetRestoreCount(), formatTime(position.GetUnixMs())))
+		lines = append(lines, fmt.Sprintf("Those made on the cluster of an earlier restore are also kept, up to at least %s.",
+			formatTime(position.GetUnixMs())))
 	}
 	if len(report.ConflictingStudios) > 0 {
 		lines = append(lines, "The records of two clusters differ for "+strings.Join(report.ConflictingStudios, ", ")+

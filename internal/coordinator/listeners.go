@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -48,4 +49,20 @@ func (l revocableListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	return l.credentials.CloseOnNodeRevocation(socket), nil
+}
+
+func (c Config) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	if c.Dial != nil {
+		return c.Dial(ctx, address)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// dialPeer opens a connection that ends when a node is revoked.
+func (n *node) dialPeer(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := n.config.dialAddress(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return n.credentials.CloseOnNodeRevocation(socket), nil
 }

@@ -124,7 +124,7 @@ func (n *node) openReplica(listener net.Listener) (err error) {
 		DataDirectory:   pki.GetStateDirectory(n.config.Home),
 		Seeds:           seeds,
 		Listener:        listener,
-		Dial:            n.config.Dial,
+		Dial:            n.dialPeer,
 		ServerTLS:       n.credentials.GetServerTLS(),
 		GetClientTLS:    n.credentials.GetNodeClientTLS,
 		GetPeerName:     pki.GetNodeName,

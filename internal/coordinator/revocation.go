@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -55,19 +54,14 @@ func (n *node) watchRevocations(ctx context.Context) error {
 // announceRestore hands the revocation list to the nodes that a restore has replaced, which stops any that resume.
 // That includes the addresses that this cluster reuses, because an old node may run there before its successor does.
 func (n *node) announceRestore(ctx context.Context) error {
-	profile, dial := n.credentials.GetProfile(), n.config.Dial
-	if dial == nil {
-		dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
-	}
+	profile := n.credentials.GetProfile()
 	ctx, cancel := context.WithDeadline(ctx, profile.RestoreTime.Add(pki.ReplacementPeriod))
 	defer cancel()
 	var group sync.WaitGroup
 	for _, address := range profile.ReplacedAddresses {
 		group.Go(func() {
 			for ; ctx.Err() == nil; _ = clock.Sleep(ctx, announcementInterval) {
-				n.recordReplacedNode(address, errors.Is(n.credentials.ExchangeRevocationList(ctx, dial, address), pki.ErrRevoked))
+				n.recordReplacedNode(address, errors.Is(n.credentials.ExchangeRevocationList(ctx, n.config.dialAddress, address), pki.ErrRevoked))
 			}
 			n.recordReplacedNode(address, false)
 		})

@@ -35,7 +35,7 @@ type Profile struct {
 	// ReplacedAddresses are the client addresses of the clusters that restores have replaced, the latest at RestoreTime.
 	ReplacedAddresses []string  `json:"replaced_addresses,omitempty"`
 	RestoreTime       time.Time `json:"restore_time,omitzero"`
-	// IsTrial marks the node of a trial restore, which writes no scheduled backup.
+	// IsTrial marks the homes of a trial restore, whose nodes write no scheduled backup.
 	IsTrial bool `json:"is_trial,omitempty"`
 	// PendingRevocations are the nodes whose removal this home has begun, and whose certificates it has not revoked yet.
 	PendingRevocations []Revocation `json:"pending_revocations,omitempty"`
@@ -133,7 +133,7 @@ func readProfile(home string) (profile Profile, err error) {
 
 func writeProfile(home string, profile Profile) error {
 	profile.FormatVersion = 1 // During an upgrade, either release may open a home that needs no more.
-	if !profile.RestoreTime.IsZero() || len(profile.PendingRevocations)+len(profile.PendingAdmissions) > 0 {
+	if !profile.RestoreTime.IsZero() || profile.IsTrial || len(profile.PendingRevocations)+len(profile.PendingAdmissions) > 0 {
 		profile.FormatVersion = profileFormatVersion
 	}
 	return jsonfile.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), profile)

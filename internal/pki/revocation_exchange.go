@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
@@ -199,4 +200,12 @@ func (s *revocableSocket) Close() error {
 	delete(s.state.sockets, s)
 	s.state.mutex.Unlock()
 	return s.Conn.Close()
+}
+
+// SyscallConn keeps the socket's TCP counters accessible.
+func (s *revocableSocket) SyscallConn() (syscall.RawConn, error) {
+	if socket, isSocket := s.Conn.(syscall.Conn); isSocket {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }

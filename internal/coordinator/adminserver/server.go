@@ -69,7 +69,9 @@ func New(config Config) *Server {
 // Register adds the server's routes to mux, each restricted to its roles.
 func (s *Server) Register(mux *http.ServeMux) {
 	path, handler := apiv1connect.NewAdminServiceHandler(s)
-	mux.Handle(path, s.requireRole(http.MaxBytesHandler(handler, maxAdminRequestBytes), pki.RoleAdmin))
+	handler = s.requireRole(http.MaxBytesHandler(handler, maxAdminRequestBytes), pki.RoleAdmin)
+	mux.Handle(path, handler)
+	mux.Handle(apiv1connect.AdminServiceGetBackupProcedure, limitWriteTime(handler, backupWriteTimeout))
 	_, handler = apiv1connect.NewIdentityServiceHandler(s, connect.WithReadMaxBytes(maxIdentityRequestBytes))
 	handler = limitBodyTime(http.MaxBytesHandler(handler, maxIdentityRequestBytes))
 	mux.Handle(apiv1connect.IdentityServiceEnrollProcedure, s.requireRole(handler, pki.RoleInvitation))

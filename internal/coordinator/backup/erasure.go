@@ -18,7 +18,7 @@ import (
 
 // erasureProgress only spares work: erasing again changes no backup.
 type erasureProgress struct {
-	// handledCount is the Source.CountErasures that the backups reflect.
+	// handledCount is the computeErasureRevision that the backups reflect.
 	handledCount uint64
 	retryTime    time.Time
 }
@@ -33,10 +33,20 @@ func (s *Scheduler) readErasureProgress() erasureProgress {
 	return erasureProgress{handledCount: count}
 }
 
+// computeErasureRevision returns a number that increases with each erasure. It includes the times of the removals, because one
+// at feature level 1 erases at once and is not counted.
+func computeErasureRevision(erasureCount uint64, roster *apiv1.Roster) uint64 {
+	for _, history := range roster.GetHistories() {
+		erasureCount += uint64(history.GetRemovalUnixMs())
+	}
+	return erasureCount
+}
+
 // eraseRemovedStudios rewrites the backups that hold readable heads of removed studios, if the erasures have changed.
 func (s *Scheduler) eraseRemovedStudios(ctx context.Context, progress *erasureProgress) {
-	erasureCount := s.source.CountErasures()
-	if erasureCount == progress.handledCount || time.Now().Before(progress.retryTime) {
+	polledRoster := s.polledRoster.Load()
+	erasureCount := computeErasureRevision(s.source.CountErasures(), polledRoster)
+	if polledRoster == nil || erasureCount == progress.handledCount || time.Now().Before(progress.retryTime) {
 		return
 	}
 	roster := s.source.GetRoster()

@@ -3,7 +3,7 @@
 //	NODE-20270108T060000Z.backup  the replicated state at that time
 //	NODE.roster                   the studios and their consent, rewritten within seconds of each change
 //	NODE-20270108T060000Z.roster  the last roster of an earlier node of that name
-//	NODE.erasures                 the Source.CountErasures that all backups reflect, unless that is 0
+//	NODE.erasures                 the revision of the erasures that all backups reflect, unless that is 0
 //
 // Backups and rosters are encrypted with pki.Credentials.EncryptStream. A node replaces or deletes only those that its own key
 // decrypts. The others come from an earlier node of its name, which may have belonged to another cluster.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -58,6 +59,8 @@ type Scheduler struct {
 	logger       *slog.Logger
 	startTime    time.Time
 	minFreeBytes uint64
+	// polledRoster is the last result of Source.GetRoster in writeRosters.
+	polledRoster atomic.Pointer[apiv1.Roster]
 
 	mutex          sync.Mutex // guards the fields below
 	lastBackupTime time.Time
@@ -166,6 +169,7 @@ func (s *Scheduler) writeRosters(ctx context.Context) {
 	var writeTime time.Time
 	for ; ctx.Err() == nil; _ = clock.Sleep(ctx, pollInterval) {
 		roster := s.source.GetRoster()
+		s.polledRoster.Store(roster)
 		isDue := !roster.HasSameContents(written) || roster.Compare(written) > 0 && time.Since(writeTime) >= rosterRefreshInterval
 		if roster == nil || roster.Compare(written) < 0 || !isDue {
 			continue

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -39,13 +40,19 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 	firstTick := &statepb.Tick{UnixMs: epoch.UnixMs}
 	lastMixNumber := uint64(max(epoch.UnixMs, 0))
 	var roster *apiv1.Roster
+	var isMerged bool
+	var backupIndex AuditIndex
 	// Only a new cluster applies this command, so its nodes all know the fields that its author has set, at any feature level.
 	if epoch.RestoreCount > 0 {
 		if proto.Equal(t.globals.LastTick, firstTick) {
 			return
 		}
-		if merged := new(apiv1.Roster); proto.Unmarshal(epoch.Roster, merged) == nil && merged.FormatVersion >= 2 {
+		// Release 178d49d copies the unknown fields of a node's roster, which is not merged and has an earlier time.
+		merged := new(apiv1.Roster)
+		isMerged = proto.Unmarshal(epoch.Roster, merged) == nil && merged.FormatVersion >= 2 && merged.RestoreUnixMs == epoch.UnixMs
+		if isMerged {
 			roster, lastMixNumber = merged, merged.LastMixNumber
+			t.recordError(backupIndex.addNewEventsLocked(t.Machine, t.batch))
 			t.adoptMergedRoster(merged)
 		} else {
 			roster = t.selectNewerRoster(epoch.Roster)
@@ -71,7 +78,9 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 		t.markStudioDirty(restored)
 	}
 	for _, latest := range roster.GetStudios() {
-		t.recordError(t.repeatRemoval(latest, roster.Histories[latest.Id].GetRemovalUnixMs()))
+		if isMerged {
+			t.recordError(t.adoptMembership(latest, roster.Histories[latest.Id].GetRemovalUnixMs(), backupIndex.restoreUnixMs))
+		}
 		t.recordError(t.updateRestoredStudio(latest))
 	}
 	if epoch.RevokesStudios {
@@ -100,19 +109,41 @@ func (t *transaction) adoptMergedRoster(merged *apiv1.Roster) {
 	}
 }
 
-// repeatRemoval applies a removal at unixMs that the backup lacks, unless unixMs is 0. The studio may have joined again since.
-func (t *transaction) repeatRemoval(latest *apiv1.Studio, unixMs int64) error {
-	if unixMs == 0 {
-		return nil
-	}
+// adoptMembership repeats a removal at removalUnixMs that the backup lacks, unless that is 0, and then any readmission.
+func (t *transaction) adoptMembership(latest *apiv1.Studio, removalUnixMs, previousRestoreUnixMs int64) (err error) {
 	if t.studios[latest.Id] == nil {
 		t.addStudio(&statepb.StudioRecord{Studio: &apiv1.Studio{Id: latest.Id}})
 	}
+	if removalUnixMs != 0 {
+		err = t.repeatRemoval(latest, removalUnixMs, removalUnixMs < previousRestoreUnixMs)
+	}
+	if restored := t.studios[latest.Id]; restored.Studio.IsRemoved && !latest.IsRemoved {
+		restored.Studio.IsRemoved, restored.RemovedKeyFingerprint, restored.StyleHolders = false, nil, nil
+	}
+	return err
+}
+
+// repeatRemoval applies a removal at unixMs. If the backup comes from a later cluster, a readmitted studio keeps the heads of
+// the mixes after unixMs.
+func (t *transaction) repeatRemoval(latest *apiv1.Studio, unixMs int64, isBackupLater bool) error {
 	// The audit event keeps its time, so that a later restore does not take it for a further removal.
-	firstTick := t.globals.LastTick
+	firstTick, erasureCount := t.globals.LastTick, len(t.globals.Erasures)
 	t.globals.LastTick = &statepb.Tick{UnixMs: unixMs}
+	t.studios[latest.Id].Studio.IsRemoved = false // A removal that the backup holds is an earlier one.
 	err := t.removeStudio(latest.Id, &statepb.RemoveStudio{}, &Result{})
-	t.globals.LastTick, t.studios[latest.Id].Studio.IsRemoved = firstTick, latest.IsRemoved
+	t.globals.LastTick = firstTick
+	if err != nil || latest.IsRemoved || !isBackupLater || len(t.globals.Erasures) == erasureCount {
+		return err
+	}
+	prefix := getMembershipPrefix(latest.Id)
+	numbers, err := readLastNumbers(t.batch, prefix, prefix.getUpperBound(), math.MaxInt)
+	for _, number := range slices.Backward(numbers) {
+		mix, _, err := t.findMix(t.batch, latest.Id, number)
+		if err != nil || mix.Spec.CreatedUnixMs <= unixMs {
+			return err
+		}
+		t.globals.Erasures[erasureCount].LastMix = number - 1
+	}
 	return err
 }
 
