@@ -396,9 +396,11 @@ type StudioHistory struct {
 	// When it last joined, or 0 if its key comes from a restore.
 	JoinUnixMs int64 `protobuf:"varint,2,opt,name=join_unix_ms,json=joinUnixMs,proto3" json:"join_unix_ms,omitempty"`
 	// The requesters that have received one of its heads.
-	StyleHolders  []string `protobuf:"bytes,3,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StyleHolders []string `protobuf:"bytes,3,rep,name=style_holders,json=styleHolders,proto3" json:"style_holders,omitempty"`
+	// Every key with which it has joined, oldest first.
+	KeyFingerprints [][]byte `protobuf:"bytes,4,rep,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StudioHistory) Reset() {
@@ -448,6 +450,13 @@ func (x *StudioHistory) GetJoinUnixMs() int64 {
 func (x *StudioHistory) GetStyleHolders() []string {
 	if x != nil {
 		return x.StyleHolders
+	}
+	return nil
+}
+
+func (x *StudioHistory) GetKeyFingerprints() [][]byte {
+	if x != nil {
+		return x.KeyFingerprints
 	}
 	return nil
 }
@@ -2350,12 +2359,13 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x0frestore_unix_ms\x18\x02 \x01(\x03R\rrestoreUnixMs\x12!\n" +
 	"\fchange_count\x18\x03 \x01(\x04R\vchangeCount\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12&\n" +
-	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\"~\n" +
+	"\x0flast_mix_number\x18\x05 \x01(\x04R\rlastMixNumber\"\xa9\x01\n" +
 	"\rStudioHistory\x12&\n" +
 	"\x0fremoval_unix_ms\x18\x01 \x01(\x03R\rremovalUnixMs\x12 \n" +
 	"\fjoin_unix_ms\x18\x02 \x01(\x03R\n" +
 	"joinUnixMs\x12#\n" +
-	"\rstyle_holders\x18\x03 \x03(\tR\fstyleHolders\"m\n" +
+	"\rstyle_holders\x18\x03 \x03(\tR\fstyleHolders\x12)\n" +
+	"\x10key_fingerprints\x18\x04 \x03(\fR\x0fkeyFingerprints\"m\n" +
 	"\x11NodeAddressChange\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x04from\x12)\n" +
 	"\x02to\x18\x02 \x01(\v2\x19.sketchmix.v1.NodeAddressR\x02to\";\n" +

@@ -120,9 +120,12 @@ func hasUnrecordedRestoreAfter(newest, head *apiv1.Roster) bool {
 // hasKeyFromBefore reports whether a roster shows that the studio had its key before head, so that head knows the key's fate.
 func hasKeyFromBefore(rosters []*apiv1.Roster, studio *apiv1.Studio, head *apiv1.Roster) bool {
 	return slices.ContainsFunc(rosters, func(roster *apiv1.Roster) bool {
-		joinUnixMs := roster.Histories[studio.Id].GetJoinUnixMs()
-		return hasStudioKey(roster, studio) &&
-			(head.GetPosition().Includes(roster.GetPosition()) || joinUnixMs != 0 && joinUnixMs <= head.UnixMs)
+		history := roster.Histories[studio.Id]
+		if head.GetPosition().Includes(roster.GetPosition()) {
+			return hasStudioKey(roster, studio) ||
+				slices.ContainsFunc(history.GetKeyFingerprints(), func(key []byte) bool { return bytes.Equal(key, studio.KeyFingerprint) })
+		}
+		return hasStudioKey(roster, studio) && history.GetJoinUnixMs() != 0 && history.GetJoinUnixMs() <= head.UnixMs
 	})
 }
 

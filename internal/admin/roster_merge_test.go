@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // newTestStudio returns a revoked studio for an empty key.
@@ -23,6 +25,8 @@ func newVersion1Roster(restoreCount uint32, lastMixNumber, auditEventCount uint6
 func TestMergeAfterARestoreThatRecordedNoRosters(t *testing.T) {
 	const clockMixNumber = 1_800_000_000_000
 	removed := &apiv1.Studio{Id: "a", IsRemoved: true, SharingRevision: 1}
+	revokedBackup := newVersion1Roster(0, 0, 3, newTestStudio("", 1))
+	revokedBackup.GetOrAddHistory("a").KeyFingerprints = [][]byte{[]byte("old")}
 	for name, test := range map[string]struct {
 		rosters     []*apiv1.Roster
 		expectedKey string
@@ -39,6 +43,9 @@ func TestMergeAfterARestoreThatRecordedNoRosters(t *testing.T) {
 				newVersion1Roster(0, 0, 2, newTestStudio("old", 1)), newVersion1Roster(0, 0, 3, newTestStudio("", 1)),
 				newVersion1Roster(1, 60_000, 3, newTestStudio("old", 2)),
 			}, "",
+		},
+		"missed revocation of a key that only the backup's history holds": {
+			[]*apiv1.Roster{revokedBackup, newVersion1Roster(1, 60_000, 3, newTestStudio("old", 2))}, "",
 		},
 		"revocation after a restore of the first release": {
 			[]*apiv1.Roster{newVersion1Roster(0, 0, 20, newTestStudio("old", 1)), newVersion1Roster(0, clockMixNumber, 4, newTestStudio("", 1))},
@@ -65,4 +72,15 @@ func TestMergeAfterARestoreThatRecordedNoRosters(t *testing.T) {
 			require.False(t, merged.Studios[0].IsRemoved)
 		})
 	}
+}
+
+// The same two rosters result if the studio was revoked first and joined afterwards.
+func TestMergeKeepsAMissedRevocationOfAKeyThatNoEarlierRecordHolds(t *testing.T) {
+	revoked, restored := newVersion1Roster(0, 0, 3, newTestStudio("", 1)), newVersion1Roster(1, 60_000, 3, newTestStudio("old", 2))
+	merged, _ := mergeRosters(restored, []*apiv1.Roster{revoked}, 2, 200)
+	var violation error
+	if len(merged.Studios[0].KeyFingerprint) > 0 {
+		violation = errors.New("the revoked key stays enrolled")
+	}
+	knownbug.ExpectFailure(t, "K9", violation)
 }

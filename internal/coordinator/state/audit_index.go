@@ -21,6 +21,7 @@ type AuditIndex struct {
 
 type auditedStudio struct {
 	removalUnixMs, joinUnixMs int64
+	keyFingerprints           [][]byte
 	// inviter has made the studio's unused invitation. It is empty at feature level 1.
 	inviter                     string
 	isInvited, isInviterRevoked bool
@@ -47,14 +48,16 @@ func (x *AuditIndex) addEventLocked(event *apiv1.AuditEvent) {
 		subject.inviter, subject.isInvited, subject.isInviterRevoked = event.Administrator, true, false
 		x.studios[event.Subject] = subject
 	case apiv1.AuditAction_AUDIT_ACTION_JOIN:
-		joined := auditedStudio{removalUnixMs: subject.removalUnixMs}
+		joined := auditedStudio{removalUnixMs: subject.removalUnixMs, keyFingerprints: append(subject.keyFingerprints, event.KeyFingerprint)}
 		if event.UnixMs != x.restoreUnixMs {
 			joined.joinUnixMs = event.UnixMs
 		}
 		x.studios[event.Subject] = joined
 	case apiv1.AuditAction_AUDIT_ACTION_REMOVE, apiv1.AuditAction_AUDIT_ACTION_LEAVE:
 		// The time increases with each removal, also if a clock was set back.
-		x.studios[event.Subject] = auditedStudio{removalUnixMs: max(event.UnixMs, subject.removalUnixMs+1)}
+		x.studios[event.Subject] = auditedStudio{
+			removalUnixMs: max(event.UnixMs, subject.removalUnixMs+1), keyFingerprints: subject.keyFingerprints,
+		}
 	case apiv1.AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE:
 		name, isAdministrator := strings.CutPrefix(event.Subject, "admin ")
 		for studioID, invited := range x.studios {
@@ -107,6 +110,7 @@ func (x *AuditIndex) GetRoster(machine *Machine, store kv.Reader) (*apiv1.Roster
 	for studioID, audited := range x.studios {
 		history := roster.GetOrAddHistory(studioID)
 		history.RemovalUnixMs, history.JoinUnixMs = audited.removalUnixMs, audited.joinUnixMs
+		history.KeyFingerprints = slices.Clone(audited.keyFingerprints)
 	}
 	return roster, nil
 }

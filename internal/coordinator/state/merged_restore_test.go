@@ -36,6 +36,7 @@ func TestRestoreKeepsTheTimeOfASecondRemoval(t *testing.T) {
 	f.requireApplied(newRemove("a"))
 	roster := f.restoreStudio(&apiv1.Studio{Id: "a", KeyFingerprint: []byte("new"), SharingRevision: 3}, 500)
 	require.EqualValues(t, 500, roster.Histories["a"].GetRemovalUnixMs())
+	require.Len(t, roster.Histories["a"].GetKeyFingerprints(), 2, "a removal keeps the earlier keys")
 }
 
 func TestRepeatedRemovalSparesOnlyTheHeadsOfALaterCluster(t *testing.T) {
