@@ -27,6 +27,10 @@ A first threshold also gave part of the reward to the untuned styles `double` an
 
 **Test.** `TestEdgeRewardIsSharpenedOnlyForThinLinesThatTraceThePhoto`.
 
-**Still open.** The verdict is unchanged. A partner's `ruled` style loses its rules to a fine texture and is not poor. Two new styles of
-soft folds kept their folds in the teacher, and had denser ones in the partner's generator, so the reported even fill did not recur; but the
-verdict would pass one: `TestVerdictReportsAnEvenFillInPlaceOfFaintStrokes` is an expected failure.
+**Soft folds as a gray fill.** Two new styles of soft folds kept them in the teacher, so the reported fill did not recur. The verdict would
+have passed one, because it ignored contrasts below 0.08. A teacher that keeps under a quarter of a contrast above 0.035 is now poor
+(`TestTeacherVerdictReportsAnEvenFillInPlaceOfFaintStrokes`). That marks 0 of 11 good styles at 256 pixels, which keep 0.60 to 0.99.
+
+**Still open.** A partner's generator drew those folds too densely, and lost the rules of `ruled` to a fine texture, with a good verdict. The
+requester's estimate of a faint contrast is too rough for the same check. `TestPartnerVerdictReportsAnEvenFillInPlaceOfFaintStrokes` is an
+expected failure.

@@ -35,6 +35,13 @@ func (w *workspace) measurePatternLoss(style drawer, samples *sampleSet, expecte
 	return (expectedContrast - w.measurePatternContrast(style, samples)) / (expectedContrast + photoContrast)
 }
 
+// isFillFlat reports whether style lacks most of expectedContrast, even if that is too faint for measurePatternLoss.
+func (w *workspace) isFillFlat(style drawer, samples *sampleSet, expectedContrast float64) bool {
+	// Good teachers keep 0.6 or more of a contrast of 0.04 to 0.16.
+	const minContrast, minKeptShare = 0.035, 0.25
+	return expectedContrast > minContrast && w.measurePatternContrast(style, samples) < minKeptShare*expectedContrast
+}
+
 // measurePatternContrast returns the RMS of the ink inside the garments at periods of about 10 to 30 pixels, in the sketches of
 // style or, if that is nil, of samples. The embeddings span 5 pixels, and cannot tell such stripes from a fine texture.
 func (w *workspace) measurePatternContrast(style drawer, samples *sampleSet) float64 {

@@ -18,6 +18,8 @@ type fit struct {
 	TargetRMS float64 `json:"target_rms"`
 	// PatternLoss is the result of measurePatternLoss.
 	PatternLoss float64 `json:"pattern_loss,omitempty"`
+	// IsFlat is the result of isFillFlat. It is measured for teachers only, because it needs real sketches.
+	IsFlat bool `json:"is_flat,omitempty"`
 }
 
 const (
@@ -68,7 +70,8 @@ func (w *workspace) measureTeacherFit(style drawer, reals *sampleSet, count int)
 	sigma := max(1, float64(w.ImageSize)/32)
 	embed := func(b batch) *nn.Tensor { return w.filters.EmbedSketches(w.tape, b.sketches) }
 	result := w.measureFit(style, reals, count, sigma, embed)
-	result.PatternLoss = w.measurePatternLoss(style, reals, w.measurePatternContrast(nil, reals))
+	contrast := w.measurePatternContrast(nil, reals)
+	result.PatternLoss, result.IsFlat = w.measurePatternLoss(style, reals, contrast), w.isFillFlat(style, reals, contrast)
 	return result
 }
 
@@ -98,6 +101,8 @@ func (f fit) describeTeacherProblem() string {
 		return fmt.Sprintf("its strokes are unlike those of the style's drawings (difference %.2f, limit %.2f)", f.Bias, maxBias)
 	case f.PatternLoss > maxPatternLoss:
 		return f.describePatternLoss()
+	case f.IsFlat:
+		return "its sketches are even inside the garment, where the style's drawings have folds or strokes"
 	}
 	return ""
 }
