@@ -28,7 +28,9 @@ func BenchmarkChangeChecks(b *testing.B) {
 	})
 	b.Run("files", func(b *testing.B) {
 		for b.Loop() {
-			require.False(b, listing.Styles[0].HasChangedFile(b.Context()))
+			for _, style := range listing.Styles {
+				require.False(b, style.HasChangedFile(b.Context()))
+			}
 		}
 	})
 }

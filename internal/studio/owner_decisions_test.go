@@ -110,14 +110,50 @@ func TestApprovalOutlastsLostStateAndAnUpgrade(t *testing.T) {
 			member.waitForMix(selector.GetMix(), "needs approval", (*apiv1.LocalMix).GetNeedsApproval)
 			callAgent(member, member.api.ApproveMix, selector)
 			blocker.waitUntilReached(t)
+			require.NoError(t, member.agent.store.PutApprovalsImported(fault != "upgrade"))
 			if member.stopAgent(); fault == "upgrade" {
-				require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(member.config.Home), "mix-decisions.json")))
+				member.removeOwnerDecisions()
 			} else {
 				member.removeState()
 			}
 			close(blocker.opened)
 			startAgents(member)
 			requester.requireFinalState("coats", stateComplete)
+		})
+	}
+}
+
+func (s *testStudio) removeOwnerDecisions() {
+	require.NoError(s.t, os.Remove(filepath.Join(pki.GetIdentityDirectory(s.config.Home), "mix-decisions.json")))
+}
+
+func TestMissingDecisionsApproveNoMix(t *testing.T) {
+	for _, fault := range []string{"lost identity", "upgrade"} {
+		t.Run(fault, func(t *testing.T) {
+			_, studios := enrollStudios(t, 2)
+			requester, member := studios[0], studios[1]
+			blocker := member.blockRounds(0)
+			startAgents(studios...)
+			if fault == "lost identity" {
+				member.setSharing(newApprovalSharing())
+			}
+			selector := getNumberSelector(requester.createMix("coats", "b"))
+			if fault == "lost identity" {
+				member.waitForMix(selector.GetMix(), "needs approval", (*apiv1.LocalMix).GetNeedsApproval)
+				callAgent(member, member.api.ApproveMix, selector)
+			}
+			blocker.waitUntilReached(t)
+			require.NoError(t, member.agent.store.PutApprovalsImported(fault != "upgrade"))
+			member.stopAgent()
+			// Like 178d49d, this requires approval without pausing the earlier mix.
+			credentials, err := pki.OpenCredentials(member.config.Home)
+			require.NoError(t, err)
+			require.NoError(t, consent.RestrictSharing(member.config.Home, credentials, newApprovalSharing()))
+			member.removeOwnerDecisions()
+			close(blocker.opened)
+			startAgents(member)
+			requester.waitForPause("coats", 1, mixes.ReasonNotApproved)
+			member.requireNoUpload()
 		})
 	}
 }

@@ -20,7 +20,7 @@ import (
 
 // The values of StudioEvent.kind. A mix of this studio that ends has "mix_" and the name of its state.
 const (
-	kindApprovalRequested = "approval_requested"
+	kindApprovalRequested = mixes.EventApprovalRequested
 	kindApprovalExpired   = "approval_expired"
 	kindMixWaiting        = "mix_waiting"
 	kindStyleDelivered    = "style_delivered"

@@ -7,15 +7,20 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
 	"path/filepath"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 const ownerDecisionsFormatVersion = 1
+
+// EventApprovalRequested is the kind of the event that asks the owner to approve a mix.
+const EventApprovalRequested = "approval_requested"
 
 // ownerDecisions is a file in the identity directory, so that it outlasts a state directory that is lost or rolled back. The keys
 // are genesis hashes in hexadecimal. Entries are only added, and a departure overrides an approval.
@@ -55,12 +60,33 @@ func (r *Runner) getOwnerDecisionsPath() string {
 }
 
 // loadOwnerDecisions creates a missing file from the stored live mixes, because release 178d49d kept its vetoes in the store
-// and its approvals only at the coordinator.
+// and its approvals only at the coordinator. Approvals are imported only once, so those of a lost file are asked for again.
 func (r *Runner) loadOwnerDecisions() error {
-	if err := jsonfile.ReadFile(r.getOwnerDecisionsPath(), ownerDecisionsFormatVersion, &r.decisions); !errors.Is(err, fs.ErrNotExist) {
+	isImported, err := r.store.HasImportedApprovals()
+	if err != nil {
 		return err
 	}
+	if err = jsonfile.ReadFile(r.getOwnerDecisionsPath(), ownerDecisionsFormatVersion, &r.decisions); errors.Is(err, fs.ErrNotExist) {
+		err = r.importOwnerDecisions(!isImported)
+	}
+	if err != nil || isImported {
+		return err
+	}
+	return r.store.PutApprovalsImported(true)
+}
+
+func (r *Runner) importOwnerDecisions(includesApprovals bool) error {
 	records, err := r.store.ListLiveMixes()
+	if err != nil {
+		return err
+	}
+	wasRequested := map[uint64]bool{}
+	err = r.store.VisitEvents(0, math.MaxInt64, func(stored *storepb.Event) error {
+		if stored.GetEvent().GetKind() == EventApprovalRequested {
+			wasRequested[stored.GetEvent().GetMix()] = true
+		}
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -69,12 +95,12 @@ func (r *Runner) loadOwnerDecisions() error {
 		for _, record := range records {
 			spec := record.GetMix().GetSpec()
 			member := record.GetMix().GetStatus().GetMembers()[spec.FindMember(r.studio)]
-			// While the consent is pending, the absence of needs_approval does not show an approval.
+			// A mix that was requested before the owner required approval lacks needs_approval too, but raised no event.
 			wasAllowed := !member.GetNeedsApproval() && member.GetPauseReason() != ReasonNotApproved &&
-				(member.GetContributionCount() > 0 || (!state.IsPending && !r.config.Keyring.HasKeyChanged(spec)))
+				(member.GetContributionCount() > 0 || (wasRequested[spec.GetNumber()] && !r.config.Keyring.HasKeyChanged(spec)))
 			if record.GetIsVetoed() {
 				decisions.addDeparture(spec, reasonVetoed)
-			} else if wasAllowed && state.DecideMix(r.studio, spec).RequiresApproval {
+			} else if includesApprovals && wasAllowed && state.DecideMix(r.studio, spec).RequiresApproval {
 				decisions.addApproval(spec)
 			}
 		}

@@ -131,7 +131,8 @@ func (m *liveMix) recordDisclosure(delta *storepb.Delta) error {
 		disclosure = apiv1.Disclosure_DISCLOSURE_STYLE
 	}
 	usedRevisions := mergeRevisions(m.record.GetUsedRevisions(), m.runner.studio, delta.GetSources())
-	if disclosure <= m.record.GetDisclosure() && len(usedRevisions) == len(m.record.GetUsedRevisions()) {
+	// A revision that had shaped only a generator is already listed, but not yet counted as uploaded.
+	if disclosure <= m.record.GetDisclosure() && len(usedRevisions) == int(m.record.GetUploadedRevisionCount()) {
 		return nil
 	}
 	record := proto.CloneOf(m.record)

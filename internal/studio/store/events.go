@@ -16,6 +16,7 @@ var (
 	reportedConditionKey = makeTextKey(prefixEventState, "condition")
 	hookStateKey         = makeTextKey(prefixEventState, "hook")
 	historyCopiedKey     = makeTextKey(prefixEventState, "history")
+	approvalsImportedKey = makeTextKey(prefixEventState, "approvals")
 )
 
 // GetEventSequence returns the sequence number of the newest event, or 0. It survives the damage of any one record.
@@ -120,6 +121,20 @@ func (s *Store) PutHookState(state *storepb.HookState) error {
 func (s *Store) HasCopiedHistory() (bool, error) {
 	value, err := s.getNumber(historyCopiedKey)
 	return value != 0, err
+}
+
+// HasImportedApprovals returns the value of the latest PutApprovalsImported, and false for a store of an earlier release.
+func (s *Store) HasImportedApprovals() (bool, error) {
+	value, err := s.getNumber(approvalsImportedKey)
+	return value != 0, err
+}
+
+// PutApprovalsImported records whether the owner's approvals are in the identity directory, so that the events are no evidence of them.
+func (s *Store) PutApprovalsImported(isImported bool) error {
+	if isImported {
+		return s.putNumber(approvalsImportedKey, 1)
+	}
+	return s.putNumber(approvalsImportedKey, 0)
 }
 
 // MarkHistoryCopied records that the store has held every mix of the coordinator's list. A mix that it lacks is then a new one.

@@ -140,8 +140,12 @@ func (l *Library) RemoveStyle(ctx context.Context, name string) error {
 				}
 				if next.Styles[id] == nil {
 					delete(next.Holds, id)
+					delete(next.HeldCopies, id)
+					delete(next.HoldingStyles, id)
 				}
 			}
+			deleteValues(next.HoldingStyles, func(_ uint64, holding holdingStyle) bool { return holding.Style == name })
+			maps.DeleteFunc(next.FrozenPairs, func(_ uint64, frozen frozenPair) bool { return frozen.Style == name })
 			return l.writeDefinitions(definitions)
 		})
 	})

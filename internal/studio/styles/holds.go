@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -56,7 +57,12 @@ func MergeMemberships(sourceHome, home string) error {
 	}
 	merged := cmp.Or(existing, newMembership())
 	merged.addMembership(archived)
-	return jsonfile.WriteFile(getMembershipPath(home), merged)
+	return writeMembership(home, merged)
+}
+
+func writeMembership(home string, next *membership) error {
+	next.RecordID, next.WriteCount = cmp.Or(next.RecordID, rand.Text()), next.WriteCount+1
+	return jsonfile.WriteFile(getMembershipPath(home), next)
 }
 
 // loadMembership and the methods below require definitionMutex.
@@ -69,7 +75,7 @@ func (l *Library) loadMembership() (err error) {
 
 func (l *Library) storeMembership(next *membership) error {
 	if l.membership == nil || !next.isEqual(l.membership) {
-		if err := jsonfile.WriteFile(getMembershipPath(l.config.Home), next); err != nil {
+		if err := writeMembership(l.config.Home, next); err != nil {
 			return err
 		}
 	}
@@ -105,6 +111,9 @@ func (l *Library) applyMembership(ctx context.Context, snapshot *Snapshot) error
 	l.scanned = scanned
 	previous, importedPaths := l.membership, l.listImportedPaths()
 	if previous == nil {
+		if err := l.addRenamedPaths(ctx, snapshot.listing, importedPaths); err != nil {
+			return err
+		}
 		previous = inferMembership(scanned, importedPaths)
 	}
 	for _, name := range previous.listReplacedStyles(scanned, importedPaths) {
@@ -180,6 +189,31 @@ func (l *Library) listImportedPaths() map[string]map[string]bool {
 		}
 	}
 	return importedPaths
+}
+
+// addRenamedPaths adds to importedPaths the present paths of the imported pairs of each style that would otherwise count as
+// replaced. Without a membership, only the hashes of whole files show that they were renamed.
+func (l *Library) addRenamedPaths(ctx context.Context, listing *dataset.Listing, importedPaths map[string]map[string]bool) error {
+	for _, name := range inferMembership(l.scanned, importedPaths).listReplacedStyles(l.scanned, importedPaths) {
+		content, isScanned := l.listHistories()[name], map[string]bool{}
+		if content == nil {
+			continue
+		}
+		for _, pair := range l.scanned[name].pairs {
+			isScanned[pair.Paths[0]] = true
+		}
+		idsByPath, err := listing.ComputeEntryIDs(ctx, func(photoPath string) bool { return isScanned[photoPath] })
+		if err != nil {
+			return err
+		}
+		importedPairs := content.listLatestPairs()
+		for photoPath, ids := range idsByPath {
+			if slices.ContainsFunc(ids, func(id uint64) bool { return importedPairs[id] != nil }) {
+				importedPaths[name][photoPath] = true
+			}
+		}
+	}
+	return nil
 }
 
 // describeHolds lists a style's held photos, or their directory if the style uses no pair in or below it.

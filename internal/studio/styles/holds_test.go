@@ -229,6 +229,173 @@ func TestRestoredMembershipHoldsThePairsOnWhichTheRecordsDisagree(t *testing.T) 
 	})
 }
 
+func TestRestoredEarlierMembershipHoldsNoPair(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "flats", "flat")
+		f.startWithClient()
+		backupHome := t.TempDir()
+		require.NoError(t, os.CopyFS(pki.GetIdentityDirectory(backupHome), os.DirFS(pki.GetIdentityDirectory(f.home))))
+		require.NoError(t, f.DefineStyle(t.Context(), "flats", []string{"flats"}))
+		f.shareStyles("", "flats")
+		f.requireSeeds("flats", "flat")
+		f.stopLibrary()
+		require.NoError(t, MergeMemberships(backupHome, f.home))
+		f.restartLibrary()
+		f.requireSeeds("flats", "flat")
+	})
+}
+
+func TestPairsThatWereMovedToAPrivateStyleDoNotReturnAtItsRename(t *testing.T) {
+	for _, isSharedLater := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writeDirectory(".", "work/main", "public")
+			f.writeDirectory(".", "work/moved", "moved")
+			f.writeDirectory(".", "work/client", "secret")
+			f.writeDefinition("work.txt", "work")
+			f.writeDefinition("client.txt", "work/client")
+			if !isSharedLater {
+				f.shareStyles("work")
+			}
+			f.restartLibrary()
+			f.renamePair("work/moved", "work/client/moved")
+			f.requireSeeds("work", "public")
+			f.renamePair("work/client", "work/client-2026")
+			f.requireSeeds("work", "public")
+			f.shareStyles("work")
+			f.writeDirectory(".", "work/client", "next")
+			f.requireSeeds("work", "public")
+			require.NoError(t, f.ReleasePairs(t.Context(), []string{"work/client-2026/moved"}))
+			f.requireSeeds("work", "moved", "public")
+		})
+	}
+}
+
+func TestPairsOfAPrivateStyleAroundAnUnmatchedLineStayPrivate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "main", "public")
+		f.writeDirectory(".", "client/current", "secret")
+		f.writeDefinition("old.txt", "client/2025")
+		f.writeDirectory(".", "client/2025", "old")
+		f.restartLibrary()
+		f.removeFiles("photos/client/2025")
+		f.removeFiles("sketches/client/2025")
+		require.NoError(t, f.DefineStyle(t.Context(), "client", []string{"client"}))
+		f.writeDirectory(".", "client/later", "later")
+		f.requireSeeds("client", "secret")
+		f.renamePair("client", "client-2026")
+		f.requireSeeds("", "public")
+		f.writeDirectory(".", "client/2025", "next")
+		f.writeDirectory(".", "client/2026", "last")
+		f.requireSeeds("", "public")
+	})
+}
+
+func TestStyleThatReturnsWithItsPairsStaysShared(t *testing.T) {
+	for _, temporaryPath := range []string{"styles/anna-old", "../unmounted"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writeDirectory("styles/anna", "", "first")
+			if temporaryPath == "../unmounted" {
+				f.writeDirectory(".", "main", "first")
+			}
+			f.shareStyles("anna")
+			f.restartLibrary()
+			f.renameFile("styles/anna", temporaryPath)
+			f.requireSeeds("anna")
+			f.renameFile(temporaryPath, "styles/anna")
+			f.requireSeeds("anna", "first")
+			require.False(t, consent.IsPrivate(f.getSharing(), "anna"))
+		})
+	}
+}
+
+func TestHeldCopyThatReturnsEditedStaysHeld(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.startWithClient()
+		f.writeDirectory(".", "copy", "secret")
+		f.requireSeeds("", "public")
+		f.renameFile("photos/copy", "../absent")
+		f.requireSeeds("", "public")
+		f.renameFile("sketches/000000.png", "sketches/copy/secret-0.png")
+		f.renameFile("../absent", "photos/copy")
+		f.requireSeeds("", "public")
+	})
+}
+
+func TestFilesThatAreRenamedBeforeTheFirstMembershipKeepTheirStyleShared(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory("styles/anna", "spring", "first")
+		f.shareStyles("anna")
+		f.restartLibrary()
+		f.stopLibrary()
+		require.NoError(t, os.Remove(getMembershipPath(f.home)))
+		for _, side := range []string{"styles/anna/photos", "styles/anna/sketches"} {
+			f.renameFile(side+"/spring", side+"/summer")
+		}
+		f.restartLibrary()
+		f.requireSeeds("anna", "first")
+		require.False(t, consent.IsPrivate(f.getSharing(), "anna"))
+	})
+}
+
+// A pair that a scan has found only in the private style is private from then on, wherever it was before.
+func TestPairsThatBecamePrivateNeverReturnToASharedStyle(t *testing.T) {
+	const sequenceCount, stepCount = 8, 14
+	for seed := range uint64(sequenceCount) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			f.removeFiles(".")
+			f.writeDirectory(".", "main", "public")
+			f.writeDirectory(".", "work/main", "season")
+			f.writeDirectory(".", "work/client/main", "secret")
+			directories := []string{"first", "second", "work/third", "work/fourth"}
+			for index, directory := range directories {
+				f.writeDirectory(".", directory, fmt.Sprint("initial", index))
+			}
+			f.writeDefinition("work.txt", "work")
+			f.writeDefinition("client.txt", "work/client")
+			f.shareStyles("", "work")
+			f.restartLibrary()
+			if seed%2 == 0 {
+				f.writeDefinition("old.txt", "work/client/deleted")
+			}
+			// A rename fails, and has no effect, if source is absent or target is in use.
+			renameDirectory := func(source, target string) (err error) {
+				for _, side := range []string{"photos", "sketches"} {
+					err = os.Rename(filepath.Join(f.directory, side, source), filepath.Join(f.directory, side, target))
+				}
+				return err
+			}
+			privateSeeds, renamedDirectory := map[string]bool{}, []string{"renamed", "work/renamed"}[seed%2]
+			for step := range stepCount {
+				paths, err := filepath.Glob(filepath.Join(f.directory, "photos/work/client/*/*.png"))
+				require.NoError(t, err)
+				for _, photoPath := range paths {
+					privateSeeds[strings.Split(filepath.Base(photoPath), "-")[0]] = true
+				}
+				parent := []string{".", "work", "work/client", "work/client"}[random.IntN(4)]
+				target := filepath.Join(parent, fmt.Sprint("step", step))
+				switch random.IntN(6) {
+				case 0:
+					f.writeDirectory(".", target, fmt.Sprint("new", step))
+					directories = append(directories, target)
+				case 1:
+					_ = renameDirectory("work/client", renamedDirectory)
+				case 2:
+					_ = renameDirectory(renamedDirectory, "work/client")
+				default:
+					if index := random.IntN(len(directories)); renameDirectory(directories[index], target) == nil {
+						directories[index] = target
+					}
+				}
+				f.advanceToNextScan()
+				for _, sharedSeed := range slices.Concat(f.listSeeds(""), f.listSeeds("work")) {
+					require.False(t, privateSeeds[sharedSeed], "seed %d, step %d, pairs %q", seed, step, sharedSeed)
+				}
+			}
+		})
+	}
+}
+
 func TestDamagedMembershipPausesTraining(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()

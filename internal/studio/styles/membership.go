@@ -6,9 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 const (
@@ -22,10 +20,21 @@ const (
 // can share a pair more widely. It keeps deleted pairs, because they may return. Its slices are replaced and never changed.
 type membership struct {
 	FormatVersion int `json:"format_version"`
+	// RecordID is random and constant, and WriteCount grows with each change. They show that a backup is an earlier state.
+	RecordID   string `json:"record_id"`
+	WriteCount uint64 `json:"write_count"`
 	// Styles holds the sorted names of the styles to which a pair belongs. Copies can give it several.
 	Styles map[uint64][]string `json:"styles"`
 	// Holds lists where a pair was last found outside its styles. It then enters no other style until the owner releases it.
 	Holds map[uint64][]hold `json:"holds"`
+	// HeldCopies lists where copies of a pair have been held, also while they are absent, because they may return edited.
+	HeldCopies map[uint64][]hold `json:"held_copies"`
+	// HoldingStyles lists the styles that have held a pair since it was last found in one of its own.
+	HoldingStyles map[uint64][]holdingStyle `json:"holding_styles"`
+	// FrozenPairs holds the pairs without a style that were found in a style around an unmatched line.
+	FrozenPairs map[uint64]frozenPair `json:"frozen_pairs"`
+	// EmptiedStyles lists the named styles that had a pair when they lost all their pairs, and have had none since.
+	EmptiedStyles map[uint64][]string `json:"emptied_styles"`
 	// AbsentStyles is the set of styles that have been absent from a scan, and have had no pair since.
 	AbsentStyles map[string]bool `json:"absent_styles"`
 	// TakenLines holds, for each style of DefineStyle, the lines that it took from other definitions. The values are immutable.
@@ -36,6 +45,18 @@ type membership struct {
 type hold struct {
 	Style string `json:"style"`
 	Path  string `json:"path"`
+}
+
+type holdingStyle struct {
+	Style string `json:"style"`
+	// IsEnclosing is set if the pair was there only because a line of its own style had stopped matching.
+	IsEnclosing bool `json:"is_enclosing"`
+}
+
+// frozenPair names the two styles to which a new pair may belong.
+type frozenPair struct {
+	Style          string `json:"style"`
+	UnmatchedStyle string `json:"unmatched_style"`
 }
 
 // newHold makes the path valid UTF-8, which JSON and the local API require.
@@ -53,14 +74,21 @@ type scannedStyle struct {
 
 func newMembership() *membership {
 	return &membership{
-		membershipFormatVersion, map[uint64][]string{}, map[uint64][]hold{}, map[string]bool{}, map[string]dataset.Definitions{},
+		FormatVersion: membershipFormatVersion, Styles: map[uint64][]string{}, Holds: map[uint64][]hold{},
+		HeldCopies: map[uint64][]hold{}, HoldingStyles: map[uint64][]holdingStyle{}, FrozenPairs: map[uint64]frozenPair{},
+		EmptiedStyles: map[uint64][]string{}, AbsentStyles: map[string]bool{}, TakenLines: map[string]dataset.Definitions{},
 	}
 }
 
 // cloneMembership also replaces nil maps.
 func (m *membership) cloneMembership() *membership {
 	clone := newMembership()
+	clone.RecordID, clone.WriteCount = m.RecordID, m.WriteCount
 	maps.Copy(clone.Styles, m.Styles)
+	maps.Copy(clone.HeldCopies, m.HeldCopies)
+	maps.Copy(clone.HoldingStyles, m.HoldingStyles)
+	maps.Copy(clone.FrozenPairs, m.FrozenPairs)
+	maps.Copy(clone.EmptiedStyles, m.EmptiedStyles)
 	maps.Copy(clone.Holds, m.Holds)
 	maps.Copy(clone.AbsentStyles, m.AbsentStyles)
 	maps.Copy(clone.TakenLines, m.TakenLines)
@@ -69,6 +97,8 @@ func (m *membership) cloneMembership() *membership {
 
 func (m *membership) isEqual(other *membership) bool {
 	return maps.EqualFunc(m.Styles, other.Styles, slices.Equal) && maps.EqualFunc(m.Holds, other.Holds, slices.Equal) &&
+		maps.EqualFunc(m.HeldCopies, other.HeldCopies, slices.Equal) && maps.EqualFunc(m.HoldingStyles, other.HoldingStyles, slices.Equal) &&
+		maps.Equal(m.FrozenPairs, other.FrozenPairs) && maps.EqualFunc(m.EmptiedStyles, other.EmptiedStyles, slices.Equal) &&
 		maps.Equal(m.AbsentStyles, other.AbsentStyles) && reflect.DeepEqual(m.TakenLines, other.TakenLines)
 }
 
@@ -99,6 +129,7 @@ func (m *membership) addPair(styleName string, id uint64) {
 
 // removeStyle returns the pairs that belonged to the style. Those without another style are then like new pairs.
 func (m *membership) removeStyle(styleName string) (ids []uint64) {
+	deleteValues(m.EmptiedStyles, func(_ uint64, name string) bool { return name == styleName })
 	for id, names := range m.Styles {
 		if index := slices.Index(names, styleName); index >= 0 {
 			m.Styles[id], ids = slices.Concat(names[:index], names[index+1:]), append(ids, id)
@@ -110,53 +141,22 @@ func (m *membership) removeStyle(styleName string) (ids []uint64) {
 	return ids
 }
 
-// assignPairs returns the membership after a scan. A pair that is found outside its styles moves to the new one only if that
-// cannot widen its sharing, now or when the owner later shares a style into which it has merely fallen. Otherwise it is held.
-// A style around an unmatched line takes no pair, because any may be an edited and renamed one of that line.
-func (m *membership) assignPairs(scanned map[string]scannedStyle, sharing *apiv1.Sharing) *membership {
-	hasPairs, heldIDs := m.listStyleNames(), map[hold]uint64{}
-	for id, holds := range m.Holds {
-		for _, held := range holds {
-			heldIDs[held] = id
+// deleteValues replaces the lists that have a selected value, and deletes those that become empty.
+func deleteValues[V any](lists map[uint64][]V, isSelected func(id uint64, value V) bool) {
+	for id, values := range lists {
+		if lists[id] = slices.DeleteFunc(slices.Clone(values), func(value V) bool { return isSelected(id, value) }); len(lists[id]) == 0 {
+			delete(lists, id)
 		}
 	}
-	mustHold := func(styleName string, id uint64) bool {
-		return m.Holds[id] != nil || slices.ContainsFunc(m.Styles[id], func(originName string) bool {
-			// A definition's pairs fall into the enclosing style at a rename. Only a new style takes them on purpose.
-			origin := scanned[originName]
-			return consent.IsWider(sharing, styleName, originName) ||
-				(origin.isDefinition && (hasPairs[styleName] || origin.hasUnmatchedLine))
-		})
-	}
-	next, found := m.cloneMembership(), newMembership()
-	for _, name := range slices.Sorted(maps.Keys(scanned)) {
-		for _, pair := range scanned[name].pairs {
-			id, location := pair.ContentID, newHold(name, pair)
-			editedID, isHeldPath := heldIDs[location]
-			switch {
-			case m.Styles[id] == nil && isHeldPath:
-				next.Styles[id], found.Holds[id] = m.Styles[editedID], append(found.Holds[id], location)
-			case m.hasPair(name, id):
-				found.addPair(name, id)
-			case mustHold(name, id):
-				found.Holds[id] = append(found.Holds[id], location)
-			case scanned[name].nestedUnmatchedStyle == "":
-				found.addPair(name, id)
-			}
-			delete(next.AbsentStyles, name)
+}
+
+// addValues extends a copy of a list by the values that it lacks.
+func addValues[V comparable](lists map[uint64][]V, id uint64, values ...V) {
+	for _, value := range values {
+		if !slices.Contains(lists[id], value) {
+			lists[id] = append(slices.Clip(lists[id]), value)
 		}
 	}
-	for id, names := range found.Styles {
-		next.Styles[id] = names
-		delete(next.Holds, id)
-	}
-	maps.Copy(next.Holds, found.Holds)
-	for name := range hasPairs {
-		if _, isPresent := scanned[name]; !isPresent {
-			next.AbsentStyles[name] = true
-		}
-	}
-	return next
 }
 
 // listReplacedStyles returns the named styles that have none of their earlier pairs, and so are new styles under an old name.
@@ -164,13 +164,14 @@ func (m *membership) assignPairs(scanned map[string]scannedStyle, sharing *apiv1
 func (m *membership) listReplacedStyles(scanned map[string]scannedStyle, importedPaths map[string]map[string]bool) (names []string) {
 	hasPairs := m.listStyleNames()
 	for name, current := range scanned {
-		if name == dataset.DefaultStyle || len(current.pairs) == 0 || (!hasPairs[name] && len(importedPaths[name]) == 0) {
+		isAbsent := m.AbsentStyles[name]
+		if name == dataset.DefaultStyle || len(current.pairs) == 0 || (!hasPairs[name] && !isAbsent && len(importedPaths[name]) == 0) {
 			continue
 		}
 		// The pairs of a style that has stayed may all have been edited, and a definition may be changed to other pairs.
-		isAbsent := m.AbsentStyles[name]
 		isContinued := func(pair dataset.IdentifiedPair) bool {
-			return m.hasPair(name, pair.ContentID) || (!isAbsent && isImported(importedPaths[name], pair))
+			return m.hasPair(name, pair.ContentID) || slices.Contains(m.EmptiedStyles[pair.ContentID], name) ||
+				(!isAbsent && isImported(importedPaths[name], pair))
 		}
 		if (isAbsent || !current.isDefinition) && !slices.ContainsFunc(current.pairs, isContinued) {
 			names = append(names, name)
@@ -208,31 +209,46 @@ func inferMembership(scanned map[string]scannedStyle, importedPaths map[string]m
 
 // releasePairs gives the held pairs at or below paths to the styles that hold them.
 func (m *membership) releasePairs(paths dataset.PathSet) {
+	isSelected := func(_ uint64, held hold) bool { return len(paths.FindContaining(held.Path)) > 0 }
 	for id, holds := range m.Holds {
-		m.Holds[id] = slices.DeleteFunc(slices.Clone(holds), func(held hold) bool {
-			isSelected := len(paths.FindContaining(held.Path)) > 0
-			if isSelected {
+		for _, held := range holds {
+			if isSelected(id, held) {
 				m.addPair(held.Style, id)
+				delete(m.HoldingStyles, id)
 			}
-			return isSelected
-		})
-		if len(m.Holds[id]) == 0 {
-			delete(m.Holds, id)
 		}
 	}
+	deleteValues(m.Holds, isSelected)
+	deleteValues(m.HeldCopies, isSelected)
 }
 
 // addMembership merges another record of the same studio. A pair on which the two disagree belongs to no existing style, so
-// only a private one takes it without a release.
+// only a private one takes it without a release. An earlier state of m adds only the pairs that m lacks.
 func (m *membership) addMembership(other *membership) {
+	isEarlierState := other.RecordID == m.RecordID && m.RecordID != "" && other.WriteCount <= m.WriteCount
+	for id, frozen := range other.FrozenPairs {
+		if _, isFrozen := m.FrozenPairs[id]; !isFrozen && m.Styles[id] == nil {
+			m.FrozenPairs[id] = frozen
+		}
+	}
 	for id, names := range other.Styles {
+		if isEarlierState && m.Styles[id] != nil {
+			continue
+		}
+		addValues(m.Holds, id, other.Holds[id]...)
+		addValues(m.HeldCopies, id, other.HeldCopies[id]...)
+		addValues(m.HoldingStyles, id, other.HoldingStyles[id]...)
 		common := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return m.Styles[id] != nil && !m.hasPair(name, id) })
 		if len(common) == 0 && len(names) > 0 {
 			common = []string{names[0] + earlierStyleSuffix}
 		}
 		m.Styles[id] = common
 	}
-	maps.Copy(m.Holds, other.Holds)
-	maps.Copy(m.AbsentStyles, other.AbsentStyles)
-	maps.Copy(m.TakenLines, other.TakenLines)
+	if !isEarlierState {
+		deleteValues(m.EmptiedStyles, func(id uint64, name string) bool {
+			return other.Styles[id] != nil && !other.hasPair(name, id) && !slices.Contains(other.EmptiedStyles[id], name)
+		})
+		maps.Copy(m.AbsentStyles, other.AbsentStyles)
+		maps.Copy(m.TakenLines, other.TakenLines)
+	}
 }

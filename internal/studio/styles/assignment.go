@@ -1,0 +1,160 @@
+package styles
+
+// This file decides to which styles the pairs of a scan belong.
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+)
+
+// assignment holds the inputs and results of one assignPairs.
+type assignment struct {
+	// found has the styles and holds of the scanned pairs only.
+	previous, found, next *membership
+	scanned               map[string]scannedStyle
+	sharing               *apiv1.Sharing
+	// hasPairs is the result of previous.listStyleNames.
+	hasPairs map[string]bool
+	// heldIDs maps a location to the pair that was held there.
+	heldIDs map[hold]uint64
+	// scannedIDs is the cache of isScannedIn.
+	scannedIDs map[string]map[uint64]bool
+}
+
+// assignPairs returns the membership after a scan. A pair that is found outside its styles moves to the new one only if that
+// cannot widen its sharing, now or when the owner later shares a style into which it has merely fallen. Otherwise it is held.
+// A style around an unmatched line takes no unknown pair, because any may be an edited and renamed one of that line.
+func (m *membership) assignPairs(scanned map[string]scannedStyle, sharing *apiv1.Sharing) *membership {
+	a := &assignment{
+		m, newMembership(), m.cloneMembership(), scanned, sharing, m.listStyleNames(), map[hold]uint64{}, map[string]map[uint64]bool{},
+	}
+	for _, holdsByID := range []map[uint64][]hold{m.HeldCopies, m.Holds} {
+		for id, holds := range holdsByID {
+			for _, held := range holds {
+				a.heldIDs[held] = id
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(scanned)) {
+		for _, pair := range scanned[name].pairs {
+			a.assignPair(name, pair)
+			delete(a.next.AbsentStyles, name)
+		}
+	}
+	a.recordFoundPairs()
+	for name := range a.hasPairs {
+		if _, isPresent := scanned[name]; !isPresent {
+			a.next.AbsentStyles[name] = true
+		}
+	}
+	return a.next
+}
+
+func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
+	previous, id, location := a.previous, pair.ContentID, newHold(name, pair)
+	editedID, isHeldPath := a.heldIDs[location]
+	frozen, isFrozen := previous.FrozenPairs[id]
+	isKnown, isHeld := previous.Styles[id] != nil, false
+	switch {
+	case !isKnown && isHeldPath:
+		a.next.Styles[id], isHeld = previous.Styles[editedID], true
+		addValues(a.next.HoldingStyles, id, previous.HoldingStyles[editedID]...)
+	case !isKnown && isFrozen && name != frozen.Style && name != frozen.UnmatchedStyle && a.isUnsafeMove(frozen.Style, name):
+		a.next.Styles[id], isHeld = []string{frozen.Style + earlierStyleSuffix}, true
+	case !isKnown && a.scanned[name].nestedUnmatchedStyle != "":
+		a.next.FrozenPairs[id] = frozenPair{name, a.scanned[name].nestedUnmatchedStyle}
+		return
+	case previous.hasPair(name, id):
+		var holdingName string
+		if holdingName, isHeld = a.findBlockingStyle(name, id); isHeld {
+			a.next.Styles[id] = []string{holdingName + earlierStyleSuffix}
+		}
+	case previous.Holds[id] != nil:
+		isHeld = true
+	case slices.Contains(previous.EmptiedStyles[id], name):
+		// The style has returned, unless the pair has only fallen out of a definition.
+		isHeld = slices.ContainsFunc(previous.Styles[id], func(originName string) bool {
+			return a.scanned[originName].isDefinition && !a.isScannedIn(originName, id)
+		})
+	default:
+		isHeld = slices.ContainsFunc(previous.Styles[id], func(originName string) bool { return a.isUnsafeMove(originName, name) })
+	}
+	if isHeld {
+		a.found.Holds[id] = append(a.found.Holds[id], location)
+	} else {
+		a.found.addPair(name, id)
+	}
+}
+
+// isUnsafeMove reports whether a pair of the style originName needs a release to enter the style name.
+func (a *assignment) isUnsafeMove(originName, name string) bool {
+	// A definition's pairs fall into the enclosing style at a rename. Only a new style takes them on purpose.
+	origin := a.scanned[originName]
+	return consent.IsWider(a.sharing, name, originName) || (origin.isDefinition && (a.hasPairs[name] || origin.hasUnmatchedLine))
+}
+
+// findBlockingStyle returns a style that has held the pair, and from which it must not return to its own style name: the owner
+// had moved it to a less widely shared style, or a rename has made it fall out of that style.
+func (a *assignment) findBlockingStyle(name string, id uint64) (holdingName string, isFound bool) {
+	for _, holding := range a.previous.HoldingStyles[id] {
+		hasFallen := a.scanned[holding.Style].hasUnmatchedLine && a.scanned[name].nestedUnmatchedStyle != ""
+		if hasFallen || (!holding.IsEnclosing && consent.IsWider(a.sharing, name, holding.Style)) {
+			return holding.Style, true
+		}
+	}
+	return "", false
+}
+
+func (a *assignment) isScannedIn(name string, id uint64) bool {
+	if a.scannedIDs[name] == nil {
+		a.scannedIDs[name] = map[uint64]bool{}
+		for _, pair := range a.scanned[name].pairs {
+			a.scannedIDs[name][pair.ContentID] = true
+		}
+	}
+	return a.scannedIDs[name][id]
+}
+
+// isEnclosingStyle reports whether a pair can be in the style name merely because a line of its own style matches nothing.
+func (a *assignment) isEnclosingStyle(name string, id uint64) bool {
+	current := a.scanned[name]
+	return current.nestedUnmatchedStyle != "" && slices.ContainsFunc(a.previous.Styles[id], func(originName string) bool {
+		return a.scanned[originName].hasUnmatchedLine && (!current.isDefinition || current.nestedUnmatchedStyle == originName)
+	})
+}
+
+// recordFoundPairs applies found to next.
+func (a *assignment) recordFoundPairs() {
+	next := a.next
+	deleteValues(next.EmptiedStyles, func(_ uint64, name string) bool { return len(a.scanned[name].pairs) > 0 })
+	deleteValues(next.HeldCopies, func(id uint64, held hold) bool { return a.found.hasPair(held.Style, id) })
+	for id, names := range a.found.Styles {
+		for _, name := range a.previous.Styles[id] {
+			if name != dataset.DefaultStyle && len(a.scanned[name].pairs) == 0 && !strings.HasSuffix(name, earlierStyleSuffix) {
+				addValues(next.EmptiedStyles, id, name)
+			}
+		}
+		next.Styles[id] = names
+		delete(next.Holds, id)
+		delete(next.HoldingStyles, id)
+	}
+	for id, holds := range a.found.Holds {
+		if next.Holds[id] = holds; a.found.Styles[id] != nil {
+			addValues(next.HeldCopies, id, holds...)
+			continue
+		}
+		for _, held := range holds {
+			// A later change of the lines does not change why the pair came to this location.
+			isListed := slices.Contains(a.previous.Holds[id], held) && next.HoldingStyles[id] != nil
+			if !isListed {
+				addValues(next.HoldingStyles, id, holdingStyle{held.Style, a.isEnclosingStyle(held.Style, id)})
+			}
+		}
+	}
+	maps.DeleteFunc(next.FrozenPairs, func(id uint64, _ frozenPair) bool { return next.Styles[id] != nil })
+}
