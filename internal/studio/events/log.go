@@ -103,11 +103,16 @@ func (l *Log) pruneEvents(lastSequence uint64) error {
 func (l *Log) ListEvents(ctx context.Context, afterSequence uint64) (*apiv1.ListEventsResponse, error) {
 	for {
 		lastSequence, appended := l.getLastSequence()
-		if afterSequence > lastSequence {
+		// After damage, events that were visible wait for PublishEvents again, so only the store knows the last one.
+		storedSequence, err := l.store.GetEventSequence()
+		if err != nil {
+			return nil, err
+		}
+		if afterSequence > max(lastSequence, storedSequence) {
 			afterSequence = 0
 		}
-		response := &apiv1.ListEventsResponse{LastSequence: lastSequence}
-		err := l.store.VisitEvents(afterSequence, lastSequence, func(stored *storepb.Event) error {
+		response := &apiv1.ListEventsResponse{LastSequence: max(lastSequence, afterSequence)}
+		err = l.store.VisitEvents(afterSequence, lastSequence, func(stored *storepb.Event) error {
 			response.Events = append(response.Events, stored.GetEvent())
 			return nil
 		})

@@ -95,3 +95,18 @@ func TestSharingFormSavesAllOrNothing(t *testing.T) {
 	require.False(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
 	require.Equal(t, "ink wash", paris.getStatus().GetStyles()[0].GetDescription())
 }
+
+func TestDescriptionThatIsClearedAfterALostReplyIsSaved(t *testing.T) {
+	t.Parallel()
+	page, paris := openSharing(t)
+	page.TypeInto("[name=description]", "for one client")
+	holdResponse(page, "SetSharing")
+	page.Click("button", "Save")
+	finishResponse(page, "dropResponse")
+	page.WaitForText("[role=alert]", "may or may not have been saved")
+	require.Equal(t, "for one client", paris.getStatus().GetStyles()[0].GetDescription())
+	browsertest.Evaluate[any](page, `document.querySelector("[name=description]").value = ""`)
+	page.Click("button", "Save")
+	page.WaitForText("#toast", "Saved")
+	require.Empty(t, paris.getStatus().GetStyles()[0].GetDescription())
+}

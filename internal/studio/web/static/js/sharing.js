@@ -27,7 +27,7 @@ function addStudioChoices(container, studios) {
 function fillForm(view, { sharing: { isSharedWithAll, studios = [], requiresApproval = false }, description = "" }) {
   view.form.elements.audience.value = isSharedWithAll ? "all" : studios.length ? "list" : "none";
   view.requiresApproval.checked = requiresApproval;
-  view.description.value = view.description.defaultValue = description;
+  view.description.value = description;
   addStudioChoices(view.studios, studios);
   for (const checkbox of view.studios.querySelectorAll("input")) checkbox.checked = studios.includes(checkbox.value);
 }
@@ -150,9 +150,9 @@ export function createSharingView(session, signal) {
 
   async function saveForm() {
     const request = { style: base.name, sharing: readForm(view) };
-    if (view.description.value !== view.description.defaultValue) request.description = view.description.value;
     await runWithDisabledForm(async () => {
       if (sentSharing) await loadStatus();
+      if (view.description.value !== (base.description ?? "")) request.description = view.description.value;
       request.baseTag = base.sharingTag;
       const { endedMixes } = await setSharing({ ...request, isDryRun: true });
       if (endedMixes) askToEndMixes(endedMixes, () => runWithDisabledForm(() => commitChange(request)));
