@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
@@ -15,9 +16,15 @@ func (s *Store) PutLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
 	return s.putMessage(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), entry)
 }
 
-// DeleteLedgerEntry removes the entry that PutLedgerEntry stored with the same arguments.
+// DeleteLedgerEntry removes the entry that PutLedgerEntry stored with the same arguments. It leaves a tombstone,
+// because a rebuild does not see deletions.
 func (s *Store) DeleteLedgerEntry(entry *apiv1.LedgerEntry, id uint64) error {
-	return s.deleteValue(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id))
+	return s.putMessage(makeKey(prefixLedger, uint64(entry.GetUnixMs()), id), newLedgerTombstone())
+}
+
+// newLedgerTombstone returns a partial upload of nothing. A real partial entry has a mix.
+func newLedgerTombstone() *apiv1.LedgerEntry {
+	return &apiv1.LedgerEntry{IsPartial: true}
 }
 
 // PruneLedger deletes the entries before beforeUnixMs, except those among the newest keptCount.
@@ -47,5 +54,11 @@ func (s *Store) PruneLedger(beforeUnixMs int64, keptCount int) error {
 func (s *Store) VisitLedger(sinceUnixMs int64, visit func(*apiv1.LedgerEntry) error) error {
 	keys := makePrefixRange(prefixLedger)
 	keys.lower = makeKey(prefixLedger, uint64(max(0, sinceUnixMs)))
-	return visitMessages(s, keys, visit)
+	tombstone := newLedgerTombstone()
+	return visitMessages(s, keys, func(entry *apiv1.LedgerEntry) error {
+		if proto.Equal(entry, tombstone) {
+			return nil
+		}
+		return visit(entry)
+	})
 }

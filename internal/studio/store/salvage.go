@@ -73,7 +73,7 @@ func joinLogBlocks(contents []byte) (joined []byte) {
 }
 
 // salvageRecords returns the newest intact value of each record that cannot be downloaded or computed again. It does not
-// see deletions, so a pruned event or ledger entry, or that of an interrupted upload, can return.
+// see deletions, so a pruned event or ledger entry can return.
 func (s *Store) salvageRecords(directory string) (map[string]envelope, error) {
 	newest := map[string]envelope{}
 	collectRecords := func(contents []byte) {
