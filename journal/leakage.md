@@ -117,3 +117,16 @@ Imitation of a style from trunk deltas was shown for a prototype and not repeate
 
 No logo was recovered at any size, and at most 56% of the cells were right. The photo control at 256 pixels recovered 3 of 8 logos, one
 fewer than before and than rule 3 requires, with 86% of the cells right. It was not rerun. Every other control passed.
+
+## Repeat at 256 pixels, on commit 178d49d
+
+One run with twice the trials, a number that was fixed beforehand: `--model sketch256-v2 --trials 4`, on the aligned marker style of
+168 photos of the same collection. It took 17 minutes on 4 cores of a loaded host.
+
+| Logo in | 1 delta | 8 deltas | Requester's generator | Private teacher | Control, 8 deltas |
+|---|---|---|---|---|---|
+| Sketch | 0/32, 51% | 0/32, 48%, AUC 0.51 | 0/16, 52% | 0/16, 51% | 15/16, 98% |
+| Photo | 0/32, 49% | 0/32, 50%, AUC 0.70 | | | 9/16, 86% |
+
+The photo control meets rule 3 by one logo. With the run above it has 12 of 24, exactly the required half, so the estimator is weak at
+this size. The AUC of 0.70 is higher than any in the documented table. The run predates the later changes to the garment finder and the import.
