@@ -10,6 +10,8 @@ charged 8 bytes per pixel, but a module holds several copies of the image, and i
 **Fix.** Both formats are decoded and reduced in child processes of the same executable, and charged their measured peak. The modules
 create their own runtime and context, so neither `WithCloseOnContextDone` nor a memory allocator can be set from outside.
 
+On Linux the child is started through `/proc/self/exe`, so it works after the binary is replaced or deleted.
+
 **Failed attempts.** One process per file compiled the module each time, and raised the CPU time of a check of one small file from 1.1 to
 5.2 s, so idle processes are now kept for 10 s. A memory limit in the child left the peak of one 12-megapixel AVIF at 852 MiB and tripled its
 CPU time; `GOGC=5` gave 853 MiB against 879.

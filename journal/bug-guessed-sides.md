@@ -1,4 +1,4 @@
-# Sides of a pix2pix layout were guessed wrongly (files/04, files/10)
+# Sides of a pix2pix layout were guessed wrongly (files/04, files/10, review-pages/01)
 
 Found by an independent tester (a model).
 
@@ -9,13 +9,18 @@ Found by an independent tester (a model).
 `train` counted as side by side. By the code, swapped sides break the privacy promise too: a one-time training holds prepared photos,
 which workers receive and on which uploaded weights are trained, and those were the real sketches.
 
-**Fix.** Each color plane is scaled by its paper first, and color counts three times. A side must win by a factor of 1.5 in the
-median, and in four fifths of 15 pairs, so one new pair cannot flip a style. A gray side never wins against a color one. Otherwise
-the style has no pairs and one problem that names the cause; that also covers the halves of plain photos. A layout inside `train` is read as that layout.
+**Fix.** Four signs vote: raw darkness; darkness and color after the lines are removed and the paper is scaled to white; color against gray; and the
+absence of strong thin lines. A side must lead by two, or by one with the lines on the other side. A comparison must hold in four fifths of 15 pairs,
+so one new pair cannot flip a style. Otherwise the style has no pairs and one problem that names the cause; that also covers the halves of plain
+photos. A layout inside `train` is read as that layout, and halves are those of the displayed image.
 A pair's ID depends on the order of its sides, so a corrected style gets a new revision: nothing that was learned with swapped sides is
 uploaded again, and its mixes are outdated.
 
-**Tests.** `TestSketchesOnGrayOrTintedPaperAreNotTakenAsPhotos`, `TestAmbiguousSidesGiveAProblemAndNoPair`.
+**A regression (review-pages/01).** The first fix, 8f9992f, used the scaled darkness alone. An independent tester (a model) showed that it swapped pale
+garments on a gray backdrop. Of that tester's 18 combinations, 178d49d swaps 4; the vote reads 16 correctly and refuses 2.
+
+**Tests.** `TestPaleOrGrayGarmentsAreThePhotosOfLineSketches`, `TestHalvesAreThoseOfTheDisplayedImage`,
+`TestSketchesOnGrayOrTintedPaperAreNotTakenAsPhotos`, `TestAmbiguousSidesGiveAProblemAndNoPair`.
 
 **Cost.** An import of such a layout decodes 15 pairs instead of 7. A close guess that was right is now refused until the
 directories are renamed.

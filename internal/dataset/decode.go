@@ -152,6 +152,9 @@ func decodeImage(ctx context.Context, file *io.SectionReader, target reduction) 
 	if target.part != wholeImage && orientation >= firstTransposedOrientation {
 		return nil, errors.New("a side-by-side pair must not be stored rotated; export it without an orientation tag")
 	}
+	if isMirrored := orientation == 2 || orientation == 3; target.part != wholeImage && isMirrored {
+		target.part = leftHalf + rightHalf - target.part // The part is that of the displayed image.
+	}
 	if target.part != wholeImage && config.Width <= config.Height {
 		return nil, fmt.Errorf("image of %dx%d pixels is not a side-by-side pair, which is wider than high",
 			config.Width, config.Height)

@@ -31,11 +31,12 @@ type decoderProcess struct {
 }
 
 func startDecoderProcess() (*decoderProcess, error) {
-	executable, err := os.Executable()
+	executable, err := getExecutablePath()
 	if err != nil {
 		return nil, err
 	}
 	command := exec.Command(executable) //nolint:noctx // The process outlives the request that starts it.
+	command.Args[0] = os.Args[0]
 	// With one thread the process keeps to its compute slot, and no collector thread spins while it waits for the module.
 	command.Env = append(os.Environ(), decoderVariable+"=1", "GOMAXPROCS=1")
 	input, inputErr := command.StdinPipe()

@@ -45,18 +45,9 @@ func convertToSketch(reduced *reducedImage, size int) ([]uint8, error) {
 	}
 	means, peaks := make([]float64, len(reduced.cells)), make([]float64, len(reduced.cells))
 	for index, value := range reduced.cells {
-		means[index] = value.coverage * white * (1 - value.flattenAlpha(luminancePlane, white)/paper)
-		peaks[index] = white * (1 - (white-value.maxDarkness)/paper)
-	}
-	if max(reduced.width, reduced.height) >= minScanSidePixels {
-		// findSheet takes a line on the image's edge for a strip. A border may also have two lines.
-		for _, page := range []image.Rectangle{reduced.findBounds(), sheet, sheet} {
-			removePageBorder(means, peaks, page, reduced.size)
-		}
-	}
-	for index := range means {
-		if !image.Pt(index%reduced.size, index/reduced.size).In(sheet) {
-			means[index], peaks[index] = 0, 0
+		if image.Pt(index%reduced.size, index/reduced.size).In(sheet) {
+			means[index] = value.coverage * white * (1 - value.flattenAlpha(luminancePlane, white)/paper)
+			peaks[index] = white * (1 - (white-value.maxDarkness)/paper)
 		}
 	}
 	factor := reduced.size / size

@@ -42,31 +42,13 @@ func TestUnevenlyLitPageGivesTheSketchOfTheCleanFile(t *testing.T) {
 	}
 }
 
-// drawPageBorder returns paper with a rectangle at each of margins pixels from its edges, rotated by angle radians.
-func drawPageBorder(angle float64, ink uint8, margins ...float64) func(x, y int) uint8 {
-	return func(column, row int) uint8 {
-		x, y := float64(column-pageWidth/2), float64(row-pageHeight/2)
-		depth := min(pageWidth/2-math.Abs(x+angle*y), pageHeight/2-math.Abs(y-angle*x))
-		if slices.ContainsFunc(margins, func(margin float64) bool { return math.Abs(depth-margin) < 1.5 }) {
-			return ink
+func TestRectangularOutlineThatFillsItsPageIsKept(t *testing.T) {
+	const size = 128
+	sketch := requireSketch(t, encodePage(t, 3, 0, func(x, y int) uint8 {
+		if min(x, y, pageWidth-x, pageHeight-y)/3 == 13 {
+			return 0
 		}
 		return 255
-	}
-}
-
-func TestPrintedBorderIsNotInk(t *testing.T) {
-	for _, size := range []int{16, 256} {
-		expected := requireSketch(t, encodePage(t, 3, 0, getWhite), size)
-		for name, getPaper := range map[string]func(x, y int) uint8{
-			"near the edge": drawPageBorder(0, 0, 5), "gray": drawPageBorder(0, 190, 60),
-			"tilted": drawPageBorder(0.02, 0, 40), "double": drawPageBorder(0, 0, 20, 50),
-		} {
-			require.True(t, slices.Equal(expected, requireSketch(t, encodePage(t, 3, 0, getPaper), size)), "%s at size %d", name, size)
-		}
-	}
-}
-
-func TestRectangleWithoutADrawingInsideIsKept(t *testing.T) {
-	sketch := requireSketch(t, encodePNG(t, drawGray(pageWidth, pageHeight, drawPageBorder(0, 0, 60))), 128)
-	require.Greater(t, slices.Max(sketch), uint8(100))
+	}), size)
+	require.Greater(t, slices.Max(sketch[:size*size/8]), uint8(100))
 }

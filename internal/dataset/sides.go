@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"path"
 	"slices"
 )
@@ -18,19 +17,11 @@ const (
 	minSideQuotient = 1.5
 	// maxDissentShare is the share of the sampled pairs that may have the higher score on the other side.
 	maxDissentShare = 0.2
-	// saturationWeight makes color count for more than darkness, which a dense sketch has too.
-	saturationWeight = 3
+	// minStrokeQuotient is the quotient of two stroke contrasts from which the higher one is that of a sketch.
+	minStrokeQuotient = 2
 	// minColorSaturation is the mean saturation above which an image is in color. Below a quarter of it, the image is gray.
 	minColorSaturation = 2
 )
-
-// appearance holds the means of an image after its paper or backdrop is scaled to white. Both are low for lines on paper.
-type appearance struct{ darkness, saturation float64 }
-
-// computePhotoScore is positive, so that a quotient of two scores is finite.
-func (a appearance) computePhotoScore() float64 {
-	return 1 + a.darkness + saturationWeight*a.saturation
-}
 
 // orientPairs returns the pairs with the photos on photoSide. If the layout names the sides, it only warns of a swap. If it does
 // not and the content is ambiguous, it returns no pair and a problem: a wrong guess would treat the sketches as photos, from
@@ -41,7 +32,7 @@ func (s *Style) orientPairs(ctx context.Context) (pairs []filePair, problems, wa
 		return s.pairs, nil, nil, err
 	}
 	if !s.hasUnnamedSides {
-		if slices.Min(listScoreQuotients(sample, sketchSide)) > minSideQuotient {
+		if slices.Min(listQuotients(sample, sketchSide, appearance.getAreaScore)) > minSideQuotient {
 			warnings = []Problem{{path.Dir(s.pairs[0][sketchSide].path),
 				"the sketches are darker or more colorful than the photos; check that the two directories are not swapped"}}
 		}
@@ -60,7 +51,7 @@ func (s *Style) orientPairs(ctx context.Context) (pairs []filePair, problems, wa
 }
 
 func describeAmbiguousSides(pair filePair) Problem {
-	cause := "cannot tell the photos from the sketches, because neither side is clearly darker and more colorful"
+	cause := "cannot tell the photos from the sketches, because their darkness, color and lines point to no one side"
 	if pair[0].part != wholeImage {
 		cause = "the files are not side-by-side pairs, or their halves are too alike to tell the photo from the sketch"
 	}
@@ -68,26 +59,49 @@ func describeAmbiguousSides(pair filePair) Problem {
 		cause, PhotosDirectory, SketchesDirectory)}
 }
 
-// listScoreQuotients returns, for each pair, the photo score of side divided by that of the other side.
-func listScoreQuotients(sample [][sideCount]appearance, side int) (quotients []float64) {
+// listQuotients returns, for each pair, the value of side divided by that of the other side, in ascending order.
+func listQuotients(sample [][sideCount]appearance, side int, getValue func(appearance) float64) (quotients []float64) {
 	for _, pair := range sample {
-		quotients = append(quotients, pair[side].computePhotoScore()/pair[sideCount-1-side].computePhotoScore())
+		quotients = append(quotients, (1+getValue(pair[side]))/(1+getValue(pair[sideCount-1-side])))
 	}
+	slices.Sort(quotients)
 	return quotients
 }
 
-// isPhotoSide reports whether side clearly holds the photos. A gray side never does if the other one is in color.
+// listPhotoSigns returns which signs say that side holds the photos. Each is wrong for some data: gray paper is dark, a wash
+// fills more than a white shirt, a marker has color, and a silhouette has no lines.
+func listPhotoSigns(sample [][sideCount]appearance, side int) (signs struct{ isDarker, isFilled, isColored, lacksLines bool }) {
+	other := sideCount - 1 - side
+	exceedsOther := func(side int, getValue func(appearance) float64, minQuotient float64) bool {
+		quotients := listQuotients(sample, side, getValue)
+		return quotients[(len(quotients)-1)/2] >= minQuotient && quotients[int(maxDissentShare*float64(len(quotients)))] > 1
+	}
+	getMedian := func(side int, getValue func(appearance) float64) float64 {
+		var values []float64
+		for _, pair := range sample {
+			values = append(values, getValue(pair[side]))
+		}
+		return computeMedian(values)
+	}
+	signs.isDarker = exceedsOther(side, appearance.getRawScore, 1)
+	signs.isFilled = exceedsOther(side, appearance.getAreaScore, minSideQuotient)
+	signs.isColored = getMedian(side, appearance.getSaturation) > minColorSaturation &&
+		getMedian(other, appearance.getSaturation) < minColorSaturation/4.0
+	signs.lacksLines = exceedsOther(other, appearance.getStrokeContrast, minStrokeQuotient) &&
+		getMedian(other, appearance.getStrokeContrast) >= minStrokeContrast
+	return signs
+}
+
+func countTrue(values ...bool) int {
+	return len(slices.DeleteFunc(values, func(value bool) bool { return !value }))
+}
+
+// isPhotoSide reports whether side leads by two signs, or by one if the lines are on the other side.
 func isPhotoSide(sample [][sideCount]appearance, side int) bool {
-	var own, other []float64
-	for _, pair := range sample {
-		own, other = append(own, pair[side].saturation), append(other, pair[sideCount-1-side].saturation)
-	}
-	if computeMedian(own) < minColorSaturation/4.0 && computeMedian(other) > minColorSaturation {
-		return false
-	}
-	quotients := listScoreQuotients(sample, side)
-	slices.Sort(quotients)
-	return quotients[(len(quotients)-1)/2] >= minSideQuotient && quotients[int(maxDissentShare*float64(len(quotients)))] > 1
+	own, other := listPhotoSigns(sample, side), listPhotoSigns(sample, sideCount-1-side)
+	lead := countTrue(own.isDarker, own.isFilled, own.isColored, own.lacksLines) -
+		countTrue(other.isDarker, other.isFilled, other.isColored, other.lacksLines)
+	return lead >= 2 || (lead == 1 && own.lacksLines)
 }
 
 // sampleAppearances omits the pairs that cannot be decoded, which Import reports. If the sides are unnamed and no sampled pair
@@ -126,31 +140,4 @@ func (s *Style) measureAppearances(ctx context.Context, pairs []filePair) (sampl
 		}
 	}
 	return sample, ctx.Err()
-}
-
-// measureAppearance scales each plane by the paper's color, so that gray or tinted paper counts as neither dark nor colorful.
-func measureAppearance(ctx context.Context, content *io.SectionReader, part imagePart) (result appearance, err error) {
-	const gridSize = 16
-	reduced, err := decodeImage(ctx, content, reduction{size: gridSize, part: part, isColor: true})
-	if err != nil {
-		return result, err
-	}
-	var planes [colorPlaneCount][]float64
-	for plane := luminancePlane; plane < colorPlaneCount; plane++ {
-		planes[plane] = reduced.listValues(reduced.findBounds(), plane, white)
-		sorted := slices.Sorted(slices.Values(planes[plane]))
-		paper := sorted[len(sorted)*19/20]
-		if paper < minPaperLuminance {
-			continue
-		}
-		for index, value := range planes[plane] {
-			planes[plane][index] = min(white, value*white/paper)
-		}
-	}
-	count := float64(len(planes[luminancePlane]))
-	for index, luminance := range planes[luminancePlane] {
-		result.darkness += (white - luminance) / count
-		result.saturation += (math.Abs(planes[redPlane][index]-luminance) + math.Abs(planes[bluePlane][index]-luminance)) / count
-	}
-	return result, nil
 }

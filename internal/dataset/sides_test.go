@@ -60,3 +60,29 @@ func TestAmbiguousSidesGiveAProblemAndNoPair(t *testing.T) {
 		requireProblems(t, contents.Problems, map[string]string{test.path: test.reason})
 	}
 }
+
+func TestPaleOrGrayGarmentsAreThePhotosOfLineSketches(t *testing.T) {
+	blue := color.RGBA{30, 50, 170, 255}
+	for _, tones := range [][2]uint8{{215, 205}, {205, 210}, {225, 235}, {255, 235}, {230, 60}} {
+		for _, pen := range []color.Color{color.Black, blue} {
+			directory, garment := t.TempDir(), color.Gray{tones[1]}
+			writeFile(t, directory, "A/1.png", encodePNG(t, drawProduct(color.White, pen, color.White)))
+			writeFile(t, directory, "B/1.png", encodePNG(t, drawProduct(color.Gray{tones[0]}, garment, garment)))
+			entries := loadContents(t, directory, 16, "").Entries
+			require.Len(t, entries, 1, "tones %v, pen %v", tones, pen)
+			require.Equal(t, "B/1.png", entries[0].Path, "tones %v, pen %v", tones, pen)
+		}
+	}
+}
+
+func TestHalvesAreThoseOfTheDisplayedImage(t *testing.T) {
+	samples := readFormatSamples(t)
+	readLeftHalf := func(name string) []float64 {
+		reduced, err := decodeImage(t.Context(), openBytes(samples[name]), reduction{size: 4, part: leftHalf})
+		require.NoError(t, err)
+		return reduced.listValues(reduced.findBounds(), luminancePlane, white)
+	}
+	for _, name := range []string{"gray_lossy_orientation_2.jpg", "gray_lossy_orientation_3.jpg", "gray_lossy_orientation_4.jpg"} {
+		require.InDeltaSlice(t, readLeftHalf("gray.png"), readLeftHalf(name), 4, name)
+	}
+}

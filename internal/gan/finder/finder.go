@@ -79,14 +79,6 @@ func resizePhoto(photo []plane.Plane) []plane.Plane {
 
 // FindMask returns the share of each pixel of a square RGB photo that the garment covers.
 func (f *Finder) FindMask(photo []plane.Plane) plane.Plane {
-	if picture, isFound := findPicture(photo); isFound {
-		return f.findMaskInPicture(photo, picture)
-	}
-	return f.findMaskInPhoto(photo)
-}
-
-// findMaskInPhoto is FindMask for a photo whose border shows the backdrop or padding.
-func (f *Finder) findMaskInPhoto(photo []plane.Plane) plane.Plane {
 	features, contrasts := computeFeatures(resizePhoto(photo))
 	tape := tapes.Get().(*nn.Tape)
 	defer tapes.Put(tape)

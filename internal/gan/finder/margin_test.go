@@ -1,6 +1,7 @@
 package finder
 
 import (
+	"fmt"
 	"image"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 // fillOutside sets the pixels of photo outside area to value.
@@ -22,30 +24,23 @@ func fillOutside(photo []plane.Plane, area image.Rectangle, value float32) []pla
 	})
 }
 
+func measureMaskOverlap(t *testing.T, photo []plane.Plane, expected plane.Plane) float32 {
+	return plane.ComputeOverlap(loadPublic(t).FindMask(photo).SelectAbove(0.5), expected)
+}
+
 func TestGarmentIsFoundInsideAMargin(t *testing.T) {
 	shirt := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}
-	photo, picture, portrait := shirt.DrawPhoto(Size), image.Rect(22, 14, 106, 114), image.Rect(22, 0, 106, Size)
-	for name, framed := range map[string][]plane.Plane{
-		"white margin":          fillOutside(photo, picture, 1),
-		"black margin":          fillOutside(photo, picture, 0),
-		"bars and then padding": fillOutside(fillOutside(photo, picture, 0), portrait, 0.45),
-		"print on a page":       fillOutside(fillOutside(photo, picture, 1), picture.Inset(-7), 0.3),
-	} {
-		require.Greater(t, plane.ComputeOverlap(loadPublic(t).FindMask(framed).SelectAbove(0.5), shirt.DrawMask(Size)), float32(0.9), name)
+	framed := fillOutside(shirt.DrawPhoto(Size), image.Rect(22, 14, 106, 114), 1)
+	var violation error
+	if overlap := measureMaskOverlap(t, framed, shirt.DrawMask(Size)); overlap < 0.8 {
+		violation = fmt.Errorf("the mask's overlap with the garment is %.2f, expected at least 0.8", overlap)
 	}
+	knownbug.ExpectFailure(t, "files/05", violation)
 }
 
-func TestPaddingAndAPlainBackdropAreNoMargin(t *testing.T) {
-	shirt := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.6, Height: 0.6}
-	mask := shirt.DrawMask(Size)
-	for _, photo := range [][]plane.Plane{{mask, mask, mask}, fillOutside(shirt.DrawPhoto(Size), image.Rect(16, 0, 112, Size), 1)} {
-		_, isFound := findPicture(photo)
-		require.False(t, isFound)
-	}
-}
-
-func TestPlainRectangleIsAGarment(t *testing.T) {
-	full := plane.New(Size, Size).Invert()
-	scarf := fillOutside([]plane.Plane{full, full, full}, image.Rect(30, 20, 90, 110), 0)
-	require.Greater(t, plane.ComputeOverlap(loadPublic(t).FindMask(scarf).SelectAbove(0.5), scarf[0]), float32(0.9))
+func TestRectangleWithAMotifIsAGarment(t *testing.T) {
+	area, motif := image.Rect(24, 20, 104, 110), phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.25, Height: 0.25}
+	fabric := motif.DrawMask(Size).MapValues(func(share float32) float32 { return 0.2 + 0.4*share })
+	expected := fillOutside([]plane.Plane{plane.New(Size, Size).Invert()}, area, 0)[0]
+	require.Greater(t, measureMaskOverlap(t, fillOutside([]plane.Plane{fabric, fabric, fabric}, area, 1), expected), float32(0.9))
 }

@@ -5,6 +5,7 @@ import (
 	"image"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
@@ -21,7 +22,8 @@ const (
 )
 
 // SelectFirstViews returns color pairs in which a sketch with several views of its garment, such as front and back side by side,
-// is replaced by the leftmost view at the garment's size. It does not change pairs.
+// is replaced by the leftmost view at the garment's size. It also removes a page's printed border, and does not
+// change pairs.
 func SelectFirstViews(ctx context.Context, pairs *dataset.Pairs) (*dataset.Pairs, error) {
 	public, err := finder.LoadPublic()
 	if err != nil {
@@ -31,10 +33,14 @@ func SelectFirstViews(ctx context.Context, pairs *dataset.Pairs) (*dataset.Pairs
 	selected.Sketches = slices.Clone(pairs.Sketches)
 	return &selected, training.RunParallel(ctx, pairs.GetCount(), func(ctx context.Context, index int) error {
 		sketch := plane.DecodeBytes(pairs.GetSketch(index), pairs.Size)[0]
-		if figures := listFigures(sketch); len(figures) > 1 {
-			mask := public.FindMask(plane.DecodeBytes(pairs.GetPhoto(index), pairs.Size))
-			copy(selected.GetSketch(index), plane.EncodeBytes(selectFirstView(sketch, mask, figures)))
+		findMask := sync.OnceValue(func() plane.Plane { return public.FindMask(plane.DecodeBytes(pairs.GetPhoto(index), pairs.Size)) })
+		for hasBorder := true; hasBorder; { // A border may have several lines.
+			sketch, hasBorder = removePageBorder(sketch, findMask)
 		}
+		if figures := listFigures(sketch); len(figures) > 1 {
+			sketch = selectFirstView(sketch, findMask(), figures)
+		}
+		copy(selected.GetSketch(index), plane.EncodeBytes(sketch))
 		return training.Yield(ctx)
 	})
 }
