@@ -27,6 +27,8 @@ const (
 	// recoveryPollInterval is far below protocol.WaiverDuration.
 	recoveryPollInterval    = 250 * time.Millisecond
 	recoveriesFormatVersion = 1
+	// leaderConfirmationTimeout is far above the time for which a leader outlasts its quorum.
+	leaderConfirmationTimeout = 30 * time.Second
 )
 
 // ErrRecoveryNotNeeded reports that the cluster has a leader.
@@ -53,9 +55,9 @@ type survivor struct {
 
 // PlanRecovery inspects a cluster that has no leader. It changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
-	survivors := c.findSurvivors(ctx)
-	if slices.ContainsFunc(survivors, func(node survivor) bool { return node.status.GetReplica().GetLeader() != "" }) {
-		return nil, ErrRecoveryNotNeeded
+	survivors, err := c.findLeaderlessSurvivors(ctx)
+	if err != nil {
+		return nil, err
 	}
 	plan := new(RecoveryPlan)
 	var summaries []protocol.LogSummary
@@ -75,7 +77,43 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if plan.Replacement != nil {
+		plan.addUnknownNodes(c.credentials.GetProfile().Nodes)
+	}
 	return plan, nil
+}
+
+// addUnknownNodes lists as missing and retired each of nodes that neither answers nor is a member. It may have joined while
+// the survivors were down.
+func (p *RecoveryPlan) addUnknownNodes(nodes []pki.Node) {
+	for _, node := range nodes {
+		_, isMember := protocol.Membership{Members: p.Replacement.Members}.FindByName(node.Name)
+		isSurvivor := slices.ContainsFunc(p.Survivors, func(summary protocol.LogSummary) bool { return summary.Name == node.Name })
+		if !isMember && !isSurvivor && !slices.Contains(p.MissingNames, node.Name) {
+			p.MissingNames, p.RetiredNames = append(p.MissingNames, node.Name), append(p.RetiredNames, node.Name)
+		}
+	}
+}
+
+// findLeaderlessSurvivors returns ErrRecoveryNotNeeded only after a linearizable read, because a node keeps naming a leader
+// for some seconds after that has lost its quorum.
+func (c *Client) findLeaderlessSurvivors(ctx context.Context) ([]survivor, error) {
+	for startTime := time.Now(); ; {
+		survivors := c.findSurvivors(ctx)
+		if !slices.ContainsFunc(survivors, func(node survivor) bool { return node.status.GetReplica().GetLeader() != "" }) {
+			return survivors, nil
+		}
+		readCtx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+		_, err := c.GetOverview(readCtx)
+		cancel()
+		if err == nil {
+			return nil, ErrRecoveryNotNeeded
+		}
+		if time.Since(startTime) > leaderConfirmationTimeout || clock.Sleep(ctx, recoveryPollInterval) != nil {
+			return nil, fmt.Errorf("the nodes name a leader but answer no read; see `sketchmix cluster status`, "+
+				"and repeat the command: %w", err)
+		}
+	}
 }
 
 // findSurvivors asks the nodes of the profile, which can predate a change of membership, and all that those know of.

@@ -137,3 +137,35 @@ func TestNodeWithStateFromBeforeAGrowthWaitsForTheNewMembers(t *testing.T) {
 		return slices.Contains(status.GetAwaitedNodes(), "node-2")
 	})
 }
+
+func TestPlanDoesNotTrustALeaderWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	var leaderName string
+	coordinatortest.WaitUntil(t, "node-1 names a leader", func() bool {
+		status, _ := cluster.Admin.GetNodeStatus(ctx, "node-1")
+		leaderName = status.GetReplica().GetLeader()
+		return leaderName != ""
+	})
+	for _, node := range cluster.Nodes {
+		if node.Name != leaderName {
+			cluster.StopNode(node.Name)
+		}
+	}
+	plan, err := cluster.Admin.PlanRecovery(ctx)
+	require.NoError(t, err)
+	require.Len(t, plan.MissingNames, 2)
+}
+
+func TestPlanRetiresNodesThatJoinedWhileTheSurvivorWasDown(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	cluster.StopNode("node-3")
+	require.NoError(t, cluster.Admin.AddNode(ctx, cluster.ReserveNode("node-4"), cluster.Directory))
+	cluster.StopNode("node-1")
+	cluster.StopNode("node-2")
+	cluster.StartNode("node-3")
+	plan := waitForPlan(t, cluster, 1)
+	require.Contains(t, plan.MissingNames, "node-4")
+	require.Contains(t, plan.RetiredNames, "node-4")
+}

@@ -86,6 +86,7 @@ func (t *transaction) advanceClock(tick *statepb.Tick) bool {
 	case last == nil:
 	case tick.Term > last.Term:
 		globals.PauseMs, globals.Nodes = reconnectionMs, nil
+		t.handleRollback(tick)
 	case tick.Term < last.Term || tick.MonotonicMs <= last.MonotonicMs:
 		return false
 	case tick.MonotonicMs-last.MonotonicMs >= nodeSilenceMs:

@@ -7,14 +7,28 @@ import (
 	"time"
 )
 
-// termsPerEpoch exceeds the number of elections between two recoveries.
-const termsPerEpoch = 1 << 20
+const (
+	termsPerEpoch = 1 << 20
+	// rollbackTermOffset is the first term of an epoch whose recovery may have lost writes. It exceeds the number of elections
+	// between two recoveries.
+	rollbackTermOffset = termsPerEpoch / 2
+)
 
 // ErrNoSurvivor reports that no node with data takes part in a recovery.
 var ErrNoSurvivor = errors.New("no node with data answers: start the nodes, or restore a backup with `sketchmix cluster restore`")
 
 // getEpoch returns the epoch of a term. Each recovery begins one, whose history outranks those of all earlier epochs.
 func getEpoch(term uint64) uint64 { return term / termsPerEpoch }
+
+// IsRollbackBetween reports whether term belongs to a recovery after previousTerm that may have lost acknowledged writes.
+func IsRollbackBetween(previousTerm, term uint64) bool {
+	return getEpoch(term) > getEpoch(previousTerm) && term%termsPerEpoch >= rollbackTermOffset
+}
+
+// PredatesRecovery reports whether the sender of p has data, and is unaware of a recovery that membership follows.
+func (p *Ping) PredatesRecovery(membership Membership) bool {
+	return !p.HasNoData && getEpoch(p.MembershipTerm) < getEpoch(membership.Position.Term)
+}
 
 // LogSummary is what one run of a node holds.
 type LogSummary struct {
@@ -108,7 +122,9 @@ func BuildRecoveryPlan(survivors []LogSummary, records []RecoveryRecord, now tim
 		return !committed.Position.IsBefore(pending.Position)
 	})...)
 	plan.listMissingMembers(memberships)
-	plan.listRisks(memberships, records)
+	if plan.listRisks(memberships, records); len(plan.Risks) > 0 {
+		plan.Term += rollbackTermOffset
+	}
 	needsReplacement := func(membership Membership) bool {
 		source, _ := membership.FindByID(plan.Source.ID)
 		return !source.IsVoter || !membership.hasMajority(plan.isRetained)

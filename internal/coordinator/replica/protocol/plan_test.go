@@ -58,7 +58,7 @@ func TestSuspendedVoterCountsAsLostIfItMayHaveVoted(t *testing.T) {
 	plan := requirePlan(t, []RecoveryRecord{record}, survivor, buildSummary("b", Position{2, 20}, "abC"))
 	require.Len(t, plan.Risks, 1)
 	require.Equal(t, []string{"c"}, plan.RetiredNames)
-	require.EqualValues(t, 8*termsPerEpoch, plan.Term)
+	require.EqualValues(t, 8*termsPerEpoch+rollbackTermOffset, plan.Term)
 
 	survivor.Pending = []Membership{buildMembership(Position{2, 21}, "abc")}
 	survivor.Pending[0].Members[2].Stage = StageResuming

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/sharing"
 	"github.com/sketchmix/sketchmix/internal/descriptors"
 )
@@ -65,9 +66,9 @@ func (t *Transport) admitConnection(ctx context.Context, connection *peerConnect
 }
 
 func (t *Transport) receiveMessages(ctx context.Context, name string, connection *peerConnection, reader *bufio.Reader) error {
-	done := make(chan struct{})
+	done, replies := make(chan struct{}), make(chan protocol.Message, 1)
 	var keepalives sync.WaitGroup
-	keepalives.Go(func() { sendKeepalives(connection, done) })
+	keepalives.Go(func() { sendKeepalives(connection, replies, done) })
 	defer func() {
 		close(done)
 		connection.closeConnection()
@@ -90,17 +91,25 @@ func (t *Transport) receiveMessages(ctx context.Context, name string, connection
 		if message.Raft.GetType() == raftpb.MsgSnap {
 			return t.receiveSnapshot(ctx, message, connection, reader)
 		}
+		if message.Ping != nil {
+			t.setReplyRoute(name, replyRoute{ping: *message.Ping, replies: replies})
+		}
 		t.config.OnMessage(message)
 	}
 }
 
-func sendKeepalives(connection *peerConnection, done <-chan struct{}) {
+func sendKeepalives(connection *peerConnection, replies <-chan protocol.Message, done <-chan struct{}) {
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-done:
 			return
+		case reply := <-replies:
+			writer := bufio.NewWriter(connection)
+			if writeFrame(writer, reply) != nil || writer.Flush() != nil {
+				return
+			}
 		case <-ticker.C:
 			if _, err := connection.Write([]byte{frameKeepalive}); err != nil {
 				return

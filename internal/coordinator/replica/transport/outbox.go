@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"slices"
 	"sync"
@@ -86,7 +85,7 @@ func (t *Transport) runOutbox(ctx context.Context, peer protocol.Peer, queue *ou
 		if err == nil {
 			startTime := time.Now()
 			encoder.StartConnection()
-			err = drainOutbox(queue, connection, encoder)
+			err = t.drainOutbox(peer.Name, queue, connection, encoder)
 			encoder.EndConnection()
 			if !isControl {
 				queue.dropAppends()
@@ -131,10 +130,10 @@ func (o *outbox) countSegments(connection net.Conn, done <-chan struct{}) {
 }
 
 // drainOutbox writes until the connection fails, and closes it.
-func drainOutbox(queue *outbox, connection *peerConnection, encoder *sharing.Encoder) error {
+func (t *Transport) drainOutbox(peerName string, queue *outbox, connection *peerConnection, encoder *sharing.Encoder) error {
 	readFailure := make(chan error, 1)
 	go func() {
-		_, err := io.Copy(io.Discard, connection) // The peer sends only keepalives.
+		err := t.receiveReplies(peerName, connection)
 		connection.closeConnection()
 		readFailure <- err
 	}()

@@ -2,7 +2,8 @@
 //
 // A node dials two connections to each peer, one for entries and one for everything else, so that a heartbeat or a
 // vote never queues behind bulk data. Each snapshot has a connection of its own. Messages flow only from the dialer;
-// the acceptor sends back keepalives, by which the dialer detects a silent partition. Delivery is not guaranteed.
+// the acceptor sends back keepalives, by which the dialer detects a silent partition, and the membership if the dialer has
+// missed a recovery. Delivery is not guaranteed.
 package transport
 
 import (
@@ -65,6 +66,10 @@ type Transport struct {
 	shared     *sharing.Cache
 	goroutines sync.WaitGroup
 
+	replyMutex sync.Mutex // guards replyRoutes
+	// replyRoutes holds, by the sender's name, the inbound connection of the latest ping.
+	replyRoutes map[string]replyRoute
+
 	transferMutex sync.Mutex // guards transfer
 	// transfer is the latest inbound snapshot, or nil.
 	transfer *inboundTransfer
@@ -81,6 +86,7 @@ type peerOutboxes struct {
 func NewTransport(config Config) *Transport {
 	return &Transport{
 		config: config, outboxes: map[string]*peerOutboxes{}, shared: sharing.NewCache(sharing.MinSharedBytes, time.Now),
+		replyRoutes: map[string]replyRoute{},
 	}
 }
 
@@ -132,6 +138,7 @@ func (t *Transport) TakeSegmentCounts(visit func(peerName string, sentCount, ret
 
 // SendMessage queues message without blocking. It drops a message to an unknown peer or a full queue.
 func (t *Transport) SendMessage(message protocol.Message) {
+	t.offerReply(message)
 	target := t.outboxes[message.To]
 	if target == nil {
 		return

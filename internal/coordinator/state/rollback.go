@@ -1,0 +1,31 @@
+package state
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+)
+
+// handleRollback separates this history from the one that a recovery may have lost, if tick is the first since that recovery.
+// Like a restore, it begins a cluster whose rosters are not ordered with the lost ones by their counters. It is not counted as
+// a restore, so the mix numbers continue in the next range of the same selection.
+func (t *transaction) handleRollback(tick *statepb.Tick) {
+	if !t.HasLevel3() || !protocol.IsRollbackBetween(t.globals.LastTick.GetTerm(), tick.Term) {
+		return
+	}
+	roster, err := t.GetRoster(t.batch)
+	t.recordError(err)
+	ancestry, err := proto.Marshal(&apiv1.Roster{MergedRosters: append(roster.MergedRosters, roster.GetPosition())})
+	t.recordError(err)
+	t.writeRecord(newKey(lastRestorePrefix),
+		&statepb.StartEpoch{RestoreCount: roster.RestoreCount, UnixMs: max(tick.UnixMs, roster.RestoreUnixMs+1), Roster: ancestry})
+	t.globals.LastMixNumber = ComputeRestoredMixNumber(roster, roster.LastMixNumber, roster.RestoreCount, tick.UnixMs)
+	t.globals.LastTick = tick
+	for _, live := range sortMixes(t.liveMixes) {
+		if !live.Status.State.IsFinal() {
+			t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was recovered and may have lost rounds; request the mix again")
+		}
+	}
+}
