@@ -67,14 +67,20 @@ func TestAbandonedRequestDoesNotChangeTheBlendOfItsID(t *testing.T) {
 	requester.agent.compute.SetSuspended(true)
 	_, err := requester.agent.mixes.CreateMix(requester.ctx, newPartnerRequest())
 	require.NoError(t, err)
-	// The agent now knows as little of the accepted request as while its answer is on the way.
+	// The agent now has no record of the accepted request.
 	cluster.StopNode("node-1")
 	requester.stopAgent()
 	require.NoError(t, os.RemoveAll(pki.GetStateDirectory(requester.config.Home)))
 	requester.startAgent()
 	other := newPartnerRequest()
 	other.OwnStyles[0].Weight = 1
+	path := filepath.Join(pki.GetIdentityDirectory(requester.config.Home), "own-styles.json")
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
 	requester.abandonRequest(other)
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, string(expected), string(actual), "a mix below feature level 3 depends on this file")
 	cluster.StartNode("node-1")
 	requester.requireBlend("coats", partnerBlend)
 }

@@ -97,3 +97,27 @@ func TestColleaguesSiblingRefreshIsNotTheCallersMix(t *testing.T) {
 	studio.postWithToken(studio.ctx, apiv1connect.AgentServiceRenameMixProcedure, token, strings.NewReader(`{"mix": "Coats", "name": "Old"}`))
 	require.Equal(t, marias, studio.resolveSelector("Old"))
 }
+
+func TestOwnRefreshDrawsWithItsOwnPredecessorAndLiveSiblingsAreAmbiguous(t *testing.T) {
+	_, studio := startStudiosWithOwnStyles(t)
+	original := studio.createNamedMix("owner", "fall-1", "Fall", 0)
+	sibling := studio.createNamedMix("ana", "fall-2", "Fall", original)
+	marias := studio.createNamedMix("maria", "coats-1", "Coats", 0)
+	studio.agent.compute.SetSuspended(true)
+	startRefresh := func(designer, id, name string, repeatedMix uint64) {
+		request := newOwnStylesRequest()
+		request.Mix.Id, request.Mix.Designer, request.Name, request.RepeatedMix = id, designer, name, repeatedMix
+		_, err := studio.agent.mixes.CreateMix(studio.ctx, request)
+		require.NoError(t, err)
+	}
+	startRefresh("owner", "fall-3", "Fall", original)
+	// The refusal of a deletion lists the mixes among which a drawing chooses.
+	_, err := studio.api.DeleteMix(studio.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: "Fall"}))
+	require.ErrorContains(t, err, fmt.Sprint("#", original))
+	require.NotContains(t, err.Error(), fmt.Sprint("#", sibling))
+
+	startRefresh("maria", "coats-2", "Coats", marias)
+	startRefresh("ana", "coats-3", "Coats", marias)
+	_, err = studio.api.CancelMix(studio.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: "Coats"}))
+	require.ErrorContains(t, err, "coats-2")
+}

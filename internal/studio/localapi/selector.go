@@ -99,7 +99,7 @@ func (s *Server) listVisibleRecord(caller account.Account, number uint64) ([]*st
 }
 
 // listLineagesByName groups the mixes that have name by the first mix of their chain of repetitions. If a group has a mix of caller,
-// it omits the colleagues' later mixes, except those that repeat her newest one and are not partial.
+// it keeps of the colleagues' only those that her newest one repeats, and those that repeat it and are not partial.
 func (s *Server) listLineagesByName(caller account.Account, name string) (lineages [][]*storepb.MixRecord, err error) {
 	if name == "" || strings.HasPrefix(name, "#") {
 		return nil, nil
@@ -118,12 +118,13 @@ func (s *Server) listLineagesByName(caller account.Account, name string) (lineag
 		return err
 	})
 	for i, lineage := range lineages {
-		if ownIndex := s.findOwnIndex(caller, lineage); ownIndex > 0 {
-			later := slices.DeleteFunc(slices.Clone(lineage[:ownIndex]), func(record *storepb.MixRecord) bool {
-				return !slices.Contains(chains[record], getMixNumber(lineage[ownIndex])) ||
-					record.GetMix().GetStatus().GetState() == apiv1.MixState_MIX_STATE_PARTIAL
+		if ownIndex := s.findOwnIndex(caller, lineage); ownIndex >= 0 {
+			own := lineage[ownIndex]
+			lineages[i] = slices.DeleteFunc(lineage, func(record *storepb.MixRecord) bool {
+				isSuccessor := slices.Contains(chains[record], getMixNumber(own)) &&
+					record.GetMix().GetStatus().GetState() != apiv1.MixState_MIX_STATE_PARTIAL
+				return !isSuccessor && !s.hasRequested(caller, record) && !slices.Contains(chains[own], getMixNumber(record))
 			})
-			lineages[i] = append(later, lineage[ownIndex:]...)
 		}
 	}
 	return lineages, err
@@ -184,8 +185,10 @@ func (s *Server) findChangeableMix(ctx context.Context, selector string) (*store
 	candidates := map[uint64]*storepb.MixRecord{getMixNumber(record): record}
 	for _, other := range meanings {
 		for _, lineage := range other.lineages {
-			if isChangeable(lineage[0]) {
-				candidates[getMixNumber(lineage[0])] = lineage[0]
+			for i, candidate := range lineage {
+				if isChangeable(candidate) && (i == 0 || !candidate.GetMix().GetStatus().GetState().IsFinal()) {
+					candidates[getMixNumber(candidate)] = candidate
+				}
 			}
 		}
 	}

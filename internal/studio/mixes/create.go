@@ -33,6 +33,9 @@ type Request struct {
 // CreateMix creates and records a mix. A repeated request returns the same mix.
 func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, error) {
 	request.Mix, request.OwnStyles = proto.CloneOf(request.Mix), normalizeOwnStyles(request.OwnStyles)
+	if err := r.waitForUsedIDs(ctx, request); err != nil {
+		return nil, err
+	}
 	mix, err := r.registerRequest(request)
 	if mix == nil && err == nil {
 		mix, err = r.sendRequest(ctx, request)

@@ -1,6 +1,7 @@
 package mixes
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -85,4 +86,15 @@ func (r *Runner) findOwnStyles(spec *apiv1.MixSpec) []*apiv1.StudioWeight {
 // IsBlendLost reports whether the requester's share is divided among styles that its agent cannot decrypt.
 func IsBlendLost(record *storepb.MixRecord) bool {
 	return len(record.GetMix().GetSpec().GetRequest().GetSealedOwnStyles()) > 0 && len(record.GetOwnStyles()) == 0
+}
+
+// waitForUsedIDs keeps request from replacing the stored own styles of a mix that a new store has not copied yet.
+func (r *Runner) waitForUsedIDs(ctx context.Context, request Request) error {
+	if len(request.Mix.GetCohort()) == 1 || len(request.OwnStyles)+len(r.ownStyles.Mixes[request.Mix.GetId()]) == 0 {
+		return nil
+	}
+	if isCopied, err := r.store.HasCopiedHistory(); isCopied || err != nil {
+		return err
+	}
+	return r.CopyMixList(ctx)
 }
