@@ -9,3 +9,5 @@ tools/06. Found by an independent tester (a model).
   pinned only after the coordinator has accepted the approval, so a command that fails pins nothing.
 - **Test.** `TestApprovingAnUnsealedMixKeepsThePinnedKey`.
 - **Cost.** None.
+
+The finder's script waits for exactly feature level 2, so a copy that accepts a higher one was run. An independent tester (a model) found it as strict.

@@ -11,3 +11,5 @@ tools/02. Found by an independent tester (a model).
 **Test.** `TestRepeatedRequestIsRecognizedAfterAChangeOfTheHeadKey`.
 
 **Cost.** None.
+
+The finder's script waits for exactly feature level 2, so a copy that accepts a higher one was run. An independent tester (a model) found it as strict.

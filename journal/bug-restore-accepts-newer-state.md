@@ -9,3 +9,5 @@
 **Fix.** It loads the backup's own roster before it changes anything, which checks the format.
 
 **Test.** `TestRestoreRefusesABackupWithoutStateOrOfANewerFormat`. **Cost.** None beyond that of bug-restore-forgets-records.md.
+
+The finder's script was run in a copy that edits state format 3. An independent tester (a model) found its assertion unchanged.

@@ -16,3 +16,6 @@ replacing it. Letting the heads age out was rejected, because docs/security.md p
 asserted the deletion.
 
 **Cost.** The backups of a former node stay until the administrator deletes them. An erasure reads each backup twice.
+
+Both finders' scripts wait for exactly feature level 2, so copies that accept a higher one were run. An independent tester (a model) found
+them as strict, and both still fail on 178d49d.

@@ -9,3 +9,6 @@
 | `--json` failed with `format` in `config.yaml` | A configured flag counted in its exclusive group | A flag also overrides the lower sources of the flags that it excludes | `TestFlagOverridesAConfiguredOneThatItExcludes` |
 
 **Cost.** The usage report has one more column, at the end.
+
+The finder's script was run in a copy that accepts 0 bytes if the mix is reported as unmeasured. An independent tester (a model) found that
+looser, but in line with the finder's remedy. It still fails on 178d49d.
