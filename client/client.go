@@ -37,6 +37,9 @@ var errKeyRejected = fmt.Errorf("%w", ErrNotAuthorized)
 // Client is safe for concurrent use. Every call retries across failovers and overload until it has an answer or ctx
 // ends. A refusal is returned as an error: see apiv1.FindRefusal.
 type Client struct {
+	// largeUploadCount is the number of unfinished uploads with a resumable body.
+	largeUploadCount atomic.Int64
+
 	config     Config
 	ctx        context.Context
 	stop       context.CancelCauseFunc

@@ -24,6 +24,9 @@ const (
 	stableLifetime = 2 * time.Second
 	// drainDelay lets calls finish after a permanent failure, such as the Leave call that caused it.
 	drainDelay = time.Second
+	// maxReturnCount is how many connections in a row may fail without progress before the client stops returning to the node
+	// that holds a partial upload.
+	maxReturnCount = 3
 )
 
 // supervisor keeps a connection open, from the client's first use until a permanent failure.
@@ -44,6 +47,10 @@ type supervisor struct {
 	roundTripTime      time.Duration
 	// redialStartTime is when the client began to replace the last connection, or zero.
 	redialStartTime time.Time
+	// transferAddress is the node of the last failed connection on which a transfer had progressed, and remainingReturnCount
+	// counts down from maxReturnCount since then.
+	transferAddress      string
+	remainingReturnCount int
 }
 
 // startSupervisor returns the running supervisor, and starts one if there is none.
@@ -85,11 +92,12 @@ func (s *supervisor) waitForConnection(ctx context.Context) (*connection, error)
 // run tries every node once, without a delay, before each backoff.
 func (s *supervisor) run() error {
 	backoff := minBackoff
-	var replacement, failed *connection
+	var replacement *connection
+	var returnAddress string
 	for s.ctx.Err() == nil {
 		conn := replacement
 		if conn == nil {
-			conn = s.returnAfterOutage(s.ctx, s.dialAnyNode(s.ctx), failed)
+			conn = s.returnAfterOutage(s.ctx, s.dialAnyNode(s.ctx), returnAddress)
 		}
 		if conn == nil {
 			if err := s.findPermanentFailure(); err != nil {
@@ -110,12 +118,17 @@ func (s *supervisor) run() error {
 			return err
 		}
 		conn.fail(err)
-		if replacement, failed = <-replacements, conn; s.redialStartTime.IsZero() {
+		if replacement = <-replacements; s.redialStartTime.IsZero() {
 			s.redialStartTime = time.Now()
 		}
 		s.client.reportDisconnect(fmt.Errorf("node %s: %w", conn.address, err))
+		returnAddress = s.getReturnAddress(conn)
+		s.remainingReturnCount--
+		if conn.hasPartialTransfer.Load() {
+			s.transferAddress, s.remainingReturnCount = conn.address, maxReturnCount
+		}
 		// If only the link has failed, the same node is the best choice, because it holds the first part of an upload.
-		s.prefersLastAddress = conn.isBroken.Load() && conn.hasPartialTransfer.Load()
+		s.prefersLastAddress = conn.isBroken.Load() && conn.address == returnAddress
 		if time.Since(conn.startTime) < stableLifetime && !s.prefersLastAddress {
 			s.failures[conn.address] = err
 		} else {
@@ -207,16 +220,26 @@ func (s *supervisor) getHedgeDelay() time.Duration {
 	return hedgeDelay + hedgeRoundTripCount*s.roundTripTime
 }
 
-// returnAfterOutage replaces conn with a connection to the node of failed, which may hold the first part of an upload, if no
-// other node answered promptly either: then the link was down, not that node. conn and failed may be nil.
-func (s *supervisor) returnAfterOutage(ctx context.Context, conn, failed *connection) *connection {
-	if conn == nil || failed == nil || conn.address == failed.address || !failed.hasPartialTransfer.Load() ||
-		time.Since(s.redialStartTime) < s.getHedgeDelay() {
+// getReturnAddress returns the node that may hold the first part of an upload when failed ends, or "".
+func (s *supervisor) getReturnAddress(failed *connection) string {
+	switch {
+	case failed.hasPartialTransfer.Load():
+		return failed.address
+	case s.remainingReturnCount > 0 && s.client.largeUploadCount.Load() > 0:
+		return s.transferAddress
+	}
+	return ""
+}
+
+// returnAfterOutage replaces conn with a connection to address, which may hold the first part of an upload, if no other node
+// answered promptly either: then the link was down, not that node. conn may be nil, and address empty.
+func (s *supervisor) returnAfterOutage(ctx context.Context, conn *connection, address string) *connection {
+	if conn == nil || address == "" || conn.address == address || time.Since(s.redialStartTime) < s.getHedgeDelay() {
 		return conn
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.getHedgeDelay())
 	defer cancel()
-	returned, err := s.client.openConnection(ctx, failed.address, 0)
+	returned, err := s.client.openConnection(ctx, address, 0)
 	if err != nil {
 		return conn
 	}

@@ -130,7 +130,7 @@ func (s *supervisor) dialWhileSilent(conn *connection, lastRead int64) *connecti
 		cancel()
 	})
 	s.redialStartTime = time.Now()
-	replacement := s.returnAfterOutage(ctx, s.dialAnyNode(ctx), conn)
+	replacement := s.returnAfterOutage(ctx, s.dialAnyNode(ctx), s.getReturnAddress(conn))
 	if replacement != nil && conn.lastRead.Load() != lastRead {
 		replacement.fail(context.Canceled)
 		return nil

@@ -49,6 +49,8 @@ func (c *Client) uploadPayload(
 		offer: &apiv1.Offer{Header: header, SizeBytes: uint64(len(payload)), Digest: digest, ClientToken: c.token},
 	}
 	defer upload.releaseOfferSlot()
+	c.largeUploadCount.Add(1)
+	defer c.largeUploadCount.Add(-1)
 	err := c.callWithFailover(ctx, func(attemptCtx context.Context, conn *connection) error {
 		if err := ctx.Err(); err != nil {
 			return err // attemptCtx ends only some time after ctx.

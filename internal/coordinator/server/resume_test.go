@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -53,6 +54,45 @@ func TestUploadResumesOnItsNodeAfterAnOutageOfTheLink(t *testing.T) {
 					time.Sleep(3 * time.Second)
 					link.endPartition()
 				})
+				require.Less(t, sentBytes, uint64(apiv1.MaxBudgetBytes))
+			})
+		})
+	}
+}
+
+func TestUploadResumesOnItsNodeAfterASecondFaultBeforeTheBodyIsRequested(t *testing.T) {
+	for _, isReset := range []bool{true, false} {
+		t.Run(fmt.Sprintf("reset %t", isReset), func(t *testing.T) {
+			runOnSimulatedClock(t, func(t *testing.T) {
+				// secondFaultOffsetBytes is past the ClientHello, and within the rest of the client's handshake or its first requests.
+				const secondFaultOffsetBytes = 2000
+				_, mix := startMix(t, 3, 2, resumedDeltaBytes)
+				studio := mix.cohort[0]
+				runFault := func() {
+					if isReset {
+						studio.link.cutConnections()
+						return
+					}
+					studio.link.setPartition(true)
+					time.Sleep(3 * time.Second)
+					studio.link.endPartition()
+				}
+				var hasSecondFault atomic.Bool
+				sentBytes := measureUploadWithFault(t, mix, studio.Client, studio.link, func() {
+					var byteCounts sync.Map
+					studio.link.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
+						if !isWrite || conn.isSilent.Load() {
+							return
+						}
+						count, _ := byteCounts.LoadOrStore(conn, new(atomic.Int64))
+						if count.(*atomic.Int64).Add(int64(sizeBytes)) > secondFaultOffsetBytes && !hasSecondFault.Swap(true) {
+							conn.isSilent.Store(true)
+							go runFault()
+						}
+					}))
+					runFault()
+				})
+				require.True(t, hasSecondFault.Load())
 				require.Less(t, sentBytes, uint64(apiv1.MaxBudgetBytes))
 			})
 		})

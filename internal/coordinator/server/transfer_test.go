@@ -16,11 +16,17 @@ import (
 	"github.com/sketchmix/sketchmix/internal/model"
 )
 
+// maxLimitedDialCount is the dial count above which limitConnections has no effect, so that a transfer that never resumes ends.
+const maxLimitedDialCount = 100
+
 // limitConnections closes every connection once it has carried limitBytes in one direction. With isReset, the node
 // loses bytes that it has not read yet. Without, it first reads them all, as it does when the link is the bottleneck.
 func (l *faultyLink) limitConnections(isOutbound, isReset bool, limitBytes int64) {
 	var byteCounts sync.Map
 	l.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
+		if l.dialCount.Load() > maxLimitedDialCount {
+			return
+		}
 		count, _ := byteCounts.LoadOrStore(conn, new(atomic.Int64))
 		if isWrite == isOutbound && count.(*atomic.Int64).Add(int64(sizeBytes)) > limitBytes {
 			conn.isSilent.Store(true)
@@ -78,6 +84,9 @@ func measureResumedTransfers(t *testing.T) {
 	received, err := receiver.GetModel(cluster.ctx, "large")
 	require.NoError(t, err)
 	require.True(t, proto.Equal(registered, received))
+	for _, studio := range mix.cohort {
+		require.LessOrEqual(t, studio.link.dialCount.Load(), int64(maxLimitedDialCount), "a transfer did not resume")
+	}
 	cluster.checkHistory()
 }
 
