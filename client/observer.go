@@ -27,7 +27,7 @@ type Observer interface {
 // UnknownMixObserver is an optional extension of an Observer.
 type UnknownMixObserver interface {
 	// ObserveUnknownMix reports that the session which began at requestTime has no record of a mix that the client knows.
-	// receiptRetentionMs is how long the coordinator keeps an ended mix, or 0 if the node did not report it.
+	// receiptRetentionMs is the shortest receipt retention that the cluster has had, or 0 if the node did not report it.
 	ObserveUnknownMix(mix uint64, requestTime time.Time, receiptRetentionMs uint64)
 }
 

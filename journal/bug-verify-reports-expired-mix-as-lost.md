@@ -7,5 +7,5 @@ A session reports an expired mix and a forgotten one alike. It now adds `receipt
 only within that time of a live status. `TestCorrectHistoriesWithDeparturesPass` has the case, and
 `TestLossesThatOnlyOtherEvidenceShowsAreReported` still has the loss.
 
-The cost: a node of 178d49d reports no retention, so the rule does not apply to its answers. If an administrator lengthens the retention after
-such an expiry and before the studio returns, the report is still wrong, because the coordinator keeps no trace of an expired mix.
+The cost: a node of 178d49d reports no retention, so the rule does not apply to its answers.
+The first version sent the current retention, which was wrong once it had been raised: see bug-verify-reports-loss-after-raised-retention.md.

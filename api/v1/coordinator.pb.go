@@ -534,7 +534,8 @@ type SessionResponse struct {
 	// The cluster's feature level; present in the first message, unless the node has only protocol version 1. A change
 	// of level ends the session.
 	FeatureLevel uint32 `protobuf:"varint,6,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	// With unknown_mixes: how long the coordinator keeps the record of an ended mix. 0 if the node does not report it.
+	// With unknown_mixes: the shortest time for which the cluster has ever been set to keep the record of an ended mix.
+	// 0 if the node does not report it.
 	ReceiptRetentionMs uint64 `protobuf:"varint,7,opt,name=receipt_retention_ms,json=receiptRetentionMs,proto3" json:"receipt_retention_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

@@ -61,7 +61,7 @@ type Record struct {
 	Velocity      *Payload           `json:"velocity,omitempty"`
 	// IsMerged is set if a checkpoint's Payload is a merged update.
 	IsMerged bool `json:"is_merged,omitempty"`
-	// ReceiptRetentionMs is how long the coordinator keeps an ended mix, or 0 if the node did not report it.
+	// ReceiptRetentionMs is the shortest receipt retention that the cluster has had, or 0 if the node did not report it.
 	ReceiptRetentionMs uint64 `json:"receipt_retention_ms,omitempty"`
 }
 

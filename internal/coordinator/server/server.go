@@ -67,6 +67,7 @@ type Server struct {
 	inlinePool, bodyPool, downloadPool *memoryPool
 	partialBodies                      partialBodies
 	modelChunks                        modelChunkCache
+	retentionCache                     retentionCache
 	// validationSlots and proposedBodyBytes queue the large deltas that have arrived.
 	validationSlots, proposedBodyBytes *semaphore.Weighted
 	// downloadReadSlots bounds the responses that have been read but are not yet counted in downloadPool.

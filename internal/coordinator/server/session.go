@@ -186,9 +186,9 @@ func (s *session) recordHeartbeat(message *apiv1.SessionRequest) {
 
 // synchronizeState brings the studio online, and queues the state of its mixes as of a linearizable read.
 func (s *session) synchronizeState(hello *apiv1.Hello) error {
-	isOnline, receiptRetentionMs := false, uint64(0)
+	isOnline := false
 	err := s.server.viewLinearizable(s.ctx, func(machine *state.Machine, _ kv.Reader) error {
-		isOnline, receiptRetentionMs = machine.GetStudio(s.studio.id).GetIsOnline(), machine.GetSettings().GetReceiptRetentionMs()
+		isOnline = machine.GetStudio(s.studio.id).GetIsOnline()
 		return nil
 	})
 	if err == nil && !isOnline {
@@ -198,6 +198,10 @@ func (s *session) synchronizeState(hello *apiv1.Hello) error {
 	var unknownMixes []uint64
 	if err == nil && hello.GetIsSubscribed() {
 		unknownMixes, err = s.subscribeToMixes(hello)
+	}
+	var receiptRetentionMs uint64
+	if err == nil && len(unknownMixes) > 0 {
+		receiptRetentionMs, err = s.server.findMinReceiptRetention()
 	}
 	if err == nil {
 		s.outbox.finishSnapshot(unknownMixes, receiptRetentionMs)
