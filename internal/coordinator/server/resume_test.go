@@ -186,3 +186,20 @@ func TestPromise4DeltaOverTheBudgetIsNeverProposed(t *testing.T) {
 		requireRefusal(t, apiv1.RefusalCode_REFUSAL_CODE_OVER_BUDGET, valid.cohort[0].UploadDelta(cluster.ctx, header, payload))
 	})
 }
+
+// An outage that ends as the client gives up its connection looks like a silent node, because another node answers promptly.
+func TestUploadResumesAfterAnOutageThatEndsAtTheSilenceTimeout(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		_, mix := startMix(t, 3, 2, resumedDeltaBytes)
+		studio := mix.cohort[0]
+		var violation error
+		if sentBytes := measureUploadWithFault(t, mix, studio.Client, studio.link, func() {
+			studio.link.setPartition(true)
+			time.Sleep(time.Second)
+			studio.link.endPartition()
+		}); sentBytes >= apiv1.MaxBudgetBytes {
+			violation = fmt.Errorf("the round's upload took %d bytes, expected fewer than %d", sentBytes, apiv1.MaxBudgetBytes)
+		}
+		knownbug.ExpectFailure(t, "K6", violation)
+	})
+}
