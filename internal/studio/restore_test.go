@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
 // backUpCluster returns a function that replaces the cluster's only node by one with the current state.
@@ -147,4 +149,33 @@ func TestAgentUploadsNothingBeforeItHasComparedItsConsent(t *testing.T) {
 	require.Empty(t, roundTasks)
 	close(comparison.opened)
 	requester.requireFinalState("coats", stateComplete)
+}
+
+func TestReconnectedAgentUploadsNothingBeforeItHasComparedItsConsent(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, member := studios[0], studios[1]
+	member.useDefaultAndNamedStyle()
+	training := member.blockRounds(0)
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	training.waitUntilReached(t)
+	require.True(t, member.agent.consent.WaitForConfirmation(t.Context()))
+	cluster.StopNode("node-1")
+	coordinatortest.WaitUntil(t, "the session has ended", func() bool { return !member.agent.mixes.GetSessionStatus().IsConnected })
+	// The comparison fails while it cannot read this file.
+	choicesPath := filepath.Join(pki.GetIdentityDirectory(member.agent.config.Home), consent.PendingSharingFile)
+	require.NoError(t, os.WriteFile(choicesPath, []byte(`{"format_version": 99}`), 0o600))
+	close(training.opened)
+	cluster.StartNode("node-1")
+	coordinatortest.WaitUntil(t, "the status has the comparison's error", func() bool {
+		return strings.Contains(member.agent.mixes.GetSessionStatus().Problem, "cannot compare its consent")
+	})
+	// The only slot trains this mix after the blocked round.
+	callAgent(member, member.api.CreateMix, &apiv1.CreateLocalMixRequest{Id: "local", Weights: []*apiv1.StudioWeight{{Studio: "b", Style: "anna"}}})
+	member.requireFinalState("local", stateComplete)
+	deltas, _ := member.readLedger()
+	require.Empty(t, deltas)
+	require.NoError(t, os.Remove(choicesPath))
+	requester.requireFinalState("coats", stateComplete)
+	require.Empty(t, member.agent.mixes.GetSessionStatus().Problem)
 }

@@ -75,7 +75,10 @@ type Registry struct {
 	mutex        sync.Mutex
 	state        atomic.Pointer[State]
 	descriptions atomic.Pointer[descriptions]
-	isCompared   atomic.Bool
+	// sessionCount counts the calls of BeginSession. comparedSession is its value at the start of the latest successful comparison.
+	sessionCount, comparedSession atomic.Uint64
+	// comparisonError is the result of the latest comparison.
+	comparisonError atomic.Pointer[error]
 }
 
 // Open reads the consent from the studio's home.

@@ -13,7 +13,28 @@ func (r *Registry) RequestSynchronization() { lifecycle.SendTrigger(r.consentTri
 
 // IsCompared reports whether this process has compared its consent with the coordinator's. Until then, the consent may be that of
 // an old backup, and allow what the owner has since forbidden.
-func (r *Registry) IsCompared() bool { return r.isCompared.Load() }
+func (r *Registry) IsCompared() bool { return r.comparedSession.Load() > 0 }
+
+// BeginSession requests a new comparison, because another agent of the studio may have changed the consent since the previous
+// session. It takes no lock.
+func (r *Registry) BeginSession() {
+	r.sessionCount.Add(1)
+	r.RequestSynchronization()
+}
+
+// IsComparedInSession reports whether a comparison that started after the latest BeginSession has succeeded.
+func (r *Registry) IsComparedInSession() bool {
+	comparedSession := r.comparedSession.Load()
+	return comparedSession > 0 && comparedSession == r.sessionCount.Load()
+}
+
+// GetComparisonProblem returns the error for which IsComparedInSession stays false, or "".
+func (r *Registry) GetComparisonProblem() string {
+	if err := r.comparisonError.Load(); err != nil && *err != nil && !r.IsComparedInSession() {
+		return "the agent uploads nothing, because it cannot compare its consent with the coordinator's: " + (*err).Error()
+	}
+	return ""
+}
 
 // RequestPublication makes RunSynchronizationLoop send the profile if it has changed.
 func (r *Registry) RequestPublication() { lifecycle.SendTrigger(r.profileTrigger) }
@@ -52,21 +73,22 @@ func (r *Registry) WaitForConfirmation(ctx context.Context) bool {
 // synchronizeConsent leaves the agent and the coordinator with one consent. Apart from the owner's pending choices, either
 // may be the outdated one, as after a restore or a new enrollment, so both get what both allow.
 func (r *Registry) synchronizeConsent(ctx context.Context) error {
+	session := r.sessionCount.Load()
 	remote, err := r.config.Client.GetSharing(ctx)
 	if err == nil {
 		err = r.narrowConsent(remote.GetSharing())
 	}
-	if err != nil {
+	if r.comparisonError.Store(&err); err != nil {
 		return err
 	}
-	r.markCompared()
+	r.markCompared(session)
 	return r.pushConsent(ctx)
 }
 
-func (r *Registry) markCompared() {
+func (r *Registry) markCompared(session uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isCompared.Swap(true) {
+	if r.comparedSession.Swap(session) != session {
 		r.config.OnChange()
 	}
 }

@@ -24,7 +24,7 @@ func (r *Runner) GetSessionStatus() SessionStatus {
 	defer r.mutex.Unlock()
 	return SessionStatus{
 		IsConnected: r.isConnected, HasSynchronized: r.hasSynchronized, LiveMixCount: len(r.liveMixes),
-		Problem: cmp.Or(r.sessionProblem, r.conflictProblem),
+		Problem: cmp.Or(r.sessionProblem, r.conflictProblem, r.config.Consent.GetComparisonProblem()),
 	}
 }
 
@@ -114,5 +114,5 @@ func (m *liveMix) findProblem() string {
 	case runner.sessionProblem == "" && !runner.isConnected:
 		return "it is not connected to the coordinator, so this state may be out of date"
 	}
-	return runner.sessionProblem
+	return cmp.Or(runner.sessionProblem, runner.config.Consent.GetComparisonProblem())
 }

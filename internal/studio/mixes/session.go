@@ -35,6 +35,7 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 		}
 		r.mutex.Lock()
 		r.isConnected, r.sessionProblem = false, err.Error()
+		r.interruptUploads()
 		r.mutex.Unlock()
 		if clock.Sleep(ctx, sessionRetryInterval) != nil {
 			return nil
@@ -95,7 +96,7 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 	}
 	r.logger.Info("session synchronized", "live_mix_count", len(r.liveMixes))
 	r.isConnected, r.hasSynchronized, r.sessionProblem = true, true, ""
-	r.config.Consent.RequestSynchronization()
+	r.config.Consent.BeginSession()
 	lifecycle.SendTrigger(r.historyTrigger)
 	lifecycle.SendTrigger(r.recoveryTrigger)
 }
@@ -105,6 +106,7 @@ func (r *Runner) HandleDisconnect(cause error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isConnected = false
+	r.interruptUploads()
 	refusal := apiv1.FindRefusal(cause)
 	if refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED && r.sessionProblem != refusal.GetMessage() {
 		r.sessionProblem = refusal.GetMessage()

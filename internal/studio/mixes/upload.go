@@ -1,6 +1,7 @@
 package mixes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,9 @@ import (
 // acknowledgementTimeout bounds the wait for the reply to an upload that an event has shown to be delivered.
 const acknowledgementTimeout = 2 * time.Second
 
+// errSessionEnded makes uploadPayload wait for the next session's comparison of the consent.
+var errSessionEnded = errors.New("the session ended before the upload was acknowledged")
+
 // openUpload is an UploadDelta call in progress.
 type openUpload struct {
 	// round is 0 for a preview.
@@ -26,6 +30,21 @@ type openUpload struct {
 	contributionCount uint32
 	ctx               context.Context
 	cancel            context.CancelFunc
+	// isInterrupted is set by interruptUploads.
+	isInterrupted bool
+}
+
+// canUpload reports whether the consent was compared in the present session. The caller holds the mutex.
+func (r *Runner) canUpload() bool { return r.isConnected && r.config.Consent.IsComparedInSession() }
+
+// interruptUploads keeps the client from repeating uploads on its next connection. Training continues. The caller holds the mutex.
+func (r *Runner) interruptUploads() {
+	for _, mix := range r.liveMixes {
+		for upload := range mix.uploads {
+			upload.isInterrupted = true
+			upload.cancel()
+		}
+	}
 }
 
 // reconcileUploads aborts the uploads that the mix no longer accepts. An event can overtake the acknowledgement, so an
@@ -78,8 +97,21 @@ func (m *liveMix) uploadToRounds(ctx context.Context, job *scheduler.Job, delta 
 	}
 }
 
-// uploadPayload waits for the uplink and uploads delta once. It returns the round to which it was addressed.
+// uploadPayload uploads delta once canUpload allows it, and again if the session ends first. It returns the round to which it was
+// addressed.
 func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *storepb.Delta, isPreview bool) (uint32, error) {
+	for {
+		if err := m.waitUntil(ctx, m.runner.canUpload); err != nil {
+			return 0, err
+		}
+		if round, err := m.uploadInSession(ctx, job, delta, isPreview); !errors.Is(err, errSessionEnded) {
+			return round, err
+		}
+	}
+}
+
+// uploadInSession waits for the uplink and uploads delta once.
+func (m *liveMix) uploadInSession(ctx context.Context, job *scheduler.Job, delta *storepb.Delta, isPreview bool) (_ uint32, err error) {
 	// The check waits while the data set is unreadable, and must not hold the uplink for that long.
 	if err := m.runner.compute.Styles.CheckSourcesOnDisk(ctx, m.getStyle(), delta.GetSources()); err != nil {
 		return 0, err
@@ -93,11 +125,18 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 		delete(m.uploads, upload)
 		if isAnswered {
 			delete(m.unansweredUploads, upload)
+		} else if upload.isInterrupted {
+			err = errSessionEnded
 		}
 	}()
 	header := &apiv1.DeltaHeader{Mix: m.spec.GetNumber(), Phase: delta.GetPhase(), StyleRevision: delta.GetRevision()}
-	err := m.runner.compute.RunOnUplink(ctx, job, len(delta.GetPayload()), func() error {
+	err = m.runner.compute.RunOnUplink(ctx, job, len(delta.GetPayload()), func() error {
 		err := m.runner.runLocked(ctx, func() error {
+			if !m.runner.canUpload() {
+				upload.isInterrupted = true
+				upload.cancel()
+				return nil
+			}
 			if !isPreview {
 				header.Round = m.getStatus().GetRound()
 			}
@@ -108,7 +147,7 @@ func (m *liveMix) uploadPayload(ctx context.Context, job *scheduler.Job, delta *
 			m.uploads[upload], m.unansweredUploads[upload] = struct{}{}, struct{}{}
 			return m.recordDisclosure(delta)
 		})
-		if err != nil {
+		if err = cmp.Or(err, upload.ctx.Err()); err != nil {
 			return err
 		}
 		// Pairs may be deleted during the wait for the uplink, and during an outage.
