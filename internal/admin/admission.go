@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -24,6 +26,8 @@ import (
 // ErrNotRevoked reports a complete change of the members, after which the removed node's certificate is still valid.
 var ErrNotRevoked = errors.New("its certificate is still valid")
 
+var errAddedMeanwhile = errors.New("another command has added it in the meantime; see `sketchmix cluster status`")
+
 // AddNode admits a new node and creates its home outputDirectory/NAME. An interrupted call can be repeated.
 func (c *Client) AddNode(ctx context.Context, node pki.Node, outputDirectory string) error {
 	return c.ReplaceNode(ctx, "", node, outputDirectory)
@@ -34,6 +38,11 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 	if _, err := pki.OpenAuthority(c.home); err != nil {
 		return err
 	}
+	lock, err := c.lockAdmission(node.Name)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	profile, err := c.readNewNodeProfile(ctx)
 	if err != nil {
 		return err
@@ -78,6 +87,19 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 		}
 	}
 	return errors.Join(revocationErr, c.setPendingAdmission(node, false))
+}
+
+// lockAdmission excludes other commands of this home that add a node of this name, because each would revoke the other's new home.
+func (c *Client) lockAdmission(name string) (io.Closer, error) {
+	home, err := filepath.Abs(c.home) // Within a process, a lock is identified by its path.
+	if err = cmp.Or(err, pki.ValidateName("node name", name)); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(home, ".add-"+name+".lock"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock the home; if another command is adding node %q, wait for it or end it: %w", name, err)
+	}
+	return lock, nil
 }
 
 // revokeEarlierHomes keeps an earlier home of this name from joining instead of the new one. Any administrator may have removed
@@ -228,6 +250,8 @@ func (c *Client) revokeFormerNode(ctx context.Context, entry pki.Revocation) err
 		return fmt.Errorf("node %q is removed, but %w: %s with the home that holds the authority's key", entry.Name, ErrNotRevoked, advice)
 	case isUpgradeRequired(err):
 		return fmt.Errorf("node %q is removed, but %w: %s with this home once every node is upgraded", entry.Name, ErrNotRevoked, advice)
+	case errors.Is(err, errAddedMeanwhile):
+		return err
 	case err != nil:
 		return fmt.Errorf("node %q may still have a valid certificate, so repeat the command: %w", entry.Name, err)
 	}
@@ -235,7 +259,7 @@ func (c *Client) revokeFormerNode(ctx context.Context, entry pki.Revocation) err
 }
 
 func explainInterruption(err error) error {
-	if err == nil || apiv1.FindRefusal(err) != nil {
+	if err == nil || apiv1.FindRefusal(err) != nil || errors.Is(err, errAddedMeanwhile) {
 		return err
 	}
 	return fmt.Errorf("the change of the nodes is not finished, so repeat the command: %w", err)

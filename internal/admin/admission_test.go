@@ -166,3 +166,38 @@ func TestAdditionRevokesTheNodeOfThatNameWhichAnotherHomeHasRemoved(t *testing.T
 	require.ErrorIs(t, checkRevocation(t, cluster.GetHome("node-1"), stolen), pki.ErrRevoked)
 	require.NoError(t, checkRevocation(t, cluster.GetHome("node-1"), readIdentity(t, cluster.GetHome("node-2"))))
 }
+
+func TestStalledAdditionDoesNotRevokeTheNodeThatItsRepetitionHasAdded(t *testing.T) {
+	t.Parallel()
+	var isArmed atomic.Bool
+	stalled, resumed := make(chan struct{}), make(chan struct{})
+	cluster := coordinatortest.StartConfiguredCluster(t, 1, coordinator.Config{WrapHandler: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == apiv1connect.AdminServiceSetRevocationListProcedure && isArmed.CompareAndSwap(true, false) {
+				close(stalled)
+				select {
+				case <-resumed:
+				case <-t.Context().Done():
+				}
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			next.ServeHTTP(writer, request)
+		})
+	}})
+	ctx, node, outputDirectory := coordinatortest.NewContext(t), cluster.ReserveNode("node-2"), t.TempDir()
+	home, result := copyHome(t, cluster.GetHome(admin.AdminHomeName)), make(chan error, 1)
+	first := openAdministrator(t, home)
+	isArmed.Store(true)
+	go func() { result <- first.AddNode(ctx, node, outputDirectory) }()
+	select {
+	case <-stalled:
+	case err := <-result:
+		require.FailNow(t, "AddNode returned before SetRevocationList", "error: %v", err)
+	}
+	require.ErrorContains(t, openAdministrator(t, home).AddNode(ctx, node, outputDirectory), "another command is adding")
+	require.NoError(t, cluster.Admin.AddNode(ctx, node, cluster.Directory))
+	close(resumed)
+	require.ErrorContains(t, <-result, "another command has added it")
+	require.NoError(t, checkRevocation(t, cluster.GetHome("node-1"), readIdentity(t, cluster.GetHome("node-2"))))
+}

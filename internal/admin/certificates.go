@@ -139,7 +139,12 @@ func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation) er
 		if _, err := c.refreshRoster(ctx); err != nil {
 			return err
 		}
-		list, err := authority.SignRevocation(c.credentials.GetRevocationList(), entry)
+		// An admission that begins after this read raises the sequence first, and so causes a conflict.
+		previous := c.credentials.GetRevocationList()
+		if err := c.checkRevocable(ctx, entry); err != nil {
+			return err
+		}
+		list, err := authority.SignRevocation(previous, entry)
 		if err != nil {
 			return err
 		}
@@ -150,6 +155,22 @@ func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation) er
 			return err
 		}
 	}
+}
+
+// checkRevocable refuses to revoke the present key of a member, unless this home has admitted it and no node has joined as it.
+func (c *Client) checkRevocable(ctx context.Context, entry pki.Revocation) error {
+	if entry.Role != pki.RoleNode || entry.ExemptKeyFingerprint != nil {
+		return nil
+	}
+	members, err := c.refreshMembers(ctx)
+	index := findNode(members, entry.Name)
+	if err != nil || index < 0 {
+		return err
+	}
+	if isPending, err := c.isPendingAdmission(ctx, members[index]); err != nil || isPending {
+		return err
+	}
+	return fmt.Errorf("node %q is not revoked: %w", entry.Name, errAddedMeanwhile)
 }
 
 // reissueOwnCertificate gives the home a new key and a certificate of the current generation.
