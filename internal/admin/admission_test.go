@@ -15,6 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -167,37 +168,70 @@ func TestAdditionRevokesTheNodeOfThatNameWhichAnotherHomeHasRemoved(t *testing.T
 	require.NoError(t, checkRevocation(t, cluster.GetHome("node-1"), readIdentity(t, cluster.GetHome("node-2"))))
 }
 
+// additionStaller stalls one request at a time of the cluster whose handlers it wraps.
+type additionStaller struct {
+	next atomic.Pointer[stalledRequest]
+}
+
+type stalledRequest struct {
+	procedure        string
+	stalled, resumed chan struct{}
+}
+
+func (s *additionStaller) wrapHandler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		stall := s.next.Load()
+		if stall == nil || request.URL.Path != stall.procedure || !s.next.CompareAndSwap(stall, nil) {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		close(stall.stalled)
+		select {
+		case <-stall.resumed:
+		case <-request.Context().Done():
+		}
+		writer.WriteHeader(http.StatusServiceUnavailable) // The client repeats the request.
+	})
+}
+
+// startAddition runs AddNode with home until it calls procedure. finish returns its result.
+func (s *additionStaller) startAddition(t *testing.T, home string, node pki.Node, outputDirectory, procedure string) (finish func() error) {
+	stall, result := &stalledRequest{procedure, make(chan struct{}), make(chan struct{})}, make(chan error, 1)
+	s.next.Store(stall)
+	administrator, ctx := openAdministrator(t, home), coordinatortest.NewContext(t)
+	go func() { result <- administrator.AddNode(ctx, node, outputDirectory) }()
+	select {
+	case <-stall.stalled:
+	case err := <-result:
+		require.FailNow(t, "AddNode returned before "+procedure, "error: %v", err)
+	}
+	return func() error {
+		close(stall.resumed)
+		return <-result
+	}
+}
+
 func TestStalledAdditionDoesNotRevokeTheNodeThatItsRepetitionHasAdded(t *testing.T) {
 	t.Parallel()
-	var isArmed atomic.Bool
-	stalled, resumed := make(chan struct{}), make(chan struct{})
-	cluster := coordinatortest.StartConfiguredCluster(t, 1, coordinator.Config{WrapHandler: func(next http.Handler) http.Handler {
-		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == apiv1connect.AdminServiceSetRevocationListProcedure && isArmed.CompareAndSwap(true, false) {
-				close(stalled)
-				select {
-				case <-resumed:
-				case <-t.Context().Done():
-				}
-				writer.WriteHeader(http.StatusServiceUnavailable)
-				return
-			}
-			next.ServeHTTP(writer, request)
-		})
-	}})
-	ctx, node, outputDirectory := coordinatortest.NewContext(t), cluster.ReserveNode("node-2"), t.TempDir()
-	home, result := copyHome(t, cluster.GetHome(admin.AdminHomeName)), make(chan error, 1)
-	first := openAdministrator(t, home)
-	isArmed.Store(true)
-	go func() { result <- first.AddNode(ctx, node, outputDirectory) }()
-	select {
-	case <-stalled:
-	case err := <-result:
-		require.FailNow(t, "AddNode returned before SetRevocationList", "error: %v", err)
-	}
-	require.ErrorContains(t, openAdministrator(t, home).AddNode(ctx, node, outputDirectory), "another command is adding")
+	var staller additionStaller
+	cluster := coordinatortest.StartConfiguredCluster(t, 1, coordinator.Config{WrapHandler: staller.wrapHandler})
+	ctx, node, home := coordinatortest.NewContext(t), cluster.ReserveNode("node-2"), copyHome(t, cluster.GetHome(admin.AdminHomeName))
+	finish := staller.startAddition(t, home, node, t.TempDir(), apiv1connect.AdminServiceSetRevocationListProcedure)
+	require.ErrorContains(t, openAdministrator(t, home).AddNode(ctx, node, t.TempDir()), "another command is adding")
 	require.NoError(t, cluster.Admin.AddNode(ctx, node, cluster.Directory))
-	close(resumed)
-	require.ErrorContains(t, <-result, "another command has added it")
+	require.ErrorContains(t, finish(), "another command has added it")
 	require.NoError(t, checkRevocation(t, cluster.GetHome("node-1"), readIdentity(t, cluster.GetHome("node-2"))))
+}
+
+func TestKnownBugSimultaneousAdditionsFromTwoCopiesOfTheHomeRevokeTheFirst(t *testing.T) {
+	t.Parallel()
+	var staller additionStaller
+	cluster := coordinatortest.StartConfiguredCluster(t, 1, coordinator.Config{WrapHandler: staller.wrapHandler})
+	node, home := cluster.ReserveNode("node-2"), cluster.GetHome(admin.AdminHomeName)
+	firstHome, secondHome := copyHome(t, home), copyHome(t, home)
+	finishFirst := staller.startAddition(t, firstHome, node, cluster.Directory, apiv1connect.AdminServiceAddNodeProcedure)
+	finishSecond := staller.startAddition(t, secondHome, node, t.TempDir(), apiv1connect.AdminServiceSetRevocationListProcedure)
+	require.NoError(t, finishFirst())
+	t.Log("the second addition returned:", finishSecond())
+	knownbug.ExpectFailure(t, "add-from-two-homes", checkRevocation(t, cluster.GetHome("node-1"), readIdentity(t, cluster.GetHome("node-2"))))
 }
