@@ -7,3 +7,5 @@ An independent tester (a model) found it. 178d49d has it too.
 - **Fix.** A linearizable read must confirm the leader. Otherwise the command asks the nodes again, for up to 30 s.
 - **Test.** `TestPlanDoesNotTrustALeaderWithoutAQuorum`.
 - **Cost.** About 4 s in that case.
+
+A second independent tester (a model) found the same bug as review-promises/01.

@@ -1,0 +1,14 @@
+# What the fixes since 178d49d cost
+
+The two commits ran alternately, three times each, on an otherwise idle virtual machine with 32 vCPUs of an AMD EPYC.
+
+| Measurement | 178d49d | With the fixes | Commit |
+|---|---|---|---|
+| p99 of `scenarios/peak.json` at 16 pixels, s | 6.43, 6.63, 5.91 | 6.71, 6.22, 5.81 | fc5899c |
+| Passing blends of 300 in those runs | 289, 289, 288 | 287, 288, 291 | fc5899c |
+| Uploads per second of 1 KB, with the flags in docs/performance.md | 45,483, 57,291, 59,236 | 53,089, 56,265, 56,204 | 7eb0898 |
+| Wall time of that benchmark, with its setup and the removal of its 1,000 studios, s | 28.7, 24.6, 24.1 | 34.9, 32.0, 32.1 | 7eb0898 |
+
+The peak and the throughput are within the spread of 178d49d, so the figures in the docs stand. The benchmark's last step, which removes
+its studios, takes about 8 s longer. We did not look for the cause. Larger images and larger deltas were not measured. Each
+`bug-*.md` has the costs of its own fix.
