@@ -9,6 +9,6 @@ The two commits ran alternately, three times each, on an otherwise idle virtual 
 | Uploads per second of 1 KB, with the flags in docs/performance.md | 45,483, 57,291, 59,236 | 53,089, 56,265, 56,204 | 7eb0898 |
 | Wall time of that benchmark, with its setup and the removal of its 1,000 studios, s | 28.7, 24.6, 24.1 | 34.9, 32.0, 32.1 | 7eb0898 |
 
-The peak and the throughput are within the spread of 178d49d, so the figures in the docs stand. The benchmark's last step, which removes
-its studios, takes about 8 s longer. We did not look for the cause. Larger images and larger deltas were not measured. Each
+The peak and the throughput are within the spread of 178d49d, so the figures in the docs stand. Most of the benchmark's further 8 s
+come after its load, when it removes its studios and the nodes stop. We did not look for the cause. Larger images and larger deltas were not measured. Each
 `bug-*.md` has the costs of its own fix.
