@@ -9,7 +9,7 @@ Found by an independent tester (a model).
 `train` counted as side by side. By the code, swapped sides break the privacy promise too: a one-time training holds prepared photos,
 which workers receive and on which uploaded weights are trained, and those were the real sketches.
 
-**Fix.** Four signs vote: raw darkness; darkness and color after the lines are removed and the paper is scaled to white; color against gray; and the
+**Fix** (the vote is replaced in bug-patterned-garments-swap-sides.md). Four signs vote: raw darkness; darkness and color after the lines are removed and the paper is scaled to white; color against gray; and the
 absence of strong thin lines. A side must lead by two, or by one with the lines on the other side. A comparison must hold in four fifths of 15 pairs,
 so one new pair cannot flip a style. Otherwise the style has no pairs and one problem that names the cause; that also covers the halves of plain
 photos. A layout inside `train` is read as that layout, and halves are those of the displayed image.

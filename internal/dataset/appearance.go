@@ -15,17 +15,18 @@ const (
 	saturationWeight = 3
 )
 
-// appearance holds what tells a photo from a sketch, from 0 to 255.
+// appearance holds what tells a photo from a sketch. Tones are from 0 to 255.
 type appearance struct {
-	// rawScore is the mean darkness plus saturation of the image as it is.
-	rawScore float64
 	// darkness and saturation are means after the lines are removed and the paper or backdrop is scaled to white.
 	darkness, saturation float64
 	// strokeContrast is that of the darkest lines with their surroundings.
 	strokeContrast float64
+	// crossingCount and enclosedShare are the results of measureLineStructure.
+	crossingCount, enclosedShare float64
 }
 
-func (a appearance) getRawScore() float64       { return a.rawScore }
+func (a appearance) getCrossingCount() float64  { return a.crossingCount }
+func (a appearance) getEnclosedShare() float64  { return a.enclosedShare }
 func (a appearance) getAreaScore() float64      { return a.darkness + saturationWeight*a.saturation }
 func (a appearance) getSaturation() float64     { return a.saturation }
 func (a appearance) getStrokeContrast() float64 { return a.strokeContrast }
@@ -68,18 +69,15 @@ func measureAppearance(ctx context.Context, content *io.SectionReader, part imag
 		return result, err
 	}
 	bounds, radius := reduced.findBounds(), reduced.size/strokeRadiusDivisor
-	var raw, areas [colorPlaneCount][]float64
+	var areas [colorPlaneCount][]float64
 	for plane := luminancePlane; plane < colorPlaneCount; plane++ {
-		raw[plane] = reduced.listValues(bounds, plane, white)
-		areas[plane] = removeLines(raw[plane], bounds.Dx(), radius)
+		areas[plane] = removeLines(reduced.listValues(bounds, plane, white), bounds.Dx(), radius)
 		if paper := computeQuantile(areas[plane], paperQuantile); paper >= minPaperLuminance {
 			for index, value := range areas[plane] {
 				areas[plane][index] = min(white, value*white/paper)
 			}
 		}
 	}
-	darkness, saturation := measureTone(raw)
-	result.rawScore = darkness + saturation
 	result.darkness, result.saturation = measureTone(areas)
 	darkest := make([]float64, bounds.Dx()*bounds.Dy())
 	for index := range darkest {
@@ -90,5 +88,10 @@ func measureAppearance(ctx context.Context, content *io.SectionReader, part imag
 		contrasts[index] -= luminance
 	}
 	result.strokeContrast = computeQuantile(contrasts, strokeQuantile)
+	isLine := make([]bool, len(contrasts))
+	for index, contrast := range contrasts {
+		isLine[index] = contrast >= max(paperTolerance, result.strokeContrast/3)
+	}
+	result.crossingCount, result.enclosedShare = measureLineStructure(isLine, bounds.Dx())
 	return result, nil
 }

@@ -21,6 +21,10 @@ const (
 	minStrokeQuotient = 2
 	// minColorSaturation is the mean saturation above which an image is in color. Below a quarter of it, the image is gray.
 	minColorSaturation = 2
+	// minDenseCrossingCount is the number of lines in a row of cells from which they are a pattern or hatching.
+	minDenseCrossingCount = 5
+	// minEnclosedShare is the share of the area between lines that an outline encloses at least.
+	minEnclosedShare = 0.5
 )
 
 // orientPairs returns the pairs with the photos on photoSide. If the layout names the sides, it only warns of a swap. If it does
@@ -51,7 +55,7 @@ func (s *Style) orientPairs(ctx context.Context) (pairs []filePair, problems, wa
 }
 
 func describeAmbiguousSides(pair filePair) Problem {
-	cause := "cannot tell the photos from the sketches, because their darkness, color and lines point to no one side"
+	cause := "cannot tell the photos from the sketches, because their filled areas, color and lines disagree or point to neither side"
 	if pair[0].part != wholeImage {
 		cause = "the files are not side-by-side pairs, or their halves are too alike to tell the photo from the sketch"
 	}
@@ -68,11 +72,22 @@ func listQuotients(sample [][sideCount]appearance, side int, getValue func(appea
 	return quotients
 }
 
-// listPhotoSigns returns which signs say that side holds the photos. Each is wrong for some data: gray paper is dark, a wash
-// fills more than a white shirt, a marker has color, and a silhouette has no lines.
-func listPhotoSigns(sample [][sideCount]appearance, side int) (signs struct{ isDarker, isFilled, isColored, lacksLines bool }) {
-	other := sideCount - 1 - side
-	exceedsOther := func(side int, getValue func(appearance) float64, minQuotient float64) bool {
+// sideSigns describes one side of a sample in comparison with the other side.
+type sideSigns struct {
+	// isFilled and isColored are signs of photos, but a wash fills more than a white shirt, and a marker has color.
+	isFilled, isColored bool
+	// hasStrongerLines is a sign of sketches, but a garment's pattern has lines too.
+	hasStrongerLines bool
+	// The others do not depend on the other side. hasDenseLines holds for patterns and for hatching.
+	hasLines, hasDenseLines, hasOutline bool
+}
+
+func (s sideSigns) hasStripes() bool      { return s.hasDenseLines && !s.hasOutline }
+func (s sideSigns) hasPlainOutline() bool { return s.hasOutline && !s.hasDenseLines }
+
+// measureSideSigns ignores the tone of the paper or backdrop, which can be gray on either side.
+func measureSideSigns(sample [][sideCount]appearance, side int) (signs sideSigns) {
+	exceedsOther := func(getValue func(appearance) float64, minQuotient float64) bool {
 		quotients := listQuotients(sample, side, getValue)
 		return quotients[(len(quotients)-1)/2] >= minQuotient && quotients[int(maxDissentShare*float64(len(quotients)))] > 1
 	}
@@ -83,25 +98,35 @@ func listPhotoSigns(sample [][sideCount]appearance, side int) (signs struct{ isD
 		}
 		return computeMedian(values)
 	}
-	signs.isDarker = exceedsOther(side, appearance.getRawScore, 1)
-	signs.isFilled = exceedsOther(side, appearance.getAreaScore, minSideQuotient)
+	signs.isFilled = exceedsOther(appearance.getAreaScore, minSideQuotient)
 	signs.isColored = getMedian(side, appearance.getSaturation) > minColorSaturation &&
-		getMedian(other, appearance.getSaturation) < minColorSaturation/4.0
-	signs.lacksLines = exceedsOther(other, appearance.getStrokeContrast, minStrokeQuotient) &&
-		getMedian(other, appearance.getStrokeContrast) >= minStrokeContrast
+		getMedian(sideCount-1-side, appearance.getSaturation) < minColorSaturation/4.0
+	signs.hasLines = getMedian(side, appearance.getStrokeContrast) >= minStrokeContrast
+	signs.hasStrongerLines = signs.hasLines && exceedsOther(appearance.getStrokeContrast, minStrokeQuotient)
+	signs.hasDenseLines = getMedian(side, appearance.getCrossingCount) >= minDenseCrossingCount
+	signs.hasOutline = getMedian(side, appearance.getEnclosedShare) >= minEnclosedShare
 	return signs
 }
 
-func countTrue(values ...bool) int {
-	return len(slices.DeleteFunc(values, func(value bool) bool { return !value }))
-}
-
-// isPhotoSide reports whether side leads by two signs, or by one if the lines are on the other side.
+// isPhotoSide reports whether a sign says that side holds the photos and no sign contradicts it. Signs are never outvoted.
 func isPhotoSide(sample [][sideCount]appearance, side int) bool {
-	own, other := listPhotoSigns(sample, side), listPhotoSigns(sample, sideCount-1-side)
-	lead := countTrue(own.isDarker, own.isFilled, own.isColored, own.lacksLines) -
-		countTrue(other.isDarker, other.isFilled, other.isColored, other.lacksLines)
-	return lead >= 2 || (lead == 1 && own.lacksLines)
+	photo, sketch := measureSideSigns(sample, side), measureSideSigns(sample, sideCount-1-side)
+	// Lines that enclose nothing, opposite a plain outline, are a garment's pattern and not a sign of sketches.
+	isPatterned := photo.hasStripes() && sketch.hasPlainOutline()
+	hasSketchLines := (photo.hasLines && photo.hasOutline) || (photo.hasStrongerLines && !isPatterned)
+	if hasSketchLines || sketch.isFilled || sketch.isColored || sketch.hasStripes() {
+		return false
+	}
+	isFilledInColor := photo.isFilled && photo.isColored
+	switch {
+	case !sketch.hasLines: // Faint pencil looks like the edge of a white garment.
+		return sketch.hasOutline && isFilledInColor
+	case photo.hasLines && !sketch.hasOutline: // An outline with gaps looks like a garment's seams.
+		return sketch.hasStrongerLines && isFilledInColor
+	case photo.hasLines && sketch.hasDenseLines: // Hatching looks like a checked garment.
+		return isFilledInColor || (photo.isFilled && sketch.hasStrongerLines)
+	}
+	return photo.isFilled || photo.isColored || (sketch.hasStrongerLines && sketch.hasPlainOutline() && !photo.hasLines)
 }
 
 // sampleAppearances omits the pairs that cannot be decoded, which Import reports. If the sides are unnamed and no sampled pair
