@@ -64,22 +64,27 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 	case !isKnown && isHeldPath:
 		a.next.Styles[id], isHeld = previous.Styles[editedID], true
 		addValues(a.next.HoldingStyles, id, previous.HoldingStyles[editedID]...)
-	case !isKnown && isFrozen && name != frozen.Style && name != frozen.UnmatchedStyle && a.isUnsafeMove(frozen.Style, name):
+	case !isKnown && isFrozen && name != frozen.Style && !a.isLineRestored(frozen, name) && a.isUnsafeMove(frozen.Style, name):
 		a.next.Styles[id], isHeld = []string{frozen.Style + earlierStyleSuffix}, true
 	case !isKnown && a.scanned[name].nestedUnmatchedStyle != "":
 		a.next.FrozenPairs[id] = frozenPair{name, a.scanned[name].nestedUnmatchedStyle}
 		return
 	case previous.hasPair(name, id):
 		var holdingName string
-		if holdingName, isHeld = a.findBlockingStyle(name, id); isHeld {
+		if holdingName, isHeld = a.findBlockingStyle(location, id); isHeld {
 			a.next.Styles[id] = []string{holdingName + earlierStyleSuffix}
 		}
 	case previous.Holds[id] != nil:
 		isHeld = true
 	case slices.Contains(previous.EmptiedStyles[id], name):
-		// The style has returned, unless the pair has only fallen out of a definition.
+		// The style has returned, unless the pair has only fallen out of a definition, or is a copy from a less widely shared
+		// style that it has entered since.
 		isHeld = slices.ContainsFunc(previous.Styles[id], func(originName string) bool {
-			return a.scanned[originName].isDefinition && !a.isScannedIn(originName, id)
+			isDefinition := a.scanned[originName].isDefinition
+			if !a.isScannedIn(originName, id) {
+				return isDefinition
+			}
+			return (isDefinition || previous.MovedPairs[id]) && consent.IsWider(a.sharing, name, originName)
 		})
 	default:
 		isHeld = slices.ContainsFunc(previous.Styles[id], func(originName string) bool { return a.isUnsafeMove(originName, name) })
@@ -91,6 +96,11 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 	}
 }
 
+// isLineRestored reports whether a frozen pair can be in the style name because that style's unmatched line matches again.
+func (a *assignment) isLineRestored(frozen frozenPair, name string) bool {
+	return name == frozen.UnmatchedStyle && !a.scanned[name].hasUnmatchedLine && !a.scanned[frozen.Style].hasUnmatchedLine
+}
+
 // isUnsafeMove reports whether a pair of the style originName needs a release to enter the style name.
 func (a *assignment) isUnsafeMove(originName, name string) bool {
 	// A definition's pairs fall into the enclosing style at a rename. Only a new style takes them on purpose.
@@ -98,12 +108,14 @@ func (a *assignment) isUnsafeMove(originName, name string) bool {
 	return consent.IsWider(a.sharing, name, originName) || (origin.isDefinition && (a.hasPairs[name] || origin.hasUnmatchedLine))
 }
 
-// findBlockingStyle returns a style that has held the pair, and from which it must not return to its own style name: the owner
-// had moved it to a less widely shared style, or a rename has made it fall out of that style.
-func (a *assignment) findBlockingStyle(name string, id uint64) (holdingName string, isFound bool) {
+// findBlockingStyle returns a style that has held the pair, and from which it must not return to its own style at location: the
+// owner had moved it to a less widely shared style, or a rename has made it fall out of that style.
+func (a *assignment) findBlockingStyle(location hold, id uint64) (holdingName string, isFound bool) {
+	name := location.Style
 	for _, holding := range a.previous.HoldingStyles[id] {
 		hasFallen := a.scanned[holding.Style].hasUnmatchedLine && a.scanned[name].nestedUnmatchedStyle != ""
-		if hasFallen || (!holding.IsEnclosing && consent.IsWider(a.sharing, name, holding.Style)) {
+		isCorrected := holding.IsCorrectable && holding.Path == location.Path
+		if hasFallen || (!holding.IsEnclosing && !isCorrected && consent.IsWider(a.sharing, name, holding.Style)) {
 			return holding.Style, true
 		}
 	}
@@ -128,6 +140,25 @@ func (a *assignment) isEnclosingStyle(name string, id uint64) bool {
 	})
 }
 
+// recordHoldingStyle adds held to the pair's HoldingStyles in next.
+func (a *assignment) recordHoldingStyle(id uint64, held hold) {
+	isEnclosing, holdings := a.isEnclosingStyle(held.Style, id), slices.Clone(a.next.HoldingStyles[id])
+	isCorrectable := isEnclosing || slices.ContainsFunc(holdings, func(holding holdingStyle) bool {
+		return holding.IsCorrectable && holding.Path == held.Path
+	})
+	// A later change of the lines does not change why the pair came to this location.
+	if !slices.Contains(a.previous.Holds[id], held) || holdings == nil {
+		addValues(a.next.HoldingStyles, id, holdingStyle{held.Style, held.Path, isEnclosing, isCorrectable})
+		return
+	}
+	for index, holding := range holdings {
+		if isEnclosing && holding.Style == held.Style && holding.Path == held.Path {
+			holdings[index].IsCorrectable = true
+		}
+	}
+	a.next.HoldingStyles[id] = holdings
+}
+
 // recordFoundPairs applies found to next.
 func (a *assignment) recordFoundPairs() {
 	next := a.next
@@ -139,6 +170,9 @@ func (a *assignment) recordFoundPairs() {
 				addValues(next.EmptiedStyles, id, name)
 			}
 		}
+		if slices.ContainsFunc(names, func(name string) bool { return !a.previous.hasPair(name, id) }) {
+			next.MovedPairs[id] = true
+		}
 		next.Styles[id] = names
 		delete(next.Holds, id)
 		delete(next.HoldingStyles, id)
@@ -149,12 +183,9 @@ func (a *assignment) recordFoundPairs() {
 			continue
 		}
 		for _, held := range holds {
-			// A later change of the lines does not change why the pair came to this location.
-			isListed := slices.Contains(a.previous.Holds[id], held) && next.HoldingStyles[id] != nil
-			if !isListed {
-				addValues(next.HoldingStyles, id, holdingStyle{held.Style, a.isEnclosingStyle(held.Style, id)})
-			}
+			a.recordHoldingStyle(id, held)
 		}
 	}
+	maps.DeleteFunc(next.MovedPairs, func(id uint64, _ bool) bool { return next.EmptiedStyles[id] == nil })
 	maps.DeleteFunc(next.FrozenPairs, func(id uint64, _ frozenPair) bool { return next.Styles[id] != nil })
 }

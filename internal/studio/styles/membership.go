@@ -35,6 +35,8 @@ type membership struct {
 	FrozenPairs map[uint64]frozenPair `json:"frozen_pairs"`
 	// EmptiedStyles lists the named styles that had a pair when they lost all their pairs, and have had none since.
 	EmptiedStyles map[uint64][]string `json:"emptied_styles"`
+	// MovedPairs is the set of the pairs in EmptiedStyles that have entered another style, unlike copies that were there before.
+	MovedPairs map[uint64]bool `json:"moved_pairs"`
 	// AbsentStyles is the set of styles that have been absent from a scan, and have had no pair since.
 	AbsentStyles map[string]bool `json:"absent_styles"`
 	// TakenLines holds, for each style of DefineStyle, the lines that it took from other definitions. The values are immutable.
@@ -49,8 +51,12 @@ type hold struct {
 
 type holdingStyle struct {
 	Style string `json:"style"`
+	Path  string `json:"path"`
 	// IsEnclosing is set if the pair was there only because a line of its own style had stopped matching.
 	IsEnclosing bool `json:"is_enclosing"`
+	// IsCorrectable is set if the pair was at Path while the style there enclosed an unmatched line of its own style. A corrected
+	// line that selects Path then takes it back.
+	IsCorrectable bool `json:"is_correctable"`
 }
 
 // frozenPair names the two styles to which a new pair may belong.
@@ -77,6 +83,7 @@ func newMembership() *membership {
 		FormatVersion: membershipFormatVersion, Styles: map[uint64][]string{}, Holds: map[uint64][]hold{},
 		HeldCopies: map[uint64][]hold{}, HoldingStyles: map[uint64][]holdingStyle{}, FrozenPairs: map[uint64]frozenPair{},
 		EmptiedStyles: map[uint64][]string{}, AbsentStyles: map[string]bool{}, TakenLines: map[string]dataset.Definitions{},
+		MovedPairs: map[uint64]bool{},
 	}
 }
 
@@ -89,6 +96,7 @@ func (m *membership) cloneMembership() *membership {
 	maps.Copy(clone.HoldingStyles, m.HoldingStyles)
 	maps.Copy(clone.FrozenPairs, m.FrozenPairs)
 	maps.Copy(clone.EmptiedStyles, m.EmptiedStyles)
+	maps.Copy(clone.MovedPairs, m.MovedPairs)
 	maps.Copy(clone.Holds, m.Holds)
 	maps.Copy(clone.AbsentStyles, m.AbsentStyles)
 	maps.Copy(clone.TakenLines, m.TakenLines)
@@ -99,7 +107,8 @@ func (m *membership) isEqual(other *membership) bool {
 	return maps.EqualFunc(m.Styles, other.Styles, slices.Equal) && maps.EqualFunc(m.Holds, other.Holds, slices.Equal) &&
 		maps.EqualFunc(m.HeldCopies, other.HeldCopies, slices.Equal) && maps.EqualFunc(m.HoldingStyles, other.HoldingStyles, slices.Equal) &&
 		maps.Equal(m.FrozenPairs, other.FrozenPairs) && maps.EqualFunc(m.EmptiedStyles, other.EmptiedStyles, slices.Equal) &&
-		maps.Equal(m.AbsentStyles, other.AbsentStyles) && reflect.DeepEqual(m.TakenLines, other.TakenLines)
+		maps.Equal(m.MovedPairs, other.MovedPairs) && maps.Equal(m.AbsentStyles, other.AbsentStyles) &&
+		reflect.DeepEqual(m.TakenLines, other.TakenLines)
 }
 
 // listStyleNames returns the set of styles to which a pair belongs.
@@ -214,6 +223,7 @@ func (m *membership) releasePairs(paths dataset.PathSet) {
 		for _, held := range holds {
 			if isSelected(id, held) {
 				m.addPair(held.Style, id)
+				m.MovedPairs[id] = true
 				delete(m.HoldingStyles, id)
 			}
 		}
@@ -248,6 +258,7 @@ func (m *membership) addMembership(other *membership) {
 		deleteValues(m.EmptiedStyles, func(id uint64, name string) bool {
 			return other.Styles[id] != nil && !other.hasPair(name, id) && !slices.Contains(other.EmptiedStyles[id], name)
 		})
+		maps.Copy(m.MovedPairs, other.MovedPairs)
 		maps.Copy(m.AbsentStyles, other.AbsentStyles)
 		maps.Copy(m.TakenLines, other.TakenLines)
 	}
