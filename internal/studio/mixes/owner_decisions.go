@@ -90,14 +90,21 @@ func (r *Runner) importOwnerDecisions(includesApprovals bool) error {
 	if err != nil {
 		return err
 	}
+	hasSeveralKeys, err := r.listRequestersWithSeveralKeys()
+	if err != nil {
+		return err
+	}
 	state := r.config.Consent.GetState()
 	return r.updateOwnerDecisions(func(decisions ownerDecisions) {
 		for _, record := range records {
 			spec := record.GetMix().GetSpec()
 			member := record.GetMix().GetStatus().GetMembers()[spec.FindMember(r.studio)]
 			// A mix that was requested before the owner required approval lacks needs_approval too, but raised no event.
+			// A changed key raised the same event, and the approval of any other mix may have pinned that key since.
+			isEventEvidence := wasRequested[spec.GetNumber()] && !r.config.Keyring.HasKeyChanged(spec) &&
+				!hasSeveralKeys[spec.GetRequester()]
 			wasAllowed := !member.GetNeedsApproval() && member.GetPauseReason() != ReasonNotApproved &&
-				(member.GetContributionCount() > 0 || (wasRequested[spec.GetNumber()] && !r.config.Keyring.HasKeyChanged(spec)))
+				(member.GetContributionCount() > 0 || isEventEvidence)
 			if record.GetIsVetoed() {
 				decisions.addDeparture(spec, reasonVetoed)
 			} else if includesApprovals && wasAllowed && state.DecideMix(r.studio, spec).RequiresApproval {
@@ -105,6 +112,22 @@ func (r *Runner) importOwnerDecisions(includesApprovals bool) error {
 			}
 		}
 	})
+}
+
+// listRequestersWithSeveralKeys returns the set of the requesters whose stored mixes are sealed to different keys.
+func (r *Runner) listRequestersWithSeveralKeys() (map[string]bool, error) {
+	keys, hasSeveralKeys := map[string]string{}, map[string]bool{}
+	err := r.store.VisitMixes(func(record *storepb.MixRecord) error {
+		if spec := record.GetMix().GetSpec(); spec.IsSealed() {
+			requester, key := spec.GetRequester(), string(spec.GetRequest().GetHeadKey())
+			if keys[requester] != "" && keys[requester] != key {
+				hasSeveralKeys[requester] = true
+			}
+			keys[requester] = key
+		}
+		return nil
+	})
+	return hasSeveralKeys, err
 }
 
 // updateOwnerDecisions applies update to a copy of the decisions, and stores the result durably. The caller holds the mutex.

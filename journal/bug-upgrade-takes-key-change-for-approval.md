@@ -1,0 +1,12 @@
+# The upgrade took the event of a changed key for an approval
+
+review-fourth/04
+
+- **Found by** an independent tester (a model).
+- **Symptom.** A mix that the owner had never approved received the style after the upgrade from 178d49d.
+- **Cause.** 178d49d raises `approval_requested` for a changed key too, and the approval of another mix pins that key. The import then saw an event
+and no wait.
+- **Fix.** The event is no evidence if the stored mixes of the requester are sealed to different keys.
+- **Test.** `TestUpgradeDoesNotTakeAChangedKeyForAnApproval`.
+- **Cost.** An approved mix of such a requester that has no contribution yet is asked for again. The check needs the record of a mix with the earlier
+key in the store.
