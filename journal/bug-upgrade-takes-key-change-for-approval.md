@@ -10,3 +10,4 @@ and no wait.
 - **Test.** `TestUpgradeDoesNotTakeAChangedKeyForAnApproval`.
 - **Cost.** An approved mix of such a requester that has no contribution yet is asked for again. The check needs the record of a mix with the earlier
 key in the store.
+- **Script.** The original expects the approved mix to continue by itself, and now fails its setup. A copy approves that mix again.
