@@ -208,6 +208,9 @@ func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
 	} else if err != nil {
 		return err
 	}
+	// A later restore must continue above the recovered cluster's mix numbers, even if its disks are lost. The cluster has
+	// recovered, so a failure is no error: the next command stores the roster too.
+	_, _ = c.refreshRoster(ctx)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 func TestOnlyARecoveryThatMayHaveLostWritesEndsTheHistory(t *testing.T) {
@@ -49,4 +51,21 @@ func TestRecoveryChangesNoStateBelowLevel3(t *testing.T) {
 	f.tick = &statepb.Tick{Term: 6<<20 + 1<<19}
 	f.applyTick(time.Second)
 	require.False(t, f.getStatus(mix).State.IsFinal())
+}
+
+func TestKnownBugSecondRecoveryFromAnOlderSurvivorReusesMixNumbers(t *testing.T) {
+	var numbers []uint64
+	for _, epoch := range []uint64{6, 7} {
+		f := newFixture(t, 2, 1)
+		f.requireApplied(newRaiseLevel(3))
+		f.tick = &statepb.Tick{Term: epoch<<20 + 1<<19}
+		f.applyTick(time.Second)
+		numbers = append(numbers, f.createMix("a", "b"))
+	}
+	require.Greater(t, numbers[0], uint64(5_000_000))
+	var violation error
+	if numbers[0] == numbers[1] {
+		violation = fmt.Errorf("both recoveries assigned the number %d", numbers[0])
+	}
+	knownbug.ExpectFailure(t, "review-fifth/01", violation)
 }

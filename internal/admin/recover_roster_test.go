@@ -1,0 +1,40 @@
+package admin_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/admin"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+func TestHomeKeepsTheMixNumbersOfARecoveryThatWarned(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	var leader string
+	coordinatortest.WaitUntil(t, "a leader has the entry of feature level 3", func() bool {
+		leader = ""
+		overview, _ := cluster.Admin.GetOverview(ctx)
+		for _, node := range cluster.Nodes {
+			if status, _ := cluster.Admin.GetNodeStatus(ctx, node.Name); status.GetRole() == "leader" {
+				leader = node.Name
+			}
+		}
+		return overview.GetFeatureLevel() >= 3 && leader != ""
+	})
+	for _, node := range cluster.Nodes {
+		cluster.StopNode(node.Name)
+	}
+	cluster.StartNode(leader)
+	plan := waitForPlan(t, cluster, 1)
+	require.NotEmpty(t, plan.Risks)
+	require.NoError(t, cluster.Admin.RecoverCluster(ctx, plan))
+	home := cluster.GetHome(admin.AdminHomeName)
+	roster, err := backup.ReadRoster(filepath.Join(pki.GetIdentityDirectory(home), "latest.roster"), home)
+	require.NoError(t, err)
+	require.Greater(t, roster.GetLastMixNumber(), uint64(5_000_000))
+}
