@@ -11,3 +11,6 @@ and no wait.
 - **Cost.** An approved mix of such a requester that has no contribution yet is asked for again. The check needs the record of a mix with the earlier
 key in the store.
 - **Script.** The original expects the approved mix to continue by itself, and now fails its setup. A copy approves that mix again.
+
+The finder's script also requires an approved mix to complete without another approval, so a copy that approves it again was run. An
+independent tester (a model) found that copy as strict about the unapproved mix. The repeated approval is the fix's cost.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"image"
 	"image/color"
+	"image/draw"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -119,4 +120,18 @@ func TestPaintingsWithoutOutlineAreNotTakenAsPhotos(t *testing.T) {
 		violation = errors.New("paintings without an outline are taken as the photos of white garments with dark piping")
 	}
 	knownbug.ExpectFailure(t, "review-fourth/07", violation)
+}
+
+func TestSketchesWithFoldsAndAnOpenOutlineAreAccepted(t *testing.T) {
+	photo := drawGarment(255, nil, func(int, int) color.Color { return color.RGBA{40, 70, 140, 255} })
+	sketch := drawGarment(255, color.Black, createPattern(8, 0, 1)).(*image.RGBA)
+	draw.Draw(sketch, image.Rect(0, 100, 96, 128), image.White, image.Point{}, draw.Src)
+	draw.Draw(sketch, image.Rect(0, 0, 96, 28), image.White, image.Point{}, draw.Src)
+	var violation error
+	result := classifySides(t, [sideCount]string{"trainA", "trainB"}, photo, sketch)
+	require.NotEqual(t, "swapped", result)
+	if result == "refused" {
+		violation = errors.New("ink sketches with folds and no hem line are refused beside colored photos")
+	}
+	knownbug.ExpectFailure(t, "review-sixth/02", violation)
 }
