@@ -64,7 +64,7 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 	case !isKnown && isHeldPath:
 		a.next.Styles[id], isHeld = previous.Styles[editedID], true
 		addValues(a.next.HoldingStyles, id, previous.HoldingStyles[editedID]...)
-	case !isKnown && isFrozen && name != frozen.Style && !a.isLineRestored(frozen, name) && a.isUnsafeMove(frozen.Style, name):
+	case !isKnown && isFrozen && name != frozen.Style && a.isUnsafeMove(frozen.Style, name):
 		a.next.Styles[id], isHeld = []string{frozen.Style + earlierStyleSuffix}, true
 	case !isKnown && a.scanned[name].nestedUnmatchedStyle != "":
 		a.next.FrozenPairs[id] = frozenPair{name, a.scanned[name].nestedUnmatchedStyle}
@@ -94,11 +94,6 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 	} else {
 		a.found.addPair(name, id)
 	}
-}
-
-// isLineRestored reports whether a frozen pair can be in the style name because that style's unmatched line matches again.
-func (a *assignment) isLineRestored(frozen frozenPair, name string) bool {
-	return name == frozen.UnmatchedStyle && !a.scanned[name].hasUnmatchedLine && !a.scanned[frozen.Style].hasUnmatchedLine
 }
 
 // isUnsafeMove reports whether a pair of the style originName needs a release to enter the style name.

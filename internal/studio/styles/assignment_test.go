@@ -86,3 +86,27 @@ func TestCorrectedLineRegainsOnlyThePairsThatHaveNotMovedAgain(t *testing.T) {
 		f.requireSeeds("work", "spring", "summer")
 	})
 }
+
+func TestFrozenPairsAreHeldIfTheirDirectoryIsReplacedBetweenScans(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "work/main", "public")
+		f.writeDirectory(".", "work/client/released", "released")
+		f.writeDirectory(".", "work/client/current", "secret")
+		f.writeDefinition("client.txt", "work/client")
+		f.writeDefinition("work.txt", "work", "work/client/released")
+		f.shareStyles("work")
+		f.restartLibrary()
+		f.removeFiles("photos/work/client/released")
+		f.removeFiles("sketches/work/client/released")
+		f.writeDirectory(".", "work/client/later", "later")
+		f.requireSeeds("client", "secret")
+		f.stopLibrary()
+		f.renamePair("work/client", "work/client-2026")
+		f.writeDirectory(".", "work/client/next", "next")
+		f.writeDirectory(".", "work/client/released", "released")
+		f.restartLibrary()
+		f.requireSeeds("work", "public", "released")
+		require.NoError(t, f.ReleasePairs(t.Context(), []string{"photos/work/client-2026/later"}))
+		f.requireSeeds("work", "later", "public", "released")
+	})
+}
