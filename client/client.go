@@ -39,6 +39,8 @@ var errKeyRejected = fmt.Errorf("%w", ErrNotAuthorized)
 type Client struct {
 	// largeUploadCount is the number of unfinished uploads with a resumable body.
 	largeUploadCount atomic.Int64
+	// isLastUploadCancelled is set if the last such upload to return was cancelled. Its caller may repeat it in a later session.
+	isLastUploadCancelled atomic.Bool
 
 	config     Config
 	ctx        context.Context

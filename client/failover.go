@@ -225,7 +225,7 @@ func (s *supervisor) getReturnAddress(failed *connection) string {
 	switch {
 	case failed.hasPartialTransfer.Load():
 		return failed.address
-	case s.remainingReturnCount > 0 && s.client.largeUploadCount.Load() > 0:
+	case s.remainingReturnCount > 0 && (s.client.largeUploadCount.Load() > 0 || s.client.isLastUploadCancelled.Load()):
 		return s.transferAddress
 	}
 	return ""

@@ -57,6 +57,7 @@ func (c *Client) uploadPayload(
 		}
 		return upload.runAttempt(attemptCtx, conn)
 	})
+	c.isLastUploadCancelled.Store(err != nil && ctx.Err() != nil)
 	if refusal := apiv1.FindRefusal(err); err == nil || refusal != nil {
 		c.config.Observer.ObserveUploadResult(header, digest, refusal)
 	}

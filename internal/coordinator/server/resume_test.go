@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -97,6 +98,36 @@ func TestUploadResumesOnItsNodeAfterASecondFaultBeforeTheBodyIsRequested(t *test
 			})
 		})
 	}
+}
+
+// The agent cancels its uploads at a disconnect, and repeats them once it has compared its consent in a later session.
+func TestCancelledUploadResumesOnItsNodeAfterASecondFault(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		_, mix := startMix(t, 3, 2, resumedDeltaBytes)
+		studio := mix.cohort[0]
+		ctx, cancel := context.WithCancel(mix.cluster.ctx)
+		defer cancel()
+		var writtenBytes atomic.Int64
+		var hasFaulted atomic.Bool
+		studio.link.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
+			if isWrite && writtenBytes.Add(int64(sizeBytes)) > faultOffsetBytes && !hasFaulted.Swap(true) {
+				conn.isSilent.Store(true)
+				time.AfterFunc(100*time.Millisecond, func() {
+					cancel()
+					studio.link.cutConnections()
+				})
+			}
+		}))
+		header, payload := mix.newDelta(1, 0)
+		sentBefore := studio.getSentBytes()
+		require.ErrorIs(t, studio.UploadDelta(ctx, header, payload), context.Canceled)
+		// The client reconnects within each simulated second.
+		time.Sleep(time.Second)
+		studio.link.cutConnections()
+		time.Sleep(time.Second)
+		require.NoError(t, studio.UploadDelta(mix.cluster.ctx, header, payload))
+		require.Less(t, studio.getSentBytes()-sentBefore, apiv1.MaxBudgetBytes)
+	})
 }
 
 func TestUploadStaysUnderTheBudgetWhenItsNodeIsLost(t *testing.T) {
