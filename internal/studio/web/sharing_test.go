@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -22,6 +23,20 @@ func holdResponse(page *browsertest.Page, method string) {
 			const response = await originalFetch(url, options);
 			return new Promise((resolve, reject) =>
 				Object.assign(globalThis, { releaseResponse: () => resolve(response), dropResponse: () => reject(new TypeError()) }));
+		};
+	})(fetch)`, method))
+}
+
+// holdRequest keeps the next call of method that is no dry run from the agent until the test calls releaseRequest() in the page.
+func holdRequest(page *browsertest.Page, method string) {
+	browsertest.Evaluate[any](page, fmt.Sprintf(`((originalFetch) => {
+		globalThis.releaseRequest = undefined;
+		globalThis.fetch = async (url, options) => {
+			if (url.endsWith("/%s") && !options.body.includes("isDryRun")) {
+				globalThis.fetch = originalFetch;
+				await new Promise((resolve) => (globalThis.releaseRequest = resolve));
+			}
+			return originalFetch(url, options);
 		};
 	})(fetch)`, method))
 }
@@ -80,7 +95,9 @@ func TestSharingFormSavesAllOrNothing(t *testing.T) {
 	t.Parallel()
 	page, paris := openSharing(t)
 	page.Click("label", "No other studio")
-	browsertest.Evaluate[any](page, `document.querySelector("[name=description]").value = "ink\twash"`)
+	// The Tab key would move the focus. Without the event, the page does not count the value as an edit.
+	browsertest.Evaluate[any](page, `Object.assign(document.querySelector("[name=description]"), { value: "ink\twash" })
+		.dispatchEvent(new Event("input", { bubbles: true }))`)
 	page.Click("button", "Save")
 	page.WaitForText("[role=alert]", "must be one line")
 	require.True(t, paris.getStatus().GetSharing().GetIsSharedWithAll())
@@ -101,11 +118,17 @@ func TestDescriptionThatIsClearedAfterALostReplyIsSaved(t *testing.T) {
 	page, paris := openSharing(t)
 	page.TypeInto("[name=description]", "for one client")
 	holdResponse(page, "SetSharing")
+	holdRequest(page, "SetSharing")
 	page.Click("button", "Save")
+	page.WaitUntil("releaseRequest")
+	// The changed policy shows that the page has loaded a status during the save, still without the description.
+	studiotest.CallMethod(t, paris.UpdatePolicy, &apiv1.StudioPolicy{ForbidsUnsharedRequests: new(true)})
+	page.WaitForText("label:has(:checked)", "Forbid such mixes")
+	browsertest.Evaluate[any](page, "releaseRequest()")
 	finishResponse(page, "dropResponse")
 	page.WaitForText("[role=alert]", "may or may not have been saved")
 	require.Equal(t, "for one client", paris.getStatus().GetStyles()[0].GetDescription())
-	browsertest.Evaluate[any](page, `document.querySelector("[name=description]").value = ""`)
+	page.TypeInto("[name=description]", kb.Backspace)
 	page.Click("button", "Save")
 	page.WaitForText("#toast", "Saved")
 	require.Empty(t, paris.getStatus().GetStyles()[0].GetDescription())

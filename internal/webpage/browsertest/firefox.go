@@ -29,7 +29,7 @@ user_pref("browser.download.dir", %s);
 // webDriverKeys translates package kb's special keys.
 var webDriverKeys = map[string]string{
 	kb.Tab: "\ue004", kb.Enter: "\ue006", kb.Escape: "\ue00c", kb.PageUp: "\ue00e", kb.End: "\ue010", kb.Home: "\ue011",
-	kb.ArrowLeft: "\ue012",
+	kb.ArrowLeft: "\ue012", kb.Backspace: "\ue003",
 }
 
 type object = map[string]any

@@ -58,6 +58,8 @@ export function createSharingView(session, signal) {
   // The LocalStyle that the form was filled from. Saving is refused once its tag is outdated.
   let base;
   let isEdited = false;
+  // After a lost reply, the agent's description can differ from that of base, so equality with base proves nothing.
+  let isDescriptionEdited = false;
   // The Sharing of the latest save, until a status shows it. That status is no change by someone else.
   let sentSharing;
   let requestedStatusCount = 0;
@@ -89,7 +91,10 @@ export function createSharingView(session, signal) {
     if (sentSharing && style.name === base.name && encodeSharing(style.sharing) === encodeSharing(sentSharing)) {
       [base, sentSharing] = [style, undefined];
     }
-    if (!isEdited || style.name !== base.name) fillForm(view, (base = style));
+    if (!isEdited || style.name !== base.name) {
+      fillForm(view, (base = style));
+      isDescriptionEdited = false;
+    }
     view.form.inert = view.policy.inert = false;
     view.styles.hidden = styles.length < 2;
     updateStyleButtons(styles);
@@ -152,7 +157,7 @@ export function createSharingView(session, signal) {
     const request = { style: base.name, sharing: readForm(view) };
     await runWithDisabledForm(async () => {
       if (sentSharing) await loadStatus();
-      if (view.description.value !== (base.description ?? "")) request.description = view.description.value;
+      if (isDescriptionEdited) request.description = view.description.value;
       request.baseTag = base.sharingTag;
       const { endedMixes } = await setSharing({ ...request, isDryRun: true });
       if (endedMixes) askToEndMixes(endedMixes, () => runWithDisabledForm(() => commitChange(request)));
@@ -161,8 +166,9 @@ export function createSharingView(session, signal) {
   }
 
   view.form.inert = view.policy.inert = true;
-  view.form.addEventListener("input", () => {
+  view.form.addEventListener("input", ({ target }) => {
     isEdited = true;
+    isDescriptionEdited ||= target === view.description;
     showToast(""); // An earlier "Saved" does not cover this edit.
   });
   handleSubmit(view.form, view.save, view.error, saveForm);
