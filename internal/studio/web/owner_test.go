@@ -229,7 +229,7 @@ func TestPageFindsOneOfTenThousandMixesAndStoresNoTokenThatOutlivesTheAgent(t *t
 	page.TypeInto("aside input", "LÓOK 999")
 	page.WaitForCount(".mix-row", "", 19)
 	page.TypeInto("aside input", "#123")
-	page.WaitForCount(".mix-row", "", 1)
+	page.WaitForText("aside li:only-child", "Look 123") // "#1" and "#12" also find one mix.
 	page.Click("aside li:last-child a", "")
 	page.WaitForText("h1", "Look 123")
 

@@ -139,7 +139,8 @@ func (p *Page) Click(selector, text string) {
 			element.scrollIntoView({ block: "center", inline: "center" });
 			const box = element.getBoundingClientRect();
 			globalThis.plannedClick = { element, point: [box.x + box.width / 2, box.y + box.height / 2].map(Math.round), hasMissed: true };
-			return !element.disabled && !element.ariaBusy && element.contains(document.elementFromPoint(...plannedClick.point));
+			return !(element.control ?? element).matches(":disabled") && !element.ariaBusy &&
+				element.contains(document.elementFromPoint(...plannedClick.point));
 		})(%s[0])`, formatQuery(selector, text)))
 		point := Evaluate[[2]int](p, `addEventListener("click", (event) => {
 			plannedClick.hasMissed &&= !plannedClick.element.contains(event.target);
