@@ -1,0 +1,20 @@
+package consent
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func TestStoredChoicesVersion2WidenOnlyTheChosenStyle(t *testing.T) {
+	held, remote := &apiv1.Sharing{IsSharedWithAll: true}, &apiv1.Sharing{RequiresApproval: true}
+	ReplaceStyle(held, "anna", &apiv1.Sharing{IsSharedWithAll: true})
+	stored, err := readChoices("../../compatibility/upgrade/testdata/identity/f385925", held)
+	require.NoError(t, err)
+	merged := stored.mergeSharing(held, remote)
+	require.True(t, merged.GetIsSharedWithAll())
+	require.True(t, merged.GetRequiresApproval())
+	require.True(t, IsPrivate(merged, "anna"))
+}

@@ -1,0 +1,30 @@
+package styles
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/dataset"
+)
+
+func TestStoredMembershipVersion1StillHoldsItsPair(t *testing.T) {
+	const home = "../../compatibility/upgrade/testdata/identity/f385925"
+	stored, err := readMembership(home)
+	require.NoError(t, err)
+	listing, err := dataset.Scan(t.Context(), filepath.Join(home, "pairs"))
+	require.NoError(t, err)
+	pairsByStyle, _, err := listing.IdentifyPairs(t.Context(), nil)
+	require.NoError(t, err)
+	scanned := map[string]scannedStyle{}
+	for name, pairs := range pairsByStyle {
+		scanned[name] = scannedStyle{pairs: pairs}
+	}
+	next := stored.assignPairs(scanned, &apiv1.Sharing{IsSharedWithAll: true})
+	require.True(t, next.isEqual(stored), "the files have other content IDs than the stored ones")
+	problems := next.describeHolds(dataset.DefaultStyle, pairsByStyle[dataset.DefaultStyle])
+	require.Len(t, problems, 1)
+	require.Equal(t, "photos/moved.png", problems[0].Path)
+}
