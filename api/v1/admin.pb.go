@@ -35,7 +35,7 @@ const (
 	AuditAction_AUDIT_ACTION_REGISTER_MODEL     AuditAction = 7
 	AuditAction_AUDIT_ACTION_RESTORE            AuditAction = 8
 	AuditAction_AUDIT_ACTION_REVOKE_CERTIFICATE AuditAction = 20
-	// The replaced cluster recorded an event of this number after the restored backup. Only the number is known.
+	// A restore or a recovery has lost the event of this number. Only the number is known.
 	AuditAction_AUDIT_ACTION_LOST AuditAction = 21
 )
 
@@ -1877,7 +1877,12 @@ func (x *ReplicaMember) GetDegradation() string {
 type AcceptRecoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A RecoveryPlan of the peer protocol, in JSON.
-	Plan          []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan []byte `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	// The highest numbers in the rosters of the administrator's home. If the plan may lose writes, the cluster continues above them.
+	LastMixNumber   uint64 `protobuf:"varint,2,opt,name=last_mix_number,json=lastMixNumber,proto3" json:"last_mix_number,omitempty"`
+	AuditEventCount uint64 `protobuf:"varint,3,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
+	// The earlier recoveries of that home that may have lost writes, and that the survivors predate.
+	RollbackCount uint32 `protobuf:"varint,4,opt,name=rollback_count,json=rollbackCount,proto3" json:"rollback_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,6 +1922,27 @@ func (x *AcceptRecoveryRequest) GetPlan() []byte {
 		return x.Plan
 	}
 	return nil
+}
+
+func (x *AcceptRecoveryRequest) GetLastMixNumber() uint64 {
+	if x != nil {
+		return x.LastMixNumber
+	}
+	return 0
+}
+
+func (x *AcceptRecoveryRequest) GetAuditEventCount() uint64 {
+	if x != nil {
+		return x.AuditEventCount
+	}
+	return 0
+}
+
+func (x *AcceptRecoveryRequest) GetRollbackCount() uint32 {
+	if x != nil {
+		return x.RollbackCount
+	}
+	return 0
 }
 
 type StartRecoveryRequest struct {
@@ -2468,9 +2494,12 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x12 \n" +
-	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"+\n" +
+	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\xa6\x01\n" +
 	"\x15AcceptRecoveryRequest\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\fR\x04plan\"*\n" +
+	"\x04plan\x18\x01 \x01(\fR\x04plan\x12&\n" +
+	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
+	"\x11audit_event_count\x18\x03 \x01(\x04R\x0fauditEventCount\x12%\n" +
+	"\x0erollback_count\x18\x04 \x01(\rR\rrollbackCount\"*\n" +
 	"\x14StartRecoveryRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x12\n" +
 	"\x10RecoveryResponse\"\xa2\x01\n" +

@@ -33,6 +33,10 @@ func (c *Client) VisitAuditEvents(
 		requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 		page, err := callAdmin(requestCtx, c, apiv1connect.AdminServiceClient.ListAuditEvents,
 			&apiv1.ListAuditEventsRequest{AfterNumber: afterNumber})
+		if len(page.GetEvents()) > 0 {
+			// A later restore or recovery continues above the numbers in the home's roster. A failure does not affect the export.
+			_, _ = c.refreshRoster(requestCtx)
+		}
 		cancel()
 		if err != nil || len(page.GetEvents()) == 0 {
 			return err

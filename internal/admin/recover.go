@@ -18,6 +18,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/clock"
+	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -216,16 +217,36 @@ func (c *Client) RecoverCluster(ctx context.Context, plan *RecoveryPlan) error {
 
 // distributePlan returns once every survivor with data has accepted the plan, and at least half of the acceptance remains.
 func (c *Client) distributePlan(ctx context.Context, plan *RecoveryPlan) error {
-	encoded, err := json.Marshal(plan.RecoveryPlan)
+	request, err := c.buildAcceptance(plan)
 	for isRecent := false; err == nil && !isRecent; {
 		startTime := time.Now()
 		err = c.callNodes(ctx, plan.nodes, func(ctx context.Context, service apiv1connect.AdminServiceClient) error {
-			_, err := service.AcceptRecovery(ctx, connect.NewRequest(&apiv1.AcceptRecoveryRequest{Plan: encoded}))
+			_, err := service.AcceptRecovery(ctx, connect.NewRequest(request))
 			return err
 		})
 		isRecent = time.Since(startTime) < protocol.AcceptanceDuration/2
 	}
 	return err
+}
+
+// buildAcceptance adds to the plan what the home knows of the numbers that were assigned beyond the survivors' logs.
+func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryRequest, error) {
+	encoded, err := json.Marshal(plan.RecoveryPlan)
+	records, readErr := c.readRecoveries()
+	request := &apiv1.AcceptRecoveryRequest{Plan: encoded}
+	for _, record := range records {
+		if record.ClusterID == plan.Source.ClusterID && record.Term != plan.Term &&
+			protocol.IsRollbackBetween(plan.Source.Last.Term, record.Term) {
+			request.RollbackCount++
+		}
+	}
+	// An unreadable roster must not prevent a recovery, and RollbackCount covers the mix numbers without it.
+	rosters, _ := backup.ReadRosters(pki.GetIdentityDirectory(c.home), c.home)
+	for _, roster := range rosters {
+		request.LastMixNumber = max(request.LastMixNumber, roster.GetLastMixNumber())
+		request.AuditEventCount = max(request.AuditEventCount, roster.GetAuditEventCount())
+	}
+	return request, errors.Join(err, readErr)
 }
 
 func (c *Client) recordRecovery(plan *RecoveryPlan) error {

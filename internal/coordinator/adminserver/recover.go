@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 // AcceptRecovery implements AdminService.
@@ -17,10 +19,24 @@ func (s *Server) AcceptRecovery(
 ) (*connect.Response[apiv1.RecoveryResponse], error) {
 	var plan replica.RecoveryPlan
 	err := json.Unmarshal(request.Msg.GetPlan(), &plan)
+	if err == nil && plan.Replacement != nil {
+		plan.Replacement.Command, err = s.encodeRollbackTick(plan, request.Msg)
+	}
 	if err == nil {
 		err = s.config.Node.AcceptRecovery(ctx, plan)
 	}
 	return buildResponse(&apiv1.RecoveryResponse{}, refuseInvalid(err))
+}
+
+// encodeRollbackTick returns the command that ends the history which plan may lose, or nil if it loses nothing.
+func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.AcceptRecoveryRequest) ([]byte, error) {
+	if len(plan.Risks) == 0 {
+		return nil, nil
+	}
+	tick := &statepb.Tick{Term: plan.Term, UnixMs: s.config.Proposer.GetClusterTime().UnixMilli(), LostHistory: &statepb.LostHistory{
+		LastMixNumber: request.GetLastMixNumber(), AuditEventCount: request.GetAuditEventCount(), RollbackCount: request.GetRollbackCount(),
+	}}
+	return proto.Marshal(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}})
 }
 
 // StartRecovery implements AdminService.

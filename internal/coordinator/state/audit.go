@@ -23,7 +23,7 @@ func (m *Machine) ListAuditEvents(store kv.Reader, afterNumber uint64, limit int
 		if err != nil {
 			return nil, err
 		}
-		if event == nil { // A restore has continued above the numbers that the replaced cluster used.
+		if event == nil { // A restore or a recovery has continued above the numbers of a lost history.
 			event = &apiv1.AuditEvent{Number: number + 1, Action: apiv1.AuditAction_AUDIT_ACTION_LOST}
 		}
 		events = append(events, event)

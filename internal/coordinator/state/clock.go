@@ -29,7 +29,7 @@ const (
 )
 
 func (t *transaction) applyTick(tick *statepb.Tick) {
-	if !t.advanceClock(tick) {
+	if tick.LostHistory != nil && !t.HasLevel3() || !t.advanceClock(tick) {
 		return
 	}
 	for _, member := range t.studios {

@@ -10,7 +10,7 @@ import (
 
 // handleRollback separates this history from the one that a recovery may have lost, if tick is the first since that recovery.
 // Like a restore, it begins a cluster whose rosters are not ordered with the lost ones by their counters. It is not counted as
-// a restore, so the mix numbers continue in the next range of the same selection.
+// a restore, so the mix numbers continue in a later range of the same selection.
 func (t *transaction) handleRollback(tick *statepb.Tick) {
 	if !t.HasLevel3() || !protocol.IsRollbackBetween(t.globals.LastTick.GetTerm(), tick.Term) {
 		return
@@ -21,7 +21,10 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	t.recordError(err)
 	t.writeRecord(newKey(lastRestorePrefix),
 		&statepb.StartEpoch{RestoreCount: roster.RestoreCount, UnixMs: max(tick.UnixMs, roster.RestoreUnixMs+1), Roster: ancestry})
-	t.globals.LastMixNumber = ComputeRestoredMixNumber(roster, roster.LastMixNumber, roster.RestoreCount, tick.UnixMs)
+	lost := tick.GetLostHistory()
+	usedNumber := max(roster.LastMixNumber, lost.GetLastMixNumber()) + uint64(lost.GetRollbackCount())*mixRangeStride*mixRangeSize
+	t.globals.LastMixNumber = ComputeRestoredMixNumber(roster, usedNumber, roster.RestoreCount, tick.UnixMs)
+	t.globals.AuditEventCount = max(t.globals.AuditEventCount, lost.GetAuditEventCount())
 	t.globals.LastTick = tick
 	for _, live := range sortMixes(t.liveMixes) {
 		if !live.Status.State.IsFinal() {

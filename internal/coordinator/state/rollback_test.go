@@ -1,7 +1,6 @@
 package state_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 func TestOnlyARecoveryThatMayHaveLostWritesEndsTheHistory(t *testing.T) {
@@ -53,19 +51,47 @@ func TestRecoveryChangesNoStateBelowLevel3(t *testing.T) {
 	require.False(t, f.getStatus(mix).State.IsFinal())
 }
 
-func TestKnownBugSecondRecoveryFromAnOlderSurvivorReusesMixNumbers(t *testing.T) {
-	var numbers []uint64
-	for _, epoch := range []uint64{6, 7} {
-		f := newFixture(t, 2, 1)
-		f.requireApplied(newRaiseLevel(3))
-		f.tick = &statepb.Tick{Term: epoch<<20 + 1<<19}
-		f.applyTick(time.Second)
-		numbers = append(numbers, f.createMix("a", "b"))
+func TestRecoveryContinuesAboveTheNumbersOfTheLostHistory(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		lost               *statepb.LostHistory
+		minMixNumber       uint64
+		minAuditEventCount uint64
+	}{
+		"a roster holds them":             {&statepb.LostHistory{LastMixNumber: 5_010_005, AuditEventCount: 70}, 10_000_000, 70},
+		"two recoveries stored no roster": {&statepb.LostHistory{RollbackCount: 2}, 15_000_000, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2, 1)
+			f.requireApplied(newRaiseLevel(3))
+			unfinished := f.createMix("a", "b")
+			f.requireApplied(newRollbackTick(testCase.lost))
+			require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, f.getStatus(unfinished).State)
+			number := f.createMix("a", "b")
+			require.Greater(t, number, testCase.minMixNumber)
+			f.tick = &statepb.Tick{Term: 6<<20 + 1<<19 + 1}
+			f.applyTick(time.Second)
+			f.reloadMachine()
+			roster, err := f.machine.GetRoster(f.store)
+			require.NoError(t, err)
+			require.Equal(t, number, roster.LastMixNumber, "the leader's first tick must not repeat the rollback")
+			require.GreaterOrEqual(t, roster.AuditEventCount, testCase.minAuditEventCount)
+		})
 	}
-	require.Greater(t, numbers[0], uint64(5_000_000))
-	var violation error
-	if numbers[0] == numbers[1] {
-		violation = fmt.Errorf("both recoveries assigned the number %d", numbers[0])
-	}
-	knownbug.ExpectFailure(t, "review-fifth/01", violation)
+}
+
+// A node of an earlier release does not apply this tick.
+func TestTickOfARecoveryIsIgnoredBelowLevel3(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.requireApplied(newRaiseLevel(2))
+	tick := newRollbackTick(&statepb.LostHistory{AuditEventCount: 70})
+	_, changes, err := f.machine.Apply(f.store, []*statepb.Command{tick})
+	require.NoError(t, err)
+	require.Empty(t, changes.StateHashes)
+	roster, err := f.machine.GetRoster(f.store)
+	require.NoError(t, err)
+	require.NotEqual(t, tick.GetTick().UnixMs, roster.UnixMs)
+}
+
+func newRollbackTick(lost *statepb.LostHistory) *statepb.Command {
+	return &statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{Term: 6<<20 + 1<<19, UnixMs: 1 << 41, LostHistory: lost}}}
 }

@@ -66,6 +66,9 @@ type MemberChange struct {
 	RequestedAfter Position `json:",omitzero"`
 	// Members, if set, replaces the members of any membership.
 	Members []Member `json:",omitempty"`
+	// Command, if set with Members, is applied by the state machine at the same index, so before any command of a later term.
+	// It is not stored verbatim in the log, so the state machine must not pass it to kv.Batch.InsertFromCommand.
+	Command []byte `json:",omitempty"`
 }
 
 // FindByName returns the named member.
@@ -85,16 +88,23 @@ func (m Membership) findMember(isMatch func(Member) bool) (Member, bool) {
 	return Member{}, false
 }
 
-// ApplyEntry returns the membership after a committed configuration entry.
-func (m Membership) ApplyEntry(entry *raftpb.Entry) (Membership, error) {
+// DecodeMemberChange returns the change that a configuration entry carries.
+func DecodeMemberChange(entry *raftpb.Entry) (change MemberChange, err error) {
 	var carrier raftpb.ConfChange
-	var change MemberChange
-	err := proto.Unmarshal(entry.GetData(), &carrier)
-	if err == nil {
+	if err = proto.Unmarshal(entry.GetData(), &carrier); err == nil {
 		err = json.Unmarshal(carrier.GetContext(), &change)
 	}
 	if err != nil {
-		return m, fmt.Errorf("decode the member change at index %d: %w", entry.GetIndex(), err)
+		return change, fmt.Errorf("decode the member change at index %d: %w", entry.GetIndex(), err)
+	}
+	return change, nil
+}
+
+// ApplyEntry returns the membership after a committed configuration entry.
+func (m Membership) ApplyEntry(entry *raftpb.Entry) (Membership, error) {
+	change, err := DecodeMemberChange(entry)
+	if err != nil {
+		return m, err
 	}
 	next, isEffective := m.applyChange(change)
 	if !isEffective {

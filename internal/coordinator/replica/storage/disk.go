@@ -185,6 +185,10 @@ func (d *Disk) ApplyTask(task protocol.ApplyTask) (protocol.ApplyResult, error) 
 			}
 			d.checkpoint.Membership = membership
 			result.Memberships = append(result.Memberships, membership)
+			if change, _ := protocol.DecodeMemberChange(entry); len(change.Members) > 0 && len(change.Command) > 0 {
+				writes.addCommands(d.checkpoint.Applied, protocol.Batch{Commands: [][]byte{change.Command}})
+				commandCounts, result.Batches = append(commandCounts, 1), append(result.Batches, protocol.AppliedBatch{})
+			}
 		} else if len(entry.GetData()) > 0 {
 			batch, err := protocol.DecodeBatch(entry.GetData())
 			if err != nil {
