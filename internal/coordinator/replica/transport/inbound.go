@@ -21,7 +21,7 @@ import (
 )
 
 func (t *Transport) acceptConnections(ctx context.Context) {
-	slots := make(chan struct{}, min(maxInboundCount, descriptors.GetBudget().PeerCount))
+	slots := &inboundSlots{occupied: make(chan struct{}, min(maxInboundCount, descriptors.GetBudget().PeerCount))}
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		plain, err := t.config.Listener.Accept()
@@ -32,13 +32,14 @@ func (t *Transport) acceptConnections(ctx context.Context) {
 			time.Sleep(minRedialDelay)
 			continue
 		}
-		slots <- struct{}{}
+		endHandshake := slots.acquireSlot(plain)
 		t.goroutines.Go(func() {
-			defer func() { <-slots }()
+			defer slots.releaseSlot()
 			connection := newPeerConnection(ctx, plain, tls.Server, t.config.ServerTLS)
 			defer connection.closeConnection()
 			reader := bufio.NewReaderSize(connection, bufferBytes)
 			name, err := t.admitConnection(ctx, connection, reader)
+			endHandshake()
 			if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 				return // a TCP health check
 			} else if err != nil {
