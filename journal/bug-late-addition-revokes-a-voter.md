@@ -10,6 +10,4 @@ review-third/01 and its variant 01b, a regression of c21bc2f. Found by an indepe
   repetition is now refused by that lock, and it was rerun with the stalled command in a copy of the home.
 - **Test.** `TestStalledAdditionDoesNotRevokeTheNodeThatItsRepetitionHasAdded`.
 - **Cost.** A suspended command must be ended before it is repeated with the same home.
-- **Open** (add-from-two-homes, `TestKnownBugSimultaneousAdditionsFromTwoCopiesOfTheHomeRevokeTheFirst`). Two copies of the home share no
-  lock: if one checks the members between the other's revocation and admission of the same name, it still revokes the other's new home.
-  A fix needs a revocation that is conditional on the membership index.
+- Two copies of the home share no lock; see bug-addition-from-two-homes.md.

@@ -22,11 +22,16 @@ import (
 // A change of the nodes has up to four steps: remove the old member, revoke it, admit the new member, and create its home. The
 // administrator's profile records the second and the fourth before the step that makes each due, so that a repeated command
 // finishes an interrupted one. A home therefore exists only after a complete command, and no earlier key is ever reused.
+//
+// Copies of the home share no lock, so the name's entry in the revocation list selects one of their commands: the last to revoke
+// the name before its admission. That command confirms the admission by revoking the name again, which fails for the others, and
+// conflicts with every revocation that was signed before the admission. Only then does it create the home.
 
 // ErrNotRevoked reports a complete change of the members, after which the removed node's certificate is still valid.
 var ErrNotRevoked = errors.New("its certificate is still valid")
 
-var errAddedMeanwhile = errors.New("another command has added it in the meantime; see `sketchmix cluster status`")
+var errAddedMeanwhile = errors.New("another command has added it in the meantime, or is adding it; " +
+	"see `sketchmix cluster status`, and use `sketchmix cluster replace` if no command has created its home")
 
 // AddNode admits a new node and creates its home outputDirectory/NAME. An interrupted call can be repeated.
 func (c *Client) AddNode(ctx context.Context, node pki.Node, outputDirectory string) error {
@@ -71,18 +76,19 @@ func (c *Client) ReplaceNode(ctx context.Context, oldName string, node pki.Node,
 		}
 	}
 	var revocationErr error
+	var sequence uint64 // of this command's revocation of node.Name
 	if oldName != "" {
-		if revocationErr = c.removeAndRevoke(ctx, oldName); revocationErr != nil && !errors.Is(revocationErr, ErrNotRevoked) {
+		if sequence, revocationErr = c.removeAndRevoke(ctx, oldName); revocationErr != nil && !errors.Is(revocationErr, ErrNotRevoked) {
 			return revocationErr
 		}
 	}
 	if !isComplete {
 		if oldName != node.Name {
-			if err := c.revokeEarlierHomes(ctx, node.Name, isMember); err != nil {
+			if sequence, err = c.revokeEarlierHomes(ctx, node.Name, isMember); err != nil {
 				return err
 			}
 		}
-		if err := c.admitNode(ctx, node, profile, outputDirectory); err != nil {
+		if err := c.admitNode(ctx, node, sequence, profile, outputDirectory); err != nil {
 			return err
 		}
 	}
@@ -104,16 +110,17 @@ func (c *Client) lockAdmission(name string) (io.Closer, error) {
 
 // revokeEarlierHomes keeps an earlier home of this name from joining instead of the new one. Any administrator may have removed
 // such a node, and the cluster keeps no record of that.
-func (c *Client) revokeEarlierHomes(ctx context.Context, name string, isAdmitted bool) error {
+// It returns the sequence of the revocation, or 0 if the cluster cannot store one.
+func (c *Client) revokeEarlierHomes(ctx context.Context, name string, isAdmitted bool) (sequence uint64, err error) {
 	entry := pki.Revocation{Role: pki.RoleNode, Name: name}
 	if _, isPending := c.findPendingRevocation(name); isPending || isAdmitted {
-		if err := c.revokeFormerNode(ctx, entry); !errors.Is(err, ErrNotRevoked) {
-			return err
+		if sequence, err = c.revokeFormerNode(ctx, entry); !errors.Is(err, ErrNotRevoked) {
+			return sequence, err
 		}
-	} else if err := c.publishRevocation(ctx, entry); !isUpgradeRequired(err) {
-		return explainInterruption(err)
+	} else if sequence, err = c.publishRevocation(ctx, entry, 0); !isUpgradeRequired(err) {
+		return sequence, explainInterruption(err)
 	}
-	return nil
+	return 0, nil
 }
 
 func isUpgradeRequired(err error) bool {
@@ -155,12 +162,27 @@ func (c *Client) isPendingAdmission(ctx context.Context, node pki.Node) (bool, e
 	return findReplicaMember(status.GetReplica(), node.Name).GetRaftId() == 0, err
 }
 
-func (c *Client) admitNode(ctx context.Context, node pki.Node, profile pki.Profile, outputDirectory string) error {
+// admitMember admits node and confirms that, unless another command has revoked its name since sequence.
+func (c *Client) admitMember(ctx context.Context, node pki.Node, sequence uint64) error {
+	checkSequence := func() error {
+		_, err := c.refreshRoster(ctx)
+		return cmp.Or(err, checkNodeEntry(c.credentials.GetRevocationList(), node.Name, sequence))
+	}
+	request := &apiv1.AddNodeRequest{Name: node.Name, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress}
+	err := changeMembership(ctx, c, apiv1connect.AdminServiceClient.AddNode, request, &request.BaseMembershipIndex, checkSequence)
+	if err == nil && sequence != 0 {
+		_, err = c.publishRevocation(ctx, pki.Revocation{Role: pki.RoleNode, Name: node.Name}, sequence)
+	}
+	return err
+}
+
+func (c *Client) admitNode(ctx context.Context, node pki.Node, sequence uint64, profile pki.Profile, outputDirectory string) error {
 	if err := c.setPendingAdmission(node, true); err != nil {
 		return err
 	}
-	request := &apiv1.AddNodeRequest{Name: node.Name, ClientAddress: node.ClientAddress, PeerAddress: node.PeerAddress}
-	if err := changeMembership(ctx, c, apiv1connect.AdminServiceClient.AddNode, request, &request.BaseMembershipIndex); err != nil {
+	if err := c.admitMember(ctx, node, sequence); errors.Is(err, errAddedMeanwhile) {
+		return errors.Join(err, c.setPendingAdmission(node, false)) // A repetition would revoke the other command's home.
+	} else if err != nil {
 		return explainInterruption(err)
 	}
 	authority, err := pki.OpenAuthority(c.home) // Its generation follows the revocations above.
@@ -206,7 +228,8 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	if err = cmp.Or(err, c.checkRemovable(name, members)); err != nil {
 		return err
 	}
-	return c.removeAndRevoke(ctx, name)
+	_, err = c.removeAndRevoke(ctx, name)
+	return err
 }
 
 // checkRemovable accepts a member, and a node whose removal an earlier command has begun or finished.
@@ -220,42 +243,44 @@ func (c *Client) checkRemovable(name string, members []pki.Node) error {
 }
 
 // removeAndRevoke removes first, because a revoked voter stops, and the removal may be refused.
-func (c *Client) removeAndRevoke(ctx context.Context, name string) error {
+func (c *Client) removeAndRevoke(ctx context.Context, name string) (sequence uint64, err error) {
 	entry := pki.Revocation{Role: pki.RoleNode, Name: name}
 	_, wasPending := c.findPendingRevocation(name)
 	if !wasPending {
 		if err := c.setPendingRevocation(entry, true); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	request := &apiv1.RemoveNodeRequest{Name: name}
-	err := changeMembership(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, request, &request.BaseMembershipIndex)
+	err = changeMembership(ctx, c, apiv1connect.AdminServiceClient.RemoveNode, request, &request.BaseMembershipIndex, nil)
 	if apiv1.FindRefusal(err) != nil && !wasPending {
-		return errors.Join(err, c.setPendingRevocation(entry, false))
+		return 0, errors.Join(err, c.setPendingRevocation(entry, false))
 	} else if err != nil {
-		return explainInterruption(err)
+		return 0, explainInterruption(err)
 	}
 	return c.revokeFormerNode(ctx, entry)
 }
 
 // revokeFormerNode returns ErrNotRevoked if a repetition with this home or on this cluster would fail too.
-func (c *Client) revokeFormerNode(ctx context.Context, entry pki.Revocation) error {
-	err := c.setPendingRevocation(entry, true)
+func (c *Client) revokeFormerNode(ctx context.Context, entry pki.Revocation) (sequence uint64, err error) {
+	err = c.setPendingRevocation(entry, true)
 	if err == nil {
-		err = c.publishRevocation(ctx, entry)
+		sequence, err = c.publishRevocation(ctx, entry, 0)
 	}
 	advice := fmt.Sprintf("run `sketchmix cluster certificate revoke node %s --unlisted`", entry.Name)
 	switch {
 	case errors.Is(err, pki.ErrNoAuthorityKey):
-		return fmt.Errorf("node %q is removed, but %w: %s with the home that holds the authority's key", entry.Name, ErrNotRevoked, advice)
+		return 0, fmt.Errorf("node %q is removed, but %w: %s with the home that holds the authority's key",
+			entry.Name, ErrNotRevoked, advice)
 	case isUpgradeRequired(err):
-		return fmt.Errorf("node %q is removed, but %w: %s with this home once every node is upgraded", entry.Name, ErrNotRevoked, advice)
+		return 0, fmt.Errorf("node %q is removed, but %w: %s with this home once every node is upgraded",
+			entry.Name, ErrNotRevoked, advice)
 	case errors.Is(err, errAddedMeanwhile):
-		return err
+		return 0, err
 	case err != nil:
-		return fmt.Errorf("node %q may still have a valid certificate, so repeat the command: %w", entry.Name, err)
+		return 0, fmt.Errorf("node %q may still have a valid certificate, so repeat the command: %w", entry.Name, err)
 	}
-	return c.setPendingRevocation(entry, false)
+	return sequence, c.setPendingRevocation(entry, false)
 }
 
 func explainInterruption(err error) error {

@@ -15,7 +15,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -223,15 +222,35 @@ func TestStalledAdditionDoesNotRevokeTheNodeThatItsRepetitionHasAdded(t *testing
 	require.NoError(t, checkRevocation(t, cluster.GetHome("node-1"), readIdentity(t, cluster.GetHome("node-2"))))
 }
 
-func TestKnownBugSimultaneousAdditionsFromTwoCopiesOfTheHomeRevokeTheFirst(t *testing.T) {
-	t.Parallel()
-	var staller additionStaller
-	cluster := coordinatortest.StartConfiguredCluster(t, 1, coordinator.Config{WrapHandler: staller.wrapHandler})
-	node, home := cluster.ReserveNode("node-2"), cluster.GetHome(admin.AdminHomeName)
-	firstHome, secondHome := copyHome(t, home), copyHome(t, home)
-	finishFirst := staller.startAddition(t, firstHome, node, cluster.Directory, apiv1connect.AdminServiceAddNodeProcedure)
-	finishSecond := staller.startAddition(t, secondHome, node, t.TempDir(), apiv1connect.AdminServiceSetRevocationListProcedure)
-	require.NoError(t, finishFirst())
-	t.Log("the second addition returned:", finishSecond())
-	knownbug.ExpectFailure(t, "add-from-two-homes", checkRevocation(t, cluster.GetHome("node-1"), readIdentity(t, cluster.GetHome("node-2"))))
+func TestOnlyOneOfTwoCopiesOfTheHomeAddsANode(t *testing.T) {
+	const addition, revocation = apiv1connect.AdminServiceAddNodeProcedure, apiv1connect.AdminServiceSetRevocationListProcedure
+	// The commands start, stall at their procedures, and finish, each time in this order.
+	for name, testCase := range map[string]struct {
+		procedures  [2]string
+		winnerIndex int
+	}{
+		"a revocation follows the other's admission": {[2]string{addition, revocation}, 0},
+		"both have revoked the name":                 {[2]string{addition, addition}, 1},
+		"an admission follows the other's home":      {[2]string{revocation, addition}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var staller additionStaller
+			cluster := coordinatortest.StartConfiguredCluster(t, 1, coordinator.Config{WrapHandler: staller.wrapHandler})
+			node, ctx := cluster.ReserveNode("node-2"), coordinatortest.NewContext(t)
+			var homes, outputDirectories [2]string
+			var finishers [2]func() error
+			for i, procedure := range testCase.procedures {
+				homes[i], outputDirectories[i] = copyHome(t, cluster.GetHome(admin.AdminHomeName)), t.TempDir()
+				finishers[i] = staller.startAddition(t, homes[i], node, outputDirectories[i], procedure)
+			}
+			errs, loserIndex := [2]error{finishers[0](), finishers[1]()}, 1-testCase.winnerIndex
+			require.NoError(t, errs[testCase.winnerIndex])
+			require.ErrorContains(t, errs[loserIndex], "another command has added it")
+			require.NoDirExists(t, filepath.Join(outputDirectories[loserIndex], node.Name))
+			require.Error(t, openAdministrator(t, homes[loserIndex]).AddNode(ctx, node, t.TempDir()))
+			identity := readIdentity(t, filepath.Join(outputDirectories[testCase.winnerIndex], node.Name))
+			require.NoError(t, checkRevocation(t, cluster.GetHome("node-1"), identity))
+		})
+	}
 }

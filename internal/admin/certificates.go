@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,13 +110,13 @@ func (c *Client) RevokeCertificate(ctx context.Context, role pki.Role, name stri
 				return fmt.Errorf("node %q is a member: `sketchmix cluster replace` and `sketchmix cluster remove` also revoke it", name)
 			}
 		}
-		if err := c.publishRevocation(ctx, entry); err != nil {
+		if _, err := c.publishRevocation(ctx, entry, 0); err != nil {
 			return err
 		}
 		return c.setPendingRevocation(entry, false)
 	}
 	for {
-		err := c.publishRevocation(ctx, entry)
+		_, err := c.publishRevocation(ctx, entry, 0)
 		if err == nil || role != pki.RoleAdmin || name != c.credentials.GetIdentity().Name {
 			return err
 		}
@@ -129,32 +130,41 @@ func (c *Client) RevokeCertificate(ctx context.Context, role pki.Role, name stri
 	}
 }
 
-// publishRevocation extends the replicated list, and repeats that after a conflict with another administrator.
-func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation) error {
+// publishRevocation extends the replicated list, repeats that after a conflict with another administrator, and returns the
+// entry's sequence. baseSequence, unless 0, must still be that of the node's present entry.
+func (c *Client) publishRevocation(ctx context.Context, entry pki.Revocation, baseSequence uint64) (sequence uint64, err error) {
 	authority, err := pki.OpenAuthority(c.home)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for {
 		if _, err := c.refreshRoster(ctx); err != nil {
-			return err
+			return 0, err
 		}
-		// An admission that begins after this read raises the sequence first, and so causes a conflict.
+		// An admission that the member check misses raises the sequence before it creates a home, and so causes a conflict.
 		previous := c.credentials.GetRevocationList()
-		if err := c.checkRevocable(ctx, entry); err != nil {
-			return err
+		if err := cmp.Or(checkNodeEntry(previous, entry.Name, baseSequence), c.checkRevocable(ctx, entry)); err != nil {
+			return 0, err
 		}
 		list, err := authority.SignRevocation(previous, entry)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		request := &apiv1.SetRevocationListRequest{SignedList: list.Signed}
 		if _, err = callAdmin(ctx, c, apiv1connect.AdminServiceClient.SetRevocationList, request); err == nil {
-			return c.enforceRevocationList(ctx, list)
+			return list.Sequence, c.enforceRevocationList(ctx, list)
 		} else if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
-			return err
+			return 0, err
 		}
 	}
+}
+
+// checkNodeEntry fails if another command has revoked the named node since baseSequence, unless that is 0.
+func checkNodeEntry(list pki.RevocationList, name string, baseSequence uint64) error {
+	if index := findNodeEntry(list.Entries, name); baseSequence != 0 && index >= 0 && list.Entries[index].Sequence > baseSequence {
+		return fmt.Errorf("node %q gets no home from this command: %w", name, errAddedMeanwhile)
+	}
+	return nil
 }
 
 // checkRevocable refuses to revoke the present key of a member, unless this home has admitted it and no node has joined as it.

@@ -139,14 +139,17 @@ func (c *Client) refreshMembers(ctx context.Context) ([]pki.Node, error) {
 }
 
 // changeMembership sends request with the index of the current membership in its field baseIndex, and repeats both steps
-// after a conflict.
+// after a conflict. check, unless nil, runs between the two.
 func changeMembership[Request any](
 	ctx context.Context, c *Client,
 	method nodepool.UnaryMethod[apiv1connect.AdminServiceClient, Request, apiv1.MembershipResponse],
-	request *Request, baseIndex *uint64,
+	request *Request, baseIndex *uint64, check func() error,
 ) error {
 	for {
 		current, err := callAdmin(ctx, c, apiv1connect.AdminServiceClient.GetRevision, &apiv1.GetRevisionRequest{})
+		if err == nil && check != nil {
+			err = check()
+		}
 		if err != nil {
 			return err
 		}
