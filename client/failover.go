@@ -27,6 +27,10 @@ const (
 	// maxReturnCount is how many connections in a row may fail without progress before the client stops returning to the node
 	// that holds a partial upload.
 	maxReturnCount = 3
+	// A silent node with a partial upload gets 2.5 round trips plus returnProbeMargin for a new handshake, which takes 2. It gets
+	// that once per returnProbeInterval, so that a node that completes handshakes but stalls connections is left.
+	returnProbeMargin   = 50 * time.Millisecond
+	returnProbeInterval = 10 * time.Second
 )
 
 // supervisor keeps a connection open, from the client's first use until a permanent failure.
@@ -51,6 +55,9 @@ type supervisor struct {
 	// counts down from maxReturnCount since then.
 	transferAddress      string
 	remainingReturnCount int
+	// isReturnProbeDue is set from the silence of a connection with a partial upload until the next dial.
+	isReturnProbeDue bool
+	returnProbeTime  time.Time
 }
 
 // startSupervisor returns the running supervisor, and starts one if there is none.
@@ -97,7 +104,7 @@ func (s *supervisor) run() error {
 	for s.ctx.Err() == nil {
 		conn := replacement
 		if conn == nil {
-			conn = s.returnAfterOutage(s.ctx, s.dialAnyNode(s.ctx), returnAddress)
+			conn = s.dialReplacement(s.ctx, returnAddress)
 		}
 		if conn == nil {
 			if err := s.findPermanentFailure(); err != nil {
@@ -225,10 +232,39 @@ func (s *supervisor) getReturnAddress(failed *connection) string {
 	switch {
 	case failed.hasPartialTransfer.Load():
 		return failed.address
-	case s.remainingReturnCount > 0 && (s.client.largeUploadCount.Load() > 0 || s.client.isLastUploadCancelled.Load()):
+	case s.remainingReturnCount > 0 && s.client.hasUnfinishedUpload():
 		return s.transferAddress
 	}
 	return ""
+}
+
+func (c *Client) hasUnfinishedUpload() bool {
+	return c.largeUploadCount.Load() > 0 || c.isLastUploadCancelled.Load()
+}
+
+// dialReplacement is dialAnyNode with a preference for returnAddress, which may be empty. After a silence, another node's prompt
+// answer does not show whether that node has failed or an outage has just ended, so both are dialed at once.
+func (s *supervisor) dialReplacement(ctx context.Context, returnAddress string) *connection {
+	if !s.isReturnProbeDue {
+		return s.returnAfterOutage(ctx, s.dialAnyNode(ctx), returnAddress)
+	}
+	s.isReturnProbeDue, s.returnProbeTime = false, time.Now()
+	probeCtx, cancel := context.WithTimeout(ctx, returnProbeMargin+5*s.roundTripTime/2)
+	defer cancel()
+	probes := make(chan *connection, 1)
+	s.client.goroutines.Go(func() {
+		probed, _ := s.client.openConnection(probeCtx, returnAddress, 0)
+		probes <- probed
+	})
+	conn := s.dialAnyNode(ctx)
+	probed := <-probes
+	if probed == nil || probed.ctx.Err() != nil {
+		return s.returnAfterOutage(ctx, conn, returnAddress)
+	}
+	if conn != nil {
+		conn.fail(context.Canceled)
+	}
+	return probed
 }
 
 // returnAfterOutage replaces conn with a connection to address, which may hold the first part of an upload, if no other node

@@ -107,6 +107,8 @@ func (s *supervisor) watchSilence(conn *connection) (replacement *connection) {
 		if !isSilent {
 			return nil
 		}
+		s.isReturnProbeDue = conn.hasPartialTransfer.Load() && s.client.hasUnfinishedUpload() &&
+			time.Since(s.returnProbeTime) >= returnProbeInterval
 		if s.client.getSubscription() == nil {
 			if replacement = s.dialWhileSilent(conn, lastRead); replacement == nil && conn.lastRead.Load() != lastRead {
 				s.redialStartTime = time.Time{}
@@ -130,7 +132,7 @@ func (s *supervisor) dialWhileSilent(conn *connection, lastRead int64) *connecti
 		cancel()
 	})
 	s.redialStartTime = time.Now()
-	replacement := s.returnAfterOutage(ctx, s.dialAnyNode(ctx), s.getReturnAddress(conn))
+	replacement := s.dialReplacement(ctx, s.getReturnAddress(conn))
 	if replacement != nil && conn.lastRead.Load() != lastRead {
 		replacement.fail(context.Canceled)
 		return nil

@@ -27,7 +27,12 @@ The cost is one more handshake after an outage. If the old node is down too, the
 
 ## Still open
 
-- Only the node that received a part holds it. To resume elsewhere, each chunk would have to be replicated before the delta is validated,
-  which needs a new protocol between nodes. It was not attempted.
-- Bytes in flight at a fault are sent twice, and the largest delta leaves only 4,000 bytes for that and for framing.
+No protocol keeps the bytes on the wire under the limit with faults, while it also delivers the delta. Bytes that are in flight to a
+node that fails reach no survivor, so the studio must send them again or lose its round. The largest delta leaves 4,000 bytes for
+that. One chunk has 16,352, and the replacement connection's handshake takes more than 2,000. Faults can repeat without a bound, so a
+smaller delta only raises the number of faults that it takes.
+
+- Only the node that received a part holds it. Replicating each chunk before the delta is validated would reduce the excess to the bytes
+  in flight, and would not remove it. It needs a new protocol between nodes, and was not built.
+- Giving up the round instead keeps the limit, but a mix of two then waits for the round's deadline and sends the delta anyway.
 - Without faults, the largest rounds of two real agents at 1 Mbit/s took 394,568 bytes in 9 s. Heartbeats continue while a round waits, so no margin covers every duration: a round of 245 s took 403,751 bytes at 178d49d.

@@ -11,5 +11,5 @@ review-sixth/03, a regression from 069aa2f, which undid the fix of review-second
 - **Test.** `TestCancelledUploadResumesOnItsNodeAfterASecondFault` failed in 10 of 10 runs without the fix.
 - **Cost.** After a cancelled upload that is never repeated, the client may dial that node up to 3 more times for no gain.
 - **Failed attempt.** The test first reset the connection only after the cancelled call had returned. With the race detector, that call
-  often returned only at the silence timeout, and another node then answered promptly, which is the open case of K6. The test now cancels
+  often returned only at the silence timeout, and another node then answered promptly, which was then an open case of K6. The test now cancels
   and resets together. Why a cancelled call can wait that long on a silent connection was not examined.

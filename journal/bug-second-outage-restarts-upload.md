@@ -13,6 +13,4 @@ failed in 3 of 3 runs without the fix, and its silent case in 1 of 3, because th
 `hasPartialTransfer` still stays set after a transfer ends. It also exempts a connection that made progress from the backoff, and lets a
 paused upload return to its node. A stale value costs one more dial, and is not passed on unless an upload is unfinished.
 
-Still open, as part of K6: the tester once saw a stall of 1.6 s restart a body. If the connection is given up and another node answers promptly,
-the client cannot tell the outage from a silent node, and trying that node first would delay every failover during an upload.
-`TestUploadResumesAfterAnOutageThatEndsAtTheSilenceTimeout` is the expected failure.
+The tester also saw a stall of 1.6 s restart a body. See [bug-short-outage-restarts-upload.md](bug-short-outage-restarts-upload.md).

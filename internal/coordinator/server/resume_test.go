@@ -220,17 +220,59 @@ func TestPromise4DeltaOverTheBudgetIsNeverProposed(t *testing.T) {
 
 // An outage that ends as the client gives up its connection looks like a silent node, because another node answers promptly.
 func TestUploadResumesAfterAnOutageThatEndsAtTheSilenceTimeout(t *testing.T) {
-	runOnSimulatedClock(t, func(t *testing.T) {
-		_, mix := startMix(t, 3, 2, resumedDeltaBytes)
-		studio := mix.cohort[0]
-		var violation error
-		if sentBytes := measureUploadWithFault(t, mix, studio.Client, studio.link, func() {
-			studio.link.setPartition(true)
-			time.Sleep(time.Second)
-			studio.link.endPartition()
-		}); sentBytes >= apiv1.MaxBudgetBytes {
-			violation = fmt.Errorf("the round's upload took %d bytes, expected fewer than %d", sentBytes, apiv1.MaxBudgetBytes)
-		}
-		knownbug.ExpectFailure(t, "K6", violation)
-	})
+	for _, isSubscribed := range []bool{true, false} {
+		t.Run(fmt.Sprintf("subscribed %t", isSubscribed), func(t *testing.T) {
+			runOnSimulatedClock(t, func(t *testing.T) {
+				_, mix := startMix(t, 3, 2, resumedDeltaBytes)
+				uploader, link := mix.cohort[0].Client, mix.cohort[0].link
+				if !isSubscribed {
+					uploader, link = startWorkstation(mix, client.Config{})
+				}
+				sentBytes := measureUploadWithFault(t, mix, uploader, link, func() {
+					link.setPartition(true)
+					time.Sleep(time.Second)
+					link.endPartition()
+				})
+				require.Less(t, sentBytes, uint64(apiv1.MaxBudgetBytes))
+			})
+		})
+	}
+}
+
+func TestUploadLeavesASilentNode(t *testing.T) {
+	// A handshake has fewer than maxHandshakeBytes, and a chunk of the body has more.
+	const maxHandshakeBytes = 8000
+	// maxFailoverDuration covers the silence timeout of 1.5 s and the commits, but not the timeout of a dial.
+	const maxFailoverDuration = 2500 * time.Millisecond
+	for name, test := range map[string]struct {
+		completesHandshakes bool
+		stalledBodyCount    int64
+	}{
+		"that completes no handshake": {false, 1},
+		"that stalls every body":      {true, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnSimulatedClock(t, func(t *testing.T) {
+				cluster, mix := startMix(t, 3, 2, largeDeltaBytes)
+				silent, studio := cluster.findNode(false), mix.cohort[0]
+				studio.moveToNode(silent)
+				time.Sleep(3 * time.Second) // A connection of this age makes the client forget the dials that moveToNode refused.
+				var stalledBodyCount atomic.Int64
+				studio.link.onTransfer.Store(new(func(conn *faultyConn, isWrite bool, sizeBytes int) {
+					switch {
+					case !isWrite || conn.RemoteAddr().String() != silent.peer.ClientAddress:
+					case sizeBytes > maxHandshakeBytes && !conn.isSilent.Swap(true):
+						stalledBodyCount.Add(1)
+					case !test.completesHandshakes && stalledBodyCount.Load() > 0:
+						conn.isSilent.Store(true)
+					}
+				}))
+				startTime := time.Now()
+				require.NoError(t, mix.uploadDelta(0, 1))
+				t.Logf("the upload took %v", time.Since(startTime))
+				require.Equal(t, test.stalledBodyCount, stalledBodyCount.Load())
+				require.Less(t, time.Since(startTime), time.Duration(test.stalledBodyCount)*maxFailoverDuration)
+			})
+		})
+	}
 }
