@@ -200,6 +200,11 @@ func TestRestartedNodeWaitsForMissingPeerUntilOverridden(t *testing.T) {
 		var err error
 		plan, err = protocol.BuildRecoveryPlan([]protocol.LogSummary{leader.GetStatus().Log, followers[1].GetStatus().Log}, nil, time.Now())
 		require.NoError(t, err)
+		outdatedLog := followers[1].GetStatus().Log
+		outdatedLog.Incarnation++
+		outdatedPlan := plan
+		outdatedPlan.Survivors = []protocol.LogSummary{leader.GetStatus().Log, outdatedLog}
+		require.ErrorContains(t, followers[1].AcceptRecovery(cluster.ctx, outdatedPlan), "has restarted")
 		require.ErrorIs(t, leader.StartRecovery(cluster.ctx, plan.Term+1), protocol.ErrPlanNotAccepted)
 		return leader.AcceptRecovery(cluster.ctx, plan) == nil && followers[1].AcceptRecovery(cluster.ctx, plan) == nil &&
 			leader.StartRecovery(cluster.ctx, plan.Term) == nil && followers[1].StartRecovery(cluster.ctx, plan.Term) == nil
