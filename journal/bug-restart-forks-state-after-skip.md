@@ -25,6 +25,7 @@ every such round.
 
 **Test.** `TestRoundDoesNotCountOnARecalledLateMember`, `TestReloadAtLevel2KeepsTheRolesOfARunningNode`, and
 `TestSkippingIdleMixesChangesNothing` with the new `runLateWorkload`, which fails on 178d49d. `TestLevel2LogsReplayBitForBit`
-replays 104 logs to the stores that 178d49d computed.
+replays 104 logs to the stores that 178d49d computed. `TestRestartAfterATimerResetKeepsTheState` passes at level 3, and is the
+expected failure at level 2.
 
 **Cost.** An upgrade step. Nodes that 178d49d has already forked stay different, and must be replaced from one of them.

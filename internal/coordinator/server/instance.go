@@ -33,15 +33,22 @@ func (s *Server) claimInstance(ctx context.Context, caller *studio, keyPrefix ui
 	}
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	claim := &statepb.Command_ClaimInstance{ClaimInstance: &statepb.ClaimInstance{Predecessors: instances[1:]}}
-	result, err := s.Propose(ctx, &statepb.Command{Studio: caller.id, Instance: instances[0], KeyPrefix: keyPrefix, Operation: claim})
-	switch {
-	case result.Refusal != nil:
-		return 0, result.Refusal
-	case result.IsFenced:
-		return 0, apiv1.NewFencedRefusal(caller.id)
+	for {
+		observed := caller.getInstance()
+		claim := &statepb.ClaimInstance{Predecessors: instances[1:], ObservedInstance: &observed}
+		result, err := s.Propose(ctx, &statepb.Command{
+			Studio: caller.id, Instance: instances[0], KeyPrefix: keyPrefix, Operation: &statepb.Command_ClaimInstance{ClaimInstance: claim},
+		})
+		switch {
+		case result.Refusal != nil:
+			return 0, result.Refusal
+		case !result.IsFenced:
+			return instances[0], err
+		case caller.getInstance() == observed || ctx.Err() != nil:
+			return 0, apiv1.NewFencedRefusal(caller.id)
+		}
+		// The claim was based on an outdated state, and its caller still waits.
 	}
-	return instances[0], err
 }
 
 // parseEpoch returns nil for an empty header.

@@ -54,8 +54,13 @@ func (t *transaction) claimInstance(command *statepb.Command, result *Result) er
 	if err = cmp.Or(err, t.checkKey(command)); err != nil || claimant.Instance == command.Instance {
 		return err
 	}
-	isSuccessor := slices.Contains(command.GetClaimInstance().Predecessors, claimant.Instance)
-	if result.IsFenced = claimant.Instance != 0 && claimant.Studio.IsOnline && !isSuccessor; result.IsFenced {
+	claim := command.GetClaimInstance()
+	hasRival := claimant.Instance != 0 && !slices.Contains(claim.Predecessors, claimant.Instance)
+	isOutdated := t.HasLevel3() && claim.ObservedInstance != nil && *claim.ObservedInstance != claimant.Instance
+	if result.IsFenced = hasRival && isOutdated; result.IsFenced {
+		return nil
+	}
+	if result.IsFenced = hasRival && claimant.Studio.IsOnline; result.IsFenced {
 		claimant.Studio.InstanceConflictUnixMs = t.globals.LastTick.GetUnixMs()
 		t.markStudioDirty(claimant)
 		return nil

@@ -33,7 +33,7 @@ func isLevel2Operation(command *statepb.Command) bool {
 // node or because level 1 ignores a field of it.
 func NeedsLevel2(command *statepb.Command) bool {
 	return isLevel2Operation(command) || command.GetCreateMix().NeedsLevel2() ||
-		command.GetSetSharing().GetSharing().NeedsLevel2() ||
+		command.GetSetSharing().GetSharing().NeedsLevel2() || command.GetEnroll().GetSharing().NeedsLevel2() ||
 		command.GetRegisterModel().GetManifest().GetMomentumPermille() > 0
 }
 

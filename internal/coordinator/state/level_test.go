@@ -250,3 +250,13 @@ func TestRetentionDeletesHeadsAndResiduals(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	require.Zero(t, f.countKeys('h')+f.countKeys('e')+f.countKeys('v'))
 }
+
+func TestEnrollmentWithAConsentThatLevel1IgnoresNeedsLevel2(t *testing.T) {
+	command := newEnroll("a", "invitation", "key")
+	command.GetEnroll().Sharing.RequiresApproval = true
+	require.False(t, state.NeedsLevel2(command))
+	command.GetEnroll().Sharing.ForbidsPrivateRequests = true
+	require.True(t, state.NeedsLevel2(command))
+	command.GetEnroll().Sharing = &apiv1.Sharing{Styles: []*apiv1.StyleSharing{{Style: "flats"}}}
+	require.True(t, state.NeedsLevel2(command))
+}

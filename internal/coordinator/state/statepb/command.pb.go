@@ -1284,10 +1284,13 @@ func (x *RetireModel) GetName() string {
 
 // ClaimInstance makes Command.instance the studio's only agent, if the present one is its predecessor or is offline.
 type ClaimInstance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Predecessors  []uint64               `protobuf:"fixed64,1,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Predecessors []uint64               `protobuf:"fixed64,1,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// The studio's agent in the state of the proposing node, or 0 for none. From feature level 3, a claim against an agent that
+	// is neither this one nor a predecessor is fenced without any effect, because its own process may have ended meanwhile.
+	ObservedInstance *uint64 `protobuf:"fixed64,2,opt,name=observed_instance,json=observedInstance,proto3,oneof" json:"observed_instance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClaimInstance) Reset() {
@@ -1325,6 +1328,13 @@ func (x *ClaimInstance) GetPredecessors() []uint64 {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *ClaimInstance) GetObservedInstance() uint64 {
+	if x != nil && x.ObservedInstance != nil {
+		return *x.ObservedInstance
+	}
+	return 0
 }
 
 // RevocationList replaces the signed list of revoked certificates, if its sequence is higher.
@@ -1617,9 +1627,11 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"RaiseLevel\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"!\n" +
 	"\vRetireModel\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"3\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"{\n" +
 	"\rClaimInstance\x12\"\n" +
-	"\fpredecessors\x18\x01 \x03(\x06R\fpredecessors\"g\n" +
+	"\fpredecessors\x18\x01 \x03(\x06R\fpredecessors\x120\n" +
+	"\x11observed_instance\x18\x02 \x01(\x06H\x00R\x10observedInstance\x88\x01\x01B\x14\n" +
+	"\x12_observed_instance\"g\n" +
 	"\x0eRevocationList\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\vsigned_list\x18\x02 \x01(\fR\n" +
@@ -1756,6 +1768,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -566,6 +566,10 @@ func (m *ClaimInstance) CloneVT() *ClaimInstance {
 		copy(tmpContainer, rhs)
 		r.Predecessors = tmpContainer
 	}
+	if rhs := m.ObservedInstance; rhs != nil {
+		tmpVal := *rhs
+		r.ObservedInstance = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1930,6 +1934,12 @@ func (m *ClaimInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ObservedInstance != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.ObservedInstance))
+		i--
+		dAtA[i] = 0x11
+	}
 	if len(m.Predecessors) > 0 {
 		for iNdEx := len(m.Predecessors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2697,6 +2707,9 @@ func (m *ClaimInstance) SizeVT() (n int) {
 	_ = l
 	if len(m.Predecessors) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Predecessors)*8)) + len(m.Predecessors)*8
+	}
+	if m.ObservedInstance != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5564,6 +5577,17 @@ func (m *ClaimInstance) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedInstance", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ObservedInstance = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8763,6 +8787,17 @@ func (m *ClaimInstance) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Predecessors", wireType)
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedInstance", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ObservedInstance = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
