@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/sketchmix/sketchmix/internal/studio/drawing"
 )
 
@@ -62,9 +64,11 @@ type idleReader struct {
 func (r idleReader) Read(buffer []byte) (int, error) {
 	_ = r.controller.SetReadDeadline(time.Now().Add(transferIdleTimeout)) // If it fails, so does the read.
 	count, err := r.ReadCloser.Read(buffer)
-	if !errors.Is(err, os.ErrDeadlineExceeded) {
-		_ = r.controller.SetReadDeadline(time.Time{})
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// A trainer that was suspended within its request repeats it after this code, and exits after deadline_exceeded.
+		return count, connect.NewError(connect.CodeUnavailable, err)
 	}
+	_ = r.controller.SetReadDeadline(time.Time{})
 	return count, err
 }
 

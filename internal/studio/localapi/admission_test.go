@@ -3,13 +3,17 @@ package localapi
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 )
 
 func TestLargeRequestsWaitForMemoryAndSmallOnesDoNot(t *testing.T) {
@@ -34,6 +38,16 @@ func TestLargeRequestsWaitForMemoryAndSmallOnesDoNot(t *testing.T) {
 		close(released)
 		require.EqualValues(t, designerCount-2+1, sendRequests(0, 0))
 	})
+}
+
+func TestRequestWhoseBodyTimesOutCanBeRepeated(t *testing.T) {
+	_, handler := apiv1connect.NewExecutorServiceHandler(apiv1connect.UnimplementedExecutorServiceHandler{})
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, apiv1connect.ExecutorServiceAcquireTaskProcedure,
+		iotest.ErrReader(os.ErrDeadlineExceeded))
+	request.Header.Set("Content-Type", "application/json")
+	response := httptest.NewRecorder()
+	endIdleTransfers(handler).ServeHTTP(response, request)
+	require.Contains(t, response.Body.String(), `"code":"unavailable"`)
 }
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
