@@ -2,11 +2,14 @@ package consent
 
 import (
 	"context"
-	"slices"
+	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
 )
+
+// maxRetryDelay bounds the doubling delay after a failed synchronization.
+const maxRetryDelay = 30 * time.Second
 
 // RequestSynchronization makes RunSynchronizationLoop compare the consent and the profile with the coordinator's.
 func (r *Registry) RequestSynchronization() { lifecycle.SendTrigger(r.consentTrigger) }
@@ -42,21 +45,40 @@ func (r *Registry) RequestPublication() { lifecycle.SendTrigger(r.profileTrigger
 // RunSynchronizationLoop serves RequestSynchronization and RequestPublication until ctx ends. It is the only sender, so two
 // consents are never in flight together.
 func (r *Registry) RunSynchronizationLoop(ctx context.Context) error {
-	for {
-		steps := []func(context.Context) error{r.publishProfile}
+	return r.runSynchronizationSteps(ctx, r.synchronizeConsent, r.publishProfile)
+}
+
+// runSynchronizationSteps repeats a failed step after a delay, in which it still serves the triggers. It repeats synchronize
+// also after a refusal, because nothing is uploaded until the consents have been compared.
+func (r *Registry) runSynchronizationSteps(ctx context.Context, synchronize, publish func(context.Context) error) error {
+	var synchronizationRetry, publicationRetry <-chan time.Time
+	for delay := lifecycle.RetryInterval; ; {
+		needsSynchronization := true
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-r.profileTrigger:
+			needsSynchronization = false
+		case <-publicationRetry:
+			needsSynchronization = false
+		case <-synchronizationRetry:
+			delay = min(2*delay, maxRetryDelay)
 		case <-r.consentTrigger:
-			steps = slices.Insert(steps, 0, r.synchronizeConsent)
-			r.published = &apiv1.StudioProfile{} // The coordinator may have been restored from a backup.
+			delay = lifecycle.RetryInterval
 		}
-		for _, step := range steps {
-			_, err := lifecycle.CallWithRetry(ctx, func() (struct{}, error) { return struct{}{}, step(ctx) })
-			if err != nil && ctx.Err() == nil {
-				r.config.Logger.Warn("cannot send the consent or the catalogue entry to the coordinator", "error", err)
+		if needsSynchronization {
+			r.published = &apiv1.StudioProfile{} // The coordinator may have been restored from a backup.
+			synchronizationRetry = nil
+			if err := synchronize(ctx); err != nil && ctx.Err() == nil {
+				r.config.Logger.Warn("cannot send the consent to the coordinator", "error", err)
+				synchronizationRetry = time.After(delay)
 			}
+		}
+		publicationRetry = nil
+		if err := publish(ctx); apiv1.FindRefusal(err) != nil {
+			r.config.Logger.Warn("cannot send the catalogue entry to the coordinator", "error", err)
+		} else if err != nil {
+			publicationRetry = time.After(lifecycle.RetryInterval)
 		}
 	}
 }
