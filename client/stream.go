@@ -51,7 +51,7 @@ func (c *Client) runStream(conn *connection) error {
 		if response.GetIsSynchronized() {
 			c.reportConnect(conn.address)
 		}
-		subscription.handleResponse(response, requestTime)
+		err = subscription.handleResponse(response, requestTime)
 	}
 	stop(translateError(err))
 	return context.Cause(ctx)

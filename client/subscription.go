@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -206,12 +207,17 @@ func (s *subscription) reconcileMix(result *apiv1.Mix) *apiv1.Mix {
 	return result
 }
 
-func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTime time.Time) {
+// handleResponse fails on a mix's first event without a spec. The next Hello does not hold that mix, so the node sends it.
+func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTime time.Time) (err error) {
 	if len(response.GetEvents()) == 0 && !response.GetIsSynchronized() {
-		return
+		return nil
 	}
 	s.runLocked(func() {
 		for _, event := range response.GetEvents() {
+			if event.GetSpec() == nil && s.trackMix(event.GetMix()).spec == nil {
+				err = fmt.Errorf("the first event of mix %d has no spec", event.GetMix())
+				return
+			}
 			s.handleEvent(event, requestTime)
 		}
 		if response.GetIsSynchronized() {
@@ -226,6 +232,7 @@ func (s *subscription) handleResponse(response *apiv1.SessionResponse, requestTi
 		}
 		s.startDownloads()
 	})
+	return err
 }
 
 // repeatUnchangedEvents delivers the first events that the session has omitted.
@@ -240,8 +247,12 @@ func (s *subscription) repeatUnchangedEvents() {
 
 func (s *subscription) handleEvent(event *apiv1.MixEvent, requestTime time.Time) {
 	mix := s.trackMix(event.GetMix())
-	if event.GetSpec() != nil {
-		mix.spec = event.GetSpec()
+	if spec := event.GetSpec(); spec != nil {
+		if mix.spec != nil && !bytes.Equal(mix.spec.GetGenesisHash(), spec.GetGenesisHash()) { // The number was reused.
+			s.forgetMix(event.GetMix())
+			mix = s.trackMix(event.GetMix())
+		}
+		mix.spec = spec
 	}
 	if mix.position.Version == 0 {
 		mix.position.Hash = mix.spec.GetGenesisHash()

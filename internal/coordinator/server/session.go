@@ -216,7 +216,6 @@ func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes []uint64, e
 	for i, increment := range held.GetNumberIncrements() {
 		number += increment
 		knownVersions[number], checksums[number] = held.GetVersions()[i], held.GetStatusChecksums()[i]
-		s.outbox.markAnnounced(number)
 	}
 	for _, known := range hello.GetKnownMixes() {
 		knownVersions[known.GetMix()] = known.GetVersion()
@@ -228,6 +227,9 @@ func (s *session) subscribeToMixes(hello *apiv1.Hello) (unknownMixes []uint64, e
 			number := mix.GetSpec().GetNumber()
 			if checksum, isHeld := checksums[number]; !isHeld || checksum != mix.GetStatus().ComputeChecksum() {
 				s.outbox.addEvent(reader.readFirstChange(mix, knownVersions[number]))
+			} else {
+				// Any other held number gets its spec, because after a restore it can belong to another mix than the client's.
+				s.outbox.markAnnounced(number)
 			}
 			delete(knownVersions, number)
 		}
