@@ -33,7 +33,11 @@ func dialDirect(ctx context.Context, address string) (net.Conn, error) {
 }
 
 // ByteCounts are the bytes that passed through sockets.
-type ByteCounts struct{ Sent, Received atomic.Uint64 }
+type ByteCounts struct {
+	Sent, Received atomic.Uint64
+	// PrepareWrite, if set before the first connection, is called before each write. Its error fails that write.
+	PrepareWrite func(sizeBytes int) error
+}
 
 type countedSocket struct {
 	net.Conn
@@ -58,6 +62,11 @@ func (s *countedSocket) Close() error {
 func (s *countedSocket) Write(buffer []byte) (int, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if s.counts.PrepareWrite != nil {
+		if err := s.counts.PrepareWrite(len(buffer)); err != nil {
+			return 0, err
+		}
+	}
 	count, err := s.Conn.Write(buffer)
 	s.counts.Sent.Add(uint64(count))
 	return count, err

@@ -518,8 +518,11 @@ type LocalMix struct {
 	HasUnknownPairs bool `protobuf:"varint,19,opt,name=has_unknown_pairs,json=hasUnknownPairs,proto3" json:"has_unknown_pairs,omitempty"`
 	// The styles that the intermediate generator draws, as STUDIO or STUDIO/NAME. It lacks those that have not arrived.
 	PreviewLabels []string `protobuf:"bytes,20,rep,name=preview_labels,json=previewLabels,proto3" json:"preview_labels,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The request predates feature level 3, and the agent has lost its record. It may have had further styles of this studio, whose
+	// share the first one now has.
+	IsBlendUnverified bool `protobuf:"varint,21,opt,name=is_blend_unverified,json=isBlendUnverified,proto3" json:"is_blend_unverified,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LocalMix) Reset() {
@@ -690,6 +693,13 @@ func (x *LocalMix) GetPreviewLabels() []string {
 		return x.PreviewLabels
 	}
 	return nil
+}
+
+func (x *LocalMix) GetIsBlendUnverified() bool {
+	if x != nil {
+		return x.IsBlendUnverified
+	}
+	return false
 }
 
 // MixStyle is one style of a mix.
@@ -1763,7 +1773,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\fStudioWeight\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05style\x18\x03 \x01(\tR\x05style\"\x91\x06\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\xc1\x06\n" +
 	"\bLocalMix\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -1790,7 +1800,8 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x12 \x01(\bR\tisDeleted\x12*\n" +
 	"\x11has_unknown_pairs\x18\x13 \x01(\bR\x0fhasUnknownPairs\x12%\n" +
-	"\x0epreview_labels\x18\x14 \x03(\tR\rpreviewLabelsB\t\n" +
+	"\x0epreview_labels\x18\x14 \x03(\tR\rpreviewLabels\x12.\n" +
+	"\x13is_blend_unverified\x18\x15 \x01(\bR\x11isBlendUnverifiedB\t\n" +
 	"\a_eta_ms\"\x8d\x01\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +

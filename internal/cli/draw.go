@@ -104,6 +104,9 @@ func (o *drawOptions) drawWithAgent(call agentCall) error {
 	if problem := mix.Msg.GetQualityProblem(); problem != "" {
 		call.printNotice("Warning: this mix gave a poor result: %s.", problem)
 	}
+	if mix.Msg.GetIsBlendUnverified() {
+		call.printNotice("Warning: this mix may lack some of this studio's requested styles; see `sketchmix mix status`.")
+	}
 	o.outputDirectory = cmp.Or(o.outputDirectory, mix.Msg.GetMix().GetSpec().GetRequest().GetId()+"-sketches")
 	return o.drawPhotos(call, func(ctx context.Context, request *apiv1.DrawRequest) ([]*apiv1.Sketch, error) {
 		response, err := call.agent.Draw(ctx, connect.NewRequest(request))

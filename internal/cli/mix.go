@@ -32,6 +32,9 @@ func formatLocalMixState(mix *apiv1.LocalMix) string {
 	if mix.GetQualityProblem() != "" {
 		state += ", poor"
 	}
+	if mix.GetIsBlendUnverified() {
+		state += ", unverified"
+	}
 	if mix.GetIsOutdated() {
 		state += ", outdated"
 	}

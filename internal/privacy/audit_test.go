@@ -91,6 +91,8 @@ func (a *audit) isExplained(source string, field protoreflect.FieldDescriptor, v
 		return a.explained[value.String()]
 	case kind != protoreflect.BytesKind:
 		return true
+	case field.FullName() == "sketchmix.v1.MixRequest.sealed_own_styles":
+		return string(value.Bytes()) == "\x00" // An audit's requester has one style.
 	case field.Name() == "public_key":
 		return len(value.Bytes()) == publicKeyBytes
 	case strings.HasSuffix(string(field.Name()), "_fingerprint"):

@@ -86,6 +86,11 @@ func (a *Agent) openComponents() error {
 	if err := restrictStateDirectory(pki.GetStateDirectory(a.config.Home), os.Chmod); err != nil {
 		return err
 	}
+	if a.store.IsNew() && mixes.HasRegisteredInstance(a.config.Home) {
+		if err := a.store.SkipLostEventSequences(); err != nil {
+			return err
+		}
+	}
 	if err := backup.RemoveStagingDirectories(a.config.Home); err != nil {
 		return err
 	}
@@ -110,7 +115,12 @@ func (a *Agent) openClient() error {
 	if a.dial, err = client.NewCountingDialer(a.config.ProxyURL, &a.byteCounts); err != nil {
 		return err
 	}
-	a.ledger = ledger.New(a.store, a.byteCounts.Sent.Load)
+	reserved := ledger.New(a.store, a.byteCounts.Sent.Load)
+	if err := reserved.Reserve(time.Now()); err != nil {
+		return err
+	}
+	a.ledger = reserved
+	a.byteCounts.PrepareWrite = func(sizeBytes int) error { return a.group.CheckStoreError(a.ledger.PrepareWrite(sizeBytes)) }
 	a.client, err = client.New(client.Config{
 		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Logger: a.logger,
 		Dial:     enrollment.NewSessionDialer(a.credentials, a.dial),
@@ -178,7 +188,9 @@ func (a *Agent) closeComponents() error {
 	}
 	if a.client != nil {
 		a.client.Close()
-		err = a.ledger.Flush(time.Now())
+	}
+	if a.ledger != nil {
+		err = a.ledger.Close(time.Now())
 	}
 	return errors.Join(err, a.store.Close())
 }

@@ -1,6 +1,9 @@
 package studio
 
 import (
+	"bytes"
+	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"strings"
@@ -14,7 +17,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 func (s *testStudio) waitForHistory() {
@@ -38,9 +43,32 @@ func TestMixThatEndedWhileTheAgentWasStoppedIsAnEventButHistoryIsNot(t *testing.
 
 	absent.restartWithout()
 	absent.waitForHistory()
-	sequence, err := absent.agent.store.GetEventSequence()
+	require.NoError(t, absent.agent.store.VisitEvents(0, math.MaxInt64, func(event *storepb.Event) error {
+		return fmt.Errorf("unexpected event %v", event.GetEvent())
+	}))
+}
+
+func TestEventNumbersDoNotRepeatAfterARestoreOrALostStateDirectory(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	startAgents(studio)
+	var archive bytes.Buffer
+	require.NoError(t, backup.WriteArchive(&archive, studio.config.Home, studio.agent.store))
+	addEvent := func() uint64 {
+		event := &storepb.Event{Event: &apiv1.StudioEvent{Kind: "connected"}}
+		require.NoError(t, studio.agent.store.PutReportedCondition(&storepb.ReportedCondition{}, event))
+		return event.GetEvent().GetSequence()
+	}
+	originalSequence := addEvent()
+	studio.restartWithout()
+	require.Greater(t, addEvent(), originalSequence)
+
+	studio.stopAgent()
+	studio.config.Home = t.TempDir()
+	_, err := backup.RestoreArchive(&archive, studio.config.Home)
 	require.NoError(t, err)
-	require.Zero(t, sequence)
+	studio.startAgent()
+	require.Greater(t, addEvent(), originalSequence)
 }
 
 func TestAddedAccountDoesNotReadItsPredecessorsEvents(t *testing.T) {

@@ -2,7 +2,6 @@ package studio
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,7 +14,6 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -201,16 +199,24 @@ func TestRepetitionOfAnEarlierReleasesRequestKeepsItsOwnStyles(t *testing.T) {
 	requester.requireBlend("coats", partnerBlend)
 }
 
-func TestBlendThatWasRequestedBeforeLevel3AndAfterTheBackupReturns(t *testing.T) {
+func TestBlendThatWasRequestedBeforeLevel3AndAfterTheBackupIsMarked(t *testing.T) {
 	_, requester := startStudiosWithOwnStyles(t)
 	// This is all that remains of newPartnerRequest if the cluster dropped sealed_own_styles, and no backup has own-styles.json.
 	request := newPartnerRequest().Mix
 	request.HeadKey = requester.agent.keyring.GetPublicKey()
 	_, err := requester.agent.client.CreateMix(requester.ctx, request)
 	require.NoError(t, err)
-	var violation error
-	if styles := requester.requireFinalState("coats", stateComplete).GetGenerator().GetStyles(); len(styles) != len(partnerBlend) {
-		violation = fmt.Errorf("the generator has the styles %v, expected %v", styles, partnerBlend)
-	}
-	knownbug.ExpectFailure(t, "agent/01 before feature level 3", violation)
+	mix := requester.requireFinalState("coats", stateComplete)
+	require.True(t, mix.GetIsBlendUnverified())
+	require.Contains(t, mix.GetExplanation(), "unverified")
+	require.True(t, callAgent(requester, requester.api.RepeatMix, &apiv1.RepeatMixRequest{Mix: "coats", Id: "again"}).GetIsBlendUnverified())
+
+	undivided := newPartnerRequest()
+	undivided.Mix.Id, undivided.OwnStyles = "undivided", nil
+	_, err = requester.agent.mixes.CreateMix(requester.ctx, undivided)
+	require.NoError(t, err)
+	requester.requireFinalState("undivided", stateComplete)
+	requester.restartWithout("own-styles.json")
+	requester.requireBlend("undivided", map[string]float64{"a/anna": 0.8, "b": 0.2})
+	require.Equal(t, "Complete.", requester.requireFinalState("undivided", stateComplete).GetExplanation())
 }

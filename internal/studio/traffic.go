@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// ledgerFlushInterval bounds the overhead bytes that a crash removes from the ledger.
+	// ledgerFlushInterval bounds the age of the overhead that no entry shows yet.
 	ledgerFlushInterval = 10 * time.Second
 	ledgerPruneInterval = 24 * time.Hour
 )

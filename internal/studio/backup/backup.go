@@ -149,6 +149,7 @@ func RemoveStagingDirectories(home string) (err error) {
 	return err
 }
 
+// moveGenerators copies each file, because the generators may be on a file system of their own.
 func moveGenerators(staging, home string, names []string) error {
 	source := store.GetGeneratorDirectory(store.GetDirectory(staging))
 	destination := store.GetGeneratorDirectory(store.GetDirectory(home))
@@ -157,7 +158,9 @@ func moveGenerators(staging, home string, names []string) error {
 	}
 	renames := newSyncGroup()
 	for _, name := range names {
-		renames.Go(func() error { return atomicfile.Rename(filepath.Join(source, name), filepath.Join(destination, name)) })
+		renames.Go(func() error {
+			return atomicfile.MoveFile(filepath.Join(source, name), filepath.Join(destination, name))
+		})
 	}
 	return renames.Wait()
 }
@@ -240,6 +243,7 @@ func extractArchive(input *bufio.Reader, home, storeDirectory string) (err error
 	}
 	generatorWrites := newSyncGroup()
 	defer func() { err = errors.Join(err, generatorWrites.Wait(), records.Close()) }()
+	err = records.SkipLostEventSequences()
 	isVersion1, version1Values := record.GetFormatVersion() == 1, map[string][]byte{}
 	for err == nil {
 		if _, err := input.Peek(1); err == io.EOF { // A wrapped io.EOF reports a truncated file.

@@ -36,7 +36,9 @@ func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
 	file := &apiv1.WorkspaceFile{Name: "coat.png", SizeBytes: uint64(photo.Len())}
 	require.NoError(t, workspaces.AddFile(t.Context(), designer.GetID(), file, &photo))
 	records := openStore(t, original)
-	require.NoError(t, records.PutMix(&storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}}))
+	record := &storepb.MixRecord{Mix: &apiv1.Mix{Spec: &apiv1.MixSpec{Number: 7}}, Generator: &apiv1.GeneratorInfo{}}
+	require.NoError(t, records.PutGenerator(record, &storepb.Generator{Info: record.GetGenerator(), Generator: []byte("weights")}))
+	require.NoError(t, records.PutMix(record))
 	require.NoError(t, WriteArchive(&archive, original, records))
 
 	home, linkDirectory := t.TempDir(), t.TempDir()
@@ -54,8 +56,12 @@ func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
 		return paths
 	}
 	var stagedFiles []fs.FileInfo
+	stagedGenerator := filepath.Join("state", stagingPrefix+"*", "state", "generators", "7")
 	_, err := RestoreArchive(io.MultiReader(&archive, endObserver(func() {
-		for _, path := range listFiles(stagingPrefix + "*") {
+		coordinatortest.WaitUntil(t, "the generator is staged", func() bool {
+			return len(listFiles(stagedGenerator)) == 1
+		})
+		for _, path := range append(listFiles(stagingPrefix+"*"), listFiles(stagedGenerator)...) {
 			link := filepath.Join(linkDirectory, strconv.Itoa(len(stagedFiles)))
 			require.NoError(t, os.Link(path, link)) // The link keeps the inode from being reused.
 			info, err := os.Stat(link)
@@ -65,7 +71,7 @@ func TestRestoreRenamesNoFileIntoADirectoryOfTheHome(t *testing.T) {
 	})), home)
 	require.NoError(t, err)
 	require.NotEmpty(t, stagedFiles)
-	for _, directory := range []string{"identity", "state", "workspaces"} {
+	for _, directory := range []string{"identity", "state", filepath.Join("state", "generators"), "workspaces"} {
 		require.NotEmpty(t, listFiles(directory))
 		for _, path := range listFiles(directory) {
 			info, err := os.Stat(path)

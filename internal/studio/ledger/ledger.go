@@ -4,11 +4,14 @@
 // that a crash cannot hide it, and stays as a partial one if the upload is aborted. All other bytes (TLS, framing, heartbeats,
 // requests and further interrupted transmissions) are summed in one overhead entry per hour.
 // The entries therefore add up to the byte counter of the agent's sockets.
+//
+// The overhead is written after it was sent. A durable reservation covers it until then, and becomes an entry after a crash.
 package ledger
 
 import (
 	"errors"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -24,6 +27,9 @@ const (
 	// retentionPeriod is that of the coordinator's receipts. minRetainedCount limits what a wrong clock can delete.
 	retentionPeriod  = 730 * 24 * time.Hour
 	minRetainedCount = 100_000
+	// reservedBytes exceeds the bytes that were sent beyond the durable entries. PrepareWrite allows half of it. The other half is
+	// for concurrent writes on other connections, each of at most one TLS record.
+	reservedBytes = 64 << 10
 )
 
 type roundKey struct {
@@ -45,11 +51,17 @@ type Ledger struct {
 	store        *store.Store
 	getSentBytes func() uint64
 
+	// closeMutex guards isClosed, and makes Close wait for PrepareWrite. It is taken before mutex.
+	closeMutex sync.RWMutex
+	isClosed   bool
+
 	mutex   sync.Mutex
 	uploads map[roundKey]*Upload
 	// accountedBytes is the part of getSentBytes that entries cover.
 	accountedBytes uint64
-	overhead       *apiv1.LedgerEntry
+	// durableBytes is at most the sum of this process's durable entries.
+	durableBytes uint64
+	overhead     *apiv1.LedgerEntry
 	// lastID starts at a random value, so that a restarted process replaces no entry, even if the clock went back.
 	lastID, overheadID uint64
 }
@@ -59,7 +71,64 @@ func New(records *store.Store, getSentBytes func() uint64) *Ledger {
 	return &Ledger{store: records, getSentBytes: getSentBytes, uploads: map[roundKey]*Upload{}, lastID: rand.Uint64() >> 1}
 }
 
-// BeginUpload writes the entry of an upload's first transmission. The caller syncs the store before it sends.
+// Reserve precedes the first write to the link. It turns the reservation of a process that has crashed into an overhead entry.
+func (l *Ledger) Reserve(now time.Time) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	crashedBytes, err := l.store.GetLedgerReservation()
+	if err == nil && crashedBytes > 0 {
+		err = l.store.PutLedgerEntry(&apiv1.LedgerEntry{UnixMs: now.UnixMilli(), SizeBytes: crashedBytes}, l.allocateID())
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(l.store.PutLedgerReservation(reservedBytes), l.store.Sync())
+}
+
+// PrepareWrite returns once a crash cannot hide a write of sizeBytes to the link.
+func (l *Ledger) PrepareWrite(sizeBytes int) error {
+	l.closeMutex.RLock()
+	defer l.closeMutex.RUnlock()
+	if l.isClosed {
+		return net.ErrClosed
+	}
+	l.mutex.Lock()
+	isCovered := l.getSentBytes()+uint64(sizeBytes) <= l.durableBytes+reservedBytes/2
+	l.mutex.Unlock()
+	if isCovered {
+		return nil
+	}
+	return l.Flush(time.Now())
+}
+
+// Close records the remaining overhead and releases the reservation. PrepareWrite fails afterwards.
+func (l *Ledger) Close(now time.Time) error {
+	l.closeMutex.Lock()
+	defer l.closeMutex.Unlock()
+	l.isClosed = true
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.recordOverhead(now); err != nil {
+		return err
+	}
+	return errors.Join(l.store.PutLedgerReservation(0), l.store.Sync())
+}
+
+// Sync makes the store durable, and lets PrepareWrite count on the entries so far.
+func (l *Ledger) Sync() error {
+	l.mutex.Lock()
+	coveredBytes := l.countCoveredBytes()
+	l.mutex.Unlock()
+	if err := l.store.Sync(); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.durableBytes = min(max(l.durableBytes, coveredBytes), l.countCoveredBytes()) // EndUpload may have reduced an entry.
+	return nil
+}
+
+// BeginUpload writes the entry of an upload's first transmission. The caller calls Sync before it sends.
 func (l *Ledger) BeginUpload(header *apiv1.DeltaHeader, tensors []string, payload []byte, now time.Time) (*Upload, error) {
 	entry := &apiv1.LedgerEntry{
 		UnixMs: now.UnixMilli(), Mix: header.GetMix(), Round: header.GetRound(), Tensors: tensors,
@@ -109,13 +178,18 @@ func (l *Ledger) EndUpload(upload *Upload) error {
 	if upload.isSent {
 		return nil
 	}
-	if upload.writtenBytes == 0 {
-		return l.store.DeleteLedgerEntry(upload.entry, upload.id)
-	}
 	// The last part may not have reached the socket, and the entries must not exceed its counter.
 	uncoveredBytes := max(l.getSentBytes(), l.accountedBytes) - l.accountedBytes
 	upload.entry.IsPartial, upload.entry.SizeBytes = true, min(upload.writtenBytes, upload.entry.GetSizeBytes(), uncoveredBytes)
 	l.accountedBytes += upload.entry.GetSizeBytes()
+	// The overhead that the full entry has covered precedes the reduction in the log.
+	if err := l.recordOverhead(time.UnixMilli(max(upload.entry.GetUnixMs(), l.overhead.GetUnixMs()))); err != nil {
+		return err
+	}
+	l.durableBytes = min(l.durableBytes, l.countCoveredBytes())
+	if upload.writtenBytes == 0 {
+		return l.store.DeleteLedgerEntry(upload.entry, upload.id)
+	}
 	return l.store.PutLedgerEntry(upload.entry, upload.id)
 }
 
@@ -126,19 +200,25 @@ func (l *Ledger) PruneEntries(now time.Time) error {
 
 // Flush adds the bytes that no entry covers to the current overhead entry, and makes the ledger durable.
 func (l *Ledger) Flush(now time.Time) error {
-	return errors.Join(l.recordOverhead(now), l.store.Sync())
+	l.mutex.Lock()
+	err := l.recordOverhead(now)
+	l.mutex.Unlock()
+	return errors.Join(err, l.Sync())
 }
 
-func (l *Ledger) recordOverhead(now time.Time) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+// countCoveredBytes and the functions below require the mutex.
+func (l *Ledger) countCoveredBytes() uint64 {
 	coveredBytes := l.accountedBytes
 	for _, upload := range l.uploads {
 		if !upload.isSent {
 			coveredBytes += upload.entry.GetSizeBytes() // Part of it may be on the wire already.
 		}
 	}
-	sentBytes := l.getSentBytes()
+	return coveredBytes
+}
+
+func (l *Ledger) recordOverhead(now time.Time) error {
+	sentBytes, coveredBytes := l.getSentBytes(), l.countCoveredBytes()
 	if sentBytes <= coveredBytes {
 		return nil
 	}

@@ -19,8 +19,15 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 			sentences = append(sentences, fmt.Sprintf(format, subject))
 		}
 	}
+	if mixes.IsOutcomeUnknown(record, s.studio) {
+		sentences = append(sentences, "It may have continued without this studio.")
+	}
 	if view.GetIsDeleted() {
 		sentences = append(sentences, "It was deleted.")
+	}
+	if view.GetIsBlendUnverified() {
+		sentences = append(sentences, "Its blend is unverified: the agent has lost the record of the original request. If that had "+
+			"several of this studio's styles, the first now has all their share, so request the blend as a new mix.")
 	}
 	addSentence("The result is poor: %s.", view.GetQualityProblem())
 	var outdated []string

@@ -147,7 +147,7 @@ func (s *agentService) Leave(
 	if err != nil {
 		return nil, err
 	}
-	if err := s.mixes.EndLiveMixes("this studio left the consortium"); err != nil {
+	if err := s.mixes.EndLiveMixes(mixes.ReasonLeftConsortium); err != nil {
 		return nil, err
 	}
 	holders, err = s.addRecordedHolders(holders)

@@ -34,7 +34,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		NeedsApproval: (s.isApprovalRequested(record) || progress.HasKeyChanged || progress.IsApprovalPending) &&
 			progress.Departure == "" && !status.GetState().IsFinal(),
 		HasPreview: progress.Preview != nil, EtaMs: progress.RemainingMs,
-		IsDeleted: record.GetIsDeleted(), HasUnknownPairs: s.hasUnknownPairs(record),
+		IsDeleted: record.GetIsDeleted(), HasUnknownPairs: s.hasUnknownPairs(record), IsBlendUnverified: record.GetIsBlendUnverified(),
 	}
 	for _, style := range progress.Preview.GetInfo().GetStyles() {
 		view.PreviewLabels = append(view.PreviewLabels, apiv1.FormatLabel(style))

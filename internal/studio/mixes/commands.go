@@ -5,6 +5,9 @@ package mixes
 import (
 	"context"
 	"errors"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/studio/lifecycle"
@@ -53,16 +56,34 @@ func (r *Runner) VetoMix(number uint64) (*apiv1.DropMembersRequest, error) {
 	return &apiv1.DropMembersRequest{Mix: number, Studios: []string{r.studio}, Reason: string(reasonVetoed)}, nil
 }
 
-// EndLiveMixes durably fails all live mixes, after the studio has left the consortium.
-func (r *Runner) EndLiveMixes(reason string) (err error) {
+// ReasonLeftConsortium begins the reason of each mix that EndLiveMixes has ended.
+const ReasonLeftConsortium = "this studio left the consortium"
+
+// EndLiveMixes durably fails all live mixes, after the studio has left the consortium. Those of other studios continue without
+// it, and their records get the real outcome if it joins again.
+func (r *Runner) EndLiveMixes(reason string) error {
 	r.mutex.Lock()
+	err := r.rewindListCursor()
 	for _, mix := range r.liveMixes {
-		if !IsLocal(mix.spec) {
-			err = errors.Join(err, r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reason))
+		if IsLocal(mix.spec) {
+			continue
 		}
+		if mix.memberIndex != 0 && mix.getMember().IsActive() {
+			status := proto.CloneOf(mix.getStatus())
+			status.Members[mix.memberIndex].DropReason = "left the consortium"
+			err = errors.Join(err, mix.saveStatus(status))
+		}
+		err = errors.Join(err, r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reason))
 	}
 	r.mutex.Unlock()
 	return errors.Join(err, r.store.Sync())
+}
+
+// IsOutcomeUnknown reports whether record is of another studio's mix that EndLiveMixes has ended.
+func IsOutcomeUnknown(record *storepb.MixRecord, studio string) bool {
+	mix := record.GetMix()
+	return mix.GetStatus().GetState() == apiv1.MixState_MIX_STATE_FAILED && mix.GetSpec().GetRequester() != studio &&
+		strings.HasPrefix(mix.GetStatus().GetReason(), ReasonLeftConsortium)
 }
 
 // LeaveModelMixes makes the studio leave, permanently, the live mixes of a model that its owner has disabled.

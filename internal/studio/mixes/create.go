@@ -43,7 +43,12 @@ func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, er
 	if err != nil || (request.Name == "" && request.RepeatedMix == 0) {
 		return mix, err
 	}
+	repeated, err := r.store.GetMix(request.RepeatedMix)
+	if err != nil {
+		return mix, err
+	}
 	err = r.UpdateRecord(mix.GetSpec().GetNumber(), func(record *storepb.MixRecord) error {
+		record.IsBlendUnverified = record.GetIsBlendUnverified() || repeated.GetIsBlendUnverified()
 		record.Name, record.RepeatedMix = cmp.Or(
 			record.GetName(),
 			request.Name,
@@ -60,6 +65,9 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	request.Mix.HeadKey = r.config.Keyring.GetPublicKey()
 	if request.Mix.SealedOwnStyles, err = r.config.Keyring.SealOwnStyles(request.Mix.GetId(), request.OwnStyles); err != nil {
 		return nil, err
+	}
+	if len(request.OwnStyles) == 0 {
+		request.Mix.SealedOwnStyles = []byte(undividedShare)
 	}
 	r.ownStyles.unansweredRequests.Store(request.Mix, nil)
 	mix, err := r.client.CreateMix(ctx, request.Mix)

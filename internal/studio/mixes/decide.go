@@ -128,6 +128,8 @@ func selectWork(inputs mixInputs) workKey {
 		return workKey{kind: workGenerator, base: status.GetVersion(), activeCount: status.CountActiveMembers()}
 	case role != apiv1.MemberRole_MEMBER_ROLE_EXPECTED && role != apiv1.MemberRole_MEMBER_ROLE_OPTIONAL:
 		return workKey{}
+	case int(key.phase) >= len(inputs.plan.GetManifest().GetPhases()): // The status is malformed.
+		return workKey{}
 	case !inputs.plan.IsPerMember(key.phase):
 	case inputs.spec.IsSealed():
 		key.kind, key.base = workHead, 0

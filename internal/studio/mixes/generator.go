@@ -74,7 +74,10 @@ func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) erro
 	if err != nil {
 		return err
 	}
-	return m.runner.group.CheckStoreError(m.runner.RecordResponse(ended))
+	if err = m.runner.RecordResponse(ended); isRejectedMix(err) {
+		return err
+	}
+	return m.runner.group.CheckStoreError(err)
 }
 
 // adoptStoredGenerator reports whether the store holds the mix's current generator, and makes the mix's record show it.

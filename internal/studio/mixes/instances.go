@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -32,13 +33,21 @@ type instancesFile struct {
 	Location string `json:"location"`
 }
 
+func getInstancesPath(home string) string { return filepath.Join(home, "instances.json") }
+
+// HasRegisteredInstance reports whether RegisterInstance has been called for home.
+func HasRegisteredInstance(home string) bool {
+	_, err := os.Stat(getInstancesPath(home))
+	return err == nil
+}
+
 // RegisterInstance durably records a new agent process in home, and returns the value of client.Config.Instances.
 func RegisterInstance(home string) ([]uint64, error) {
 	location, err := identifyDirectory(home)
 	if err != nil {
 		return nil, err
 	}
-	path := filepath.Join(home, "instances.json")
+	path := getInstancesPath(home)
 	next := instancesFile{FormatVersion: instancesFormatVersion, Instances: []uint64{rand.Uint64() | 1}, Location: location}
 	// Without a readable file, the agent only waits until the coordinator finds its predecessor offline.
 	var previous instancesFile

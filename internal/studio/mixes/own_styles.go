@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -17,6 +18,9 @@ import (
 
 // ownStylesFormatVersion 2 adds Requests.
 const ownStylesFormatVersion = 2
+
+// undividedShare is the MixRequest.sealed_own_styles of a request with one own style.
+const undividedShare = "\x00"
 
 // ownStylesFile holds MixRecord.own_styles for the mixes whose requests have no sealed_own_styles. It is in the identity
 // directory, because a lost generator is trained again from the coordinator's copy of the mix.
@@ -75,6 +79,8 @@ func (r *Runner) findOwnStyles(spec *apiv1.MixSpec) []*apiv1.StudioWeight {
 	request := spec.GetRequest()
 	stored, isStored := r.ownStyles.Requests[formatRequestKey(request)]
 	switch {
+	case string(request.GetSealedOwnStyles()) == undividedShare:
+		return nil
 	case len(request.GetSealedOwnStyles()) > 0:
 		return r.config.Keyring.OpenOwnStyles(spec)
 	case isStored && (len(stored) == 0 || spec.GetFeatureLevel() < 3):
@@ -83,9 +89,20 @@ func (r *Runner) findOwnStyles(spec *apiv1.MixSpec) []*apiv1.StudioWeight {
 	return r.ownStyles.Mixes[request.GetId()] // An earlier release has sent the request.
 }
 
+// isBlendUnverified reports whether a mix that this studio has requested, and that has no record, may have own styles that
+// findOwnStyles lacks. The file may be that of an older backup, so a missing entry proves nothing. Only a sealed mix of a built-in
+// model can have several. The caller holds the mutex.
+func (r *Runner) isBlendUnverified(spec *apiv1.MixSpec) bool {
+	request := spec.GetRequest()
+	_, isStored := r.ownStyles.Requests[formatRequestKey(request)]
+	return spec.IsSealed() && r.compute.GetImageSize(request.GetModel()) > 0 && len(request.GetSealedOwnStyles()) == 0 &&
+		(!isStored || spec.GetFeatureLevel() >= 3) && len(r.findOwnStyles(spec)) == 0 &&
+		!slices.Contains(r.ListUnansweredIDs(request.GetDesigner()), request.GetId())
+}
+
 // IsBlendLost reports whether the requester's share is divided among styles that its agent cannot decrypt.
 func IsBlendLost(record *storepb.MixRecord) bool {
-	return len(record.GetMix().GetSpec().GetRequest().GetSealedOwnStyles()) > 0 && len(record.GetOwnStyles()) == 0
+	return len(record.GetMix().GetSpec().GetRequest().GetSealedOwnStyles()) > len(undividedShare) && len(record.GetOwnStyles()) == 0
 }
 
 // waitForUsedIDs keeps request from replacing the stored own styles of a mix that a new store has not copied yet.

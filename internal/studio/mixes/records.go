@@ -15,7 +15,14 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-const reasonUnknownMix = "the coordinator has no record of this mix; it was probably restored from an older backup"
+const (
+	reasonUnknownMix = "the coordinator has no record of this mix: it ended while this agent was offline and has expired, " +
+		"or the coordinator was restored from an older backup"
+	reasonReplacedMix = "the coordinator has another mix under this number; it was probably restored from an older backup"
+)
+
+// errMalformedMix precedes any change of a record, so the agent can continue without that state.
+var errMalformedMix = errors.New("the coordinator sent a malformed state")
 
 // errNumberReused protects a stored mix and its generator from a coordinator that was restored from a very old backup.
 var errNumberReused = errors.New("the coordinator gave this mix the number of an earlier one; request it again under another ID")
@@ -51,9 +58,6 @@ func (r *Runner) RecordResponse(mix *apiv1.Mix) error {
 	if live == nil || err != nil {
 		return err
 	}
-	if err := r.validateMix(mix); err != nil {
-		return err
-	}
 	// Two statuses of one version have no known order. A newer version is stored, because the caller may show it.
 	status := mix.GetStatus()
 	if status.GetVersion() <= live.getStatus().GetVersion() {
@@ -78,22 +82,22 @@ func mergeDrops(status, other *apiv1.MixStatus) *apiv1.MixStatus {
 }
 
 // trackMix records a mix that is new or has ended, and returns it if it is live. It does not update a live mix's status.
-// A final record never changes its status again. The caller holds the mutex.
+// A final record never changes its status again, unless IsOutcomeUnknown. The caller holds the mutex.
 func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	number, isFinal := latest.GetSpec().GetNumber(), latest.GetStatus().GetState().IsFinal()
+	if err := r.validateMix(latest); err != nil {
+		return nil, err
+	}
 	mix := r.liveMixes[number]
 	if mix != nil && !isSameMix(mix.spec, latest.GetSpec()) {
-		return nil, cmp.Or(r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reasonUnknownMix), errNumberReused)
+		return nil, cmp.Or(r.endLocally(mix, apiv1.MixState_MIX_STATE_FAILED, reasonReplacedMix), errNumberReused)
 	}
 	if mix != nil && !isFinal {
 		return mix, nil
 	}
-	if err := r.validateMix(latest); err != nil {
-		return nil, err
-	}
 	record := &storepb.MixRecord{}
 	if r.isRequester(latest.GetSpec()) {
-		record.OwnStyles = r.findOwnStyles(latest.GetSpec())
+		record.OwnStyles, record.IsBlendUnverified = r.findOwnStyles(latest.GetSpec()), r.isBlendUnverified(latest.GetSpec())
 	}
 	if mix != nil {
 		// The client has merged only the statuses of this process.
@@ -104,6 +108,9 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		r.compute.SetForecast(number, nil)
 	} else if stored, err := r.store.GetMix(number); stored != nil && !isSameMix(stored.GetMix().GetSpec(), latest.GetSpec()) {
 		return nil, errNumberReused
+	} else if isFinal && IsOutcomeUnknown(stored, r.studio) && len(stored.Mix.Status.Members) == len(latest.Status.Members) {
+		stored.Mix.Status = client.MergeStatus(stored.GetMix().GetStatus(), latest.GetStatus())
+		return nil, r.saveRecord(stored)
 	} else if latest.GetStatus().GetIsDeleted() && stored != nil && !stored.GetIsDeleted() {
 		stored.Mix.Status.IsDeleted = true // The record is of a backup.
 		return nil, r.saveRecord(stored)
@@ -137,14 +144,23 @@ func (r *Runner) endLocally(mix *liveMix, state apiv1.MixState, reason string) e
 	return err
 }
 
-// validateMix checks the properties that the agent indexes by.
+// validateMix checks the properties that the agent indexes by. The caller holds the mutex.
 func (r *Runner) validateMix(mix *apiv1.Mix) error {
-	spec := mix.GetSpec()
-	if spec.FindMember(r.studio) < 0 || len(spec.GetGenesisHash()) < 8 ||
-		len(mix.GetStatus().GetMembers()) != len(spec.GetRequest().GetCohort()) {
-		return fmt.Errorf("the coordinator sent a malformed state of mix %d; report this to the administrator", spec.GetNumber())
+	spec, status := mix.GetSpec(), mix.GetStatus()
+	isValid := spec.FindMember(r.studio) >= 0 && len(spec.GetGenesisHash()) >= 8 &&
+		len(status.GetMembers()) == len(spec.GetRequest().GetCohort())
+	if live := r.liveMixes[spec.GetNumber()]; live != nil && isSameMix(live.spec, spec) {
+		isValid = isValid && len(status.GetMembers()) == len(live.getStatus().GetMembers()) && spec.FindMember(r.studio) == live.memberIndex
+	}
+	if !isValid {
+		return fmt.Errorf("%w of mix %d; report this to the administrator", errMalformedMix, spec.GetNumber())
 	}
 	return nil
+}
+
+// isRejectedMix reports whether an error of trackMix is caused by the coordinator's message instead of the store.
+func isRejectedMix(err error) bool {
+	return errors.Is(err, errMalformedMix) || errors.Is(err, errNumberReused)
 }
 
 // saveRecord stores record, which must not change afterwards, and notifies the watchers. The caller holds the mutex.

@@ -3,6 +3,7 @@ package mixes
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -31,7 +32,7 @@ func (r *Runner) runSessionLoop(ctx context.Context) error {
 		}
 		r.logger.Error("the coordinator refuses the session", "error", err)
 		if rpc.FindDetail[*apiv1.LeaveResponse](err) != nil {
-			r.group.StopOnError(r.EndLiveMixes("this studio left the consortium or was removed from it"))
+			r.group.StopOnError(r.EndLiveMixes(ReasonLeftConsortium + " or was removed from it"))
 		}
 		r.mutex.Lock()
 		r.isConnected, r.sessionProblem = false, err.Error()
@@ -65,6 +66,9 @@ func (r *Runner) HandleEvent(event client.Event) {
 		err = mix.applyEvent(event)
 	} else if errors.Is(err, errNumberReused) {
 		r.group.StartGoroutine(func() { r.leaveUnrecordedMix(event) })
+		return
+	} else if errors.Is(err, errMalformedMix) {
+		r.logger.Error("an event is ignored", "error", err)
 		return
 	}
 	r.group.StopOnError(err)
@@ -125,9 +129,11 @@ func (r *Runner) runHistoryLoop(ctx context.Context) error {
 	return nil
 }
 
-// CopyMixList records the mixes of the coordinator's list that are above the store's cursor.
+// CopyMixList records the mixes of the coordinator's list that are above the store's cursor. That cursor stays below a mix whose
+// outcome has yet to replace its final record, because no later session asks for it.
 func (r *Runner) CopyMixList(ctx context.Context) error {
 	cursor, err := r.store.GetListCursor()
+	maxStoredCursor := uint64(math.MaxUint64)
 	for err == nil {
 		var page []*apiv1.Mix
 		if page, err = r.client.ListMixes(ctx, cursor); len(page) == 0 {
@@ -138,12 +144,20 @@ func (r *Runner) CopyMixList(ctx context.Context) error {
 			if err == nil {
 				err = r.recordReportedUploads(mix)
 			}
-			if err != nil && !errors.Is(err, errNumberReused) {
+			if err != nil && !isRejectedMix(err) {
 				return err
+			}
+			if !mix.GetStatus().GetState().IsFinal() {
+				record, err := r.store.GetMix(mix.GetSpec().GetNumber())
+				if err != nil {
+					return err
+				} else if IsOutcomeUnknown(record, r.studio) {
+					maxStoredCursor = min(maxStoredCursor, mix.GetSpec().GetNumber()-1)
+				}
 			}
 		}
 		cursor = page[len(page)-1].GetSpec().GetNumber()
-		err = r.store.PutListCursor(cursor)
+		err = r.store.PutListCursor(min(cursor, maxStoredCursor))
 	}
 	if err != nil {
 		return err

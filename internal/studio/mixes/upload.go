@@ -189,7 +189,7 @@ func (m *liveMix) sendPayload(ctx context.Context, job *scheduler.Job, header *a
 	tensors := m.plan.GetManifest().GetPhases()[header.GetPhase()].GetTensors()
 	entry, err := m.runner.ledger.BeginUpload(header, tensors, payload, time.Now())
 	if err == nil {
-		err = m.runner.store.Sync()
+		err = m.runner.ledger.Sync()
 	}
 	if err != nil {
 		return m.runner.group.CheckStoreError(err)

@@ -48,9 +48,6 @@ func (m *liveMix) getKnownMix() client.KnownMix {
 }
 
 func (m *liveMix) applyEvent(event client.Event) error {
-	if err := m.runner.validateMix(&apiv1.Mix{Spec: m.spec, Status: event.Status}); err != nil {
-		return err
-	}
 	var err error
 	if m.weights != nil && event.Checkpoint.GetReceipt().GetVersion() > m.weights.GetVersion() {
 		err = m.applyUpdate(&apiv1.GetVersionsResponse{Checkpoint: event.Checkpoint})

@@ -45,6 +45,15 @@ func (s *Store) RaiseEventSequence(sequence uint64) error {
 	return s.putNumber(eventSequenceKey, max(current, sequence))
 }
 
+// SkipLostEventSequences makes the next event's sequence number exceed those of a store that this one replaces. It uses the time
+// in milliseconds, because a studio has far fewer than 1,000 events per second.
+func (s *Store) SkipLostEventSequences() error {
+	return s.RaiseEventSequence(uint64(max(0, time.Now().UnixMilli())))
+}
+
+// IsNew reports whether Open has created the database.
+func (s *Store) IsNew() bool { return s.sequence.Load()>>sequenceBitsPerOpen == 1 }
+
 // commitWithEvents sets the sequence number and the time of each of events, and commits them atomically with the writes of fill.
 func (s *Store) commitWithEvents(events []*storepb.Event, fill func(*pebble.Batch) error) error {
 	if len(events) == 0 {

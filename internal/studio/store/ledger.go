@@ -62,3 +62,13 @@ func (s *Store) VisitLedger(sinceUnixMs int64, visit func(*apiv1.LedgerEntry) er
 		return visit(entry)
 	})
 }
+
+var ledgerReservationKey = makeTextKey(prefixEventState, "ledger reservation")
+
+// GetLedgerReservation returns the value of the latest PutLedgerReservation, or 0.
+func (s *Store) GetLedgerReservation() (uint64, error) { return s.getNumber(ledgerReservationKey) }
+
+// PutLedgerReservation stores the number of bytes that the running process may send beyond its durable entries.
+func (s *Store) PutLedgerReservation(sizeBytes uint64) error {
+	return s.putNumber(ledgerReservationKey, sizeBytes)
+}

@@ -21,7 +21,7 @@
 //	t mix            storepb.TrainingState, while the mix is live
 //	e time sequence  apiv1.LedgerEntry
 //	a sequence       storepb.Event
-//	x name           the state from which the events continue (events.go)
+//	x name           the state from which the events continue (events.go), and the ledger's reservation
 package store
 
 import (

@@ -78,7 +78,7 @@ export function createMixView(session, signal, number) {
     const isFlawless = mix.state === "complete" && mix.hasGenerator && !mix.qualityProblem && !mix.isOutdated;
     view.repeat.hidden = mix.isLive || isFlawless;
     setText(view.repeat, mix.isOutdated ? "Refresh" : "Try again");
-    setMessage(view.outcome, view.repeat.hidden ? "" : mix.explanation);
+    setMessage(view.outcome, view.repeat.hidden && !mix.isBlendUnverified ? "" : mix.explanation);
     updateProgress(mix);
     board.showMix(mix);
   }

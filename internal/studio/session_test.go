@@ -1,0 +1,64 @@
+package studio
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/enrollment"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+)
+
+func TestMalformedEventsDoNotEndTheAgent(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester := studios[0]
+	startAgents(requester)
+	mix := requester.createMix("coats", "b").GetMix()
+	shortSpec, shortStatus := proto.CloneOf(mix.GetSpec()), proto.CloneOf(mix.GetStatus())
+	shortSpec.Request.Cohort, shortStatus.Members = shortSpec.Request.Cohort[:1], shortStatus.Members[:1]
+	for _, event := range []client.Event{
+		{Status: mix.GetStatus()}, {Spec: mix.GetSpec()}, {Spec: mix.GetSpec(), Status: shortStatus}, {Spec: shortSpec, Status: shortStatus},
+	} {
+		requester.agent.mixes.HandleEvent(event)
+		require.NoError(t, requester.agent.group.GetContext().Err())
+	}
+	startAgents(studios[1])
+	requester.requireFinalState("coats", stateComplete)
+}
+
+func TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins(t *testing.T) {
+	cluster, studios := enrollStudios(t, 3)
+	requester, removed := studios[0], studios[1]
+	startAgents(requester, removed)
+	selector := getNumberSelector(requester.createMix("coats", "b", "c")).GetMix()
+	removed.waitForMix(selector, "is known", func(*apiv1.LocalMix) bool { return true })
+	removed.stopAgent()
+	_, err := cluster.Admin.RemoveStudio(requester.ctx, "b")
+	require.NoError(t, err)
+	removed.startAgent()
+	require.Contains(t, removed.requireFinalState(selector, stateFailed).GetExplanation(), "may have continued")
+	removed.waitForEvent("studio_dropped")
+	removed.stopAgent()
+
+	// The mix is still live when the studio rejoins, and ends while its agent is stopped.
+	invitation, err := cluster.Admin.InviteAgain(removed.ctx, "b", time.Hour)
+	require.NoError(t, err)
+	_, err = enrollment.Join(removed.ctx, enrollment.JoinRequest{
+		Token: invitation.Token, Home: removed.config.Home, Sharing: &apiv1.Sharing{}, MergeSharing: consent.MergeEnrolledSharing,
+	})
+	require.NoError(t, err)
+	startAgents(removed)
+	require.NoError(t, removed.agent.mixes.CopyMixList(removed.ctx))
+	removed.stopAgent()
+	startAgents(studios[2])
+	requester.requireFinalState("coats", statePartial)
+	startAgents(removed)
+	coordinatortest.WaitUntil(t, "the mix is partial", func() bool {
+		return callAgent(removed, removed.api.GetMix, &apiv1.MixSelector{Mix: selector}).GetMix().GetStatus().GetState() == statePartial
+	})
+}
