@@ -1,23 +1,40 @@
 package clustertest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
-func TestKnownBugSingleDiskStallMovesTheClientsOfANode(t *testing.T) {
-	s := newScenario(t, 1, 3, 0)
-	s.startWorkload()
-	s.advanceTime(time.Second)
-	follower := s.members[1]
-	follower.diskStalledUntil = s.now + 1200*time.Millisecond
-	s.advanceTime(3 * time.Second)
-	var violation error
-	if follower.process.core.GetStatus().IsDraining {
-		violation = errors.New("the node refuses its clients 1.8 s after its only slow write has ended")
+func TestOnlyRepeatedOrLongDiskStallsMoveTheClientsOfANode(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		stalls     []time.Duration
+		isDraining bool
+	}{
+		"one stall":      {[]time.Duration{1200 * time.Millisecond}, false},
+		"two stalls":     {[]time.Duration{time.Second, time.Second}, true},
+		"one long stall": {[]time.Duration{2200 * time.Millisecond}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for index := range 2 { // The first member leads.
+				s := newScenario(t, 1, 3, 0)
+				s.startWorkload()
+				s.advanceTime(time.Second)
+				target, hasDrained := s.members[index], false
+				observeStatus := func(duration time.Duration) {
+					s.runUntil(duration, func() bool {
+						hasDrained = hasDrained || target.process.core.GetStatus().IsDraining
+						return false
+					})
+				}
+				for _, stall := range testCase.stalls {
+					target.diskStalledUntil = s.now + stall
+					observeStatus(stall)
+				}
+				observeStatus(2 * time.Second)
+				require.Equal(t, testCase.isDraining, hasDrained, "member %d", index)
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "K15", violation)
 }

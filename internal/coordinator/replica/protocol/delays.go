@@ -19,8 +19,10 @@ const (
 	priorSegmentCount = 20
 	// writeSampleCount is the number of log writes whose median is the disk's delay. Two outliers do not move it.
 	writeSampleCount = 5
-	// stalledWriteTicks (0.4 s) is the duration from which one write counts by itself. A median of those would take seconds.
+	// stalledWriteTicks (0.4 s) is the duration from which the latest write is the delay. A median of those would take seconds.
 	stalledWriteTicks = 20
+	// singleWriteTicks (1.6 s) is the duration from which a write degrades its node without a second slow one.
+	singleWriteTicks = 80
 	// writeSampleTicks is how long those samples describe an idle disk.
 	writeSampleTicks = 2 * ticksPerSecond
 )
@@ -127,6 +129,20 @@ func (c *Core) recordWriteDuration() {
 	samples := &c.health.writeTicks
 	copy(samples[:], samples[1:])
 	samples[len(samples)-1], c.health.lastWriteTick = c.tick-c.appends.running.startedTick, c.tick
+}
+
+// isSingleDiskStall reports that the disk's delay comes from one write, which costs the clients less than a move would.
+func (c *Core) isSingleDiskStall() bool {
+	slowCount := 0
+	for _, durationTicks := range c.health.writeTicks {
+		if durationTicks >= slowDiskTicks {
+			slowCount++
+		}
+	}
+	if c.appends.running != nil && c.tick-c.appends.running.startedTick >= slowDiskTicks {
+		slowCount++
+	}
+	return slowCount < 2 && c.health.delays.Disk < singleWriteTicks
 }
 
 func (c *Core) measureDiskDelay() float64 {

@@ -99,7 +99,8 @@ func (c *Core) findExcessiveDelay() string {
 	switch {
 	case c.recovery.phase != phaseRecovered:
 	// A write of 0 ticks took up to 1.
-	case own.Disk >= slowDiskTicks && hasFasterMajority(func(peer Delays) bool { return (peer.Disk+1)*delayRatio < own.Disk }):
+	case own.Disk >= slowDiskTicks && !c.isSingleDiskStall() &&
+		hasFasterMajority(func(peer Delays) bool { return (peer.Disk+1)*delayRatio < own.Disk }):
 		return DegradedDisk
 	case own.Loss >= lossLimit && hasFasterMajority(func(peer Delays) bool { return peer.Loss*delayRatio < own.Loss }),
 		own.Control >= delayLimit && hasFasterMajority(func(peer Delays) bool { return peer.Control*delayRatio < own.Control }),
