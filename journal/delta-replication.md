@@ -87,4 +87,5 @@ Now a follower waits 1 s for a copy, or until its proposer's connection ends. Co
 4 s and 96 MiB. Only repeated failures suspend references, for 1, 3, 7, 15 and 30 s. In the same run on the same machines,
 no follower lagged, the longest gap was 0.53 s, and there were 6,400 dials. These are single runs.
 
-A follower that is more than 5 s behind still needs a link to the leader that is faster than all uploads together.
+A follower that was more than 5 s behind still needed a link to the leader that is faster than all uploads together. See K16 in
+[bug-open-limits-of-replication.md](bug-open-limits-of-replication.md).

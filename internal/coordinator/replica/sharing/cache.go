@@ -28,7 +28,11 @@ const (
 	// maxCopyBytes and copyLifetime bound the copies that wait for their references. A follower that lags by more needs
 	// whole entries, and never catches up if its connection to the leader is slower than all uploads together.
 	maxCopyBytes = 384 << 20
-	copyLifetime = 10 * time.Second
+	copyLifetime = 2 * time.Minute
+	// maxEntryCount bounds the records of entries without data. That many have at least maxCopyBytes.
+	maxEntryCount = maxCopyBytes / MinSharedBytes
+	// stableConnectionDuration with references shows that a connection's failure was a single one.
+	stableConnectionDuration = 10 * time.Second
 	// copyTimeout bounds the wait for one copy, and maxReferenceLag the delay that a slow connection can accumulate.
 	copyTimeout     = time.Second
 	maxReferenceLag = 2 * time.Second
@@ -113,7 +117,8 @@ func (c *Cache) addEntry(added *sharedEntry, proposedBytes int) {
 		c.lostProposer = 0
 	}
 	c.entries[added.id], c.order, c.copyBytes = added, append(c.order, added), c.copyBytes+len(added.data)
-	for len(c.order) > 0 && (c.copyBytes > maxCopyBytes || added.addedTime.Sub(c.order[0].addedTime) > copyLifetime) {
+	for len(c.order) > maxEntryCount ||
+		len(c.order) > 0 && (c.copyBytes > maxCopyBytes || added.addedTime.Sub(c.order[0].addedTime) > copyLifetime) {
 		c.copyBytes -= len(c.order[0].data)
 		c.order[0].data = nil
 		delete(c.entries, c.order[0].id)

@@ -26,7 +26,7 @@ func (e *Encoder) StartConnection() { e.startTime = e.Cache.getTime() }
 // EndConnection suspends references if connections fail repeatedly. A single failure costs nothing, because whole entries
 // can overload the network.
 func (e *Encoder) EndConnection() {
-	if e.Cache.getTime().Sub(e.startTime) > e.wholeEntryDuration+copyLifetime {
+	if e.Cache.getTime().Sub(e.startTime) > e.wholeEntryDuration+stableConnectionDuration {
 		e.wholeEntryDuration = 0
 	} else {
 		e.wholeEntryDuration = min(2*e.wholeEntryDuration+time.Second, maxWholeEntryDuration)

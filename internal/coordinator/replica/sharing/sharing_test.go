@@ -155,15 +155,51 @@ func TestOnlyRepeatedFailuresSuspendReferences(t *testing.T) {
 	require.Zero(t, failConnection(time.Minute))
 }
 
+// The link carries half of the uploads. The follower gets the copies of all but the first 10 s of them.
+func TestFollowerCatchesUpOverALinkThatIsSlowerThanTheUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := newTestConnection(t)
+		var backlog [][]byte
+		for second := range uint64(40) {
+			for index := range uint64(2) {
+				backlog = append(backlog, connection.proposeBatch(2*second+index))
+				if second >= 10 {
+					connection.decoder.Cache.addCopy(backlog[len(backlog)-1])
+				}
+			}
+			for sentBytes := 0; second >= 10 && sentBytes < MinSharedBytes && len(backlog) > 0; {
+				frame := connection.encodeAppend(backlog[0])
+				if sentBytes += len(frame); connection.decodeAppend(frame, backlog[0]) == nil {
+					backlog = backlog[1:]
+					continue
+				}
+				connection.decoder = Decoder{Cache: connection.decoder.Cache}
+				connection.encoder.EndConnection()
+				connection.encoder.StartConnection()
+			}
+			time.Sleep(time.Second)
+		}
+		require.Zero(t, len(backlog))
+	})
+}
+
+func TestRecordsOfEntriesAreBounded(t *testing.T) {
+	cache := NewCache(MinSharedBytes, time.Now)
+	for sequence := range uint64(maxEntryCount + 1) {
+		cache.recordProposal(protocol.EncodeBatch(protocol.Batch{Proposer: 1, Sequence: sequence}))
+	}
+	require.Equal(t, maxEntryCount, len(cache.entries))
+}
+
 func TestKnownBugLaggingFollowerGetsEveryEntryFromTheLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		connection := newTestConnection(t)
 		data := connection.proposeBatch(1)
 		connection.decoder.Cache.addCopy(slices.Clone(data))
-		time.Sleep(6 * time.Second)
+		time.Sleep(61 * time.Second)
 		var violation error
 		if frame := connection.encodeAppend(data); len(frame) > len(data) {
-			violation = fmt.Errorf("the leader sends %d bytes to a follower that lags by 6 s and has a copy", len(frame))
+			violation = fmt.Errorf("the leader sends %d bytes to a follower that lags by 61 s and has a copy", len(frame))
 		}
 		knownbug.ExpectFailure(t, "K16", violation)
 	})
