@@ -8,5 +8,10 @@ An independent tester (a model) found it. 178d49d has it too.
   Other nodes get no such reply, because a new node could take an outdated peer's membership for the present one.
 - **Test.** `TestSurvivorAnnouncesARecoveryWithoutAnOutboundConnection`.
 - **Cost.** None. Older releases discard the reply.
-- **Remaining limit.** The answer must still arrive within 0.6 s. `TestKnownBugRetiredNodesServeUntilASurvivorAnswers` shows it. Waiting for
-  every peer that has accepted a connection would close it for slow links, but would make a restart depend on a suspended node that hangs.
+- **Slow answers.** The answer takes about four round trips, so 0.6 s excluded a survivor 150 ms away, or one lost SYN. A node now waits
+  2.5 s for a waived peer whose port has not refused a connection. `TestRetiredNodesWaitForASlowAnswerOfASurvivor` shows it. A restart of a
+  majority beside a suspended node whose machine is off or hangs takes 1.9 s longer.
+- **No rule helps without an answer.** Take two runs in which two nodes restart after they have suspended the third. In the first, the third is
+  dead. In the second, it was recovered alone and is cut off. The two have the same files and receive the same messages in both. They are
+  promised to serve in the first, so they serve in the second. A longer wait only moves the bound.
+  `TestKnownBugRetiredNodesServeUntilASurvivorAnswers` shows it.
