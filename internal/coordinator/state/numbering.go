@@ -14,6 +14,8 @@ const (
 	// an earlier restore of which no record has survived.
 	minSkippedMixCount = 10_000
 	skippedMixPeriodMs = 60_000
+	// maxSkippedRangeCount keeps the numbers after a wrong clock far below those that the first release took from its clock.
+	maxSkippedRangeCount = 1000
 )
 
 func (t *transaction) assignMixNumber() uint64 {
@@ -27,10 +29,26 @@ func (t *transaction) assignMixNumber() uint64 {
 // ComputeRestoredMixNumber returns the LastMixNumber after a restore at unixMs. roster is the newest one, and restoreCount
 // exceeds its count. usedNumber is the highest mix number that any other record holds.
 func ComputeRestoredMixNumber(roster *apiv1.Roster, usedNumber uint64, restoreCount uint32, unixMs int64) uint64 {
-	rangeIndex := roster.LastMixNumber/mixRangeSize + uint64(restoreCount-roster.RestoreCount)
+	// The margin fills at most half of each range, so it keeps rising with the roster's age.
+	const marginPerRange = mixRangeSize / 2
+	skippedCount := min(countSkippedMixes(roster, unixMs), maxSkippedRangeCount*marginPerRange)
+	rangeIndex := selectMixRange(roster, usedNumber, restoreCount) + skippedCount/marginPerRange*mixRangeStride
+	return rangeIndex*mixRangeSize + skippedCount%marginPerRange
+}
+
+// computeVersion1MixNumber is ComputeRestoredMixNumber for the logs of restores with a roster of version 1.
+func computeVersion1MixNumber(roster *apiv1.Roster, usedNumber uint64, restoreCount uint32, unixMs int64) uint64 {
+	return selectMixRange(roster, usedNumber, restoreCount)*mixRangeSize + min(countSkippedMixes(roster, unixMs), mixRangeSize/2)
+}
+
+func selectMixRange(roster *apiv1.Roster, usedNumber uint64, restoreCount uint32) (rangeIndex uint64) {
+	rangeIndex = roster.LastMixNumber/mixRangeSize + uint64(restoreCount-roster.RestoreCount)
 	if usedIndex := usedNumber / mixRangeSize; usedIndex >= rangeIndex {
 		rangeIndex += ((usedIndex-rangeIndex)/mixRangeStride + 1) * mixRangeStride
 	}
-	skippedCount := minSkippedMixCount + uint64(len(roster.Studios))*uint64(max(unixMs-roster.UnixMs, 0))/skippedMixPeriodMs
-	return rangeIndex*mixRangeSize + min(skippedCount, mixRangeSize/2)
+	return rangeIndex
+}
+
+func countSkippedMixes(roster *apiv1.Roster, unixMs int64) uint64 {
+	return minSkippedMixCount + uint64(len(roster.Studios))*uint64(max(unixMs-roster.UnixMs, 0))/skippedMixPeriodMs
 }

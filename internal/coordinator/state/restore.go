@@ -57,7 +57,7 @@ func (t *transaction) startEpoch(epoch *statepb.StartEpoch) {
 		} else {
 			roster = t.selectNewerRoster(epoch.Roster)
 			restoreCount := max(epoch.RestoreCount, roster.RestoreCount+1)
-			lastMixNumber = ComputeRestoredMixNumber(roster, t.globals.LastMixNumber, restoreCount, epoch.UnixMs)
+			lastMixNumber = computeVersion1MixNumber(roster, t.globals.LastMixNumber, restoreCount, epoch.UnixMs)
 			t.writeRecord(newKey(lastRestorePrefix), &statepb.StartEpoch{RestoreCount: restoreCount})
 		}
 	}
