@@ -10,6 +10,7 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
+	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
@@ -104,6 +105,21 @@ func (d divergenceDetector) findDifferingPeers(status replica.Status, history *h
 		return nil
 	}
 	return differing
+}
+
+// awaitsComparison reports that no peer's hash has been compared, although another voter exists. A node that restarts has
+// forgotten whether its state differs.
+func (d divergenceDetector) awaitsComparison(status replica.Status) bool {
+	hasOtherVoter := false
+	for _, member := range status.Members {
+		if member.Name != status.Name && member.ID != 0 {
+			if d[member.Name].tickCount > 0 {
+				return false
+			}
+			hasOtherVoter = hasOtherVoter || member.Role != protocol.RoleLearner
+		}
+	}
+	return hasOtherVoter
 }
 
 // decodeAnnouncement returns an empty announcement for a node that has sent none.

@@ -31,7 +31,7 @@ const (
 func (s *Server) Run(ctx context.Context) error {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	divergences := divergenceDetector{}
+	divergences, hasServed := divergenceDetector{}, false
 	for step := time.Duration(0); ; step += maintenanceInterval {
 		s.proposeTickAfterPause()
 		status := s.node.GetStatus()
@@ -51,7 +51,10 @@ func (s *Server) Run(ctx context.Context) error {
 		if status.CanServe && (step%state.PresenceInterval == 0 || !s.CanServe()) {
 			s.proposeInBackground(newPresenceCommand(status.Name, s.collectHeartbeats()))
 		}
-		s.setCanServe(!status.IsRecovering && !status.IsDraining && s.GetDivergence() == "" && s.isCommitting(status.IsKeepingUp))
+		isUnverified := !hasServed && s.directory.featureLevel.Load() >= 2 && divergences.awaitsComparison(status)
+		s.setCanServe(!status.IsRecovering && !status.IsDraining && !isUnverified && s.GetDivergence() == "" &&
+			s.isCommitting(status.IsKeepingUp))
+		hasServed = hasServed || s.CanServe()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
