@@ -14,5 +14,5 @@ levels. A row may be absent after the end. A source's times are raised to its la
 **Test.** `TestCorrectHistoriesWithDeparturesPass`, `TestSmallUpdatePassesOnlyIfAFinerOneCannotFit` and
 `TestClockThatIsSetBackDoesNotReorderASource`.
 
-**Rejected.** Monotonic time stamps stop while a laptop sleeps, which would misorder different sources. **Cost.** A row that is
-wrongly absent from a download after the end is no longer reported.
+**Rejected.** Monotonic time stamps stop while a laptop sleeps, which would misorder different sources. **Cost.** A row that was
+wrongly absent from a download after the end was no longer reported: see [bug-verify-misses-row-after-end.md](bug-verify-misses-row-after-end.md).

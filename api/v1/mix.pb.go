@@ -1083,7 +1083,10 @@ type Version struct {
 	// In a sealed mix, for the requester: the heads that the receipt names, unless they were replaced.
 	Rows []*Row `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Only in the coordinator's store. A studio receives it in a Checkpoint, or computes it.
-	MergedUpdate  []byte `protobuf:"bytes,4,opt,name=merged_update,json=mergedUpdate,proto3" json:"merged_update,omitempty"`
+	MergedUpdate []byte `protobuf:"bytes,4,opt,name=merged_update,json=mergedUpdate,proto3" json:"merged_update,omitempty"`
+	// In the per-member phase of a mix of feature level 3: the indexes of the members whose rows the reader would see, had they
+	// not left the consortium.
+	ErasedMembers []uint32 `protobuf:"varint,5,rep,packed,name=erased_members,json=erasedMembers,proto3" json:"erased_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1149,13 @@ func (x *Version) GetMergedUpdate() []byte {
 	return nil
 }
 
+func (x *Version) GetErasedMembers() []uint32 {
+	if x != nil {
+		return x.ErasedMembers
+	}
+	return nil
+}
+
 // Checkpoint holds the exact weights of a version whose updates are no longer stored, or are larger than its merged update.
 type Checkpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1159,8 +1169,10 @@ type Checkpoint struct {
 	MergedUpdate []byte `protobuf:"bytes,5,opt,name=merged_update,json=mergedUpdate,proto3" json:"merged_update,omitempty"`
 	// With merged_update: the receipts between the reader's version and this one, without their hashes, if all are stored.
 	SkippedReceipts []*Receipt `protobuf:"bytes,6,rep,name=skipped_receipts,json=skippedReceipts,proto3" json:"skipped_receipts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// See Version.erased_members.
+	ErasedMembers []uint32 `protobuf:"varint,7,rep,packed,name=erased_members,json=erasedMembers,proto3" json:"erased_members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -1231,6 +1243,13 @@ func (x *Checkpoint) GetMergedUpdate() []byte {
 func (x *Checkpoint) GetSkippedReceipts() []*Receipt {
 	if x != nil {
 		return x.SkippedReceipts
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetErasedMembers() []uint32 {
+	if x != nil {
+		return x.ErasedMembers
 	}
 	return nil
 }
@@ -1325,12 +1344,13 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x14merged_update_digest\x18\v \x01(\fR\x12mergedUpdateDigest\"B\n" +
 	"\x03Row\x12!\n" +
 	"\fmember_index\x18\x01 \x01(\rR\vmemberIndex\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\x9e\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xc5\x01\n" +
 	"\aVersion\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.sketchmix.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06update\x18\x02 \x01(\fR\x06update\x12%\n" +
 	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows\x12#\n" +
-	"\rmerged_update\x18\x04 \x01(\fR\fmergedUpdate\"\xff\x01\n" +
+	"\rmerged_update\x18\x04 \x01(\fR\fmergedUpdate\x12%\n" +
+	"\x0eerased_members\x18\x05 \x03(\rR\rerasedMembers\"\xa6\x02\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\areceipt\x18\x01 \x01(\v2\x15.sketchmix.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -1338,7 +1358,8 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x04rows\x18\x03 \x03(\v2\x11.sketchmix.v1.RowR\x04rows\x12\x1a\n" +
 	"\bvelocity\x18\x04 \x01(\fR\bvelocity\x12#\n" +
 	"\rmerged_update\x18\x05 \x01(\fR\fmergedUpdate\x12@\n" +
-	"\x10skipped_receipts\x18\x06 \x03(\v2\x15.sketchmix.v1.ReceiptR\x0fskippedReceipts*\xc7\x01\n" +
+	"\x10skipped_receipts\x18\x06 \x03(\v2\x15.sketchmix.v1.ReceiptR\x0fskippedReceipts\x12%\n" +
+	"\x0eerased_members\x18\a \x03(\rR\rerasedMembers*\xc7\x01\n" +
 	"\bMixState\x12\x19\n" +
 	"\x15MIX_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10MIX_STATE_QUEUED\x10\x01\x12\x15\n" +

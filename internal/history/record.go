@@ -21,8 +21,8 @@ const (
 	KindUploadSent   Kind = "upload_sent"   // Header, Digest
 	KindUploadResult Kind = "upload_result" // Header, Digest, and Refusal unless acknowledged
 	KindStatus       Kind = "status"        // Status, RequestTimeNs, and Spec unless the source has recorded it
-	KindVersion      Kind = "version"       // Receipt, Payload (the update), Rows
-	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows, Velocity, IsMerged
+	KindVersion      Kind = "version"       // Receipt, Payload (the update), Rows, ErasedMembers
+	KindCheckpoint   Kind = "checkpoint"    // Receipt, Payload (the averaged tensors), Rows, ErasedMembers, Velocity, IsMerged
 	KindDelivery     Kind = "delivery"      // Version, Digest (the version's hash)
 	KindUnknownMix   Kind = "unknown_mix"   // RequestTimeNs, ReceiptRetentionMs
 	KindEnd          Kind = "end"           // RecordCount, if Merge wrote it
@@ -59,6 +59,8 @@ type Record struct {
 	Payload       *Payload           `json:"payload,omitempty"`
 	Rows          []Row              `json:"rows,omitempty"`
 	Velocity      *Payload           `json:"velocity,omitempty"`
+	// ErasedMembers are the members whose rows the coordinator reported as deleted by their removal.
+	ErasedMembers []uint32 `json:"erased_members,omitempty"`
 	// IsMerged is set if a checkpoint's Payload is a merged update.
 	IsMerged bool `json:"is_merged,omitempty"`
 	// ReceiptRetentionMs is the shortest receipt retention that the cluster has had, or 0 if the node did not report it.

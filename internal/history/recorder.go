@@ -179,7 +179,7 @@ func (r *Recorder) ObserveMix(spec *apiv1.MixSpec, status *apiv1.MixStatus, requ
 
 // ObserveVersion records a version as received, in a session or in answer to a request.
 func (r *Recorder) ObserveVersion(mix uint64, version *apiv1.Version) {
-	record := &Record{Receipt: version.GetReceipt(), Rows: r.storeRows(version.GetRows())}
+	record := &Record{Receipt: version.GetReceipt(), Rows: r.storeRows(version.GetRows()), ErasedMembers: version.GetErasedMembers()}
 	if len(version.GetUpdate()) > 0 {
 		record.Payload = r.storePayload(version.GetUpdate())
 	}
@@ -189,6 +189,7 @@ func (r *Recorder) ObserveVersion(mix uint64, version *apiv1.Version) {
 // ObserveCheckpoint records a checkpoint as received.
 func (r *Recorder) ObserveCheckpoint(mix uint64, checkpoint *apiv1.Checkpoint) {
 	record, payload := &Record{Receipt: checkpoint.GetReceipt(), Rows: r.storeRows(checkpoint.GetRows())}, checkpoint.GetShared()
+	record.ErasedMembers = checkpoint.GetErasedMembers()
 	if record.IsMerged = len(checkpoint.GetMergedUpdate()) > 0; record.IsMerged {
 		payload = checkpoint.GetMergedUpdate()
 	}

@@ -62,3 +62,33 @@ func TestWithdrawalFromADroppedMemberLeavesTheMix(t *testing.T) {
 	require.False(t, f.getStatus(mix).Members[1].IsActive())
 	require.Equal(t, running, f.getStatus(mix).State)
 }
+
+func TestDownloadNamesTheMembersWhoseRowsARemovalHasDeleted(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.requireApplied(newRaiseLevel(3))
+	completeMix := func() uint64 {
+		mix := f.createMix("a", "b", "c")
+		f.uploadDeltas(mix, "a", "b", "c", "a", "b", "c")
+		f.requireApplied(f.newComplete(mix))
+		return mix
+	}
+	requireRows := func(viewer string, mix uint64, rowCount int, erasedMembers ...uint32) {
+		version, err := f.machine.GetVersion(f.store, viewer, mix, 2)
+		require.NoError(t, err)
+		require.Len(t, version.Rows, rowCount)
+		require.Equal(t, erasedMembers, version.ErasedMembers)
+	}
+	earlier := completeMix()
+	requireRows("a", earlier, 3)
+	f.requireApplied(newRemove("b"))
+	requireRows("a", earlier, 2, 1)
+	f.requireApplied(newInvite("b", "second invitation"))
+	f.requireApplied(newEnroll("b", "second invitation", "second key"))
+	f.advanceTime(time.Second)
+	later := completeMix()
+	f.reloadMachine()
+	requireRows("a", earlier, 2, 1)
+	requireRows("b", earlier, 0, 1)
+	requireRows("c", earlier, 1)
+	requireRows("a", later, 3)
+}

@@ -114,6 +114,16 @@ func (m *Machine) selectRows(
 	}), err
 }
 
+// listErasedMembers returns the members whose rows the viewer would see without their removal.
+func (mix *mixEntry) listErasedMembers(viewerIndex int) (indexes []uint32) {
+	for index, member := range mix.studios {
+		if mix.Spec.Number <= member.LastErasedMix && (viewerIndex == 0 || viewerIndex == index) {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
+}
+
 // GetVersion returns one version, or nil if it is not committed yet or is folded into the checkpoint.
 func (m *Machine) GetVersion(store kv.Reader, viewer string, number uint64, version uint32) (*apiv1.Version, error) {
 	mix, viewerIndex, err := m.findWeights(store, viewer, number)
@@ -124,6 +134,9 @@ func (m *Machine) GetVersion(store kv.Reader, viewer string, number uint64, vers
 	if stored != nil {
 		stored.MergedUpdate = nil
 		stored.Rows, err = m.selectRows(store, mix, viewerIndex, stored.Rows, version, version)
+		if len(stored.Update) == 0 {
+			stored.ErasedMembers = mix.listErasedMembers(viewerIndex)
+		}
 	}
 	return stored, err
 }
@@ -137,6 +150,7 @@ func (m *Machine) GetCheckpoint(store kv.Reader, viewer string, number uint64) (
 	stored, err := readRecord[apiv1.Checkpoint](store, newKey(checkpointPrefix, number))
 	if stored != nil {
 		stored.Rows, err = m.selectRows(store, mix, viewerIndex, stored.Rows, 1, mix.CheckpointVersion)
+		stored.ErasedMembers = mix.listErasedMembers(viewerIndex)
 	}
 	return stored, err
 }

@@ -53,6 +53,9 @@ func (t *transaction) removeStudio(studioID string, removal *statepb.RemoveStudi
 	}
 	removed.StyleHolders = result.StyleHolders
 	if !wasRemoved {
+		if t.HasLevel3() {
+			removed.LastErasedMix = t.globals.LastMixNumber
+		}
 		t.globals.Erasures = append(t.globals.Erasures, &statepb.Erasure{Studio: studioID, LastMix: t.globals.LastMixNumber})
 		t.dropFromLiveMixes(t.globals.Erasures[len(t.globals.Erasures)-1:])
 	}

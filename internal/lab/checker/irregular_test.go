@@ -70,6 +70,44 @@ func TestLossesThatOnlyOtherEvidenceShowsAreReported(t *testing.T) {
 	}
 }
 
+func TestRowThatIsAbsentAfterTheEndNeedsAReportedDeparture(t *testing.T) {
+	for name, observe := range map[string]func(s *script, erasedMembers []uint32){
+		"version": func(s *script, erasedMembers []uint32) {
+			s.recorders[0].ObserveVersion(s.spec.GetNumber(), &apiv1.Version{Receipt: s.versions[3].GetReceipt(), ErasedMembers: erasedMembers})
+		},
+		"checkpoint": func(s *script, erasedMembers []uint32) {
+			checkpoint := s.weights.EncodeCheckpoint()
+			checkpoint.Rows, checkpoint.ErasedMembers = checkpoint.GetRows()[:3], erasedMembers
+			s.recorders[0].ObserveCheckpoint(s.spec.GetNumber(), checkpoint)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			recordAbsence := func(erasedMembers ...uint32) string {
+				return recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(s *script) {
+					s.featureLevel = 3
+					s.startMix(10, apiv1.MaxBudgetBytes)
+					averager := s.layout.NewAverager(apiv1.MaxBudgetBytes)
+					for range 2 {
+						s.acceptDeltas(0, 1, 2)
+						version := s.buildVersion(0, 1, 2)
+						var err error
+						version.Update, version.Receipt.NormLimit, err = averager.AverageRound([][]byte{s.accepted[0], s.accepted[1], s.accepted[2]})
+						require.NoError(t, err)
+						s.publishVersion(s.hashVersion(version))
+					}
+					s.commitPlan()
+					s.commitRound(3)
+					s.endMix(apiv1.MixState_MIX_STATE_COMPLETE)
+					observe(s, erasedMembers)
+				})
+			}
+			require.Empty(t, checkHistory(t, recordAbsence(3)).Violations)
+			requireViolation(t, recordAbsence(), RuleMissingRow)
+			requireViolation(t, recordAbsence(2), RuleMissingRow)
+		})
+	}
+}
+
 func TestSmallUpdatePassesOnlyIfAFinerOneCannotFit(t *testing.T) {
 	const trunkSize, budgetBytes = 80_000, 4000
 	for updateBudgetBytes, isCorrect := range map[int]bool{budgetBytes: true, apiv1.MaxBudgetBytes: false} {

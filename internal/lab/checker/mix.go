@@ -231,9 +231,16 @@ func (m *mixChecker) isEverDropped(memberIndex int) bool {
 }
 
 // mayLackRow reports whether a member's row can have been deleted before observed. Leaving the consortium drops the member from a
-// live mix, but changes no status of an ended one.
+// live mix, but changes no status of an ended one. From feature level 3 and history format 3, observed names such a member.
 func (m *mixChecker) mayLackRow(memberIndex int, observed *event) bool {
-	return m.isEverDropped(memberIndex) || slices.ContainsFunc(m.statuses, func(current *event) bool {
+	if m.isEverDropped(memberIndex) {
+		return true
+	}
+	isErasureRecorded := m.spec.GetFeatureLevel() >= 3 && m.index.formatVersions[observed.Source] >= 3
+	if isErasureRecorded && !slices.Contains(observed.ErasedMembers, uint32(memberIndex)) {
+		return false
+	}
+	return slices.ContainsFunc(m.statuses, func(current *event) bool {
 		return current.Status.GetState().IsFinal() && !m.isBefore(observed, current.Source, current.TimeNs)
 	})
 }
