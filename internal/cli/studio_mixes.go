@@ -65,6 +65,8 @@ func printOwnerMixes(call agentCall, mixes []*apiv1.LocalMix) error {
 func describeParticipation(mix *apiv1.LocalMix, studioID string) string {
 	status := mix.GetMix().GetStatus()
 	switch member := status.GetMembers()[mix.GetMix().GetSpec().FindMember(studioID)]; {
+	case member.IsActive() && mix.GetIsVetoed() && status.GetState().IsFinal():
+		return fmt.Sprintf("%d rounds, ended before the veto", member.GetContributionCount())
 	case !member.IsActive() || mix.GetIsVetoed():
 		return fmt.Sprintf("left after %d rounds", member.GetContributionCount())
 	case mix.GetNeedsApproval():

@@ -29,6 +29,9 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 		sentences = append(sentences, "Its blend is unverified: the agent has lost the record of the original request. If that had "+
 			"several of this studio's styles, the first now has all their share, so request the blend as a new mix.")
 	}
+	if view.GetIsVetoed() && s.getOwnMember(mix).IsActive() && mix.GetStatus().GetState().IsFinal() {
+		sentences = append(sentences, "It ended before the veto reached the coordinator, so this studio is still one of its members.")
+	}
 	addSentence("The result is poor: %s.", view.GetQualityProblem())
 	var outdated []string
 	for _, style := range view.GetStyles() {

@@ -114,7 +114,7 @@ func (s *agentService) VetoMix(ctx context.Context, request *selectorRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if record.GetMix().GetStatus().GetState().IsFinal() && !record.GetIsVetoed() {
+	if record.GetMix().GetStatus().GetState().IsFinal() && (!record.GetIsVetoed() || s.getOwnMember(record.GetMix()).IsActive()) {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ENDED, "mix %d has already ended", getMixNumber(record))
 	}
 	drop, err := s.mixes.VetoMix(getMixNumber(record))

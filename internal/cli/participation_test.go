@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
+
+func TestStudioHasNotLeftAMixThatEndedBeforeItsVeto(t *testing.T) {
+	member := &apiv1.MemberStatus{ContributionCount: 3}
+	status := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_RUNNING, Members: []*apiv1.MemberStatus{{}, member}}
+	spec := &apiv1.MixSpec{Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}}
+	mix := &apiv1.LocalMix{Mix: &apiv1.Mix{Spec: spec, Status: status}, IsVetoed: true}
+	require.Equal(t, "left after 3 rounds", describeParticipation(mix, "b"))
+	status.State = apiv1.MixState_MIX_STATE_COMPLETE
+	require.Equal(t, "3 rounds, ended before the veto", describeParticipation(mix, "b"))
+	status.State, member.DropReason = apiv1.MixState_MIX_STATE_FAILED, "its owner vetoed the mix"
+	require.Equal(t, "left after 3 rounds", describeParticipation(mix, "b"))
+}
