@@ -57,6 +57,8 @@ type connection struct {
 	downloads downloadRoute
 	// instanceHeader is nil without Config.Instances.
 	instanceHeader []string
+	// isInstanceTentative is Config.IsInstanceTentative.
+	isInstanceTentative func() bool
 	// isLevelKnown is closed after the session's first response has set featureLevel, which is 0 for a protocol 1 node.
 	isLevelKnown chan struct{}
 	featureLevel uint32
@@ -72,6 +74,7 @@ func (c *Client) openConnection(ctx context.Context, address string, pingInterva
 	}
 	conn := &connection{
 		address: address, startTime: time.Now(), instanceHeader: c.instanceHeader, isLevelKnown: make(chan struct{}),
+		isInstanceTentative: c.config.IsInstanceTentative,
 	}
 	conn.ctx, conn.fail = context.WithCancelCause(c.ctx)
 	socket = &countedSocket{Conn: socket, counts: &c.byteCounts}
@@ -148,6 +151,9 @@ func (c *connection) Do(request *http.Request) (*http.Response, error) { return 
 // RoundTrip implements http.RoundTripper.
 func (c *connection) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header["User-Agent"], request.Header[apiv1.InstanceHeader] = nil, c.instanceHeader
+	if c.isInstanceTentative != nil && c.isInstanceTentative() {
+		request.Header[apiv1.TentativeInstanceHeader] = c.instanceHeader
+	}
 	return c.http.RoundTrip(request)
 }
 

@@ -9,16 +9,9 @@ compared with the promises. Unless a test or a run is named, the reasons below a
   With a copy of the whole home and no connection, the agent has exactly the inputs that it had when the copy was made, and then the
   same answer was right. So only showing no mix while offline would avoid it, and `TestNoOlderVersionIsShownAfterPowerLoss` and offline
   drawing require the opposite. For a copy of `state/` alone, a second record outside it would work. It was not built: it needs an
-  entry for every mix that has ever been shown, and a further sync before each view. The view says that it may be out of date.
+  entry for every mix that has ever been shown, and a further sync before each view. One counter would only detect the copy, and the agent
+  would then have to hide its live mixes, also from the owner's list of what has left. The view says that it may be out of date.
   Test: `TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects`.
-- **false-second-agent** (a lead of an independent tester, a model). After a reboot or a new device number, an agent names no
-  predecessor. If the coordinator still counts the studio as online, which it does for 5 s of its clock, the agent waits that long, and
-  it and `cluster status` report a second agent. A booted disk image and a mounted snapshot differ from the original in just those two
-  values, so ignoring them would let a copy displace a running agent. The report alone could wait until the first agent has been heard
-  again, which needs a new field of the replicated state and was not attempted. Test: `TestKnownBugAgentIsNoSuccessorOnAnotherDeviceNumber`.
-- **refresh-before-update** (a lead of an independent tester, a model). Mixes use the previous revision while the one-time training is
-  updated, as documented, so a refresh in that time is correctly marked `outdated` again. Partners are not told that a mix is a refresh,
-  so a complete fix makes every mix wait for updates, or changes the request. Test: `TestKnownBugRefreshDoesNotWaitForTheTrainingOnNewPairs`.
 
 ## Fixed
 

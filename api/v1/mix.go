@@ -18,6 +18,9 @@ const (
 	MaxFeatureLevel = 3
 	// InstanceHeader names the calling agent process and then its predecessors, as hexadecimal numbers with commas.
 	InstanceHeader = "Sketchmix-Instance"
+	// TentativeInstanceHeader repeats the calling agent process while the online one may be its own dead predecessor. The
+	// caller is fenced as usual, but no conflict is recorded.
+	TentativeInstanceHeader = "Sketchmix-Tentative-Instance"
 	// EpochHeader holds a client's random token and its number of unanswered attempts, as hexadecimal numbers with a comma.
 	EpochHeader = "Sketchmix-Epoch"
 	// MaxInstanceCount is the largest number of values in an InstanceHeader.
@@ -39,8 +42,13 @@ const (
 // IsFinal reports whether a mix in this state has ended.
 func (x MixState) IsFinal() bool { return x >= MixState_MIX_STATE_COMPLETE }
 
-// GetRequester returns the studio that requested the mix.
-func (x *MixSpec) GetRequester() string { return x.GetRequest().GetCohort()[0].GetStudio() }
+// GetRequester returns the studio that requested the mix, or "" for a malformed spec.
+func (x *MixSpec) GetRequester() string {
+	if cohort := x.GetRequest().GetCohort(); len(cohort) > 0 {
+		return cohort[0].GetStudio()
+	}
+	return ""
+}
 
 // FindMember returns the member index of studio, or -1 if it is not in the cohort.
 func (x *MixSpec) FindMember(studio string) int {

@@ -44,6 +44,7 @@ type Agent struct {
 	ledger      *ledger.Ledger
 	dial        client.DialFunc
 	byteCounts  client.ByteCounts
+	instance    *mixes.Instance
 	client      *client.Client
 	consent     *consent.Registry
 	compute     *compute.Engine
@@ -107,9 +108,8 @@ func (a *Agent) openKeyring() (err error) {
 	return err
 }
 
-func (a *Agent) openClient() error {
-	instances, err := mixes.RegisterInstance(a.config.Home)
-	if err != nil {
+func (a *Agent) openClient() (err error) {
+	if a.instance, err = mixes.RegisterInstance(a.config.Home); err != nil {
 		return err
 	}
 	if a.dial, err = client.NewCountingDialer(a.config.ProxyURL, &a.byteCounts); err != nil {
@@ -124,7 +124,8 @@ func (a *Agent) openClient() error {
 	a.client, err = client.New(client.Config{
 		Studio: a.studio, Addresses: a.credentials.GetAddresses(), TLS: a.credentials.GetClientTLS(), Logger: a.logger,
 		Dial:     enrollment.NewSessionDialer(a.credentials, a.dial),
-		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses, Instances: instances,
+		Observer: trafficObserver{a.config.Observer, a}, OnAddressesChanged: a.storeAddresses,
+		Instances: a.instance.Numbers, IsInstanceTentative: a.instance.IsTentative,
 		MaxUplinkBytesPerSecond: a.config.MaxUplinkKbps * 1000 / 8, OnUploadProgress: a.ledger.RecordProgress,
 	})
 	return err
@@ -153,7 +154,7 @@ func (a *Agent) openMixes() (err error) {
 		Home: a.config.Home, Studio: a.studio, NewCodec: a.config.NewCodec, Keyring: a.keyring,
 		RetiredModels: retired.ListModelNames(), ConflictCheckInterval: a.config.conflictCheckInterval,
 		Group: a.group, Store: a.store, Ledger: a.ledger, Client: a.client, Compute: a.compute, Consent: a.consent,
-		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange,
+		Observer: a.config.Observer, Logger: a.logger, OnChange: a.detector.RecordMixChange, Instance: a.instance,
 	})
 	return err
 }

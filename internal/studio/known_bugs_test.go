@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +15,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
-	"github.com/sketchmix/sketchmix/internal/studio/mixes"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
@@ -42,28 +42,11 @@ func TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects(t *testing.T) 
 	knownbug.ExpectFailure(t, "K11", violation)
 }
 
-func TestKnownBugAgentIsNoSuccessorOnAnotherDeviceNumber(t *testing.T) {
-	home := t.TempDir()
-	_, err := mixes.RegisterInstance(home)
-	require.NoError(t, err)
-	path := filepath.Join(home, "instances.json")
-	stored, err := os.ReadFile(path)
-	require.NoError(t, err)
-	remounted := regexp.MustCompile(`"location":\s*"`).ReplaceAll(stored, []byte("${0}1"))
-	require.NotEqual(t, stored, remounted)
-	require.NoError(t, os.WriteFile(path, remounted, 0o600))
-	instances, err := mixes.RegisterInstance(home)
-	require.NoError(t, err)
-	var violation error
-	if len(instances) == 1 {
-		violation = errors.New("the agent names no predecessor, so it is fenced while the coordinator counts that one as online")
-	}
-	knownbug.ExpectFailure(t, "false-second-agent", violation)
-}
-
-func TestKnownBugRefreshDoesNotWaitForTheTrainingOnNewPairs(t *testing.T) {
+// refreshDuringUpdate refreshes a mix while the one-time training of the member with updatedIndex is updated for an added pair. It
+// returns both mixes once they are complete.
+func refreshDuringUpdate(t *testing.T, updatedIndex int) (refreshed, original *apiv1.LocalMix) {
 	_, studios := enrollStudios(t, 2)
-	studio, directory, update := studios[0], t.TempDir(), newBarrier()
+	requester, studio, directory, update := studios[0], studios[updatedIndex], t.TempDir(), newBarrier()
 	pairs := simdata.NewDrawnSource(0, 0, dataset.MinPairCount+1)[""].RenderPairs(testImageSize)
 	require.NoError(t, dataset.WritePairs(directory, pairs))
 	photoPaths, err := filepath.Glob(filepath.Join(directory, "photos", "*"))
@@ -82,19 +65,43 @@ func TestKnownBugRefreshDoesNotWaitForTheTrainingOnNewPairs(t *testing.T) {
 		return studio.trainer.Pretrain(ctx, pairs, task, reportProgress)
 	}
 	startAgents(studios...)
-	selector := getNumberSelector(studio.createMix("coats", "b"))
-	studio.requireFinalState("coats", stateComplete)
+	selector := getNumberSelector(requester.createMix("coats", "b"))
+	original = requester.requireFinalState("coats", stateComplete)
 	require.NoError(t, os.Rename(heldPath, photoPaths[0]))
 	update.waitUntilReached(t)
-	callAgent(studio, studio.api.RepeatMix, &apiv1.RepeatMixRequest{Mix: selector.GetMix(), Id: "refreshed"})
-	var mix *apiv1.LocalMix
-	coordinatortest.WaitUntil(t, "the refresh has ended or waits", func() bool {
-		mix = callAgent(studio, studio.api.GetMix, &apiv1.MixSelector{Mix: "refreshed"})
-		return mix.GetMix().GetStatus().GetState().IsFinal() || strings.Contains(mix.GetExplanation(), string(styles.StageTraining))
+	callAgent(requester, requester.api.RepeatMix, &apiv1.RepeatMixRequest{Mix: selector.GetMix(), Id: "refreshed"})
+	requester.waitForMix("refreshed", "has ended or waits", func(mix *apiv1.LocalMix) bool {
+		status := mix.GetMix().GetStatus()
+		return status.GetState().IsFinal() || status.GetMembers()[updatedIndex].GetPauseReason() != ""
 	})
+	close(update.opened)
+	return requester.requireFinalState("refreshed", stateComplete), original
+}
+
+func TestRefreshWaitsForTheTrainingOnTheStudiosNewPairs(t *testing.T) {
+	refreshed, original := refreshDuringUpdate(t, 0)
+	require.NotEqual(t, original.GetStyles()[0].GetRevision(), refreshed.GetStyles()[0].GetRevision())
+	require.False(t, refreshed.GetIsOutdated())
+}
+
+func TestKnownBugRefreshDoesNotWaitForTheTrainingOnAPartnersNewPairs(t *testing.T) {
 	var violation error
-	if mix.GetIsOutdated() {
-		violation = errors.New("the refreshed mix is outdated at its completion")
+	if refreshed, original := refreshDuringUpdate(t, 1); refreshed.GetStyles()[1].GetRevision() == original.GetStyles()[1].GetRevision() {
+		violation = errors.New("the refreshed mix has the partner's previous revision")
 	}
 	knownbug.ExpectFailure(t, "refresh-before-update", violation)
+}
+
+func TestKnownBugNewAuthorityAdoptsTheStoreOfAnUnrelatedConsortium(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	studio := studios[0]
+	startAgents(studio)
+	studio.stopAgent()
+	unrelated, err := pki.OpenCredentials(coordinatortest.StartCluster(t, 1).EnrollStudio("a").Home)
+	require.NoError(t, err)
+	var violation error
+	if backup.AdoptStoredConsortiumID(studio.config.Home, unrelated) == nil && store.FormatOwner(unrelated) == studio.agent.store.GetOwner() {
+		violation = errors.New("the credentials of an unrelated consortium open the store")
+	}
+	knownbug.ExpectFailure(t, "unrelated-authority", violation)
 }

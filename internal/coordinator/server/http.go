@@ -94,6 +94,9 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkTentativeClaim(studio, request.Header.Get(apiv1.TentativeInstanceHeader)); err != nil {
+		return nil, err
+	}
 	keyPrefix := state.GetKeyPrefix(identity.KeyFingerprint)
 	instance, err := s.claimInstance(ctx, studio, keyPrefix, request.Header.Get(apiv1.InstanceHeader))
 	if err != nil {

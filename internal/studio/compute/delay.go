@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/sketchmix/sketchmix/internal/studio/scheduler"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
 // ReasonDataUnusable is the Delay.Reason of a style that is absent, unreadable or too small.
@@ -34,7 +35,7 @@ func (e *Engine) ExplainDelay(mix uint64, modelName, style string) Delay {
 		if problem, progress := e.Styles.ExplainDelay(builtInName, style); problem != "" {
 			return Delay{Reason: ReasonDataUnusable, Detail: problem, NeedsOwner: true}
 		} else if progress.Stage != "" {
-			return Delay{Reason: "it is preparing its data set", Detail: "its " + progress.Describe()}
+			return DescribePreparation(progress)
 		}
 	}
 	if failure := e.failures.findForMix(mix); failure != "" {
@@ -46,6 +47,11 @@ func (e *Engine) ExplainDelay(mix uint64, modelName, style string) Delay {
 		}
 	}
 	return Delay{}
+}
+
+// DescribePreparation returns the delay of a mix that waits for progress.
+func DescribePreparation(progress styles.Progress) Delay {
+	return Delay{Reason: "it is preparing its data set", Detail: "its " + progress.Describe()}
 }
 
 // IsTrainerMissing reports whether modelName is an external model to which no trainer is attached.

@@ -69,7 +69,7 @@ func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix
 	if len(request.OwnStyles) == 0 {
 		request.Mix.SealedOwnStyles = []byte(undividedShare)
 	}
-	r.ownStyles.unansweredRequests.Store(request.Mix, nil)
+	r.ownStyles.unansweredRequests.Store(request.Mix, request.RepeatedMix)
 	mix, err := r.client.CreateMix(ctx, request.Mix)
 	if err == nil {
 		if err = r.RecordResponse(mix); err != nil {
@@ -101,6 +101,16 @@ func (r *Runner) ListUnansweredIDs(designer string) (ids []string) {
 		}
 	}
 	return ids
+}
+
+// findRepeatedMix returns Request.RepeatedMix of the unanswered request for spec, or 0. A mix's work can start before its answer.
+func (r *Runner) findRepeatedMix(spec *apiv1.MixSpec) uint64 {
+	for key, repeatedMix := range r.ownStyles.unansweredRequests.Range {
+		if formatRequestKey(key.(*apiv1.MixRequest)) == formatRequestKey(spec.GetRequest()) {
+			return repeatedMix.(uint64)
+		}
+	}
+	return 0
 }
 
 func normalizeOwnStyles(requested []*apiv1.StudioWeight) (normalized []*apiv1.StudioWeight) {

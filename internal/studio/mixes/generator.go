@@ -43,6 +43,9 @@ func (m *liveMix) deliverGenerator(ctx context.Context) error {
 	}
 	isStored, err := m.runner.adoptStoredGenerator(inputs.record.GetMix())
 	if !isStored && err == nil {
+		err = m.waitForUpdates(ctx, inputs.record)
+	}
+	if !isStored && err == nil {
 		err = m.runner.createGenerator(ctx, scheduler.KindGenerator, inputs, func(preview *storepb.Generator, fraction float64) {
 			m.setPreview(ctx, preview, fraction)
 		})
@@ -56,6 +59,32 @@ func (m *liveMix) deliverGenerator(ctx context.Context) error {
 		return err
 	}
 	return m.completeMix(ctx, inputs.record.GetMix().GetStatus())
+}
+
+// waitForUpdates keeps a refresh from using the studio's previous revisions, which it is meant to replace.
+func (m *liveMix) waitForUpdates(ctx context.Context, record *storepb.MixRecord) error {
+	if record.GetRepeatedMix() == 0 {
+		return nil
+	}
+	for _, style := range ListStyles(record) {
+		name := style.GetStyle()
+		if style.GetStudio() != m.runner.studio {
+			continue
+		}
+		err := m.runner.runLocked(ctx, func() error {
+			m.awaitedUpdate = &name
+			m.reconcileWork()
+			return nil
+		})
+		if err = cmp.Or(err, m.runner.compute.Styles.WaitForUpdate(ctx, m.getModelName(), name)); err != nil {
+			return err
+		}
+	}
+	return m.runner.runLocked(ctx, func() error {
+		m.awaitedUpdate = nil
+		m.reconcileWork()
+		return nil
+	})
 }
 
 func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) error {

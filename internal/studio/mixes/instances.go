@@ -1,11 +1,14 @@
 package mixes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
+	"sync/atomic"
 	"time"
 
 	"github.com/sketchmix/sketchmix/internal/clock"
@@ -41,8 +44,32 @@ func HasRegisteredInstance(home string) bool {
 	return err == nil
 }
 
-// RegisterInstance durably records a new agent process in home, and returns the value of client.Config.Instances.
-func RegisterInstance(home string) ([]uint64, error) {
+// inodePattern matches the inode in a Unix location.
+var inodePattern = regexp.MustCompile(`^-?\d+:(\d+) on `)
+
+// Instance is one agent process. It is safe for concurrent use.
+type Instance struct {
+	// Numbers is the value of client.Config.Instances.
+	Numbers []uint64
+
+	isTentative atomic.Bool
+	// firstRefusalTime is guarded by the runner's mutex.
+	firstRefusalTime time.Time
+}
+
+// IsTentative reports whether a fence is no evidence of a second agent yet. After a reboot or a remount, only the boot ID or the
+// device differs. That is also true of a disk image, so the process is no successor, but the online one is probably dead.
+func (i *Instance) IsTentative() bool { return i.isTentative.Load() }
+
+// recordRefusal ends the tentative period once a dead predecessor would have been found offline.
+func (i *Instance) recordRefusal(now time.Time) {
+	if i.firstRefusalTime = cmp.Or(i.firstRefusalTime, now); now.Sub(i.firstRefusalTime) >= DefaultConflictCheckInterval {
+		i.isTentative.Store(false)
+	}
+}
+
+// RegisterInstance durably records a new agent process in home.
+func RegisterInstance(home string) (*Instance, error) {
 	location, err := identifyDirectory(home)
 	if err != nil {
 		return nil, err
@@ -56,7 +83,10 @@ func RegisterInstance(home string) ([]uint64, error) {
 	} else if err == nil && previous.Location == next.Location {
 		next.Instances = append(next.Instances, previous.Instances[:min(len(previous.Instances), maxInstanceCount-1)]...)
 	}
-	return next.Instances, jsonfile.WriteFile(path, next)
+	instance := &Instance{Numbers: next.Instances}
+	previousInode, inode := inodePattern.FindStringSubmatch(previous.Location), inodePattern.FindStringSubmatch(location)
+	instance.isTentative.Store(len(next.Instances) == 1 && previousInode != nil && inode != nil && previousInode[1] == inode[1])
+	return instance, jsonfile.WriteFile(path, next)
 }
 
 // runConflictLoop tells the owner of the acting agent that the coordinator keeps refusing another one. It compares no clocks.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -15,13 +16,24 @@ func TestOnlyARestartInTheSameDirectoryIsASuccessor(t *testing.T) {
 	require.NoError(t, err)
 	restarted, err := RegisterInstance(home)
 	require.NoError(t, err)
-	require.Equal(t, first, restarted[1:])
+	require.Equal(t, first.Numbers, restarted.Numbers[1:])
+	require.False(t, restarted.IsTentative())
 
 	require.NoError(t, os.Rename(home, home+".original"))
 	require.NoError(t, os.CopyFS(home, os.DirFS(home+".original")))
 	cloned, err := RegisterInstance(home)
 	require.NoError(t, err)
-	require.Len(t, cloned, 1)
+	require.Len(t, cloned.Numbers, 1)
+	require.False(t, cloned.IsTentative())
+}
+
+func TestLastingFenceEndsTheTentativePeriod(t *testing.T) {
+	instance, now := &Instance{}, time.Now()
+	instance.isTentative.Store(true)
+	instance.recordRefusal(now)
+	require.True(t, instance.IsTentative())
+	instance.recordRefusal(now.Add(DefaultConflictCheckInterval))
+	require.False(t, instance.IsTentative())
 }
 
 func TestInstancesOfANewerFormatAreRefused(t *testing.T) {

@@ -56,6 +56,9 @@ type liveMix struct {
 	sentPauseReason string
 	sentPauseTime   time.Time
 
+	// awaitedUpdate is the style for which waitForUpdates waits, or nil.
+	awaitedUpdate *string
+
 	training    trainingState
 	hasSentHead bool
 	// computeTime is the CPU time of the mix's tasks in this process.
@@ -99,6 +102,11 @@ func (m *liveMix) explainDelay() compute.Delay {
 	for _, own := range m.record.GetOwnStyles() {
 		if delay.Reason == "" && m.getStatus().GetHasFinishedRounds() {
 			delay = m.runner.compute.ExplainDelay(m.spec.GetNumber(), m.getModelName(), own.GetStyle())
+		}
+	}
+	if delay.Reason == "" && m.awaitedUpdate != nil {
+		if progress := m.runner.compute.Styles.ExplainUpdate(m.getModelName(), *m.awaitedUpdate); progress.Stage != "" {
+			return compute.DescribePreparation(progress)
 		}
 	}
 	return delay

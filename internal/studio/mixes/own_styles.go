@@ -31,7 +31,7 @@ type ownStylesFile struct {
 	// Requests has the keys of formatRequestKey. It serves a cluster below feature level 3.
 	Requests map[string][]*apiv1.StudioWeight `json:"requests"`
 
-	// unansweredRequests is not stored. Its keys have the type *apiv1.MixRequest.
+	// unansweredRequests is not stored. It maps each *apiv1.MixRequest to its Request.RepeatedMix.
 	unansweredRequests sync.Map
 }
 

@@ -98,6 +98,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 	record := &storepb.MixRecord{}
 	if r.isRequester(latest.GetSpec()) {
 		record.OwnStyles, record.IsBlendUnverified = r.findOwnStyles(latest.GetSpec()), r.isBlendUnverified(latest.GetSpec())
+		record.RepeatedMix = r.findRepeatedMix(latest.GetSpec())
 	}
 	if mix != nil {
 		// The client has merged only the statuses of this process.

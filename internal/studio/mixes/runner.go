@@ -36,6 +36,7 @@ type Config struct {
 	// isHistory marks as possibly one that a lost state directory held. OnChange must not block or call the runner.
 	OnChange func(previous, current *storepb.MixRecord, isHistory bool) []*storepb.Event
 
+	Instance *Instance
 	Group    *lifecycle.Group
 	Store    *store.Store
 	Ledger   *ledger.Ledger

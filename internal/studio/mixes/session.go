@@ -100,6 +100,7 @@ func (r *Runner) HandleSynchronized(unknownMixes []uint64) {
 	}
 	r.logger.Info("session synchronized", "live_mix_count", len(r.liveMixes))
 	r.isConnected, r.hasSynchronized, r.sessionProblem = true, true, ""
+	r.config.Instance.isTentative.Store(false)
 	r.config.Consent.BeginSession()
 	lifecycle.SendTrigger(r.historyTrigger)
 	lifecycle.SendTrigger(r.recoveryTrigger)
@@ -112,7 +113,10 @@ func (r *Runner) HandleDisconnect(cause error) {
 	r.isConnected = false
 	r.interruptUploads()
 	refusal := apiv1.FindRefusal(cause)
-	if refusal.GetCode() == apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED && r.sessionProblem != refusal.GetMessage() {
+	if refusal.GetCode() != apiv1.RefusalCode_REFUSAL_CODE_INSTANCE_FENCED {
+		return
+	}
+	if r.config.Instance.recordRefusal(time.Now()); !r.config.Instance.IsTentative() && r.sessionProblem != refusal.GetMessage() {
 		r.sessionProblem = refusal.GetMessage()
 		r.logger.Error("another agent acts as this studio, so this one uploads nothing", "error", refusal)
 	}

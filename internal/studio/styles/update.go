@@ -1,0 +1,45 @@
+package styles
+
+import (
+	"cmp"
+	"context"
+)
+
+// WaitForUpdate returns once the style's base has every pair that the style has now, or its update has failed.
+func (l *Library) WaitForUpdate(ctx context.Context, modelName, styleName string) error {
+	key := baseKey{modelName, styleName}
+	l.addWaiters(key, 1)
+	defer l.addWaiters(key, -1)
+	// A run in progress may predate the latest pairs, but the next one does not. So further additions cannot prolong the wait.
+	const maxRunCount = 2
+	var latest *Base
+	runCount := -1
+	return l.waitUntil(ctx, func() bool {
+		if base := l.findBase(modelName, styleName); base != latest {
+			latest, runCount = base, runCount+1
+		}
+		return runCount >= maxRunCount || l.findUpdate(modelName, styleName) == nil
+	})
+}
+
+// ExplainUpdate returns the progress for which WaitForUpdate waits, or the zero value.
+func (l *Library) ExplainUpdate(modelName, styleName string) Progress {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if prepared := l.findUpdate(modelName, styleName); prepared != nil {
+		return cmp.Or(prepared.progress, Progress{Stage: StageTraining})
+	}
+	return Progress{}
+}
+
+// findUpdate returns the preparation of a valid base that lacks added pairs, unless its update has failed. It requires the mutex.
+func (l *Library) findUpdate(modelName, styleName string) *preparation {
+	base, current := l.findBase(modelName, styleName), l.findRevision(styleName)
+	if base == nil || current == nil || base.GetRevision() == current.number {
+		return nil
+	}
+	if prepared := l.styles[styleName].preparations[modelName]; prepared.problem == "" {
+		return prepared
+	}
+	return nil
+}
