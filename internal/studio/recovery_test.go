@@ -2,7 +2,9 @@ package studio
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,9 +21,24 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
+// copyDirectory omits a file that a running agent renames or deletes meanwhile, such as the temporary file of an atomic write.
 func copyDirectory(t *testing.T, source string) string {
 	destination := filepath.Join(t.TempDir(), "copy")
-	require.NoError(t, os.CopyFS(destination, os.DirFS(source)))
+	require.NoError(t, fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		var content []byte
+		if err == nil && !entry.IsDir() {
+			content, err = os.ReadFile(filepath.Join(source, path))
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist) && path != ".":
+			return nil
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.Mkdir(filepath.Join(destination, path), 0o700)
+		}
+		return os.WriteFile(filepath.Join(destination, path), content, 0o600)
+	}))
 	return destination
 }
 

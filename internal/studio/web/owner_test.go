@@ -46,8 +46,7 @@ func TestOwnerControlsTheUseOfTheStudiosStyle(t *testing.T) {
 	page.WaitForText("[role=alert]", "Choose at least one studio")
 	page.Click("label", "lagos")
 	page.Click("label", "Ask me before each mix")
-	page.Click("button", "Save")
-	page.WaitForText("#toast", "It applies from now on")
+	saveApprovalRequirement(page, paris)
 	sharing := paris.getStatus().GetSharing()
 	require.Equal(t, []any{false, []string{"lagos"}, true},
 		[]any{sharing.GetIsSharedWithAll(), sharing.GetStudios(), sharing.GetRequiresApproval()})

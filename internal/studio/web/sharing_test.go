@@ -4,16 +4,18 @@ import (
 	"fmt"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/studio/studiotest"
 	"github.com/sketchmix/sketchmix/internal/webpage/browsertest"
 )
 
 // holdResponse lets the next call of method that is no dry run reach the agent, and keeps its response from the page until the
-// test calls releaseResponse() or dropResponse() there.
+// test calls releaseResponse() or dropResponse() there. The page's variable heldBody then has the response's body.
 func holdResponse(page *browsertest.Page, method string) {
 	browsertest.Evaluate[any](page, fmt.Sprintf(`((originalFetch) => {
 		globalThis.releaseResponse = globalThis.dropResponse = undefined;
@@ -21,6 +23,7 @@ func holdResponse(page *browsertest.Page, method string) {
 			if (!url.endsWith("/%s") || options.body.includes("isDryRun")) return originalFetch(url, options);
 			globalThis.fetch = originalFetch;
 			const response = await originalFetch(url, options);
+			globalThis.heldBody = await response.clone().json();
 			return new Promise((resolve, reject) =>
 				Object.assign(globalThis, { releaseResponse: () => resolve(response), dropResponse: () => reject(new TypeError()) }));
 		};
@@ -45,6 +48,27 @@ func holdRequest(page *browsertest.Page, method string) {
 func finishResponse(page *browsertest.Page, function string) {
 	page.WaitUntil(function)
 	browsertest.Evaluate[any](page, function+"()")
+}
+
+// saveApprovalRequirement saves a form in which approval is required, and returns once the coordinator requires it too. The agent
+// waits only seconds for the coordinator, so the expected toast depends on its response.
+func saveApprovalRequirement(page *browsertest.Page, host *testStudio) {
+	host.t.Helper()
+	holdResponse(page, "SetSharing")
+	page.Click("button", "Save")
+	finishResponse(page, "releaseResponse")
+	expectedToast := "Saved, and in force in your studio"
+	if browsertest.Evaluate[bool](page, "heldBody.isConfirmed") {
+		expectedToast = "Saved. It applies from now on"
+	}
+	page.WaitForText("#toast", expectedToast)
+	coordinatortest.WaitUntil(host.t, "the coordinator requires approval", func() bool {
+		response, err := host.ListPartners(host.t.Context(), connect.NewRequest(&apiv1.ListPartnersRequest{}))
+		return err == nil && response.Msg.GetSharing().GetRequiresApproval()
+	})
+	coordinatortest.WaitUntil(host.t, "a repetition of the save is confirmed", func() bool {
+		return studiotest.CallMethod(host.t, host.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: host.getStatus().GetSharing()}).GetIsConfirmed()
+	})
 }
 
 // openSharing shows the form of a studio that shares its style with all.

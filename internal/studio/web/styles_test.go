@@ -45,8 +45,7 @@ func TestSharingFormRecoversAndNeverUndoesAnotherOwnersChange(t *testing.T) {
 
 	page.Click("label", "Every studio")
 	page.Click("label", "Ask me before each mix")
-	page.Click("button", "Save")
-	page.WaitForText("#toast", "It applies from now on")
+	saveApprovalRequirement(page, paris)
 	createSyntheticMix(t, lagos, "first", "paris")
 	page.Click(".style-use strong", "#1")
 	createSyntheticMix(t, lagos, "second", "paris")
