@@ -1883,6 +1883,8 @@ type AcceptRecoveryRequest struct {
 	AuditEventCount uint64 `protobuf:"varint,3,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
 	// The earlier recoveries of that home that may have lost writes, and that the survivors predate.
 	RollbackCount uint32 `protobuf:"varint,4,opt,name=rollback_count,json=rollbackCount,proto3" json:"rollback_count,omitempty"`
+	// The keys that the home's latest roster shows as revoked, replaced or removed. Only id and key_fingerprint are set.
+	EndedKeys     []*Studio `protobuf:"bytes,5,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1943,6 +1945,13 @@ func (x *AcceptRecoveryRequest) GetRollbackCount() uint32 {
 		return x.RollbackCount
 	}
 	return 0
+}
+
+func (x *AcceptRecoveryRequest) GetEndedKeys() []*Studio {
+	if x != nil {
+		return x.EndedKeys
+	}
+	return nil
 }
 
 type StartRecoveryRequest struct {
@@ -2494,12 +2503,14 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x12 \n" +
-	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\xa6\x01\n" +
+	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\xdb\x01\n" +
 	"\x15AcceptRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x03 \x01(\x04R\x0fauditEventCount\x12%\n" +
-	"\x0erollback_count\x18\x04 \x01(\rR\rrollbackCount\"*\n" +
+	"\x0erollback_count\x18\x04 \x01(\rR\rrollbackCount\x123\n" +
+	"\n" +
+	"ended_keys\x18\x05 \x03(\v2\x14.sketchmix.v1.StudioR\tendedKeys\"*\n" +
 	"\x14StartRecoveryRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x12\n" +
 	"\x10RecoveryResponse\"\xa2\x01\n" +
@@ -2643,51 +2654,52 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	24, // 20: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
 	26, // 21: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
 	27, // 22: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	24, // 23: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
-	4,  // 24: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
-	8,  // 25: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
-	11, // 26: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
-	13, // 27: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
-	13, // 28: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
-	10, // 29: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	45, // 30: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
-	19, // 31: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	46, // 32: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	47, // 33: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
-	17, // 34: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
-	23, // 35: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	31, // 36: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	32, // 37: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
-	28, // 38: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
-	29, // 39: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	34, // 40: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	36, // 41: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
-	1,  // 42: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
-	6,  // 43: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
-	9,  // 44: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
-	12, // 45: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
-	14, // 46: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	48, // 47: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	41, // 48: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
-	15, // 49: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
-	20, // 50: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	49, // 51: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
-	22, // 52: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
-	18, // 53: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
-	25, // 54: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	33, // 55: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	33, // 56: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	30, // 57: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	30, // 58: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	35, // 59: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	37, // 60: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
-	2,  // 61: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
-	7,  // 62: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
-	44, // [44:63] is the sub-list for method output_type
-	25, // [25:44] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	40, // 23: sketchmix.v1.AcceptRecoveryRequest.ended_keys:type_name -> sketchmix.v1.Studio
+	24, // 24: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
+	4,  // 25: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
+	8,  // 26: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
+	11, // 27: sketchmix.v1.AdminService.Invite:input_type -> sketchmix.v1.InviteRequest
+	13, // 28: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
+	13, // 29: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
+	10, // 30: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
+	45, // 31: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	19, // 32: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
+	46, // 33: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	47, // 34: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	17, // 35: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
+	23, // 36: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
+	31, // 37: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	32, // 38: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	28, // 39: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
+	29, // 40: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	34, // 41: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	36, // 42: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	1,  // 43: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
+	6,  // 44: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
+	9,  // 45: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
+	12, // 46: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
+	14, // 47: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
+	48, // 48: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	41, // 49: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	15, // 50: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
+	20, // 51: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
+	49, // 52: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	22, // 53: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
+	18, // 54: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
+	25, // 55: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
+	33, // 56: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	33, // 57: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	30, // 58: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	30, // 59: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	35, // 60: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	37, // 61: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	2,  // 62: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
+	7,  // 63: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
+	45, // [45:64] is the sub-list for method output_type
+	26, // [26:45] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_v1_admin_proto_init() }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -229,7 +230,7 @@ func (c *Client) distributePlan(ctx context.Context, plan *RecoveryPlan) error {
 	return err
 }
 
-// buildAcceptance adds to the plan what the home knows of the numbers that were assigned beyond the survivors' logs.
+// buildAcceptance adds to the plan what the home knows of the history beyond the survivors' logs.
 func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryRequest, error) {
 	encoded, err := json.Marshal(plan.RecoveryPlan)
 	records, readErr := c.readRecoveries()
@@ -246,7 +247,20 @@ func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryReque
 		request.LastMixNumber = max(request.LastMixNumber, roster.GetLastMixNumber())
 		request.AuditEventCount = max(request.AuditEventCount, roster.GetAuditEventCount())
 	}
+	request.EndedKeys = listEndedKeys(rosters[getRosterPath(c.home)])
 	return request, errors.Join(err, readErr)
+}
+
+// listEndedKeys returns each key with which a studio has joined, and which it no longer has.
+func listEndedKeys(roster *apiv1.Roster) (ended []*apiv1.Studio) {
+	for _, studio := range roster.GetStudios() {
+		for _, fingerprint := range roster.GetHistories()[studio.GetId()].GetKeyFingerprints() {
+			if !bytes.Equal(fingerprint, studio.GetKeyFingerprint()) {
+				ended = append(ended, &apiv1.Studio{Id: studio.GetId(), KeyFingerprint: fingerprint})
+			}
+		}
+	}
+	return ended
 }
 
 func (c *Client) recordRecovery(plan *RecoveryPlan) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/admin"
 	"github.com/sketchmix/sketchmix/internal/coordinator"
 	"github.com/sketchmix/sketchmix/internal/coordinator/backup"
@@ -52,6 +53,7 @@ func readHomeRoster(t *testing.T, cluster *coordinatortest.Cluster) *apiv1.Roste
 func TestSecondRecoveryFromAnOlderSurvivorRepeatsNoNumber(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	kept, revoked := cluster.EnrollStudio("kept"), cluster.EnrollStudio("revoked")
 	stopNodesAtLevel3(t, cluster)
 	exportedEvents := map[uint64]admin.AuditEvent{}
 	var mixNumbers []uint64
@@ -59,6 +61,11 @@ func TestSecondRecoveryFromAnOlderSurvivorRepeatsNoNumber(t *testing.T) {
 		cluster.StartNode(name)
 		require.NoError(t, cluster.Admin.RecoverCluster(ctx, waitForPlan(t, cluster, 1)))
 		mixNumbers = append(mixNumbers, readHomeRoster(t, cluster).GetLastMixNumber())
+		if index == 0 {
+			require.NoError(t, cluster.Admin.RevokeStudio(ctx, "revoked"))
+		}
+		require.NoError(t, callAsStudio(t, kept.Credentials))
+		require.ErrorIs(t, callAsStudio(t, revoked.Credentials), client.ErrNotAuthorized)
 		_, err := cluster.Admin.UpdateSettings(ctx, &apiv1.Settings{OfflineTimeoutMs: 12_345 + uint64(index)})
 		require.NoError(t, err)
 		require.NoError(t, cluster.Admin.VisitAuditEvents(ctx, 0, time.Minute, func(event admin.AuditEvent) error {

@@ -35,6 +35,7 @@ func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.Ac
 	}
 	tick := &statepb.Tick{Term: plan.Term, UnixMs: s.config.Proposer.GetClusterTime().UnixMilli(), LostHistory: &statepb.LostHistory{
 		LastMixNumber: request.GetLastMixNumber(), AuditEventCount: request.GetAuditEventCount(), RollbackCount: request.GetRollbackCount(),
+		EndedKeys: request.GetEndedKeys(),
 	}}
 	return proto.Marshal(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}})
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
@@ -24,11 +26,19 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	lost := tick.GetLostHistory()
 	usedNumber := max(roster.LastMixNumber, lost.GetLastMixNumber()) + uint64(lost.GetRollbackCount())*mixRangeStride*mixRangeSize
 	t.globals.LastMixNumber = ComputeRestoredMixNumber(roster, usedNumber, roster.RestoreCount, tick.UnixMs)
-	t.globals.AuditEventCount = max(t.globals.AuditEventCount, lost.GetAuditEventCount())
 	t.globals.LastTick = tick
 	for _, live := range sortMixes(t.liveMixes) {
 		if !live.Status.State.IsFinal() {
 			t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was recovered and may have lost rounds; request the mix again")
+		}
+	}
+	if lost.GetAuditEventCount() <= t.globals.AuditEventCount {
+		return // The home has seen nothing that this state lacks, and a key that it lists may have been enrolled again.
+	}
+	t.globals.AuditEventCount = lost.AuditEventCount
+	for _, ended := range lost.EndedKeys {
+		if member := t.studios[ended.Id]; member.isEnrolled() && bytes.Equal(member.Studio.KeyFingerprint, ended.KeyFingerprint) {
+			t.recordError(t.revokeStudio(ended.Id))
 		}
 	}
 }

@@ -79,6 +79,25 @@ func TestRecoveryContinuesAboveTheNumbersOfTheLostHistory(t *testing.T) {
 	}
 }
 
+func TestRecoveryRevokesOnlyTheKeysThatTheLostHistoryHasEnded(t *testing.T) {
+	for _, isHomeAhead := range []bool{true, false} {
+		f := newFixture(t, 2, 1)
+		f.requireApplied(newRaiseLevel(3))
+		roster, err := f.machine.GetRoster(f.store)
+		require.NoError(t, err)
+		lost := &statepb.LostHistory{AuditEventCount: roster.AuditEventCount, EndedKeys: []*apiv1.Studio{
+			{Id: "a", KeyFingerprint: []byte("key")}, {Id: "b", KeyFingerprint: []byte("earlier")}, {Id: "unknown"},
+		}}
+		if isHomeAhead {
+			lost.AuditEventCount++
+		}
+		f.requireApplied(newRollbackTick(lost))
+		f.reloadMachine()
+		require.Equal(t, isHomeAhead, len(f.machine.GetStudio("a").KeyFingerprint) == 0)
+		require.NotEmpty(t, f.machine.GetStudio("b").KeyFingerprint)
+	}
+}
+
 // A node of an earlier release does not apply this tick.
 func TestTickOfARecoveryIsIgnoredBelowLevel3(t *testing.T) {
 	f := newFixture(t, 2, 1)

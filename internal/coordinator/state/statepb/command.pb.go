@@ -718,13 +718,15 @@ func (x *Tick) GetLostHistory() *LostHistory {
 	return nil
 }
 
-// LostHistory is what the administrator's home knows of the numbers that a recovery must not assign again.
+// LostHistory is what the administrator's home knows of the numbers and the keys that a recovery must not use again.
 type LostHistory struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	LastMixNumber   uint64                 `protobuf:"varint,1,opt,name=last_mix_number,json=lastMixNumber,proto3" json:"last_mix_number,omitempty"`
 	AuditEventCount uint64                 `protobuf:"varint,2,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
 	// The earlier such recoveries that the log lacks. Each may have begun a range of mix numbers that no roster shows.
 	RollbackCount uint32 `protobuf:"varint,3,opt,name=rollback_count,json=rollbackCount,proto3" json:"rollback_count,omitempty"`
+	// Only id and key_fingerprint are set. A studio that still has such a key is revoked, if the log lacks audit events.
+	EndedKeys     []*v1.Studio `protobuf:"bytes,4,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +780,13 @@ func (x *LostHistory) GetRollbackCount() uint32 {
 		return x.RollbackCount
 	}
 	return 0
+}
+
+func (x *LostHistory) GetEndedKeys() []*v1.Studio {
+	if x != nil {
+		return x.EndedKeys
+	}
+	return nil
 }
 
 // Presence lists the studios that a node has heard from since its last report. Every node that serves clients proposes
@@ -1587,11 +1596,13 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\x88\x01\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xbd\x01\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
-	"\x0erollback_count\x18\x03 \x01(\rR\rrollbackCount\"]\n" +
+	"\x0erollback_count\x18\x03 \x01(\rR\rrollbackCount\x123\n" +
+	"\n" +
+	"ended_keys\x18\x04 \x03(\v2\x14.sketchmix.v1.StudioR\tendedKeys\"]\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12=\n" +
 	"\n" +
@@ -1690,7 +1701,8 @@ var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*v1.StudioProfile)(nil),      // 26: sketchmix.v1.StudioProfile
 	(*v1.PauseMixesRequest)(nil),  // 27: sketchmix.v1.PauseMixesRequest
 	(*v1.DeltaHeader)(nil),        // 28: sketchmix.v1.DeltaHeader
-	(*v1.Sharing)(nil),            // 29: sketchmix.v1.Sharing
+	(*v1.Studio)(nil),             // 29: sketchmix.v1.Studio
+	(*v1.Sharing)(nil),            // 30: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	15, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
@@ -1723,13 +1735,14 @@ var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
 	16, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
 	28, // 28: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	3,  // 29: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	5,  // 30: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	29, // 31: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	29, // 30: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	5,  // 31: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	30, // 32: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
