@@ -213,8 +213,10 @@ type StyleGroup struct {
 	PairCount uint32                 `protobuf:"varint,1,opt,name=pair_count,json=pairCount,proto3" json:"pair_count,omitempty"`
 	// PNG files.
 	SampleSketches [][]byte `protobuf:"bytes,2,rep,name=sample_sketches,json=sampleSketches,proto3" json:"sample_sketches,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The photo of its most typical pair.
+	SamplePath    string `protobuf:"bytes,3,opt,name=sample_path,json=samplePath,proto3" json:"sample_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StyleGroup) Reset() {
@@ -259,6 +261,13 @@ func (x *StyleGroup) GetSampleSketches() [][]byte {
 		return x.SampleSketches
 	}
 	return nil
+}
+
+func (x *StyleGroup) GetSamplePath() string {
+	if x != nil {
+		return x.SamplePath
+	}
+	return ""
 }
 
 type ListStylesRequest struct {
@@ -496,7 +505,8 @@ func (x *ReleasePairsRequest) GetPaths() []string {
 type SplitStyleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// One new style per element of LocalStyle.groups. The pairs of a group with an empty name stay in the style.
+	// One new style per element of LocalStyle.groups. The pairs of a group with an empty name stay in the style. The request is
+	// refused while some files await their import, and if the order of the groups has changed since the last ListStyles.
 	GroupNames    []string `protobuf:"bytes,2,rep,name=group_names,json=groupNames,proto3" json:"group_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -910,12 +920,14 @@ const file_api_v1_agent_studio_proto_rawDesc = "" +
 	"\x06groups\x18\v \x03(\v2\x18.sketchmix.v1.StyleGroupR\x06groups\"9\n" +
 	"\vFileProblem\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"T\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"u\n" +
 	"\n" +
 	"StyleGroup\x12\x1d\n" +
 	"\n" +
 	"pair_count\x18\x01 \x01(\rR\tpairCount\x12'\n" +
-	"\x0fsample_sketches\x18\x02 \x03(\fR\x0esampleSketches\"\x13\n" +
+	"\x0fsample_sketches\x18\x02 \x03(\fR\x0esampleSketches\x12\x1f\n" +
+	"\vsample_path\x18\x03 \x01(\tR\n" +
+	"samplePath\"\x13\n" +
 	"\x11ListStylesRequest\"F\n" +
 	"\x12ListStylesResponse\x120\n" +
 	"\x06styles\x18\x01 \x03(\v2\x18.sketchmix.v1.LocalStyleR\x06styles\"P\n" +

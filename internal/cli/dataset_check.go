@@ -18,9 +18,6 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-// checkedPairCount bounds the pairs of one style that are searched for groups.
-const checkedPairCount = 768
-
 // datasetReport is the JSON output of `dataset check`. Its counts and lists cover all styles.
 type datasetReport struct {
 	PairCount           int               `json:"pair_count"`
@@ -125,7 +122,7 @@ func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size
 	if err != nil {
 		return nil, err
 	}
-	sample, entries, err := style.ReadPairs(ctx, index.SelectEntries(checkedPairCount), options)
+	sample, entries, err := style.ReadPairs(ctx, index.SelectEntries(groups.ShownPairCount), options)
 	if err != nil {
 		return nil, err
 	}
@@ -149,6 +146,10 @@ func (r *datasetReport) addStyle(ctx context.Context, style *dataset.Style, size
 	return rows, nil
 }
 
+func formatGroup(index, pairCount int, samplePath string) string {
+	return fmt.Sprintf("  group %d: about %d pairs, such as %q", index+1, pairCount, samplePath)
+}
+
 // printDatasetReport quotes file names, which can contain terminal control characters.
 func printDatasetReport(output io.Writer, report datasetReport) error {
 	var text strings.Builder
@@ -168,7 +169,7 @@ func printDatasetReport(output io.Writer, report datasetReport) error {
 				"`sketchmix studio style split` makes each a style", len(style.Groups))
 		}
 		for index, group := range style.Groups {
-			fmt.Fprintf(&text, "\n  group %d: about %d pairs, such as %q", index+1, group.PairCount, group.SamplePaths[0])
+			text.WriteString("\n" + formatGroup(index, group.PairCount, group.SamplePaths[0]))
 		}
 		text.WriteString("\n")
 	}

@@ -83,8 +83,8 @@ func newStyleSplitCommand() *cobra.Command {
 	command := attachAgentQuery(&cobra.Command{
 		Use:   "split NAME...",
 		Short: "Make private styles of the clearly different groups in one style's pairs",
-		Long: "Give one NAME per group, in the order of `sketchmix studio style list`. The group named - stays in the style.\n" +
-			"The page and `sketchmix dataset check` show samples of each group.",
+		Long: "Give one NAME per group, in the order of `sketchmix studio style list`, which names a typical photo of each.\n" +
+			"The group named - stays in the style. The page and `sketchmix dataset check` show sketches of each group.",
 		Example: "  sketchmix studio style split - flats\n  sketchmix studio style split maria kenji --style archive",
 		Args:    cobra.MinimumNArgs(2),
 	}, func(call agentCall) error {
@@ -122,14 +122,11 @@ func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
 		if count := int(style.GetFileProblemCount()) - len(style.GetFileProblems()); count > 0 {
 			notes = append(notes, fmt.Sprintf("Style %s has %d more such problems; see `sketchmix dataset check`.", name, count))
 		}
-		var pairCounts []string
-		for _, group := range style.GetGroups() {
-			pairCounts = append(pairCounts, fmt.Sprint(group.GetPairCount()))
+		if len(style.GetGroups()) > 0 {
+			notes = append(notes, fmt.Sprintf("Style %s has clearly different groups; see `sketchmix studio style split`.", name))
 		}
-		if len(pairCounts) > 0 {
-			notes = append(notes,
-				fmt.Sprintf("Style %s has clearly different groups of about %s pairs; see `sketchmix studio style split`.",
-					name, strings.Join(pairCounts, " and ")))
+		for index, group := range style.GetGroups() {
+			notes = append(notes, formatGroup(index, int(group.GetPairCount()), group.GetSamplePath()))
 		}
 	}
 	err := writeTable(output, "STYLE\tPAIRS\tREVISION\tSHARED WITH\tSTATE", rows)

@@ -83,7 +83,7 @@ func TestNamedStylesAreSharedBlendedAndRefreshed(t *testing.T) {
 }
 
 func TestOwnerSplitsAStyleAndSharesOnlyOnePart(t *testing.T) {
-	const size, pairCount = 16, 2 * dataset.MinPairCount
+	const size, pairCount = 16, 3 * dataset.MinPairCount // The three parts are more than groups.ShownPairCount.
 	cluster := coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...)
 	owner, data := testHome{t, cluster.EnrollStudio("a").Home}, t.TempDir()
 	pairs := synthetic.NewStudio(1, 0).RenderPairs(3*pairCount, size)
@@ -93,7 +93,11 @@ func TestOwnerSplitsAStyleAndSharesOnlyOnePart(t *testing.T) {
 	partner, _ := startStyledStudio(t, cluster, "b")
 
 	owner.requireSuccess("studio", "share", "all", "--style", "archive")
-	require.Contains(t, owner.requireSuccess("studio", "style", "list"), "archive has clearly different groups")
+	listed, groupPattern := owner.requireSuccess("studio", "style", "list"), regexp.MustCompile(`group \d: .*`)
+	require.Contains(t, listed, "archive has clearly different groups")
+	checked := owner.requireSuccess("dataset", "check", data, "--preview", filepath.Join(t.TempDir(), "preview.png"))
+	require.Len(t, groupPattern.FindAllString(listed, -1), 2)
+	require.Equal(t, groupPattern.FindAllString(checked, -1), groupPattern.FindAllString(listed, -1))
 	owner.requireSuccess("studio", "style", "split", "-", "filled", "--style", "archive")
 	coordinatortest.WaitUntil(t, "the groups are separate styles", func() bool {
 		return regexp.MustCompile(`\narchive +\d+ +\d+ +all +ready\nfilled +\d+ +\d+ +none +ready\n`).

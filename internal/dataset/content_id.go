@@ -9,8 +9,10 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // contentSampleBytes is the length of the middle part of a file that its content digest covers. One short read per file lets a
@@ -24,6 +26,11 @@ type IdentifiedPair struct {
 	ContentID uint64
 	// Paths holds the photo's and the sketch's path. They may be swapped if the layout does not name the sides.
 	Paths [sideCount]string
+}
+
+// GetPairingKey returns the part of a file's path that matches it with the other side, which a conversion to another format keeps.
+func GetPairingKey(filePath string) string {
+	return foldName(strings.TrimSuffix(filePath, path.Ext(filePath)))
 }
 
 // DigestCache holds the content digest of each version of a file.

@@ -23,6 +23,8 @@ const (
 	definitionExtension = ".txt"
 	// maxDefinitionBytes admits 200,000 paths of 160 bytes.
 	maxDefinitionBytes = 32 << 20
+	// ConflictStyle is the name under which IdentifyPairs lists the pairs of equal lines in two definitions. No style can have it.
+	ConflictStyle = "(in two definitions)"
 )
 
 // syncDirectory is a variable for tests.
@@ -163,6 +165,7 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 		lines, owners = append(lines, entry.prefixes...), append(owners, slices.Repeat([]int{index}, len(entry.prefixes))...)
 	}
 	set, isMatched := ResolvePaths(lines, l.listPaths())
+	conflicts := &Style{Name: ConflictStyle, directory: directory}
 	for _, source := range l.Styles {
 		source.pairs = slices.DeleteFunc(source.pairs, func(pair filePair) bool {
 			groups := set.findContainingPair(pair)
@@ -173,12 +176,16 @@ func (l *Listing) applyDefinitions(directory string, definitions []definition) {
 			if target := defined[first]; first == last {
 				target.pairs, target.hasUnnamedSides = append(target.pairs, pair), source.hasUnnamedSides
 			} else {
+				conflicts.pairs, conflicts.hasUnnamedSides = append(conflicts.pairs, pair), source.hasUnnamedSides
 				target.problems = append(target.problems, Problem{pair[photoSide].path,
 					fmt.Sprintf("the pair is in both %q and %q; remove it from one",
 						definitions[first].path, definitions[last].path)})
 			}
 			return true
 		})
+	}
+	if len(conflicts.pairs) > 0 {
+		l.invalidStyles = append(l.invalidStyles, conflicts)
 	}
 	unresolved := NewPathSet(lines)
 	for line, owner := range owners {

@@ -33,7 +33,8 @@ type Listing struct {
 	visited                           map[string]string
 	directoryStatuses, layoutStatuses directoryStatuses
 	definitions                       []definition
-	// invalidStyles holds the pairs of the definitions with an invalid name. Each has the name of its file's path.
+	// invalidStyles holds the pairs of the definitions with an invalid name. Each has the name of its file's path. It also
+	// holds ConflictStyle.
 	invalidStyles []*Style
 }
 

@@ -15,6 +15,10 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 )
 
+// ShownPairCount is the size of every sample whose groups are shown to a person, so that they have one order. It finds a group of a
+// tenth of the pairs, in about a second.
+const ShownPairCount = 512
+
 const (
 	// maxSampleCount bounds the number of sketches that are clustered. The others join the group of their nearest sample.
 	maxSampleCount = 768

@@ -5,6 +5,7 @@ package localapi
 import (
 	"cmp"
 	"log/slog"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -73,6 +74,8 @@ type Server struct {
 	groups     *lru.Cache[uint64, []styleGroup]
 	timings    *lru.Cache[uint64, string]
 	statuses   *lru.Cache[statusKey, *apiv1.MixStatus]
+	// listedGroups maps the name of a style to the []styleGroup that an owner was last shown.
+	listedGroups sync.Map
 	// bodyBudget bounds the bytes of large requests, and generatorSlots the generators that are in memory outside the cache.
 	bodyBudget, generatorSlots *semaphore.Weighted
 }

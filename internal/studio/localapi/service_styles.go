@@ -26,8 +26,6 @@ const (
 	maxFileProblemCount = 5
 	// maxHoldCount bounds the held photos and directories that are listed. The next ones appear as those are resolved.
 	maxHoldCount = 200
-	// groupSamplePairCount finds a group of a tenth of the pairs, in about a second.
-	groupSamplePairCount = 512
 	// groupSketchCount fills one row of a phone's screen.
 	groupSketchCount = 4
 	// maxCachedRevisionCount is above the number of a studio's styles.
@@ -125,7 +123,7 @@ func (s *Server) findSampleGroups(ctx context.Context, style string) ([]styleGro
 		return nil, nil
 	}
 	return s.groups.LoadValue(revision, func() ([]styleGroup, int, error) {
-		found, err := s.findGroups(ctx, style, groupSamplePairCount)
+		found, err := s.findGroups(ctx, style, groups.ShownPairCount)
 		return found, 1, err
 	})
 }
@@ -135,9 +133,15 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 	for i := 0; i < len(response.GetStyles()) && getCaller(ctx).IsOwner; i++ {
 		style := response.GetStyles()[i]
 		found, _ := s.findSampleGroups(ctx, style.GetName()) // An unreadable style shows as its problem.
+		if len(found) > 0 {
+			s.listedGroups.Store(style.GetName(), found)
+		}
 		for _, group := range found {
-			pairCount := uint32(len(group.entries)) * style.GetPairCount() / max(1, min(style.GetPairCount(), groupSamplePairCount))
-			style.Groups = append(style.Groups, &apiv1.StyleGroup{PairCount: pairCount, SampleSketches: group.sampleSketches})
+			pairCount := uint32(len(group.entries)) * style.GetPairCount() / max(1, min(style.GetPairCount(), groups.ShownPairCount))
+			style.Groups = append(style.Groups, &apiv1.StyleGroup{
+				PairCount: pairCount, SampleSketches: group.sampleSketches,
+				SamplePath: strings.ToValidUTF8(s.compute.Styles.FindPhotoPath(style.GetName(), group.entries[0].ID), "?"),
+			})
 		}
 	}
 	return connect.NewResponse(response), nil
@@ -179,10 +183,16 @@ func (s *agentService) SplitStyle(
 	if err != nil {
 		return nil, err
 	}
+	if err := s.compute.Styles.CheckImported(ctx, style); err != nil {
+		return nil, err
+	}
 	names := request.Msg.GetGroupNames()
 	shown, err := s.findSampleGroups(ctx, style)
 	if err == nil && (len(shown) != len(names) || len(shown) == 0) {
 		err = apiv1.NewInvalidRequest("the style has %d clearly different groups, and %d names were given", len(shown), len(names))
+	}
+	if listed, isListed := s.listedGroups.Load(style); isListed {
+		err = cmp.Or(err, checkGroupOrder(listed.([]styleGroup), shown))
 	}
 	usedNames := s.listStyleNames()
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
@@ -202,6 +212,16 @@ func (s *agentService) SplitStyle(
 		err = cmp.Or(err, s.definePrivateStyle(ctx, name, paths))
 	}
 	return s.buildStylesResponse(err)
+}
+
+// checkGroupOrder fails if a group has had another index, as after pairs were added to the smaller of two similar groups.
+func checkGroupOrder(listed, current []styleGroup) error {
+	for index, group := range current {
+		if findClosestGroup(group, listed) != index {
+			return apiv1.NewInvalidRequest("the style's groups have changed since they were listed; list the styles again")
+		}
+	}
+	return nil
 }
 
 // assignGroups returns the photos of the complete groups by the names of the shown ones, except for the name "". It fails

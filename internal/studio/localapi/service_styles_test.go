@@ -28,3 +28,9 @@ func TestSplitMatchesGroupsByContentOrIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "not distinct")
 	}
 }
+
+func TestSplitIsRefusedIfTheGroupsHaveAnotherOrderThanListed(t *testing.T) {
+	listed := []styleGroup{newStyleGroup("a", 1, 2), newStyleGroup("b", 3)}
+	require.NoError(t, checkGroupOrder(listed, []styleGroup{newStyleGroup("a", 1, 4), newStyleGroup("b", 3)}))
+	require.ErrorContains(t, checkGroupOrder(listed, []styleGroup{newStyleGroup("b", 3, 4, 5), newStyleGroup("a", 1, 2)}), "changed")
+}

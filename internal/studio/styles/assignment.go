@@ -20,7 +20,7 @@ type assignment struct {
 	sharing               *apiv1.Sharing
 	// hasPairs is the result of previous.listStyleNames.
 	hasPairs map[string]bool
-	// heldIDs maps a location to the pair that was held there.
+	// heldIDs maps the pairing key of a location to the pair that was held there.
 	heldIDs map[hold]uint64
 	// scannedIDs is the cache of isScannedIn.
 	scannedIDs map[string]map[uint64]bool
@@ -36,7 +36,7 @@ func (m *membership) assignPairs(scanned map[string]scannedStyle, sharing *apiv1
 	for _, holdsByID := range []map[uint64][]hold{m.HeldCopies, m.Holds} {
 		for id, holds := range holdsByID {
 			for _, held := range holds {
-				a.heldIDs[held] = id
+				a.heldIDs[held.getPairingKey()] = id
 			}
 		}
 	}
@@ -57,10 +57,12 @@ func (m *membership) assignPairs(scanned map[string]scannedStyle, sharing *apiv1
 
 func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 	previous, id, location := a.previous, pair.ContentID, newHold(name, pair)
-	editedID, isHeldPath := a.heldIDs[location]
+	editedID, isHeldPath := a.heldIDs[location.getPairingKey()]
 	frozen, isFrozen := previous.FrozenPairs[id]
 	isKnown, isHeld := previous.Styles[id] != nil, false
 	switch {
+	case name == dataset.ConflictStyle && slices.ContainsFunc(previous.Styles[id], a.isDefinition):
+		return // The pair keeps its definition until one of the two lines is removed.
 	case !isKnown && isHeldPath:
 		a.next.Styles[id], isHeld = previous.Styles[editedID], true
 		addValues(a.next.HoldingStyles, id, previous.HoldingStyles[editedID]...)
@@ -95,6 +97,8 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 		a.found.addPair(name, id)
 	}
 }
+
+func (a *assignment) isDefinition(name string) bool { return a.scanned[name].isDefinition }
 
 // isUnsafeMove reports whether a pair of the style originName needs a release to enter the style name.
 func (a *assignment) isUnsafeMove(originName, name string) bool {

@@ -49,6 +49,8 @@ type hold struct {
 	Path  string `json:"path"`
 }
 
+func (h hold) getPairingKey() hold { return hold{h.Style, dataset.GetPairingKey(h.Path)} }
+
 type holdingStyle struct {
 	Style string `json:"style"`
 	Path  string `json:"path"`

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
@@ -28,6 +29,31 @@ func (l *Library) findRevision(styleName string) *revision {
 func (l *Library) WaitUntilUsable(ctx context.Context, styleName string) error {
 	_, err := l.waitForRevision(ctx, styleName)
 	return err
+}
+
+// CheckImported scans the data set, and fails unless the style's current revision has all of its files.
+func (l *Library) CheckImported(ctx context.Context, styleName string) error {
+	l.requireNewScan()
+	if err := l.waitForRequiredScan(ctx); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if target := l.styles[styleName]; target != nil && target.hasChanged() {
+		return apiv1.NewAgentError(apiv1.AgentErrorCode_AGENT_ERROR_CODE_DATA_UNUSABLE,
+			"some of the style's files have not been imported yet; repeat this once they are, which waits while training is paused")
+	}
+	return nil
+}
+
+// FindPhotoPath returns the present path of a pair of the style's current revision, or "".
+func (l *Library) FindPhotoPath(styleName string, id uint64) string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if current := l.findRevision(styleName); current != nil {
+		return current.entriesByID[id].Path
+	}
+	return ""
 }
 
 // GetRevision returns the revision of the style's current pairs, or 0 if the style is not usable.

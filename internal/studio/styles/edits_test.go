@@ -1,0 +1,71 @@
+package styles
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// replaceFiles gives the files of one side of the pairs "secret" in subdirectory other content, and the extension.
+func (f *fixture) replaceFiles(side, subdirectory, extension string) {
+	f.writePairs("edited", smallPairCount)
+	for index := range smallPairCount {
+		stem := fmt.Sprintf("%s/%s/secret-%d", side, subdirectory, index)
+		f.removeFiles(stem + ".png")
+		f.renameFile(fmt.Sprintf("edited/%s/%06d.png", side, index), stem+extension)
+	}
+}
+
+func TestHeldPairWhosePhotoIsConvertedStaysHeld(t *testing.T) {
+	for _, extension := range []string{".jpg", ".PNG"} {
+		runWithFixture(t, func(_ *testing.T, f *fixture) {
+			f.startWithClient()
+			f.renamePair("client", "client-2026")
+			f.writeDirectory(".", "client", "next")
+			f.requireSeeds("", "public")
+			f.replaceFiles("photos", "client-2026", extension)
+			f.requireSeeds("", "public")
+		})
+	}
+}
+
+func TestPairThatIsEditedInTwoDefinitionsStaysPrivate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startWithClient()
+		f.writeDirectory(".", "client", "next")
+		f.writeDefinition("copy.txt", "photos/client")
+		f.advanceToNextScan()
+		f.replaceFiles("sketches", "client", ".png")
+		f.advanceToNextScan()
+		for index := range smallPairCount {
+			f.renamePair(fmt.Sprintf("client/secret-%d.png", index), fmt.Sprintf("main/secret-%d.png", index))
+		}
+		f.requireSeeds("", "public")
+		require.Len(t, f.ListStyles()[0].Holds, smallPairCount)
+	})
+}
+
+func TestSharedStyleRegainsThePairsThatAnotherDefinitionListedToo(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.startWithClient()
+		f.shareStyles("client")
+		f.writeDefinition("copy.txt", "photos/client", "photos/main")
+		f.requireSeeds("client")
+		f.writeDefinition("copy.txt", "photos/main")
+		f.requireSeeds("client", "secret")
+	})
+}
+
+func TestCheckImportedSeesPairsThatWereAddedDuringAPause(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		require.NoError(t, f.CheckImported(t.Context(), ""))
+		f.setPaused(true)
+		f.writeDirectory(".", "added", "secret")
+		require.ErrorContains(t, f.CheckImported(t.Context(), ""), "not been imported")
+		f.setPaused(false)
+		f.advanceToNextScan()
+		require.NoError(t, f.CheckImported(t.Context(), ""))
+	})
+}
