@@ -19,9 +19,7 @@ correctly, 63 are refused and none is swapped.
 **Tests.** `TestUnnamedSidesAreCorrectOrRefused` has 120 combinations in both directory orders, with the cases of files/04, files/10,
 review-pages/01 and both reports. It fails without the fix.
 
-**Open.** Paintings without any outline, opposite white garments with dark piping, are swapped. They are the same pictures as gray
-garments with ink sketches, so no rule on content separates them; only refusing every such layout would.
-`TestPaintingsWithoutOutlineAreNotTakenAsPhotos` is the expected failure.
+**Later.** Paintings without any outline were still swapped, and too many layouts were refused. bug-open-outlines-refused.md continues.
 
 **Cost.** More layouts are refused until their directories are renamed: checked garments, a wash or marker opposite pale or striped
 garments, and hatching that is reduced to a tone. Of 36 samples of real photos with `freehand pairs` sketches at 28, 64 and 256

@@ -13,6 +13,8 @@ const (
 	strokeRadiusDivisor = 32
 	// saturationWeight makes color count for more than darkness, which a dense sketch has too.
 	saturationWeight = 3
+	// paperQuantile selects the luminance that is scaled to white.
+	paperQuantile = 0.95
 )
 
 // appearance holds what tells a photo from a sketch. Tones are from 0 to 255.
@@ -23,6 +25,11 @@ type appearance struct {
 	strokeContrast float64
 	// crossingCount and enclosedShare are the results of measureLineStructure.
 	crossingCount, enclosedShare float64
+	// fill is the garment's color between its lines, scaled as darkness is.
+	// backdrop is the unscaled color of the image's lighter part, which in a sketch is the paper, also if a desk surrounds it.
+	fill, backdrop areaColor
+	// tonedShare is the result of measureTonedShare after the lines and uneven light are removed.
+	tonedShare float64
 }
 
 func (a appearance) getCrossingCount() float64  { return a.crossingCount }
@@ -30,6 +37,9 @@ func (a appearance) getEnclosedShare() float64  { return a.enclosedShare }
 func (a appearance) getAreaScore() float64      { return a.darkness + saturationWeight*a.saturation }
 func (a appearance) getSaturation() float64     { return a.saturation }
 func (a appearance) getStrokeContrast() float64 { return a.strokeContrast }
+func (a appearance) getTonedShare() float64     { return a.tonedShare }
+func (a appearance) getFill() areaColor         { return a.fill }
+func (a appearance) getBackdrop() areaColor     { return a.backdrop }
 
 func computeQuantile(values []float64, fraction float64) float64 {
 	return slices.Sorted(slices.Values(values))[int(fraction*float64(len(values)))]
@@ -63,7 +73,7 @@ func measureTone(planes [colorPlaneCount][]float64) (darkness, saturation float6
 }
 
 func measureAppearance(ctx context.Context, content *io.SectionReader, part imagePart) (result appearance, err error) {
-	const paperQuantile, strokeQuantile = 0.95, 0.99
+	const strokeQuantile, backdropQuantile = 0.99, 0.6
 	reduced, err := decodeImage(ctx, content, reduction{size: appearanceGridSize, part: part, isColor: true, isSketch: true})
 	if err != nil {
 		return result, err
@@ -79,6 +89,8 @@ func measureAppearance(ctx context.Context, content *io.SectionReader, part imag
 		}
 	}
 	result.darkness, result.saturation = measureTone(areas)
+	result.fill = measureFill(areas, bounds.Dx())
+	result.backdrop = computeQuantileColor(backdropQuantile, func(plane int) []float64 { return reduced.listValues(bounds, plane, white) })
 	darkest := make([]float64, bounds.Dx()*bounds.Dy())
 	for index := range darkest {
 		darkest[index] = white - reduced.cells[(bounds.Min.Y+index/bounds.Dx())*reduced.size+bounds.Min.X+index%bounds.Dx()].maxDarkness
@@ -93,5 +105,7 @@ func measureAppearance(ctx context.Context, content *io.SectionReader, part imag
 		isLine[index] = contrast >= max(paperTolerance, result.strokeContrast/3)
 	}
 	result.crossingCount, result.enclosedShare = measureLineStructure(isLine, bounds.Dx())
+	reduced.equalizeIllumination(bounds)
+	result.tonedShare = measureTonedShare(removeLines(reduced.listValues(bounds, luminancePlane, white), bounds.Dx(), radius))
 	return result, nil
 }

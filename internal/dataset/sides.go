@@ -25,6 +25,12 @@ const (
 	minDenseCrossingCount = 5
 	// minEnclosedShare is the share of the area between lines that an outline encloses at least.
 	minEnclosedShare = 0.5
+	// minVariationPairCount is the number of pairs from which equal colors are no coincidence.
+	minVariationPairCount = 4
+	// maxBareTonedShare is the share of a line drawing that blots may cover.
+	maxBareTonedShare = 0.1
+	// maxWhiteDarkness is the darkness of a white garment's shading, relative to the lightest part of its photo.
+	maxWhiteDarkness = 30
 )
 
 // orientPairs returns the pairs with the photos on photoSide. If the layout names the sides, it only warns of a swap. If it does
@@ -80,6 +86,16 @@ type sideSigns struct {
 	hasStrongerLines bool
 	// The others do not depend on the other side. hasDenseLines holds for patterns and for hatching.
 	hasLines, hasDenseLines, hasOutline bool
+	// isVaried is set if the garments differ in color or tone from pair to pair, and those of the other side differ much less.
+	// A sketch is drawn from its photo, so it rarely has colors that the photo lacks.
+	isVaried bool
+	// lacksPaper is set if the backdrop is too dark for paper, or differs from pair to pair as isVaried describes.
+	lacksPaper bool
+	// isBare is set for lines with nothing but paper between them. isPale is also set for a white garment with its shading.
+	isBare, isPale bool
+	// isUniform is set if all garments have about one color, on what may be paper. isFlat is set if they have exactly one, with
+	// no fold or seam, which no camera gives.
+	isUniform, isFlat bool
 }
 
 func (s sideSigns) hasStripes() bool      { return s.hasDenseLines && !s.hasOutline }
@@ -105,12 +121,66 @@ func measureSideSigns(sample [][sideCount]appearance, side int) (signs sideSigns
 	signs.hasStrongerLines = signs.hasLines && exceedsOther(appearance.getStrokeContrast, minStrokeQuotient)
 	signs.hasDenseLines = getMedian(side, appearance.getCrossingCount) >= minDenseCrossingCount
 	signs.hasOutline = getMedian(side, appearance.getEnclosedShare) >= minEnclosedShare
+	variesMore := func(getColor func(appearance) areaColor) bool {
+		return measureVariation(sample, side, getColor).exceedsVariation(measureVariation(sample, sideCount-1-side, getColor))
+	}
+	signs.isVaried = variesMore(appearance.getFill)
+	signs.lacksPaper = variesMore(appearance.getBackdrop) ||
+		getMedian(side, func(a appearance) float64 { return white - a.backdrop.darkness }) < minPaperLuminance
+	fillDarkness := getMedian(side, func(a appearance) float64 { return a.fill.darkness })
+	signs.isPale = fillDarkness < maxWhiteDarkness
+	signs.isBare = signs.hasLines && signs.isPale && getMedian(side, appearance.getTonedShare) < maxBareTonedShare
+	fillVariation := measureVariation(sample, side, appearance.getFill)
+	signs.isUniform = len(sample) >= minVariationPairCount && !signs.lacksPaper && !fillVariation.exceedsVariation(colorVariation{})
+	signs.isFlat = signs.isUniform && !signs.isPale && max(fillVariation.darkness, fillVariation.chroma) < 1 &&
+		getMedian(side, appearance.getStrokeContrast) < paperTolerance
 	return signs
 }
 
-// isPhotoSide reports whether a sign says that side holds the photos and no sign contradicts it. Signs are never outvoted.
+// isPhotoSide reports whether side holds the photos. Signs that do not depend on the drawing style come first.
 func isPhotoSide(sample [][sideCount]appearance, side int) bool {
 	photo, sketch := measureSideSigns(sample, side), measureSideSigns(sample, sideCount-1-side)
+	switch {
+	case photo.isFlat, isPhotoSideInAnyStyle(sketch, photo):
+		return false
+	case isPhotoSideInAnyStyle(photo, sketch):
+		return true
+	case !photo.lacksPaper && (sketch.lacksPaper || (sketch.isVaried && !photo.isVaried)), mayBePaintings(photo, sketch):
+		return false
+	}
+	return isPhotoSideByLines(photo, sketch)
+}
+
+// isPhotoSideInAnyStyle reports whether photo has what paper and one drawing style do not explain, and sketch has not.
+func isPhotoSideInAnyStyle(photo, sketch sideSigns) bool {
+	isOutlined := photo.hasLines && photo.hasOutline
+	switch {
+	case sketch.lacksPaper:
+		return false
+	case sketch.isBare && photo.isFilled && !photo.isBare && (!photo.isPale || !photo.hasLines || sketch.hasOutline):
+		// Bare lines can also be the pattern of an overexposed garment, opposite a wash.
+		if isOutlined {
+			return photo.isVaried && sketch.hasOutline
+		}
+		return !photo.isUniform || !sketch.hasStripes()
+	case isOutlined:
+		return false
+	case photo.lacksPaper:
+		return photo.isVaried || !photo.hasStrongerLines
+	}
+	hasSketchLines := sketch.hasLines && (sketch.hasOutline || sketch.hasStrongerLines || !photo.hasLines)
+	return photo.isVaried && !photo.isPale && !sketch.isVaried && hasSketchLines
+}
+
+// mayBePaintings reports whether the sides may as well be sketches in one color, opposite white garments with a pattern or piping.
+func mayBePaintings(photo, sketch sideSigns) bool {
+	isWhiteGarment := photo.isPale && !photo.isColored && (!photo.hasLines || photo.hasStripes())
+	isWash := sketch.hasOutline && !sketch.isPale
+	return photo.isUniform && !isWhiteGarment && !isWash && !sketch.isBare
+}
+
+// isPhotoSideByLines reports whether a sign says that photo is the photos' side and no sign contradicts it. Signs are never outvoted.
+func isPhotoSideByLines(photo, sketch sideSigns) bool {
 	// Lines that enclose nothing, opposite a plain outline, are a garment's pattern and not a sign of sketches.
 	isPatterned := photo.hasStripes() && sketch.hasPlainOutline()
 	hasSketchLines := (photo.hasLines && photo.hasOutline) || (photo.hasStrongerLines && !isPatterned)
@@ -134,7 +204,7 @@ func isPhotoSide(sample [][sideCount]appearance, side int) bool {
 func (s *Style) sampleAppearances(ctx context.Context) (sample [][sideCount]appearance, err error) {
 	candidates := s.samplePairs(sideSampleCount)
 	if s.hasUnnamedSides {
-		candidates = s.samplePairs(unnamedSideSampleCount)
+		candidates = s.samplePairsByHash(unnamedSideSampleCount)
 	}
 	sample, err = s.measureAppearances(ctx, candidates)
 	if err == nil && len(sample) == 0 && s.hasUnnamedSides && len(candidates) < len(s.pairs) {
