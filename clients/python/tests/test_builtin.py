@@ -65,6 +65,14 @@ def test_mask_rounds_as_that_of_go(samples: Path, request: pytest.FixtureRequest
     np.testing.assert_array_equal(mask, expected)
 
 
+def test_mask_inside_a_margin_is_that_of_go(samples: Path) -> None:
+    weights = network.select_weights(safetensors.torch.load_file(samples / "margin.safetensors"), "finder.")
+    photo = torch.from_numpy(np.fromfile(samples / "margin.photo", np.uint8).reshape(PHOTO_SHAPES["sketch128-v2"]))
+    mask = finder.find_mask(weights, plane.decode_bytes(photo).permute(2, 0, 1)).numpy().flatten()
+    assert mask.mean() < 0.25, "the mask is the picture and not its garment"
+    np.testing.assert_allclose(mask, np.fromfile(samples / "margin.mask", "<f4"), atol=1e-3)
+
+
 def test_outline_detector_is_that_of_go() -> None:
     packaged = REPOSITORY / "clients/python/sketchmix/builtin/outline.bin"
     assert packaged.read_bytes() == (REPOSITORY / "internal/gan/outline/weights.bin").read_bytes()

@@ -9,6 +9,9 @@ import (
 // minColorVariance is added to the backdrop's variance on each CIELAB axis, so that a plain backdrop tolerates 2 units of noise.
 const minColorVariance = 4
 
+// borderWidth is the number of outermost pixels whose colors are taken as the backdrop's.
+const borderWidth = 3
+
 // lookUpSize is the number of intervals of the tables that replace the powers of the CIELAB conversion.
 const lookUpSize = 1024
 
@@ -110,7 +113,6 @@ func factorCovariance(samples [3][]float32) (factor [3][3]float64) {
 
 // selectBorder returns the mask of the outermost pixels of a square photo, without the bars that padded it to a square.
 func selectBorder(photo []plane.Plane) plane.Plane {
-	const borderWidth = 3
 	size := photo[0].Width
 	paddingX, paddingY := size/3, size/3
 	for _, channel := range photo {

@@ -57,10 +57,10 @@ func LoadPublic() (*Finder, error) { return Decode(publicWeights) }
 // IsPublic reports whether f has the weights of LoadPublic. Release 178d49d could store a finder that it had trained on sketches.
 func (f *Finder) IsPublic() bool { return bytes.Equal(f.Encode(), publicWeights) }
 
-// computeFeatures returns the network's input for an RGB photo of Size pixels: colors relative to those of its border.
+// computeFeatures returns the network's input for an RGB photo of Size pixels: colors relative to those under the mask border.
 // It also returns each pixel's distance from the border's colors, where 1 is Otsu's threshold.
-func computeFeatures(photo []plane.Plane) (features []float32, contrasts plane.Plane) {
-	offsets, contrasts := CompareWithBackdrop(photo, selectBorder(photo))
+func computeFeatures(photo []plane.Plane, border plane.Plane) (features []float32, contrasts plane.Plane) {
+	offsets, contrasts := CompareWithBackdrop(photo, border)
 	threshold, luminance := max(contrasts.ComputeOtsuThreshold(), 0.5), plane.ComputeLuminance(photo)
 	compressValue := func(value, knee float32) float32 { return 2 * value / (knee + float32(math.Abs(float64(value)))) }
 	features = make([]float32, 0, featureCount*Size*Size)
@@ -77,9 +77,9 @@ func resizePhoto(photo []plane.Plane) []plane.Plane {
 	return plane.MapChannels(photo, func(channel plane.Plane) plane.Plane { return channel.Resize(Size, Size) })
 }
 
-// FindMask returns the share of each pixel of a square RGB photo that the garment covers.
-func (f *Finder) FindMask(photo []plane.Plane) plane.Plane {
-	features, contrasts := computeFeatures(resizePhoto(photo))
+// computeLogits returns values that are positive on the garment. Its arguments are those of computeFeatures.
+func (f *Finder) computeLogits(photo []plane.Plane, border plane.Plane) plane.Plane {
+	features, contrasts := computeFeatures(photo, border)
 	tape := tapes.Get().(*nn.Tape)
 	defer tapes.Put(tape)
 	tape.ResetForInference()
@@ -88,8 +88,24 @@ func (f *Finder) FindMask(photo []plane.Plane) plane.Plane {
 	if logits.SelectAbove(0).ComputeMean() < minAreaShare {
 		logits = contrasts.MapValues(func(contrast float32) float32 { return contrast - 1 })
 	}
+	return logits.Blur(0.7)
+}
+
+// locateGarment is computeLogits with the border of the picture inside a margin, or else with that of the photo.
+func (f *Finder) locateGarment(photo []plane.Plane) plane.Plane {
+	if picture, isFound := findPicture(photo); isFound {
+		padded, border := replaceMargin(photo, picture)
+		if logits := f.computeLogits(padded, border); isGarmentOfPicture(logits, border, picture) {
+			return logits
+		}
+	}
+	return f.computeLogits(photo, selectBorder(photo))
+}
+
+// FindMask returns the share of each pixel of a square RGB photo that the garment covers.
+func (f *Finder) FindMask(photo []plane.Plane) plane.Plane {
 	size := photo[0].Width
-	logits = logits.Blur(0.7).Resize(size, size)
+	logits := f.locateGarment(resizePhoto(photo)).Resize(size, size)
 	mask := logits.SelectAbove(0).KeepLargeComponents(minComponentRatio).FillHoles(int(maxHoleShare * float64(size*size)))
 	// The logit divided by its slope is the distance to the outline, which gives an edge one pixel wide at any confidence.
 	for index, slope := range plane.ComputeEdges(logits).Values {

@@ -3,6 +3,7 @@ package finder
 import (
 	"fmt"
 	"image"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,12 +31,34 @@ func measureMaskOverlap(t *testing.T, photo []plane.Plane, expected plane.Plane)
 
 func TestGarmentIsFoundInsideAMargin(t *testing.T) {
 	shirt := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}
+	for _, margin := range []float32{0, 1} {
+		framed := fillOutside(shirt.DrawPhoto(Size), image.Rect(22, 14, 106, 114), margin)
+		require.Greater(t, measureMaskOverlap(t, framed, shirt.DrawMask(Size)), float32(0.8), "margin %v", margin)
+	}
+}
+
+func TestSmallGarmentIsFoundInsideAMargin(t *testing.T) {
+	shirt := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.25, Height: 0.25}
 	framed := fillOutside(shirt.DrawPhoto(Size), image.Rect(22, 14, 106, 114), 1)
 	var violation error
-	if overlap := measureMaskOverlap(t, framed, shirt.DrawMask(Size)); overlap < 0.8 {
-		violation = fmt.Errorf("the mask's overlap with the garment is %.2f, expected at least 0.8", overlap)
+	if overlap := measureMaskOverlap(t, framed, shirt.DrawMask(Size)); overlap < 0.7 {
+		violation = fmt.Errorf("the mask's overlap with the garment is %.2f, expected at least 0.7", overlap)
 	}
 	knownbug.ExpectFailure(t, "files/05", violation)
+}
+
+func TestRectangularFabricIsAGarment(t *testing.T) {
+	area := image.Rect(24, 20, 104, 110)
+	for name, computeValue := range map[string]func(x, y int) float32{
+		"plain":   func(int, int) float32 { return 0.3 },
+		"folds":   func(x, y int) float32 { return 0.4 + 0.05*float32(math.Sin(float64(x)/5+float64(y)/17)) },
+		"stripes": func(_, y int) float32 { return 0.2 + 0.5*float32(y/9%2) },
+		"panel":   func(x, y int) float32 { return 0.2 + 0.4*plane.ConvertBool(image.Pt(x, y).In(area.Inset(10))) },
+	} {
+		fabric := plane.Generate(Size, Size, computeValue)
+		photo := fillOutside([]plane.Plane{fabric, fabric, fabric}, area, 1)
+		require.Greater(t, measureMaskOverlap(t, photo, selectRectangle(area)), float32(0.9), name)
+	}
 }
 
 func TestRectangleWithAMotifIsAGarment(t *testing.T) {

@@ -35,7 +35,8 @@ func Train(ctx context.Context, stepCount int, sampleExample func(random *rand.R
 		masks := tape.NewInput(inputs.WithChannels(1))
 		err := training.RunParallel(ctx, batchSize, func(ctx context.Context, index int) error {
 			example := sampleExample(rand.New(rand.NewPCG(uint64(step), uint64(index))))
-			features, _ := computeFeatures(resizePhoto(example.Photo))
+			photo := resizePhoto(example.Photo)
+			features, _ := computeFeatures(photo, selectBorder(photo))
 			copy(inputs.Values[inputs.GetOffset(index, 0, 0):], features)
 			copy(masks.Values[masks.GetOffset(index, 0, 0):], example.Mask.Resize(Size, Size).Values)
 			return training.Yield(ctx)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"image"
 	"log"
 	"math"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan/blend"
 	"github.com/sketchmix/sketchmix/internal/gan/finder"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
+	"github.com/sketchmix/sketchmix/internal/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
 	"github.com/sketchmix/sketchmix/internal/lab/synthetic"
 	"github.com/sketchmix/sketchmix/internal/model"
@@ -36,7 +38,10 @@ func main() {
 	for _, builtIn := range gan.ListTestModels() {
 		group.Go(func() error { return writeSamples(builtIn, filepath.Join(os.Args[1], builtIn.GetName())) })
 	}
-	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "finder")) })
+	group.Go(func() error {
+		return writeFinderSample(filepath.Join(os.Args[1], "finder"), renderPairs(finder.Size).GetPhoto(0))
+	})
+	group.Go(func() error { return writeFinderSample(filepath.Join(os.Args[1], "margin"), drawPhotoWithMargin()) })
 	if err := group.Wait(); err != nil {
 		log.Fatal(err)
 	}
@@ -78,13 +83,25 @@ func trainGenerator(ctx context.Context, builtIn training.Model, pairs *dataset.
 	return gan.LoadGenerator(result.GetGenerator())
 }
 
-// writeFinderSample writes the public finder, a photo and its mask.
-func writeFinderSample(pathPrefix string) error {
+// drawPhotoWithMargin returns a photo with a white margin of another width on each side.
+func drawPhotoWithMargin() []uint8 {
+	photo := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}.DrawPhoto(finder.Size)
+	for _, channel := range photo {
+		for index := range channel.Values {
+			if !image.Pt(index%finder.Size, index/finder.Size).In(image.Rect(22, 14, 108, 112)) {
+				channel.Values[index] = 1
+			}
+		}
+	}
+	return plane.EncodeBytes(photo...)
+}
+
+// writeFinderSample writes the public finder, photo and its mask.
+func writeFinderSample(pathPrefix string, photo []uint8) error {
 	public, err := finder.LoadPublic()
 	if err != nil {
 		return err
 	}
-	photo := renderPairs(finder.Size).GetPhoto(0)
 	tensors, tensorsErr := safetensors.EncodeTensors(network.ListTensors(public.ListParameters()), nil)
 	mask, maskErr := binary.Append(nil, binary.LittleEndian, public.FindMask(plane.DecodeBytes(photo, finder.Size)).Values)
 	return errors.Join(tensorsErr, maskErr, os.WriteFile(pathPrefix+".safetensors", tensors, 0o600),

@@ -3,7 +3,7 @@
 import torch
 from torch import Tensor
 
-from sketchmix.builtin import plane
+from sketchmix.builtin import margin, plane
 from sketchmix.builtin.network import Weights, apply_deep_unet, split_into_blocks
 
 FINDER_SIZE, NEUTRAL_VALUE = 128, 128
@@ -30,13 +30,13 @@ def select_border(photo: Tensor) -> Tensor:
     if padding_x > 0 and padding_y > 0:  # Padding has one axis, so this is a plain backdrop.
         padding_x = padding_y = 0
     depths = torch.minimum(distances[None] - padding_x, distances[:, None] - padding_y)
-    return (depths >= 0) & (depths < 3)
+    return (depths >= 0) & (depths < margin.BORDER_WIDTH)
 
 
-def compute_features(photo: Tensor) -> tuple[Tensor, Tensor]:
+def compute_features(photo: Tensor, border: Tensor) -> tuple[Tensor, Tensor]:
     """Returns the network's input, and each pixel's distance from the border's colors, where 1 is Otsu's threshold."""
     lab = convert_to_lab(photo)
-    samples = lab[:, select_border(photo)]
+    samples = lab[:, border]
     offsets = lab - plane.compute_median(samples)[:, None, None]
     precision = (samples.double().cov(correction=0) + 4 * torch.eye(3)).inverse()
     distances = torch.einsum("iyx,ij,jyx->yx", offsets.double(), precision, offsets.double()).sqrt().float()
@@ -50,13 +50,28 @@ def compute_features(photo: Tensor) -> tuple[Tensor, Tensor]:
     return torch.stack([*channels, 1.5 * compress_values(distances, 3) - 1.5]), contrasts
 
 
-def find_mask(weights: Weights, photo: Tensor) -> Tensor:
-    """Returns the share of each pixel that the garment covers."""
-    size, (features, contrasts) = photo.shape[-1], compute_features(plane.resize_image(photo, FINDER_SIZE))
+def compute_logits(weights: Weights, photo: Tensor, border: Tensor) -> Tensor:
+    features, contrasts = compute_features(photo, border)
     logits = apply_deep_unet(weights, split_into_blocks(features[None]))[0, 0]
     if (logits > 0).float().mean() < 0.01:
         logits = contrasts - 1
-    logits = plane.resize_image(plane.blur_with_replicated_border(logits, 0.7), size)
+    return plane.blur_with_replicated_border(logits, 0.7)
+
+
+def locate_garment(weights: Weights, photo: Tensor) -> Tensor:
+    """Returns the logits with the border of the picture inside a margin, or else with that of the photo."""
+    if (picture := margin.find_picture(photo)) is not None:
+        padded, border = margin.replace_margin(photo, picture)
+        logits = compute_logits(weights, padded, border)
+        if margin.is_garment_of_picture(logits, border, picture):
+            return logits
+    return compute_logits(weights, photo, select_border(photo))
+
+
+def find_mask(weights: Weights, photo: Tensor) -> Tensor:
+    """Returns the share of each pixel that the garment covers."""
+    size = photo.shape[-1]
+    logits = plane.resize_image(locate_garment(weights, plane.resize_image(photo, FINDER_SIZE)), size)
     mask = plane.fill_holes(plane.keep_large_components(logits > 0, 0.2), int(0.06 * size * size)).float()
     return torch.where(plane.compute_edges(mask) == 0, mask, (0.5 + logits / (plane.compute_edges(logits) + 1e-6)).clamp(0, 1))
 
