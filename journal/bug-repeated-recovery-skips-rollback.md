@@ -1,6 +1,6 @@
 # A repeated recovery skipped the end of the lost history
 
-A lead of an independent tester (a model), reproduced on separate processes.
+load2/01, found by an independent tester (a model), and earlier a lead of another.
 
 - **Symptom.** Two survivors of five could not reach each other's peer ports. The first `cluster recover` warned, committed its
   membership and elected no leader. Its repetition rightly found nothing more to lose. Afterwards the unfinished mixes continued

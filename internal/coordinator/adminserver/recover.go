@@ -8,8 +8,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica"
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -37,6 +39,14 @@ func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.Ac
 		LastMixNumber: request.GetLastMixNumber(), AuditEventCount: request.GetAuditEventCount(), RollbackCount: request.GetRollbackCount(),
 		EndedKeys: request.GetEndedKeys(),
 	}}
+	err := s.config.StateMachine.View(func(machine *state.Machine, store kv.Reader) error {
+		roster, err := machine.GetRoster(store)
+		tick.LostHistory.CommittedMixNumber = new(roster.GetLastMixNumber())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
 	return proto.Marshal(&statepb.Command{Operation: &statepb.Command_Tick{Tick: tick}})
 }
 

@@ -28,8 +28,15 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	t.globals.LastMixNumber = ComputeRestoredMixNumber(roster, usedNumber, roster.RestoreCount, tick.UnixMs)
 	t.globals.LastTick = tick
 	for _, live := range sortMixes(t.liveMixes) {
-		if !live.Status.State.IsFinal() {
-			t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was recovered and may have lost rounds; request the mix again")
+		if live.Status.State.IsFinal() {
+			continue
+		}
+		// A delta proves that a node has applied the creation, so the number is the same in both histories.
+		isUnconfirmed := lost != nil && lost.CommittedMixNumber != nil && live.Spec.Number > *lost.CommittedMixNumber &&
+			live.Status.Version == 0 && live.Status.Round <= 1 && live.countMembers(live.hasDelivered) == 0
+		t.endMix(live, apiv1.MixState_MIX_STATE_FAILED, "the coordinator was recovered and may have lost rounds; request the mix again")
+		if isUnconfirmed {
+			t.forgetMix(live)
 		}
 	}
 	if lost.GetAuditEventCount() <= t.globals.AuditEventCount {
@@ -41,4 +48,18 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 			t.recordError(t.revokeStudio(ended.Id))
 		}
 	}
+}
+
+// forgetMix deletes every record of a mix without a version that this command has ended, and frees its ID.
+func (t *transaction) forgetMix(mix *mixEntry) {
+	number := mix.Spec.Number
+	for index, member := range mix.studios {
+		t.deleteHead(mix, index)
+		t.batch.Delete(getMembershipPrefix(member.Studio.Id).addNumber(number))
+	}
+	t.batch.Delete(mix.getReceiptKey(1))
+	t.batch.Delete(newKey(endedPrefix, number))
+	t.batch.Delete(newKey(weightExpiryPrefix, t.globals.NowMs, number))
+	t.batch.Delete(newKey(mixIDPrefix).addName(mix.Spec.GetRequester()).addName(mix.Spec.Request.Id))
+	t.removeLiveMix(mix)
 }

@@ -98,6 +98,25 @@ func TestRecoveryRevokesOnlyTheKeysThatTheLostHistoryHasEnded(t *testing.T) {
 	}
 }
 
+func TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.requireApplied(newRaiseLevel(3))
+	committed, delivered := f.createMix("a", "b"), f.createMix("a", "b")
+	f.uploadDeltas(delivered, "a")
+	creation := newCreate("uncommitted", "a", "b")
+	uncommitted := f.requireApplied(creation).Mix.Spec.Number
+	f.requireApplied(newRollbackTick(&statepb.LostHistory{CommittedMixNumber: &committed}))
+	f.reloadMachine()
+	for _, number := range []uint64{committed, delivered} {
+		require.Equal(t, apiv1.MixState_MIX_STATE_FAILED, f.getStatus(number).State)
+	}
+	f.requireRefused(newCancel("a", uncommitted), apiv1.RefusalCode_REFUSAL_CODE_MIX_UNKNOWN)
+	for prefix, expectedCount := range map[byte]int{'m': 2, 'i': 2, 'b': 4, 'r': 2, 'w': 2, 'l': 0} {
+		require.Equal(t, expectedCount, f.countKeys(prefix), "prefix %c", prefix)
+	}
+	require.Greater(t, f.requireApplied(creation).Mix.Spec.Number, uint64(5_000_000))
+}
+
 // A node of an earlier release does not apply this tick.
 func TestTickOfARecoveryIsIgnoredBelowLevel3(t *testing.T) {
 	f := newFixture(t, 2, 1)

@@ -726,9 +726,11 @@ type LostHistory struct {
 	// The earlier such recoveries that the log lacks. Each may have begun a range of mix numbers that no roster shows.
 	RollbackCount uint32 `protobuf:"varint,3,opt,name=rollback_count,json=rollbackCount,proto3" json:"rollback_count,omitempty"`
 	// Only id and key_fingerprint are set. A studio that still has such a key is revoked, if the log lacks audit events.
-	EndedKeys     []*v1.Studio `protobuf:"bytes,4,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndedKeys []*v1.Studio `protobuf:"bytes,4,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
+	// The last mix number that the source knew to be committed. The lost history may have given the later ones to other mixes.
+	CommittedMixNumber *uint64 `protobuf:"varint,5,opt,name=committed_mix_number,json=committedMixNumber,proto3,oneof" json:"committed_mix_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LostHistory) Reset() {
@@ -787,6 +789,13 @@ func (x *LostHistory) GetEndedKeys() []*v1.Studio {
 		return x.EndedKeys
 	}
 	return nil
+}
+
+func (x *LostHistory) GetCommittedMixNumber() uint64 {
+	if x != nil && x.CommittedMixNumber != nil {
+		return *x.CommittedMixNumber
+	}
+	return 0
 }
 
 // Presence lists the studios that a node has heard from since its last report. Every node that serves clients proposes
@@ -1596,13 +1605,15 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\xbd\x01\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\x8d\x02\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
 	"\x0erollback_count\x18\x03 \x01(\rR\rrollbackCount\x123\n" +
 	"\n" +
-	"ended_keys\x18\x04 \x03(\v2\x14.sketchmix.v1.StudioR\tendedKeys\"]\n" +
+	"ended_keys\x18\x04 \x03(\v2\x14.sketchmix.v1.StudioR\tendedKeys\x125\n" +
+	"\x14committed_mix_number\x18\x05 \x01(\x04H\x00R\x12committedMixNumber\x88\x01\x01B\x17\n" +
+	"\x15_committed_mix_number\"]\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12=\n" +
 	"\n" +
@@ -1779,6 +1790,7 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_SetRevocationList)(nil),
 		(*Command_ModelPiece)(nil),
 	}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[13].OneofWrappers = []any{}

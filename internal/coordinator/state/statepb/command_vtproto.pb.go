@@ -360,6 +360,10 @@ func (m *LostHistory) CloneVT() *LostHistory {
 		}
 		r.EndedKeys = tmpContainer
 	}
+	if rhs := m.CommittedMixNumber; rhs != nil {
+		tmpVal := *rhs
+		r.CommittedMixNumber = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1449,6 +1453,11 @@ func (m *LostHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommittedMixNumber != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CommittedMixNumber))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.EndedKeys) > 0 {
 		for iNdEx := len(m.EndedKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2558,6 +2567,9 @@ func (m *LostHistory) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CommittedMixNumber != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CommittedMixNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4557,6 +4569,26 @@ func (m *LostHistory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedMixNumber", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommittedMixNumber = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7801,6 +7833,26 @@ func (m *LostHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedMixNumber", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CommittedMixNumber = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

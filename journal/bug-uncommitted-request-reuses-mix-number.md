@@ -1,0 +1,14 @@
+# An uncommitted request in the survivor's log took the number of a lost mix
+
+load2/02, found by an independent tester (a model).
+
+- **Symptom.** A leader was cut off with a request that no follower had. The majority gave its number to another mix, and was lost. After
+  a recovery from the former leader, that number meant two mixes.
+- **Cause.** A recovery commits the source's whole log, and the numbers advance only after it.
+- **Fix.** The tick of the recovery names the last mix number that the source had applied. Each later unfinished mix without a delta is deleted
+  with its ID, so a repeated request gets a new number. A delta proves that the creation was committed.
+- **Rejected.** Renumbering, or dropping the log's end. Those entries may have been acknowledged, and their mixes could have progressed.
+- **Test.** `TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted`.
+- **Cost.** A mix that was acknowledged just before the loss is unknown afterwards instead of failed.
+- **Left.** Read in the code, not shown: the log's end can also commit a version that differs from the lost history's, in a mix that then fails,
+  or end a mix that it has created, as by a withdrawal. That mix keeps its number.
