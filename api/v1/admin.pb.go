@@ -2367,7 +2367,7 @@ var File_api_v1_admin_proto protoreflect.FileDescriptor
 const file_api_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/v1/admin.proto\x12\fsketchmix.v1\x1a\x18api/v1/coordinator.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x13api/v1/studio.proto\"\x12\n" +
-	"\x10GetRosterRequest\"\xd7\x06\n" +
+	"\x10GetRosterRequest\"\xdf\x06\n" +
 	"\x06Roster\x12.\n" +
 	"\astudios\x18\x01 \x03(\v2\x14.sketchmix.v1.StudioR\astudios\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
@@ -2388,7 +2388,7 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\x13revocation_sequence\x18\x10 \x01(\x04R\x12revocationSequence\x1aY\n" +
 	"\x0eHistoriesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01\"\xc1\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.sketchmix.v1.StudioHistoryR\x05value:\x028\x01J\x06\b\xe8\a\x10\xe9\a\"\xc1\x01\n" +
 	"\x0eRosterPosition\x12#\n" +
 	"\rrestore_count\x18\x01 \x01(\rR\frestoreCount\x12&\n" +
 	"\x0frestore_unix_ms\x18\x02 \x01(\x03R\rrestoreUnixMs\x12!\n" +

@@ -172,6 +172,7 @@ func (c *Client) admitMember(ctx context.Context, node pki.Node, sequence uint64
 	err := changeMembership(ctx, c, apiv1connect.AdminServiceClient.AddNode, request, &request.BaseMembershipIndex, checkSequence)
 	if err == nil && sequence != 0 {
 		_, err = c.publishRevocation(ctx, pki.Revocation{Role: pki.RoleNode, Name: node.Name}, sequence)
+		_, _ = c.refreshRoster(ctx) // It shows that this revocation precedes the member's certificate. A failure changes nothing else.
 	}
 	return err
 }

@@ -32,7 +32,9 @@ func IssueCertificate(adminHome, home string, role pki.Role, name string) error 
 	if err != nil {
 		return err
 	}
+	var pendingRevocations []pki.Revocation
 	if existing, err := pki.OpenCredentials(home); err == nil {
+		pendingRevocations = existing.GetProfile().PendingRevocations
 		identity := existing.GetIdentity()
 		if identity.Role != role || identity.Name != name {
 			return fmt.Errorf("the output directory holds another identity: %s %q", identity.Role, identity.Name)
@@ -53,7 +55,13 @@ func IssueCertificate(adminHome, home string, role pki.Role, name string) error 
 	if err = errors.Join(err, credentials.InstallRevocationList(issuer.GetRevocationList().Signed)); err != nil {
 		return err
 	}
-	return credentials.Save(home, issuer.GetProfile())
+	profile := issuer.GetProfile()
+	for _, entry := range pendingRevocations {
+		if findNodeEntry(profile.PendingRevocations, entry.Name) < 0 {
+			profile.PendingRevocations = append(slices.Clip(profile.PendingRevocations), entry)
+		}
+	}
+	return credentials.Save(home, profile)
 }
 
 // CertificateReport describes the holder of a certificate.

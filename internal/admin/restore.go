@@ -64,6 +64,10 @@ func (c *Client) RestoreCluster(ctx context.Context, request RestoreRequest) (*R
 	defer records.removeTemporaryFile()
 	if err != nil {
 		return nil, err
+	} else if records.isBackupForeign() {
+		return nil, fmt.Errorf("restore %s: the backup belongs to another consortium, because none of its studios' keys is in the "+
+			"rosters of this one; choose another backup or home, or if the backup is right, move the *.roster files out of the home's "+
+			"identity directory and the backup's directory", request.BackupPath)
 	}
 	plan := restorePlan{RestoreRequest: request, records: records, keyHome: c.home, authority: authority}
 	if plan.replacedAddresses, err = c.checkStopped(ctx, records.addresses, listClientAddresses(request.Nodes)); err != nil {

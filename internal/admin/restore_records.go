@@ -123,6 +123,34 @@ func (r *restoreRecords) isForeign(roster *apiv1.Roster, credentials *pki.Creden
 	return !isInHome && roster.RestoreCount > r.revocations.RestoreCount && !slices.ContainsFunc(roster.Studios, isEnrolled)
 }
 
+// isBackupForeign reports that the backup, which names no authority, and the rosters both list keys of studios, and share
+// none. From version 2, a roster also lists every earlier key.
+func (r *restoreRecords) isBackupForeign() bool {
+	backupKeys, hasEvidence := collectStudioKeys(r.backup), false
+	for _, roster := range r.rosters {
+		keys := collectStudioKeys(roster)
+		for key := range keys {
+			if backupKeys[key] {
+				return false
+			}
+		}
+		hasEvidence = hasEvidence || roster.FormatVersion >= 2 && len(keys) > 0
+	}
+	return hasEvidence && len(backupKeys) > 0
+}
+
+func collectStudioKeys(roster *apiv1.Roster) map[string]bool {
+	keys := map[string]bool{}
+	for _, studio := range roster.Studios {
+		keys[string(studio.KeyFingerprint)] = true
+		for _, fingerprint := range roster.Histories[studio.Id].GetKeyFingerprints() {
+			keys[string(fingerprint)] = true
+		}
+	}
+	delete(keys, "")
+	return keys
+}
+
 func (r *restoreRecords) addRecord(roster *apiv1.Roster, credentials *pki.Credentials) {
 	r.revocations.RestoreCount = max(r.revocations.RestoreCount, roster.RestoreCount) // A new authority starts without a list.
 	if credentials != nil {

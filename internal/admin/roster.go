@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -42,7 +41,8 @@ func (c *Client) storeRoster(roster *apiv1.Roster) error {
 	defer c.rosterMutex.Unlock()
 	roster.AuthorityId = c.credentials.GetAuthorityID() // An older node omits it.
 	path := getRosterPath(c.home)
-	switch stored, err := backup.ReadRoster(path, c.home); {
+	stored, err := backup.ReadRoster(path, c.home)
+	switch {
 	case errors.Is(err, backup.ErrNewerRoster):
 		return err
 	case err != nil:
@@ -54,11 +54,34 @@ func (c *Client) storeRoster(roster *apiv1.Roster) error {
 	case roster.Compare(stored) < 0 || roster.Compare(stored) == 0 && roster.HasSameContents(stored):
 		return nil
 	}
-	encoded, err := proto.Marshal(roster)
+	if err == nil {
+		if err := c.recordFormerNodes(stored, roster); err != nil {
+			return err
+		}
+	}
+	encoded, err := backup.EncodeRoster(roster)
 	if err != nil {
 		return err
 	}
 	return atomicfile.WriteFile(path, encoded)
+}
+
+// recordFormerNodes stores a pending revocation for each node that has left the members since previous, and was not revoked since.
+// A home without the authority's key may have removed it.
+func (c *Client) recordFormerNodes(previous, latest *apiv1.Roster) error {
+	list, members := c.credentials.GetRevocationList(), decodeNodes(latest.GetMembers())
+	for _, node := range previous.GetMembers() {
+		name, sequence := node.GetName(), previous.GetRevocationSequence()
+		index := findNodeEntry(list.Entries, name)
+		isRevoked := list.RestoreSequence > sequence || index >= 0 && list.Entries[index].Sequence > sequence
+		pending, _ := c.findPendingRevocation(name)
+		if len(members) > 0 && findNode(members, name) < 0 && !isRevoked && pending.ExemptKeyFingerprint == nil {
+			if err := c.setPendingRevocation(pki.Revocation{Role: pki.RoleNode, Name: name}, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // IsRestored reports whether a restore created the cluster, according to the last roster that the home has stored.

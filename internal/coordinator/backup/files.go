@@ -65,6 +65,9 @@ func ReadRoster(path, home string) (*apiv1.Roster, error) {
 	roster := &apiv1.Roster{}
 	return roster, ReadFile(path, home, func(reader io.Reader) error {
 		encoded, err := io.ReadAll(reader)
+		if err == nil {
+			encoded, err = removeChecksum(encoded)
+		}
 		if err = errors.Join(err, proto.Unmarshal(encoded, roster)); err == nil && len(encoded) == 0 {
 			err = errors.New("the roster is empty")
 		} else if err == nil && roster.FormatVersion > apiv1.RosterFormatVersion {
