@@ -20,3 +20,7 @@ CPU time; `GOGC=5` gave 853 MiB against 879.
 
 **Cost.** At 12 megapixels, AVIF files are decoded one at a time and HEIC files two at a time, instead of six. One AVIF above
 9 megapixels still exceeds the 640 MB budget by itself.
+
+**Open (files/08).** `TestOneAVIFPhotoFitsTheMemoryBudget` is the expected failure. wazero grows a module's memory with `append`, also in
+version 1.12.0, so the old and the new copy exist together. It avoids that only if the runtime is configured to reserve the memory, and v0.4.4 of the
+AVIF module, the only version available, creates its own. Refusing photos above 9 megapixels would keep the budget, but is worse than the bug.

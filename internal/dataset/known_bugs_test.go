@@ -1,7 +1,10 @@
 package dataset
 
 import (
+	"fmt"
+	"image"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,4 +19,13 @@ func TestJPEGVariantsThatImageJPEGLacksAreRead(t *testing.T) {
 		_, err = readColorPhoto(content)
 		knownbug.ExpectFailure(t, "field/01", err)
 	}
+}
+
+func TestOneAVIFPhotoFitsTheMemoryBudget(t *testing.T) {
+	avif := formats[slices.IndexFunc(formats, func(candidate format) bool { return candidate.name == "AVIF" })]
+	var violation error
+	if peakBytes := avif.estimateMemoryBytes(image.Config{Width: 4032, Height: 3024}); peakBytes > decodeBudgetBytes {
+		violation = fmt.Errorf("the measured peak at 12 megapixels is %d bytes, expected at most %d", peakBytes, decodeBudgetBytes)
+	}
+	knownbug.ExpectFailure(t, "files/08", violation)
 }

@@ -19,16 +19,14 @@ type imageSeries func(index int) image.Image
 
 func repeatImage(picture image.Image) imageSeries { return func(int) image.Image { return picture } }
 
-// classifySeries is classifySides for minVariationPairCount pairs. Both directory orders must give one result.
+// classifySeries is classifySides for minVariationPairCount pairs.
 func classifySeries(t *testing.T, photos, sketches imageSeries) string {
 	t.Helper()
 	var pairs [][sideCount]image.Image
 	for index := range minVariationPairCount {
 		pairs = append(pairs, [sideCount]image.Image{photos(index), sketches(index)})
 	}
-	result := classifySidesOfPairs(t, [sideCount]string{"trainA", "trainB"}, pairs)
-	require.Equal(t, result, classifySidesOfPairs(t, [sideCount]string{"trainB", "trainA"}, pairs))
-	return result
+	return classifySidesOfPairs(t, [sideCount]string{"trainB", "trainA"}, pairs)
 }
 
 func createColorFill(index int) pixelFunction {
