@@ -31,6 +31,31 @@ A first threshold also gave part of the reward to the untuned styles `double` an
 have passed one, because it ignored contrasts below 0.08. A teacher that keeps under a quarter of a contrast above 0.035 is now poor
 (`TestTeacherVerdictReportsAnEvenFillInPlaceOfFaintStrokes`). That marks 0 of 11 good styles at 256 pixels, which keep 0.60 to 0.99.
 
-**Still open.** A partner's generator drew those folds too densely, and lost the rules of `ruled` to a fine texture, with a good verdict. The
-requester's estimate of a faint contrast is too rough for the same check. `TestPartnerVerdictReportsAnEvenFillInPlaceOfFaintStrokes` is an
-expected failure.
+## Soft folds in a partner's style
+
+A partner's generator drew such folds as a fine texture or an even gray, with a good verdict. The head predicts their mean tone, because
+the photo does not determine their position, and the exact distance prefers that tone.
+
+**Fix.** If the generator has less than 0.75 of a faint contrast that the head's variance predicts, a second one is trained from smooth noise
+with the distance that wide stripes use. It is kept if its contrast is nearer and its bias lower. A fill that is still even is poor.
+These are pattern contrasts of one run each. The diagonal folds were made after the rule was chosen.
+
+| Style | Teacher | Before | After | By eye, before and after |
+|---|---|---|---|---|
+| Narrow folds, 256 pixels | 0.057 | 0.038 | 0.066 | Fine texture; folds that cross more than the teacher's |
+| Wide folds, 256 | 0.039 | 0.027 | 0.049 | Blotches or an even gray; folds |
+| Narrow folds, 128 | 0.045 | 0.027 | 0.032 | Afterwards folds, too dense, and a beaded outline |
+| Diagonal folds, 256 | 0.056 | 0.003 | 0.070 | No contrast; folds, more regular than the teacher's |
+| Diagonal folds, 128 | 0.045 | 0.005 | 0.068 | No contrast; folds, wider than the teacher's |
+
+**Failed attempts.** Fine regular stripes leave a variance too. The first rule broke two such styles up, and the first verdict marked two others
+poor. Both now skip a generator with a fine hatch. Afterwards none of the 11 styles of `freehand pairs` and a shaded one, at 128 and 256 pixels, and
+none of 5 striped styles at 128, is trained again by this rule or marked poor. A search for a regular wave found none in folds.
+
+**Cost.** Such a style takes twice as long to train at the requester.
+
+**Tests.** `TestGeneratorWithoutItsFoldsIsTrainedAgain`, `TestPartnerVerdictReportsAnEvenFillInPlaceOfFaintStrokes`.
+
+**Still open.** `ruled` loses its rules to the texture of its other thin lines, with a good verdict. The second training restores them, but blurs those
+lines, and no measure of the requester tells which is better: the first generator has 0.97 of the expected contrast.
+`TestPartnerVerdictReportsAFineTextureInPlaceOfRuledLines` is the expected failure.

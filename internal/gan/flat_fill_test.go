@@ -49,9 +49,50 @@ func TestPartnerVerdictReportsAnEvenFillInPlaceOfFaintStrokes(t *testing.T) {
 	task := trainPartner(t, folded.config, folded)
 	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
 	require.NoError(t, err)
+	require.Contains(t, w.measurePartnerFit(foldDrawer(0), folded.base.samples, discriminator).describePartnerProblem(), "even inside")
+	require.False(t, w.measurePartnerFit(foldDrawer(0.15), folded.base.samples, discriminator).IsFlat)
+	require.False(t, w.measurePartnerFit(stripeDrawer(4), folded.base.samples, discriminator).IsFlat, "a fine hatch")
+}
+
+func TestGeneratorWithoutItsFoldsIsTrainedAgain(t *testing.T) {
+	folded, w := createFoldedTrainer(t)
+	task, samples := trainPartner(t, folded.config, folded), folded.base.samples
+	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
+	require.NoError(t, err)
+	folded.config.GeneratorStepCount = 40
+	flat := w.newGenerator()
+	generator, err := w.learnMissingFolds(t.Context(), flat, samples, discriminator)
+	require.NoError(t, err)
+	require.NotSame(t, flat, generator)
+	require.Greater(t, w.measurePatternContrast(generator, samples), w.measurePatternContrast(flat, samples)+0.005)
+}
+
+func TestPartnerVerdictReportsAFineTextureInPlaceOfRuledLines(t *testing.T) {
+	ruled, w := createStripedTrainer(t)
+	samples := ruled.base.samples
+	for index := range samples.getCount() {
+		copy(samples.getSketch(index), ruleDrawer{hasRules: true}.Draw(samples.getPhoto(index), uint64(index)))
+	}
+	task := trainPartner(t, ruled.config, ruled)
+	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
+	require.NoError(t, err)
 	var violation error
-	if measured := w.measurePartnerFit(foldDrawer(0), folded.base.samples, discriminator); measured.describePartnerProblem() == "" {
-		violation = fmt.Errorf("an even gray fill has a good verdict for a style of soft folds: %+v", measured)
+	if measured := w.measurePartnerFit(ruleDrawer{}, samples, discriminator); measured.describePartnerProblem() == "" {
+		violation = fmt.Errorf("a texture without rules has a good verdict for a ruled style: %+v", measured)
 	}
 	knownbug.ExpectFailure(t, "K4", violation)
+}
+
+// ruleDrawer fills the garment with thin diagonal lines, and optionally draws horizontal rules over them.
+type ruleDrawer struct{ hasRules bool }
+
+func (ruleDrawer) ListParameters() nn.Parameters { return nil }
+
+func (d ruleDrawer) Draw(prepared []uint8, seed uint64) []uint8 {
+	const size, linePeriod, rulePeriod = 128, 4, 12
+	mask := plane.DecodeBytes(prepared, size)[0].SelectAbove(0.5)
+	return plane.EncodeBytes(plane.Generate(size, size, func(x, y int) float32 {
+		isRule := d.hasRules && (y+5*int(seed))%rulePeriod == 0
+		return mask.GetPixel(x, y) * max(plane.ConvertBool((x+y)%linePeriod == 0), 0.5*plane.ConvertBool(isRule))
+	}))
 }

@@ -33,9 +33,9 @@ func (p *pretraining) samplePairs(maxCount int) *dataset.Pairs {
 	return p.pairs.SelectPairs(indexes)
 }
 
-// prepareRealPairs returns at most maxCount pairs, with the photos registered and prepared.
-func (p *pretraining) prepareRealPairs(ctx context.Context, maxCount int) (*sampleSet, error) {
-	pairs := teacher.AlignPairs(groups.SelectOneHand(p.samplePairs(maxCount)))
+// prepareRealPairs returns the pairs of one hand of sampled, with the photos registered and prepared.
+func (p *pretraining) prepareRealPairs(ctx context.Context, sampled *dataset.Pairs) (*sampleSet, error) {
+	pairs := teacher.AlignPairs(groups.SelectOneHand(sampled))
 	reals, source, seed := p.newSampleSet(pairs.GetCount(), p.ImageSize), newPhotoSource(pairs, p.preparer), p.random.Uint64()
 	return reals, training.RunParallel(ctx, pairs.GetCount(), func(ctx context.Context, index int) error {
 		copy(reals.getPhoto(index), source.preparePhoto(pairs.GetPhoto(index), rand.New(rand.NewPCG(seed, uint64(index)))))
@@ -59,7 +59,8 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 		}
 	}
 	p.preparer, p.teacher = grayPreparer{}, generator
-	reals, err := p.prepareRealPairs(ctx, min(p.MaxPairCount, max(stepCount, minPairCount)))
+	sampled := p.samplePairs(min(p.MaxPairCount, max(stepCount, minPairCount)))
+	reals, err := p.prepareRealPairs(ctx, sampled)
 	if err != nil {
 		return err
 	}
@@ -79,6 +80,7 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	})
 	if err == nil {
 		p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut())
+		p.Fit.OtherHandShare = groups.MeasureOtherHandShare(sampled)
 	}
 	return err
 }

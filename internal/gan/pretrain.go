@@ -7,6 +7,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/dataset"
+	"github.com/sketchmix/sketchmix/internal/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/gan/teacher"
 	"github.com/sketchmix/sketchmix/internal/training"
 )
@@ -115,6 +116,7 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 		copy(reals.getSketch(index), trained.MatchProportions(views.GetSketch(pairIndex), reals.getPhoto(index)))
 	}
 	p.Fit = p.measureTeacherFit(p.teacher, reals, reals.getCount())
+	p.Fit.OtherHandShare = groups.MeasureOtherHandShare(views)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/gan/network"
 	"github.com/sketchmix/sketchmix/internal/nn"
 )
@@ -18,8 +19,10 @@ type fit struct {
 	TargetRMS float64 `json:"target_rms"`
 	// PatternLoss is the result of measurePatternLoss.
 	PatternLoss float64 `json:"pattern_loss,omitempty"`
-	// IsFlat is the result of isFillFlat. It is measured for teachers only, because it needs real sketches.
+	// IsFlat is the result of isFillFlat.
 	IsFlat bool `json:"is_flat,omitempty"`
+	// OtherHandShare is the result of groups.MeasureOtherHandShare for a teacher's pairs.
+	OtherHandShare float64 `json:"other_hand_share,omitempty"`
 }
 
 const (
@@ -31,6 +34,8 @@ const (
 	maxTeacherError = 0.7
 	// Trained teachers measure up to 0.3, and the speckle of untrained ones 0.55 or more.
 	maxBias = 0.45
+	// Teachers with a share of up to 0.12 draw one hand, and those with 0.25 or more draw patches of several.
+	maxOtherHandShare = 0.2
 )
 
 // measureFit draws the first count photos of samples. sigma is the blur's deviation in embedding positions.
@@ -86,6 +91,7 @@ func (w *workspace) measurePartnerFit(style drawer, samples *sampleSet, discrimi
 	embed := func(b batch) *nn.Tensor { return discriminator.EmbedPhotos(w.tape, b.photos) }
 	result := w.measureFit(style, samples, min(samples.countHeldOut(), 16), sigma, embed)
 	result.PatternLoss = w.measurePatternLoss(style, samples, patternContrast)
+	result.IsFlat = w.isFillFlat(style, samples, patternContrast) && !w.hasFineHatch(style, samples, patternContrast)
 	return result
 }
 
@@ -94,6 +100,9 @@ func (f fit) describeTeacherProblem() string {
 	switch {
 	case f.TargetRMS < minTargetRMS:
 		return "the style's sketches are blank at the model's image size"
+	case f.OtherHandShare > maxOtherHandShare:
+		return fmt.Sprintf("its sketches mix several hands, because the style's drawings form groups of fewer than %d; "+
+			"add drawings to one of the groups that `sketchmix dataset check` shows", dataset.MinPairCount)
 	case f.Error > maxTeacherError:
 		return fmt.Sprintf("its sketches differ from the style's drawings (error %.2f, limit %.2f); "+
 			"check that each drawing shows the garment of its photo", f.Error, maxTeacherError)
@@ -116,6 +125,8 @@ func (f fit) describePartnerProblem() string {
 		return fmt.Sprintf("its sketches do not match the partner's training result (error %.2f, limit %.2f)", f.Error, maxPartnerError)
 	case f.PatternLoss > maxPatternLoss:
 		return f.describePatternLoss()
+	case f.IsFlat:
+		return "its sketches are even inside the garment, where the partner's training result describes folds or strokes"
 	}
 	return ""
 }

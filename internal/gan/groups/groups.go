@@ -182,10 +182,25 @@ func FindGroups(pairs *dataset.Pairs) [][]int {
 // itself if they are one group, and otherwise the largest group. A teacher could memorize fewer than dataset.MinPairCount
 // sketches, so the most similar other pairs fill a smaller group up to that count.
 func SelectOneHand(pairs *dataset.Pairs) *dataset.Pairs {
-	d := describer{pairs, map[int]descriptor{}}
+	selected, _ := describer{pairs, map[int]descriptor{}}.selectOneHand()
+	if selected == nil {
+		return pairs
+	}
+	slices.Sort(selected)
+	return pairs.SelectPairs(selected)
+}
+
+// MeasureOtherHandShare returns the share of the result of SelectOneHand that is not from the largest group.
+func MeasureOtherHandShare(pairs *dataset.Pairs) float64 {
+	selected, groupSize := describer{pairs, map[int]descriptor{}}.selectOneHand()
+	return float64(len(selected)-groupSize) / float64(max(1, len(selected)))
+}
+
+// selectOneHand returns the indices of SelectOneHand, of which groupSize are the largest group, or nil if there is one group.
+func (d describer) selectOneHand() (selected []int, groupSize int) {
 	groups := d.findGroups()
 	if groups == nil {
-		return pairs
+		return nil, 0
 	}
 	selected, others := groups[0], slices.Concat(groups[1:]...)
 	d.sortByDistance(others, d.describePairs(selected...).computeMean())
@@ -197,6 +212,5 @@ func SelectOneHand(pairs *dataset.Pairs) *dataset.Pairs {
 	for ; len(others) > 0 && len(distinct) < dataset.MinPairCount; others = others[1:] {
 		selected, distinct[d.cache[others[0]]] = append(selected, others[0]), true
 	}
-	slices.Sort(selected)
-	return pairs.SelectPairs(selected)
+	return selected, len(groups[0])
 }

@@ -38,3 +38,9 @@ func TestSelectOneHandTakesTheLargestGroupButNeverLessThanTheMinimum(t *testing.
 	require.Equal(t, drawTwoHands(count, 0), SelectOneHand(drawTwoHands(count, 30)))
 	require.GreaterOrEqual(t, SelectOneHand(drawTwoHands(count/2, count/2)).CountDistinctSketches(), dataset.MinPairCount)
 }
+
+func TestOtherHandShareIsThatOfThePairsThatFillASmallGroup(t *testing.T) {
+	require.InDelta(t, 0.3, MeasureOtherHandShare(drawTwoHands(dataset.MinPairCount*3/4, 40)), 0.06)
+	require.Zero(t, MeasureOtherHandShare(drawTwoHands(dataset.MinPairCount+20, 40)))
+	require.Zero(t, MeasureOtherHandShare(drawTwoHands(30, 0)))
+}
