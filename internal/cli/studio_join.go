@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -13,9 +12,9 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
 type joinOptions struct {
@@ -52,15 +51,17 @@ func newStudioJoinCommand() *cobra.Command {
 }
 
 // checkJoinRequest finds the invalid arguments that would otherwise consume the invitation.
-func checkJoinRequest(ctx context.Context, request enrollment.JoinRequest, argumentCount int) error {
+func checkJoinRequest(request enrollment.JoinRequest, argumentCount int) error {
 	if _, err := pki.ParseToken(request.Token); err != nil && argumentCount > 1 {
 		return fmt.Errorf("%w; the %d arguments were read as one token, so check that a list or path with spaces is in quotes",
 			err, argumentCount)
 	} else if err != nil {
 		return err
 	}
-	if request.AcceptsNewAuthority && isAgentRunning(ctx, request.Home) {
-		return errors.New("stop the agent before you pass --new-authority: it trusts the old authority until it restarts")
+	if request.AcceptsNewAuthority {
+		if err := store.CheckUnlocked(store.GetDirectory(request.Home)); err != nil {
+			return fmt.Errorf("stop the agent before you pass --new-authority: it trusts the old authority until it restarts: %w", err)
+		}
 	}
 	if request.DataDirectory != "" {
 		if err := dataset.CheckLayout(request.DataDirectory); err != nil {
@@ -77,7 +78,7 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	request.ReportUnknownStudio = func(studio string) {
 		command.PrintErrf("Warning: --share-with names %s, which is neither a member nor invited. %s\n", studio, unknownStudioAdvice)
 	}
-	if err := checkJoinRequest(command.Context(), request, len(arguments)); err != nil {
+	if err := checkJoinRequest(request, len(arguments)); err != nil {
 		return err
 	}
 	if request.Dial, err = getDialer(command); err != nil {
@@ -127,12 +128,4 @@ func printJoinResult(command *cobra.Command, credentials *pki.Credentials) error
 	_, err := fmt.Fprintf(command.OutOrStdout(), "Joined as %s, sharing with %s. Start the agent with:\n  sketchmix studio run %s\n",
 		studio, enrollment.DescribeSharing(profile.Sharing), runArguments)
 	return err
-}
-
-func isAgentRunning(ctx context.Context, home string) bool {
-	agent, err := agentclient.Open(home)
-	if err == nil {
-		_, err = agentCall{ctx: ctx, agent: agent}.getStatus()
-	}
-	return err == nil
 }

@@ -16,7 +16,7 @@ const newTokenAdvice = "Issue new ones with `studio account reset NAME` and `stu
 func newStudioRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore FILE",
-		Short: "Restore a backup into a home that has no state",
+		Short: "Restore a backup into a new home, or what a home has lost",
 		Long: "Restore a backup into --home. No intact file is replaced: if the studio has already joined again\n" +
 			"in that home, its new key is kept. After losing a machine, also ask for a new invitation and run\n" +
 			"`studio join`, which revokes the old key and ends the old tokens and workers.",
@@ -49,20 +49,26 @@ func restoreStudio(command *cobra.Command, path string) error {
 	} else if err != nil {
 		return fmt.Errorf("%s is not a studio backup: %w", path, err)
 	}
-	isIdentityRestored, err := backup.RestoreArchive(archive, getHome(command))
+	result, err := backup.RestoreArchive(archive, getHome(command))
 	if err != nil {
 		return err
+	}
+	for _, name := range result.DamagedFiles {
+		command.PrintErrf("Warning: identity/%s was damaged before the backup, so the restore could not use it.\n", name)
 	}
 	if printsJSON, _ := command.Flags().GetBool("json"); printsJSON {
 		return writeJSON(
 			command.OutOrStdout(),
-			map[string]any{"home": getHome(command), "is_identity_restored": isIdentityRestored},
+			map[string]any{"home": getHome(command), "is_identity_restored": result.IsIdentityRestored},
 		)
 	}
 	restored := "the accounts, mixes, generators, ledger and workspaces, and kept this home's key and tokens"
 	notice := "The backup's tokens and workers were not restored. " + newTokenAdvice
-	if isIdentityRestored {
+	if result.IsIdentityRestored {
 		restored = "the key, accounts, mixes, generators, ledger and workspaces"
+	}
+	if result.IsStoreKept {
+		restored = "what this home lacked, and kept its mixes and its ledger"
 	}
 	if backup.HasRestoredTokens(getHome(command)) {
 		notice = "Tokens and workers are as of the backup. If the old machine is lost, run `studio join` first, which ends them."
@@ -81,9 +87,6 @@ func restoreStudio(command *cobra.Command, path string) error {
 func endRestoredTokens(command *cobra.Command, home string) error {
 	if !backup.HasRestoredTokens(home) {
 		return nil
-	}
-	if isAgentRunning(command.Context(), home) {
-		return errors.New("stop the agent before you join: this home was restored, and the join ends the old machine's tokens")
 	}
 	if err := backup.EndRestoredTokens(home); err != nil {
 		return err

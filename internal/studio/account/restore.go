@@ -8,25 +8,20 @@ import (
 	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
-	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 )
 
 // RestoreWithoutTokens adds the accounts of sourceHome to home. They have no usable token or session
 // until ResetToken is called. An account whose name is in use gets a suffix.
-func RestoreWithoutTokens(sourceHome, home string) error {
+func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 	source, sourceErr := Open(sourceHome)
 	destination, err := Open(home)
 	if err := errors.Join(sourceErr, err); err != nil {
 		return err
 	}
-	archived, archivedErr := pki.OpenCredentials(sourceHome)
-	existing, err := pki.OpenCredentials(home)
-	if err := errors.Join(archivedErr, err); err != nil {
-		return err
-	}
 	// In a home that has kept its key, an empty style is the owner's choice.
-	if !slices.Equal(archived.GetIdentity().KeyFingerprint, existing.GetIdentity().KeyFingerprint) {
+	if !hasKeptKey {
 		destination.accounts[0].DefaultStyle = cmp.Or(destination.accounts[0].DefaultStyle, source.accounts[0].DefaultStyle)
 	}
 	for _, restored := range source.accounts {
@@ -43,6 +38,9 @@ func RestoreWithoutTokens(sourceHome, home string) error {
 	}
 	return destination.storeAccounts(destination.accounts)
 }
+
+// CheckFile returns the error that Open would return for the accounts in path.
+func CheckFile(path string) error { return jsonfile.ReadFile(path, formatVersion, &file{}) }
 
 // EndOwnerToken ends the built-in owner's token and its sessions. No agent may run in home.
 func EndOwnerToken(home string) error {

@@ -6,7 +6,8 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,12 +23,8 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
-	"github.com/sketchmix/sketchmix/internal/studio/account"
-	"github.com/sketchmix/sketchmix/internal/studio/consent"
-	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
-	"github.com/sketchmix/sketchmix/internal/studio/styles"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
 )
 
@@ -58,21 +54,11 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 	if err := writeRecord(&storepb.BackupRecord{FormatVersion: store.FormatVersion, Owner: records.GetOwner()}); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(pki.GetIdentityDirectory(home))
-	if err != nil {
+	err := visitIdentityFiles(home, excludedFiles, func(name string, content []byte) error {
+		return writeRecord(&storepb.BackupRecord{FileName: name, Value: content})
+	}, reportOmission)
+	if err := errors.Join(err, reportMissingKeyring(home, records, reportOmission)); err != nil {
 		return err
-	}
-	for _, entry := range entries {
-		if entry.IsDir() || strings.HasPrefix(entry.Name(), ".") || slices.Contains(excludedFiles, entry.Name()) {
-			continue
-		}
-		contents, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(home), entry.Name()))
-		if err != nil {
-			return err
-		}
-		if err := writeRecord(&storepb.BackupRecord{FileName: entry.Name(), Value: contents}); err != nil {
-			return err
-		}
 	}
 	err = workspace.VisitStoredFiles(home, func(name string, content []byte) error {
 		return writeRecord(&storepb.BackupRecord{FileName: name, Value: content})
@@ -90,50 +76,73 @@ func WriteArchive(output io.Writer, home string, records *store.Store, excludedF
 	err = records.VisitGenerators(func(record *storepb.MixRecord, generator []byte) error {
 		return writeRecord(&storepb.BackupRecord{GeneratorRecord: record, Value: generator})
 	}, reportOmission)
+	if err == nil {
+		err = records.ReportMissingGenerators(reportOmission)
+	}
 	if err == nil && len(omissions) > 0 {
 		return omissions
 	}
 	return err
 }
 
-// RestoreArchive restores an archive into home, which must have no store. It replaces no intact file: if the studio has
-// enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
-func RestoreArchive(input io.Reader, home string) (isIdentityRestored bool, err error) {
-	lock, err := store.LockForRestore(store.GetDirectory(home))
+// RestoreResult describes what RestoreArchive has done.
+type RestoreResult struct {
+	// IsIdentityRestored is false if the home has kept its own key, and IsStoreKept is true if it has kept its own store.
+	IsIdentityRestored, IsStoreKept bool
+	// DamagedFiles names the identity files that were damaged before the backup.
+	DamagedFiles []string
+}
+
+// RestoreArchive restores an archive into home, which must have no store, or a later state of the archive's. It replaces no intact
+// file: if the studio has enrolled again in home, that identity is kept. A failure while the archive is read leaves home unchanged.
+func RestoreArchive(input io.Reader, home string) (result RestoreResult, err error) {
+	lock, err := store.Lock(store.GetDirectory(home))
 	if err != nil {
-		return false, err
+		return result, err
 	}
 	defer lock.Close()
 	if err := RemoveStagingDirectories(home); err != nil {
-		return false, err
+		return result, err
 	}
 	staging, err := os.MkdirTemp(home, stagingPrefix)
 	if err != nil {
-		return false, err
+		return result, err
 	}
 	defer func() { err = errors.Join(err, RemoveStagingDirectories(home)) }()
 	// The store is installed by one rename, and the state directory may be a file system of its own.
 	storeStaging, err := os.MkdirTemp(pki.GetStateDirectory(home), stagingPrefix)
 	if err != nil {
-		return false, err
+		return result, err
 	}
-	if err := extractArchive(bufio.NewReader(input), staging, store.GetDirectory(storeStaging)); err != nil {
-		return false, fmt.Errorf("read the backup: %w", err)
+	digest := sha256.New()
+	owner, err := extractArchive(bufio.NewReader(io.TeeReader(input, digest)), staging, store.GetDirectory(storeStaging))
+	if err != nil {
+		return result, fmt.Errorf("read the backup: %w", err)
+	}
+	archiveDigest := hex.EncodeToString(digest.Sum(nil))
+	if err := checkRestoreMarker(staging, home, archiveDigest); err != nil {
+		return result, err
+	}
+	if result.IsStoreKept, err = store.CheckRestoreTarget(store.GetDirectory(storeStaging), store.GetDirectory(home)); err != nil {
+		return result, err
 	}
 	generatorNames, err := store.SelectRestoredGenerators(store.GetDirectory(storeStaging), store.GetDirectory(home))
 	if err != nil {
-		return false, err
+		return result, err
 	}
-	if isIdentityRestored, err = installIdentity(staging, home); err != nil {
-		return false, err
+	if result.DamagedFiles, err = renameDamagedFiles(staging); err != nil {
+		return result, err
+	}
+	if result.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest); err != nil {
+		return result, err
 	}
 	if err := workspace.MergeWorkspaces(staging, home); err != nil {
-		return false, err
+		return result, err
 	}
-	if err := moveGenerators(storeStaging, home, generatorNames); err != nil {
-		return false, err
+	if err := moveGenerators(storeStaging, home, generatorNames); err != nil || result.IsStoreKept {
+		return result, err
 	}
-	return isIdentityRestored, atomicfile.Rename(store.GetDirectory(storeStaging), store.GetDirectory(home))
+	return result, atomicfile.Rename(store.GetDirectory(storeStaging), store.GetDirectory(home))
 }
 
 // RemoveStagingDirectories deletes the copies of keys, generators and photos that interrupted restores have left. The caller holds
@@ -173,73 +182,27 @@ func newSyncGroup() *errgroup.Group {
 	return group
 }
 
-func installIdentity(staging, home string) (bool, error) {
-	archived, err := pki.OpenCredentials(staging)
-	if err != nil {
-		return false, err
-	}
-	existing, err := pki.OpenCredentials(home)
-	if errors.Is(err, pki.ErrNoIdentity) {
-		if err := markTokensRestored(staging); err != nil {
-			return false, err
-		}
-		return true, moveIdentity(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home))
-	}
-	// A home that joined after the authority was replaced does not know the consortium's first ID.
-	if err == nil && existing.GetIdentity().Name == archived.GetIdentity().Name && existing.GetAuthorityID() == archived.GetAuthorityID() &&
-		!store.HasGeneratorsOf(store.GetDirectory(home), store.FormatOwner(existing)) {
-		err = adoptConsortiumID(existing, archived.GetConsortiumID())
-	}
-	if err == nil &&
-		(existing.GetIdentity().Name != archived.GetIdentity().Name || existing.GetConsortiumID() != archived.GetConsortiumID()) {
-		err = fmt.Errorf(
-			"the backup is of %s in consortium %s, but %s belongs to %s in consortium %s; restore into another --home, "+
-				"and if the authority has been replaced, join there with --new-authority",
-			archived.GetIdentity().Name,
-			archived.GetConsortiumID(),
-			home,
-			existing.GetIdentity().Name,
-			existing.GetConsortiumID(),
-		)
-	}
-	if err != nil {
-		return false, err
-	}
-	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
-	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json", "style-definitions.json"} {
-		err = errors.Join(err, mergeFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
-	}
-	err = errors.Join(err, styles.MergeMemberships(staging, home))
-	err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), "local-mix-*.json"))
-	// A home that has kept its key has also kept its settings, and lacks a model's file because the model was disabled.
-	if !bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint) {
-		err = errors.Join(err, consent.RestrictSharing(home, existing, archived.GetProfile().Sharing))
-		for _, pattern := range []string{"descriptions.json", "limits.json", "*.model"} {
-			err = errors.Join(err, moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), pattern))
-		}
-	}
-	return false, errors.Join(err, account.RestoreWithoutTokens(staging, home), sealing.MergeKeyrings(staging, home))
-}
-
-func extractArchive(input *bufio.Reader, home, storeDirectory string) (err error) {
+// extractArchive returns the owner of the archived store.
+func extractArchive(input *bufio.Reader, home, storeDirectory string) (owner string, err error) {
 	options := protodelim.UnmarshalOptions{MaxSize: maxRecordBytes}
 	record := &storepb.BackupRecord{}
 	if err := options.UnmarshalFrom(input, record); err != nil {
-		return err
+		return owner, err
 	}
 	if version := record.GetFormatVersion(); version == 0 || version > store.FormatVersion {
-		return fmt.Errorf(
+		return owner, fmt.Errorf(
 			"its format version is %d, expected 1 to %d; a newer backup needs a newer sketchmix",
 			version,
 			store.FormatVersion,
 		)
 	}
 	if err := os.Mkdir(pki.GetIdentityDirectory(home), 0o700); err != nil {
-		return err
+		return owner, err
 	}
-	records, err := store.Open(vfs.Default, storeDirectory, record.GetOwner(), slog.New(slog.DiscardHandler))
+	owner = record.GetOwner()
+	records, err := store.Open(vfs.Default, storeDirectory, owner, slog.New(slog.DiscardHandler))
 	if err != nil {
-		return err
+		return owner, err
 	}
 	generatorWrites := newSyncGroup()
 	defer func() { err = errors.Join(err, generatorWrites.Wait(), records.Close()) }()
@@ -247,7 +210,7 @@ func extractArchive(input *bufio.Reader, home, storeDirectory string) (err error
 	isVersion1, version1Values := record.GetFormatVersion() == 1, map[string][]byte{}
 	for err == nil {
 		if _, err := input.Peek(1); err == io.EOF { // A wrapped io.EOF reports a truncated file.
-			return records.ImportVersion1Records(version1Values)
+			return owner, records.ImportVersion1Records(version1Values)
 		}
 		if err = options.UnmarshalFrom(input, record); isVersion1 && len(record.GetKey()) > 0 {
 			version1Values[string(record.GetKey())] = record.GetValue()
@@ -255,7 +218,7 @@ func extractArchive(input *bufio.Reader, home, storeDirectory string) (err error
 			err = extractRecord(record, home, records, generatorWrites)
 		}
 	}
-	return err
+	return owner, err
 }
 
 func extractRecord(record *storepb.BackupRecord, home string, records *store.Store, generatorWrites *errgroup.Group) error {

@@ -40,7 +40,7 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	require.NoError(t, WriteArchive(&archive, home, records))
 
 	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()), home)
-	require.ErrorContains(t, err, "may hold generators")
+	require.ErrorContains(t, err, "is another agent running")
 	_, err = RestoreArchive(bytes.NewReader(archive.Bytes()), cluster.EnrollStudio("studio-b").Home)
 	require.ErrorContains(t, err, "belongs to studio-b")
 	empty := filepath.Join(t.TempDir(), "home")
@@ -50,9 +50,9 @@ func TestRestoreReplacesNothing(t *testing.T) {
 	require.NoDirExists(t, pki.GetIdentityDirectory(empty))
 
 	enrolled := cluster.EnrollStudio("studio-a")
-	isIdentityRestored, err := RestoreArchive(&archive, enrolled.Home)
+	result, err := RestoreArchive(&archive, enrolled.Home)
 	require.NoError(t, err)
-	require.False(t, isIdentityRestored)
+	require.False(t, result.IsIdentityRestored)
 	credentials, err := pki.OpenCredentials(enrolled.Home)
 	require.NoError(t, err)
 	require.Equal(t, enrolled.Credentials.GetIdentity(), credentials.GetIdentity())

@@ -1,21 +1,137 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/styles"
 )
 
-// moveIdentity also works if a failed join has created destination. The key is moved last, so that an interrupted call leaves a
-// home without credentials, and can be repeated.
+// installIdentity takes the owner of the archived store, which identifies the studio if the archived credentials are damaged.
+func installIdentity(staging, home, owner, archiveDigest string) (bool, error) {
+	archived, archivedErr := pki.OpenCredentials(staging)
+	if errors.Is(archivedErr, jsonfile.ErrNewerFormat) {
+		return false, archivedErr
+	}
+	existing, err := pki.OpenCredentials(home)
+	switch {
+	case errors.Is(err, pki.ErrNoIdentity) && archivedErr != nil:
+		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
+			"with a new invitation in this --home, and repeat the restore", owner)
+	case errors.Is(err, pki.ErrNoIdentity):
+		return true, restoreIdentity(staging, home, archiveDigest)
+	case err != nil:
+	case archivedErr == nil:
+		err = matchConsortium(home, existing, archived)
+	case store.FormatOwner(existing) != owner:
+		err = newOwnerError(home, owner, existing)
+	}
+	if err != nil {
+		return false, err
+	}
+	hasKeptKey := archivedErr == nil && bytes.Equal(existing.GetIdentity().KeyFingerprint, archived.GetIdentity().KeyFingerprint)
+	return false, mergeIdentity(staging, home, existing, hasKeptKey)
+}
+
+// matchConsortium fails unless existing, the credentials of home, can be those of the same studio and consortium as archived.
+func matchConsortium(home string, existing, archived *pki.Credentials) error {
+	// A home that joined after the authority was replaced does not know the consortium's first ID.
+	if existing.GetIdentity().Name == archived.GetIdentity().Name && existing.GetAuthorityID() == archived.GetAuthorityID() &&
+		!store.HasGeneratorsOf(store.GetDirectory(home), store.FormatOwner(existing)) {
+		if err := adoptConsortiumID(existing, archived.GetConsortiumID()); err != nil {
+			return err
+		}
+	}
+	if owner := store.FormatOwner(archived); owner != store.FormatOwner(existing) {
+		return newOwnerError(home, owner, existing)
+	}
+	return nil
+}
+
+func newOwnerError(home, archivedOwner string, existing *pki.Credentials) error {
+	return fmt.Errorf("the backup is of %s, but %s belongs to %s; restore into another --home, "+
+		"and if the authority has been replaced, join there with --new-authority", archivedOwner, home, store.FormatOwner(existing))
+}
+
+// restoreIdentity installs the identity of staging in a home that has no credentials.
+func restoreIdentity(staging, home, archiveDigest string) error {
+	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
+	if err := errors.Join(markTokensRestored(staging, archiveDigest), styles.AdoptRecordCopies(home)); err != nil {
+		return err
+	}
+	// The state directory has outlived the identity, and may know of pairs that became private after the backup.
+	if _, err := os.Stat(filepath.Join(destination, styles.MembershipFile)); err == nil {
+		if err := mergeStyleRecords(staging, home); err != nil {
+			return err
+		}
+		for _, name := range []string{styles.MembershipFile, styles.DefinitionsFile} {
+			if err := os.RemoveAll(filepath.Join(source, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return moveIdentity(source, destination)
+}
+
+func mergeStyleRecords(staging, home string) error {
+	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
+	// A home that continues the backup lacks a definition because the owner has removed it.
+	_, err := os.Stat(filepath.Join(destination, styles.DefinitionsFile))
+	if err != nil || !styles.HasLaterMembership(staging, home) {
+		err = mergeFiles(source, destination, styles.DefinitionsFile)
+	}
+	return errors.Join(err, styles.MergeMemberships(staging, home))
+}
+
+// mergeIdentity adds the records of staging to the identity in home, whose credentials are existing.
+func mergeIdentity(staging, home string, existing *pki.Credentials, hasKeptKey bool) error {
+	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
+	if err := styles.AdoptRecordCopies(home); err != nil {
+		return err
+	}
+	err := mergeStyleRecords(staging, home)
+	// These files describe the restored mixes. The tokens and workers of a lost machine must not be restored.
+	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json"} {
+		err = errors.Join(err, mergeFiles(source, destination, pattern))
+	}
+	err = errors.Join(err, moveMissingFiles(source, destination, "local-mix-*.json"))
+	// A home that has kept its key has also kept its settings.
+	if !hasKeptKey {
+		if profile, readErr := readArchivedProfile(staging); readErr == nil {
+			err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
+		}
+		err = errors.Join(err, moveMissingFiles(source, destination, "descriptions.json"), moveMissingFiles(source, destination, "limits.json"))
+		// A join keeps the sealing keys. A home that has one of the backup's lacks a model's file because the model was disabled.
+		if !sealing.HasCommonKey(staging, home) {
+			err = errors.Join(err, moveMissingFiles(source, destination, "*.model"))
+		}
+	}
+	if err := errors.Join(err, account.RestoreWithoutTokens(staging, home, hasKeptKey)); err != nil {
+		return err
+	}
+	return sealing.MergeKeyrings(staging, home) // This is last, because it changes the result of HasCommonKey.
+}
+
+// moveIdentity also works if a failed join has created destination. The marker is moved first and the key last, so that an
+// interrupted call leaves a home without credentials, and can be repeated with the same backup only.
 func moveIdentity(source, destination string) error {
-	const keyFile = "credentials.pem"
+	if err := atomicfile.CreateDirectory(destination, 0o700); err != nil {
+		return err
+	}
+	if err := atomicfile.MoveFile(filepath.Join(source, restoreMarkerFile), filepath.Join(destination, restoreMarkerFile)); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(source)
-	err = errors.Join(err, atomicfile.CreateDirectory(destination, 0o700))
 	for _, entry := range entries {
 		if err == nil && entry.Name() != keyFile {
 			err = atomicfile.MoveFile(filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name()))

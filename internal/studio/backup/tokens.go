@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,16 +12,34 @@ import (
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
 )
 
-// getRestoreMarkerPath returns the empty file that exists while the tokens of home are those of the machine that wrote a backup.
+// restoreMarkerFile exists while the tokens of a home are those of the machine that wrote a backup. It holds the digest of that
+// archive, and then a random text, which identifies the later backups of this home.
+const restoreMarkerFile = "restored-tokens-1"
+
 func getRestoreMarkerPath(home string) string {
-	return filepath.Join(pki.GetIdentityDirectory(home), "restored-tokens-1")
+	return filepath.Join(pki.GetIdentityDirectory(home), restoreMarkerFile)
 }
 
 // markTokensRestored also ends the built-in owner's token, which that machine's disk holds in plain text.
-func markTokensRestored(home string) error {
-	return errors.Join(account.EndOwnerToken(home), atomicfile.WriteFile(getRestoreMarkerPath(home), nil))
+func markTokensRestored(home, archiveDigest string) error {
+	return errors.Join(account.EndOwnerToken(home), atomicfile.WriteFile(getRestoreMarkerPath(home), []byte(archiveDigest+" "+rand.Text())))
+}
+
+// checkRestoreMarker fails if home has the identity of another backup than the one in staging, unless home has written the latter.
+// The tokens, workers, models and decisions of the first backup would take precedence, although they may be the older ones.
+func checkRestoreMarker(staging, home, archiveDigest string) error {
+	marker, err := os.ReadFile(getRestoreMarkerPath(home))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	archivedMarker, _ := os.ReadFile(getRestoreMarkerPath(staging))
+	if err != nil || bytes.HasPrefix(marker, []byte(archiveDigest)) || bytes.Equal(marker, archivedMarker) {
+		return err
+	}
+	return fmt.Errorf("%s has the tokens, workers and settings of another backup; restore into another --home", home)
 }
 
 // HasRestoredTokens reports whether home accepts the tokens and workers of a backup.
@@ -28,9 +49,14 @@ func HasRestoredTokens(home string) bool {
 }
 
 // EndRestoredTokens ends the tokens, sessions, workers and LAN key of home, because the machine that wrote its backup may be lost.
-// No agent may run in home.
+// It fails if an agent runs in home, which would keep them in memory.
 func EndRestoredTokens(home string) error {
-	err := account.EndTokens(home)
+	lock, err := store.Lock(store.GetDirectory(home))
+	if err != nil {
+		return fmt.Errorf("stop the agent before you join: this home was restored, and the join ends the old machine's tokens: %w", err)
+	}
+	defer lock.Close()
+	err = account.EndTokens(home)
 	for _, name := range []string{"workers.json", "lan.pem"} {
 		err = errors.Join(err, atomicfile.RemoveAll(filepath.Join(pki.GetIdentityDirectory(home), name)))
 	}

@@ -52,12 +52,12 @@ func TestRestoreReturnsADesignersFilesAndBlends(t *testing.T) {
 		filepath.Join(t.TempDir(), "home"): "^maria$", cluster.EnrollStudio("studio-a").Home: "^maria$",
 		homeWithSameName: "^maria-restored-",
 	} {
-		isIdentityRestored, err := RestoreArchive(bytes.NewReader(archive.Bytes()), restoredHome)
+		result, err := RestoreArchive(bytes.NewReader(archive.Bytes()), restoredHome)
 		require.NoError(t, err)
 		accounts, workspaces := openWorkspaces(t, restoredHome)
 		restored := accounts.ListAccounts()[len(accounts.ListAccounts())-1]
 		require.Regexp(t, namePattern, restored.Name)
-		require.Equal(t, isIdentityRestored, bytes.Equal(designer.TokenHash, restored.TokenHash))
+		require.Equal(t, result.IsIdentityRestored, bytes.Equal(designer.TokenHash, restored.TokenHash))
 		actual, err := workspaces.GetWorkspace(restored.GetID())
 		require.NoError(t, err)
 		require.Equal(t, expected.String(), actual.String())

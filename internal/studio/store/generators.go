@@ -102,6 +102,22 @@ func (s *Store) readGeneratorFile(mix uint64) (*storepb.GeneratorHeader, []byte,
 	return header, contents[sizeBytes:], nil
 }
 
+// ReportMissingGenerators calls reportOmission for each record that shows a generator whose file does not exist.
+func (s *Store) ReportMissingGenerators(reportOmission func(error)) error {
+	return s.VisitMixes(func(record *storepb.MixRecord) error {
+		mix := record.GetMix().GetSpec().GetNumber()
+		if record.GetGenerator() == nil || s.HasGeneratorFile(mix) {
+			return nil
+		}
+		// A deletion changes the record before it removes the file, and may have run since the record was read.
+		record, err := s.GetMix(mix)
+		if record.GetGenerator() != nil && !record.GetIsDeleted() {
+			reportOmission(fmt.Errorf("the generator of mix %d: %s is missing", mix, getMixPath(GetGeneratorDirectory(s.directory), mix)))
+		}
+		return err
+	})
+}
+
 // VisitGenerators visits each intact generator with the record in its file, whose generator field describes it. It calls
 // reportOmission with the error of each other one.
 func (s *Store) VisitGenerators(visit func(record *storepb.MixRecord, generator []byte) error, reportOmission func(error)) error {

@@ -7,17 +7,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/sketchmix/sketchmix/internal/pebblelog"
@@ -164,20 +160,6 @@ func (s *Store) removeReplacedDatabase() {
 	if err := s.fileSystem.RemoveAll(s.directory + removedSuffix); err != nil {
 		s.logger.Warn("cannot remove the replaced database", "error", err)
 	}
-}
-
-// LockForRestore locks the store in directory against agents and other restores. It fails if there is a database, or a directory
-// that the next start would rebuild the restored database from, or would delete.
-func LockForRestore(directory string) (io.Closer, error) {
-	for _, path := range []string{directory, directory + sourceSuffix, directory + removedSuffix} {
-		if _, err := os.Stat(path); err == nil {
-			return nil, fmt.Errorf("%s exists and may hold generators and a ledger; restore into another --home, "+
-				"or stop the agent and move that directory out of %s", path, filepath.Dir(directory))
-		}
-	}
-	store := &Store{fileSystem: vfs.Default, directory: directory}
-	err := store.lockDirectory()
-	return store.lock, err
 }
 
 func (s *Store) fillDatabase(database *pebble.DB, records map[string]envelope) error {

@@ -25,21 +25,28 @@ type storedDefinitions struct {
 }
 
 func (l *Library) getDefinitionsPath() string {
-	return filepath.Join(pki.GetIdentityDirectory(l.config.Home), "style-definitions.json")
+	return filepath.Join(pki.GetIdentityDirectory(l.config.Home), DefinitionsFile)
 }
 
 // readDefinitions and writeDefinitions require definitionMutex.
 func (l *Library) readDefinitions() (dataset.Definitions, error) {
+	if err := adoptRecordCopy(l.config.Home, DefinitionsFile); err != nil {
+		return nil, err
+	}
 	var stored storedDefinitions
-	err := jsonfile.ReadFile(l.getDefinitionsPath(), definitionsFormatVersion, &stored)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadFile(l.getDefinitionsPath(), definitionsFormatVersion, &stored); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, addRepairAdvice(err, "no file styles/NAME.txt is missing", l.getDefinitionsPath())
 	}
-	return stored.Definitions, nil
+	return stored.Definitions, updateRecordCopy(l.config.Home, DefinitionsFile)
 }
 
 func (l *Library) writeDefinitions(definitions dataset.Definitions) error {
-	return jsonfile.WriteFile(l.getDefinitionsPath(), &storedDefinitions{definitionsFormatVersion, definitions})
+	if err := jsonfile.WriteFile(l.getDefinitionsPath(), &storedDefinitions{definitionsFormatVersion, definitions}); err != nil {
+		return err
+	}
+	return updateRecordCopy(l.config.Home, DefinitionsFile)
 }
 
 // scanStyles scans the data set, and updates the stored definitions and membership.

@@ -23,7 +23,7 @@ import (
 )
 
 func getMembershipPath(home string) string {
-	return filepath.Join(pki.GetIdentityDirectory(home), "style-membership.json")
+	return filepath.Join(pki.GetIdentityDirectory(home), MembershipFile)
 }
 
 // readMembership returns nil if the studio has none.
@@ -60,17 +60,38 @@ func MergeMemberships(sourceHome, home string) error {
 	return writeMembership(home, merged)
 }
 
+// HasLaterMembership reports whether the membership in home continues the one in sourceHome, an extracted backup.
+func HasLaterMembership(sourceHome, home string) bool {
+	archived, _ := readMembership(sourceHome)
+	existing, _ := readMembership(home)
+	return archived != nil && existing != nil && archived.isEarlierStateOf(existing)
+}
+
 func writeMembership(home string, next *membership) error {
 	next.RecordID, next.WriteCount = cmp.Or(next.RecordID, rand.Text()), next.WriteCount+1
-	return jsonfile.WriteFile(getMembershipPath(home), next)
+	if err := jsonfile.WriteFile(getMembershipPath(home), next); err != nil {
+		return err
+	}
+	return updateRecordCopy(home, MembershipFile)
 }
 
 // loadMembership and the methods below require definitionMutex.
-func (l *Library) loadMembership() (err error) {
-	if l.membership == nil {
-		l.membership, err = readMembership(l.config.Home)
+func (l *Library) loadMembership() error {
+	if l.membership != nil {
+		return nil
 	}
-	return err
+	if err := adoptRecordCopy(l.config.Home, MembershipFile); err != nil {
+		return err
+	}
+	stored, err := readMembership(l.config.Home)
+	if stored == nil {
+		return err
+	}
+	if err := updateRecordCopy(l.config.Home, MembershipFile); err != nil {
+		return err
+	}
+	l.membership = stored
+	return nil
 }
 
 func (l *Library) storeMembership(next *membership) error {

@@ -202,6 +202,7 @@ func TestFirstMembershipHoldsThePairsThatAnEarlierReleaseHadFrozen(t *testing.T)
 		f.stopLibrary()
 		f.renamePair("client", "client-2026")
 		require.NoError(t, os.Remove(getMembershipPath(f.home)))
+		require.NoError(t, os.Remove(getRecordCopyPath(f.home, MembershipFile)))
 		f.restartLibrary()
 		f.writeDirectory(".", "client", "next")
 		f.requireSeeds("", "public")
@@ -328,6 +329,7 @@ func TestFilesThatAreRenamedBeforeTheFirstMembershipKeepTheirStyleShared(t *test
 		f.restartLibrary()
 		f.stopLibrary()
 		require.NoError(t, os.Remove(getMembershipPath(f.home)))
+		require.NoError(t, os.Remove(getRecordCopyPath(f.home, MembershipFile)))
 		for _, side := range []string{"styles/anna/photos", "styles/anna/sketches"} {
 			f.renameFile(side+"/spring", side+"/summer")
 		}

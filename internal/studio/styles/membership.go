@@ -234,10 +234,15 @@ func (m *membership) releasePairs(paths dataset.PathSet) {
 	deleteValues(m.HeldCopies, isSelected)
 }
 
+// isEarlierStateOf is also true for equal states.
+func (m *membership) isEarlierStateOf(other *membership) bool {
+	return m.RecordID == other.RecordID && m.RecordID != "" && m.WriteCount <= other.WriteCount
+}
+
 // addMembership merges another record of the same studio. A pair on which the two disagree belongs to no existing style, so
 // only a private one takes it without a release. An earlier state of m adds only the pairs that m lacks.
 func (m *membership) addMembership(other *membership) {
-	isEarlierState := other.RecordID == m.RecordID && m.RecordID != "" && other.WriteCount <= m.WriteCount
+	isEarlierState := other.isEarlierStateOf(m)
 	for id, frozen := range other.FrozenPairs {
 		if _, isFrozen := m.FrozenPairs[id]; !isFrozen && m.Styles[id] == nil {
 			m.FrozenPairs[id] = frozen

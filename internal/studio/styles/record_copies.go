@@ -1,0 +1,65 @@
+package styles
+
+// The records that keep private pairs private are in the identity directory, which a backup includes. The state directory has a
+// copy of each, so that the loss of either directory releases no pair.
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+// The file names of the records.
+const (
+	MembershipFile  = "style-membership.json"
+	DefinitionsFile = "style-definitions.json"
+)
+
+func getRecordCopyPath(home, name string) string {
+	return filepath.Join(pki.GetStateDirectory(home), name)
+}
+
+// updateRecordCopy requires that the record in the identity directory is intact.
+func updateRecordCopy(home, name string) error {
+	record, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(home), name))
+	if copied, _ := os.ReadFile(getRecordCopyPath(home, name)); err != nil || bytes.Equal(record, copied) {
+		return err
+	}
+	if err := atomicfile.CreateDirectory(pki.GetStateDirectory(home), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(getRecordCopyPath(home, name), record)
+}
+
+// adoptRecordCopy replaces a missing record with its copy, if that exists.
+func adoptRecordCopy(home, name string) error {
+	path := filepath.Join(pki.GetIdentityDirectory(home), name)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	copied, err := os.ReadFile(getRecordCopyPath(home, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = json.Unmarshal(bytes.TrimPrefix(copied, []byte("\ufeff")), new(json.RawMessage))
+	}
+	if err != nil {
+		return addRepairAdvice(err, "every pair is in its intended style", getRecordCopyPath(home, name))
+	}
+	if err := atomicfile.CreateDirectory(pki.GetIdentityDirectory(home), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.WriteFile(path, copied)
+}
+
+// AdoptRecordCopies replaces the missing records of home with their copies. No agent may run in home.
+func AdoptRecordCopies(home string) error {
+	return errors.Join(adoptRecordCopy(home, MembershipFile), adoptRecordCopy(home, DefinitionsFile))
+}
