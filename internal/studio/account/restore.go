@@ -27,7 +27,12 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 	for _, restored := range source.accounts {
 		restored.ID = restored.GetID()
 		hasSameID := func(other Account) bool { return other.GetID() == restored.ID }
-		if slices.ContainsFunc(destination.accounts, hasSameID) {
+		if index := slices.IndexFunc(destination.accounts, hasSameID); index >= 0 {
+			existing := &destination.accounts[index]
+			if existing.Name == formatPlaceholderName(restored.ID) && destination.findIndex(restored.Name) < 0 {
+				restored.TokenHash, restored.DurableSessions, restored.IsOwner = existing.TokenHash, existing.DurableSessions, false
+				*existing = restored
+			}
 			continue
 		}
 		if destination.findIndex(restored.Name) >= 0 {
@@ -37,6 +42,27 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 		destination.accounts = append(destination.accounts, restored)
 	}
 	return destination.storeAccounts(destination.accounts)
+}
+
+func formatPlaceholderName(id string) string { return "restored-" + id }
+
+// AddMissingAccounts adds a designer without a usable token for each of ids that no account of home has, so that the owner can hand
+// over or remove that workspace. No agent may run in home.
+func AddMissingAccounts(home string, ids []string) error {
+	registry, err := Open(home)
+	if err != nil {
+		return err
+	}
+	accounts := slices.Clone(registry.accounts)
+	for _, id := range ids {
+		if !slices.ContainsFunc(accounts, func(other Account) bool { return other.GetID() == id }) {
+			accounts = append(accounts, Account{Name: formatPlaceholderName(id), ID: id, TokenHash: agentclient.HashToken(rand.Text())})
+		}
+	}
+	if len(accounts) == len(registry.accounts) {
+		return nil
+	}
+	return registry.storeAccounts(accounts)
 }
 
 // CheckFile returns the error that Open would return for the accounts in path.

@@ -23,6 +23,7 @@ import (
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 	"github.com/sketchmix/sketchmix/internal/studio/workspace"
@@ -136,13 +137,25 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if result.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest); err != nil {
 		return result, err
 	}
-	if err := workspace.MergeWorkspaces(staging, home); err != nil {
+	if err := restoreWorkspaces(staging, home); err != nil {
 		return result, err
 	}
 	if err := moveGenerators(storeStaging, home, generatorNames); err != nil || result.IsStoreKept {
 		return result, err
 	}
 	return result, atomicfile.Rename(store.GetDirectory(storeStaging), store.GetDirectory(home))
+}
+
+// restoreWorkspaces leaves no workspace without an account, although a lost identity may have had later accounts than the backup.
+func restoreWorkspaces(staging, home string) error {
+	if err := workspace.MergeWorkspaces(staging, home); err != nil {
+		return err
+	}
+	accountIDs, err := workspace.ListAccountIDs(home)
+	if err != nil || len(accountIDs) == 0 {
+		return err
+	}
+	return account.AddMissingAccounts(home, accountIDs)
 }
 
 // RemoveStagingDirectories deletes the copies of keys, generators and photos that interrupted restores have left. The caller holds

@@ -207,3 +207,25 @@ func TestRestoreKeepsTheLaterRecordsOfTheStyles(t *testing.T) {
 		require.Equal(t, map[string]any{"7": []any{"client"}}, membership["styles"])
 	}
 }
+
+func TestRestoreGivesALaterWorkspaceAnAccount(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home := cluster.EnrollStudio("studio-a").Home
+	earlier, designer := archiveHome(t, home), addDesigner(t, home)
+	_, workspaces := openWorkspaces(t, home)
+	_, err := workspaces.SaveBlend(designer.GetID(),
+		&apiv1.SavedBlend{Mix: 7, Name: "bold", Weights: []*apiv1.StudioWeight{{Studio: "studio-b", Weight: 1}}})
+	require.NoError(t, err)
+	later := archiveHome(t, home)
+	require.NoError(t, os.RemoveAll(pki.GetIdentityDirectory(home)))
+	requireAccount := func(archive []byte, expectedName string) {
+		restoreHome(t, archive, home)
+		accounts, _ := openWorkspaces(t, home)
+		require.Len(t, accounts.ListAccounts(), 2)
+		require.Equal(t, designer.GetID(), accounts.ListAccounts()[1].GetID())
+		require.Equal(t, expectedName, accounts.ListAccounts()[1].Name)
+	}
+	requireAccount(earlier, "restored-"+designer.GetID())
+	require.NoError(t, EndRestoredTokens(home))
+	requireAccount(later, designer.Name)
+}
