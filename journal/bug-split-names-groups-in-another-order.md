@@ -9,8 +9,7 @@ order from the only command that named samples, and her confidential hand stayed
 between `style list` and `style split` could change the order too.
 
 **Fix.** Both use `groups.ShownPairCount`. `style list` names a typical photo of each group, so its order can be checked where the
-agent's pairs differ from the directory's, as with held pairs. `SplitStyle` is refused if the order has changed since the groups
-were last listed.
+agent's pairs differ from the directory's, as with held pairs. `SplitStyle` is refused if the order has changed since an earlier listing (bug-another-listing-defeats-the-order-check.md).
 
 **Test.** `TestOwnerSplitsAStyleAndSharesOnlyOnePart` compares both outputs for 576 pairs, and
 `TestSplitIsRefusedIfTheGroupsHaveAnotherOrderThanListed`.

@@ -506,7 +506,7 @@ type SplitStyleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// One new style per element of LocalStyle.groups. The pairs of a group with an empty name stay in the style. The request is
-	// refused while some files await their import, and if the order of the groups has changed since the last ListStyles.
+	// refused while some files await their import, and once after each change of the order of listed groups.
 	GroupNames    []string `protobuf:"bytes,2,rep,name=group_names,json=groupNames,proto3" json:"group_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

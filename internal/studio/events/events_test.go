@@ -233,3 +233,12 @@ func damageText(t *testing.T, fileSystem *vfs.MemFS, directory, text string) (fi
 	}
 	return fileCount
 }
+
+func TestGapInTheSequenceNumbersPrunesNoEvent(t *testing.T) {
+	agent := openTestAgent(t, "a", t.TempDir())
+	require.NoError(t, agent.store.PutHookState(&storepb.HookState{IsDisabled: true}))
+	agent.appendProblems(3, "")
+	require.NoError(t, agent.store.SkipLostEventSequences())
+	agent.appendProblems(1, "")
+	require.Len(t, agent.listNewEvents(), 4)
+}

@@ -77,7 +77,7 @@ func (l *Log) PublishEvents(describeEvent func(*storepb.Event) string) error {
 		l.logger.Info("event", "kind", stored.GetEvent().GetKind(), "message", stored.GetEvent().GetMessage())
 		return err
 	})
-	if err := errors.Join(err, l.pruneEvents(storedSequence), l.store.Sync()); err != nil {
+	if err := errors.Join(err, l.pruneEvents(), l.store.Sync()); err != nil {
 		return err
 	}
 	l.mutex.Lock()
@@ -87,15 +87,19 @@ func (l *Log) PublishEvents(describeEvent func(*storepb.Event) string) error {
 	return nil
 }
 
-func (l *Log) pruneEvents(lastSequence uint64) error {
+func (l *Log) pruneEvents() error {
 	hook, err := l.store.GetHookState()
-	if err != nil || lastSequence <= maxEventCount {
+	if err != nil {
 		return err
 	}
-	if hook.GetIsDisabled() {
-		return l.store.PruneEvents(lastSequence - maxEventCount)
+	lastSequence, err := l.store.FindSequenceBeforeNewest(maxEventCount)
+	if err != nil {
+		return err
 	}
-	return l.store.PruneEvents(min(hook.GetPosition(), lastSequence-maxEventCount))
+	if !hook.GetIsDisabled() {
+		lastSequence = min(lastSequence, hook.GetPosition())
+	}
+	return l.store.PruneEvents(lastSequence)
 }
 
 // ListEvents returns the events after a sequence number. If there is none, it waits for one until ctx ends. A sequence number

@@ -5,7 +5,6 @@ package localapi
 import (
 	"cmp"
 	"log/slog"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -55,27 +54,26 @@ type Config struct {
 
 // Server is the local API. Its fields do not change after Listen.
 type Server struct {
-	config     Config
-	studio     string
-	store      *store.Store
-	client     *client.Client
-	compute    *compute.Engine
-	consent    *consent.Registry
-	mixes      *mixes.Runner
-	accounts   *account.Registry
-	workspaces *workspace.Store
-	events     *events.Log
-	hook       *events.Hook
-	calls      callRegistry
-	endpoints  endpoints
-	catalog    partnerCatalog
-	generators *lru.Cache[generatorKey, *drawing.Generator]
-	photos     *lru.Cache[drawing.PhotoKey, *dataset.Photo]
-	groups     *lru.Cache[uint64, []styleGroup]
-	timings    *lru.Cache[uint64, string]
-	statuses   *lru.Cache[statusKey, *apiv1.MixStatus]
-	// listedGroups maps the name of a style to the []styleGroup that an owner was last shown.
-	listedGroups sync.Map
+	config      Config
+	studio      string
+	store       *store.Store
+	client      *client.Client
+	compute     *compute.Engine
+	consent     *consent.Registry
+	mixes       *mixes.Runner
+	accounts    *account.Registry
+	workspaces  *workspace.Store
+	events      *events.Log
+	hook        *events.Hook
+	calls       callRegistry
+	endpoints   endpoints
+	catalog     partnerCatalog
+	generators  *lru.Cache[generatorKey, *drawing.Generator]
+	photos      *lru.Cache[drawing.PhotoKey, *dataset.Photo]
+	groups      *lru.Cache[uint64, []styleGroup]
+	timings     *lru.Cache[uint64, string]
+	statuses    *lru.Cache[statusKey, *apiv1.MixStatus]
+	groupOrders groupOrders
 	// bodyBudget bounds the bytes of large requests, and generatorSlots the generators that are in memory outside the cache.
 	bodyBudget, generatorSlots *semaphore.Weighted
 }

@@ -133,9 +133,7 @@ func (s *agentService) ListStyles(ctx context.Context, _ *connect.Request[apiv1.
 	for i := 0; i < len(response.GetStyles()) && getCaller(ctx).IsOwner; i++ {
 		style := response.GetStyles()[i]
 		found, _ := s.findSampleGroups(ctx, style.GetName()) // An unreadable style shows as its problem.
-		if len(found) > 0 {
-			s.listedGroups.Store(style.GetName(), found)
-		}
+		s.groupOrders.recordGroups(style.GetName(), found)
 		for _, group := range found {
 			pairCount := uint32(len(group.entries)) * style.GetPairCount() / max(1, min(style.GetPairCount(), groups.ShownPairCount))
 			style.Groups = append(style.Groups, &apiv1.StyleGroup{
@@ -191,9 +189,6 @@ func (s *agentService) SplitStyle(
 	if err == nil && (len(shown) != len(names) || len(shown) == 0) {
 		err = apiv1.NewInvalidRequest("the style has %d clearly different groups, and %d names were given", len(shown), len(names))
 	}
-	if listed, isListed := s.listedGroups.Load(style); isListed {
-		err = cmp.Or(err, checkGroupOrder(listed.([]styleGroup), shown))
-	}
 	usedNames := s.listStyleNames()
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if name != "" {
@@ -201,6 +196,9 @@ func (s *agentService) SplitStyle(
 		}
 	}
 	if err != nil {
+		return nil, err
+	}
+	if err := s.groupOrders.checkOrder(style, shown); err != nil {
 		return nil, err
 	}
 	complete, err := s.findGroups(ctx, style, math.MaxInt32)
@@ -212,16 +210,6 @@ func (s *agentService) SplitStyle(
 		err = cmp.Or(err, s.definePrivateStyle(ctx, name, paths))
 	}
 	return s.buildStylesResponse(err)
-}
-
-// checkGroupOrder fails if a group has had another index, as after pairs were added to the smaller of two similar groups.
-func checkGroupOrder(listed, current []styleGroup) error {
-	for index, group := range current {
-		if findClosestGroup(group, listed) != index {
-			return apiv1.NewInvalidRequest("the style's groups have changed since they were listed; list the styles again")
-		}
-	}
-	return nil
 }
 
 // assignGroups returns the photos of the complete groups by the names of the shown ones, except for the name "". It fails

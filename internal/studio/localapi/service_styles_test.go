@@ -30,7 +30,15 @@ func TestSplitMatchesGroupsByContentOrIsRefused(t *testing.T) {
 }
 
 func TestSplitIsRefusedIfTheGroupsHaveAnotherOrderThanListed(t *testing.T) {
-	listed := []styleGroup{newStyleGroup("a", 1, 2), newStyleGroup("b", 3)}
-	require.NoError(t, checkGroupOrder(listed, []styleGroup{newStyleGroup("a", 1, 4), newStyleGroup("b", 3)}))
-	require.ErrorContains(t, checkGroupOrder(listed, []styleGroup{newStyleGroup("b", 3, 4, 5), newStyleGroup("a", 1, 2)}), "changed")
+	swapped := []styleGroup{newStyleGroup("b", 3, 4, 5), newStyleGroup("a", 1, 2)}
+	for _, isListedAgain := range []bool{false, true} {
+		var orders groupOrders
+		orders.recordGroups("", []styleGroup{newStyleGroup("a", 1, 2), newStyleGroup("b", 3)})
+		require.NoError(t, orders.checkOrder("", []styleGroup{newStyleGroup("a", 1, 6), newStyleGroup("b", 3)}))
+		if isListedAgain { // An open page lists the groups every few seconds.
+			orders.recordGroups("", swapped)
+		}
+		require.ErrorContains(t, orders.checkOrder("", swapped), "has changed")
+		require.NoError(t, orders.checkOrder("", swapped))
+	}
 }

@@ -111,6 +111,20 @@ func (s *Store) VisitEvents(afterSequence, lastSequence uint64, visit func(*stor
 	return visitMessages(s, keyRange{lower: makeKey(prefixEvent, afterSequence+1), upper: makeKey(prefixEvent, lastSequence+1)}, visit)
 }
 
+// FindSequenceBeforeNewest returns the sequence number of the event before the newest count ones, or 0. The numbers can have gaps.
+func (s *Store) FindSequenceBeforeNewest(count int) (sequence uint64, err error) {
+	keys := makePrefixRange(prefixEvent)
+	keys.isReversed = true
+	err = s.visitRange(keys, func(key, _ []byte) error {
+		if count--; count >= 0 {
+			return nil
+		}
+		sequence = binary.BigEndian.Uint64(key[1:])
+		return ErrStop
+	})
+	return sequence, err
+}
+
 // PruneEvents deletes the events with a sequence number up to lastSequence.
 func (s *Store) PruneEvents(lastSequence uint64) error {
 	return s.VisitEvents(0, lastSequence, func(event *storepb.Event) error { return s.deleteValue(makeEventKey(event)) })

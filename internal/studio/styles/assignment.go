@@ -82,7 +82,7 @@ func (a *assignment) assignPair(name string, pair dataset.IdentifiedPair) {
 		// The style has returned, unless the pair has only fallen out of a definition, or is a copy from a less widely shared
 		// style that it has entered since.
 		isHeld = slices.ContainsFunc(previous.Styles[id], func(originName string) bool {
-			isDefinition := a.scanned[originName].isDefinition
+			isDefinition := a.isDefinition(originName) || originName == dataset.ConflictStyle
 			if !a.isScannedIn(originName, id) {
 				return isDefinition
 			}
@@ -103,7 +103,10 @@ func (a *assignment) isDefinition(name string) bool { return a.scanned[name].isD
 // isUnsafeMove reports whether a pair of the style originName needs a release to enter the style name.
 func (a *assignment) isUnsafeMove(originName, name string) bool {
 	// A definition's pairs fall into the enclosing style at a rename. Only a new style takes them on purpose.
-	origin := a.scanned[originName]
+	origin, target := a.scanned[originName], a.scanned[name]
+	if originName == dataset.ConflictStyle && (!target.isDefinition || target.nestedUnmatchedStyle != "") {
+		return true
+	}
 	return consent.IsWider(a.sharing, name, originName) || (origin.isDefinition && (a.hasPairs[name] || origin.hasUnmatchedLine))
 }
 

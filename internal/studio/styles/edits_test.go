@@ -69,3 +69,30 @@ func TestCheckImportedSeesPairsThatWereAddedDuringAPause(t *testing.T) {
 		require.NoError(t, f.CheckImported(t.Context(), ""))
 	})
 }
+
+func TestNewPairsOfTwoDefinitionsDoNotFallIntoThePrivateDefaultStyle(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "main", "public")
+		f.writeDirectory(".", "client", "secret")
+		f.writeDefinition("anna.txt", "client")
+		f.writeDefinition("copy.txt", "client")
+		f.shareStyles()
+		f.restartLibrary()
+		f.renamePair("client", "client-2026")
+		f.requireSeeds("", "public")
+		f.writeDefinition("anna.txt", "client-2026")
+		f.advanceToNextScan()
+		require.NoError(t, f.ReleasePairs(t.Context(), []string{"client-2026"}))
+		f.requireSeeds("anna", "secret")
+	})
+}
+
+func TestWaitForUpdateCoversPairsThatNoScanHasSeen(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		previous := f.getBaseText(smallModel, "")
+		f.writeDirectory(".", "added", "added")
+		require.NoError(t, f.WaitForUpdate(t.Context(), smallModel, ""))
+		require.NotEqual(t, previous, f.getBaseText(smallModel, ""))
+	})
+}

@@ -5,13 +5,40 @@ import (
 	"context"
 )
 
+// maxRunCount bounds a wait for imports or trainings, so that further additions cannot prolong it. A run in progress may predate the
+// latest pairs, but the next one does not.
+const maxRunCount = 2
+
+// waitForImport returns once the style's revision has every pair that its directory has now, or the import has failed.
+func (l *Library) waitForImport(ctx context.Context, styleName string) error {
+	l.requireNewScan()
+	if err := l.waitForRequiredScan(ctx); err != nil {
+		return err
+	}
+	var latest *revision
+	runCount := -1
+	return l.waitUntil(ctx, func() bool {
+		if current := l.findRevision(styleName); current != latest {
+			latest, runCount = current, runCount+1
+		}
+		return runCount >= maxRunCount || !l.isImportPending(styleName)
+	})
+}
+
+// isImportPending requires the mutex.
+func (l *Library) isImportPending(styleName string) bool {
+	target := l.styles[styleName]
+	return target != nil && target.hasChanged() && target.importing.problem == ""
+}
+
 // WaitForUpdate returns once the style's base has every pair that the style has now, or its update has failed.
 func (l *Library) WaitForUpdate(ctx context.Context, modelName, styleName string) error {
 	key := baseKey{modelName, styleName}
 	l.addWaiters(key, 1)
 	defer l.addWaiters(key, -1)
-	// A run in progress may predate the latest pairs, but the next one does not. So further additions cannot prolong the wait.
-	const maxRunCount = 2
+	if err := l.waitForImport(ctx, styleName); err != nil {
+		return err
+	}
 	var latest *Base
 	runCount := -1
 	return l.waitUntil(ctx, func() bool {
@@ -26,6 +53,9 @@ func (l *Library) WaitForUpdate(ctx context.Context, modelName, styleName string
 func (l *Library) ExplainUpdate(modelName, styleName string) Progress {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.isImportPending(styleName) {
+		return cmp.Or(l.styles[styleName].importing.progress, Progress{Stage: StageImport})
+	}
 	if prepared := l.findUpdate(modelName, styleName); prepared != nil {
 		return cmp.Or(prepared.progress, Progress{Stage: StageTraining})
 	}
