@@ -28,8 +28,8 @@ deliberately confusing. These are the 2,550 of 15 other photos than those on whi
 
 All 45 generated styles are read, and at 256 pixels so are the unchanged and the cut-out photos with all 11 styles of `freehand pairs`.
 
-**Failed attempts.** Measuring the backdrop at the image's border swapped sketches that lie on a desk, in 36 combinations. Variation
-alone swapped markers of several colors opposite white garments, so an outline still vetoes it. Keeping the sides that an agent had
+**Failed attempts.** Measuring the backdrop at the image's border swapped sketches that lie on a desk, in 40 combinations at 256 pixels. Variation
+alone would swap markers of several colors opposite white garments, so an outline still vetoes it. Keeping the sides that an agent had
 used was not built: it would keep the swaps of 178d49d exactly where the content is ambiguous.
 
 **Tests.** `TestSketchesWithFoldsAndAnOpenOutlineAreAccepted`, `TestPaintingsWithoutOutlineAreNotTakenAsPhotos` and the others in
