@@ -188,7 +188,7 @@ func TestListenersRefuseAForeignOrigin(t *testing.T) {
 	}
 }
 
-// storeEndedMixes fills the store of the stopped agent of paris with mixes named "Look 1" and so on.
+// storeEndedMixes fills the store of the stopped agent of paris with mixes named "Look 1" and so on. The last one's blend is unverified.
 func storeEndedMixes(t *testing.T, home string, count int) {
 	credentials, err := pki.OpenCredentials(home)
 	require.NoError(t, err)
@@ -202,7 +202,7 @@ func storeEndedMixes(t *testing.T, home string, count int) {
 		status := &apiv1.MixStatus{State: apiv1.MixState_MIX_STATE_CANCELLED, Reason: "cancelled by paris",
 			Members: []*apiv1.MemberStatus{{}, {}}}
 		mix := &apiv1.Mix{Spec: &apiv1.MixSpec{Number: uint64(number), Request: request}, Status: status}
-		require.NoError(t, mixes.PutMix(&storepb.MixRecord{Mix: mix, Name: fmt.Sprint("Look ", number)}))
+		require.NoError(t, mixes.PutMix(&storepb.MixRecord{Mix: mix, Name: fmt.Sprint("Look ", number), IsBlendUnverified: number == count}))
 	}
 	require.NoError(t, mixes.Sync())
 	require.NoError(t, mixes.Close())
@@ -217,6 +217,8 @@ func TestPageFindsOneOfTenThousandMixesAndStoresNoTokenThatOutlivesTheAgent(t *t
 	page.Navigate(paris.startAgent().getOwnerLink())
 	page.WaitForText("aside li:first-child", "Look 10000")
 	page.WaitForCount(".mix-row", "", 25)
+	page.WaitForText("aside li:first-child .state", ", unverified")
+	page.WaitForCount(".mix-row", "unverified", 1)
 	page.CheckLayout("list")
 	page.Click("button", "Older")
 	page.WaitForText("aside li:first-child", "Look 9975")

@@ -45,7 +45,7 @@ export function parseMix({ mix: { spec, status }, ...local }) {
 export function renderState(element, mix) {
   const state = mix.qualityProblem ? "poor" : mix.isOutdated ? "outdated" : mix.state;
   element.className = `state ${state}`;
-  setText(element, STATE_LABELS[state]);
+  setText(element, STATE_LABELS[state] + (mix.isBlendUnverified ? ", unverified" : ""));
 }
 
 /** Lists the actual shares, which grow when a member is dropped. A failed mix keeps the requested ones. */
