@@ -22,6 +22,10 @@ type Recorder struct {
 	studio, source string
 	payloads       PayloadStore
 
+	// closeMutex guards isClosed. It is read-locked while a payload is stored, so that no file appears after Close.
+	closeMutex sync.RWMutex
+	isClosed   bool
+
 	mutex    sync.Mutex // guards the fields below
 	file     *os.File
 	sequence uint64
@@ -92,6 +96,9 @@ func measureWholeLines(file *os.File) (int64, error) {
 
 // Close ends the history and returns the first error of any recording. Later events are ignored.
 func (r *Recorder) Close() error {
+	r.closeMutex.Lock()
+	defer r.closeMutex.Unlock()
+	r.isClosed = true
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.file == nil {
@@ -120,6 +127,11 @@ func (r *Recorder) writeRecordLocked(kind Kind, mix uint64, record *Record) {
 }
 
 func (r *Recorder) storePayload(data []byte) *Payload {
+	r.closeMutex.RLock()
+	defer r.closeMutex.RUnlock()
+	if r.isClosed {
+		return nil
+	}
 	payload, err := r.payloads.storePayload(data)
 	if err != nil {
 		r.mutex.Lock()

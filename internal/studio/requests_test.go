@@ -141,8 +141,8 @@ func TestAddedAccountDoesNotOwnItsPredecessorsUnansweredRequest(t *testing.T) {
 	request.Mix.Designer, request.OwnStyles = "maria", nil
 	requester.abandonRequest(request)
 	token := callAgent(requester, requester.api.AddAccount, &apiv1.Account{Name: "maria"}).GetToken()
-	// The abandoned request reaches the coordinator, unless it has already.
-	request.Mix.HeadKey = requester.agent.keyring.GetPublicKey()
+	// The abandoned request reaches the coordinator, unless it has already. Both copies must have the fields that the agent adds.
+	request.Mix.HeadKey, request.Mix.SealedOwnStyles = requester.agent.keyring.GetPublicKey(), []byte{0}
 	_, err := requester.agent.client.CreateMix(requester.ctx, request.Mix)
 	require.NoError(t, err)
 	requester.requireFinalState("coats", stateComplete)

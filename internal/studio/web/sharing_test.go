@@ -3,6 +3,7 @@ package web_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/chromedp/chromedp/kb"
@@ -54,12 +55,16 @@ func finishResponse(page *browsertest.Page, function string) {
 // waits only seconds for the coordinator, so the expected toast depends on its response.
 func saveApprovalRequirement(page *browsertest.Page, host *testStudio) {
 	host.t.Helper()
+	const confirmationTimeout = 5 * time.Second
 	holdResponse(page, "SetSharing")
+	startTime := time.Now()
 	page.Click("button", "Save")
 	finishResponse(page, "releaseResponse")
 	expectedToast := "Saved, and in force in your studio"
 	if browsertest.Evaluate[bool](page, "heldBody.isConfirmed") {
 		expectedToast = "Saved. It applies from now on"
+	} else {
+		require.GreaterOrEqual(host.t, time.Since(startTime), confirmationTimeout, "the save is unconfirmed before the agent's timeout")
 	}
 	page.WaitForText("#toast", expectedToast)
 	coordinatortest.WaitUntil(host.t, "the coordinator requires approval", func() bool {
