@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"slices"
@@ -15,12 +16,7 @@ import (
 
 // convertToFormat1 removes from the records of all studios but currentStudio what an agent of 1dd2685 does not record.
 func convertToFormat1(t *testing.T, path, currentStudio string) {
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	var converted []byte
-	for line := range strings.Lines(string(data)) {
-		var record history.Record
-		require.NoError(t, json.Unmarshal([]byte(line), &record))
+	rewriteRecords(t, path, func(record *history.Record) {
 		if record.Studio != currentStudio {
 			if record.Kind == history.KindOpen {
 				record.FormatVersion = 1
@@ -32,11 +28,57 @@ func convertToFormat1(t *testing.T, path, currentStudio string) {
 				record.Receipt.NormLimit = 0
 			}
 		}
+	})
+}
+
+func rewriteRecords(t *testing.T, path string, updateRecord func(*history.Record)) {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var converted []byte
+	for line := range strings.Lines(string(data)) {
+		var record history.Record
+		require.NoError(t, json.Unmarshal([]byte(line), &record))
+		updateRecord(&record)
 		encoded, err := json.Marshal(record)
 		require.NoError(t, err)
 		converted = append(append(converted, encoded...), '\n')
 	}
 	require.NoError(t, os.WriteFile(path, converted, 0o600))
+}
+
+func TestOnlyAnOlderFormatMayOmitTheSealedOwnStyles(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		formatVersion   int
+		sealedOwnStyles string
+		designer        string
+		isFork          bool
+	}{
+		"format 2 omits them":           {formatVersion: 2},
+		"format 3 omits them":           {formatVersion: 3, isFork: true},
+		"format 3 has others":           {formatVersion: 3, sealedOwnStyles: "other", isFork: true},
+		"format 2 has another designer": {formatVersion: 2, designer: "other", isFork: true},
+	} {
+		for _, studio := range []string{"studio-0", "studio-1"} { // The spec of studio-0 is the first.
+			t.Run(name+"/"+studio, func(t *testing.T) {
+				path := recordHistory(t, testTrunkSize, apiv1.MaxBudgetBytes, func(*script) {})
+				rewriteRecords(t, path, func(record *history.Record) {
+					switch request := record.Spec.GetRequest(); {
+					case record.Studio == studio && record.Kind == history.KindOpen:
+						record.FormatVersion = testCase.formatVersion
+					case record.Studio == studio && request != nil:
+						request.SealedOwnStyles, request.Designer = []byte(testCase.sealedOwnStyles), cmp.Or(testCase.designer, request.Designer)
+					case request != nil:
+						request.SealedOwnStyles = []byte("sealed")
+					}
+				})
+				if testCase.isFork {
+					requireViolation(t, path, RuleFork)
+				} else {
+					require.Empty(t, checkHistory(t, path).Violations)
+				}
+			})
+		}
+	}
 }
 
 func TestOldRecordsPassOnlyWithTheArithmeticOfOneLevel(t *testing.T) {

@@ -73,6 +73,18 @@ func (m *mixChecker) completeOldRecords(assumedLevel uint32) {
 	}
 }
 
+// completeOldSpecs supplies sealed_own_styles, which format versions 1 and 2 omit, from the first spec of a newer agent.
+// The specs of newer agents stay as they are, so that a difference between them remains a fork.
+func (m *mixChecker) completeOldSpecs() {
+	isNewer := func(current *event) bool { return m.index.formatVersions[current.Source] >= 3 }
+	index := slices.IndexFunc(m.events, func(current *event) bool { return current.Spec != nil && isNewer(current) })
+	for _, current := range m.events {
+		if request := current.Spec.GetRequest(); index >= 0 && request != nil && !isNewer(current) && len(request.SealedOwnStyles) == 0 {
+			request.SealedOwnStyles = m.events[index].Spec.GetRequest().GetSealedOwnStyles()
+		}
+	}
+}
+
 func (m *mixChecker) isOldRecord(current *event) bool {
 	return m.index.formatVersions[current.Source] == 1
 }
@@ -87,6 +99,7 @@ func (c Checker) checkMixAtLevel(ctx context.Context, index *historyIndex, numbe
 		return nil, err
 	}
 	mix.completeOldRecords(assumedLevel)
+	mix.completeOldSpecs()
 	if mix.checkSpec() {
 		mix.findDrops()
 		mix.checkStatuses()
