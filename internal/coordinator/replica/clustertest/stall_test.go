@@ -10,11 +10,13 @@ import (
 func TestOnlyRepeatedOrLongDiskStallsMoveTheClientsOfANode(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		stalls     []time.Duration
+		gap        time.Duration
 		isDraining bool
 	}{
-		"one stall":      {[]time.Duration{1200 * time.Millisecond}, false},
-		"two stalls":     {[]time.Duration{time.Second, time.Second}, true},
-		"one long stall": {[]time.Duration{2200 * time.Millisecond}, true},
+		"one stall":             {[]time.Duration{1200 * time.Millisecond}, 0, false},
+		"two stalls":            {[]time.Duration{time.Second, time.Second}, 0, true},
+		"two stalls with a gap": {[]time.Duration{1400 * time.Millisecond, 1400 * time.Millisecond}, time.Second, true},
+		"one long stall":        {[]time.Duration{2200 * time.Millisecond}, 0, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for index := range 2 { // The first member leads.
@@ -28,7 +30,10 @@ func TestOnlyRepeatedOrLongDiskStallsMoveTheClientsOfANode(t *testing.T) {
 						return false
 					})
 				}
-				for _, stall := range testCase.stalls {
+				for stallIndex, stall := range testCase.stalls {
+					if stallIndex > 0 {
+						observeStatus(testCase.gap)
+					}
 					target.diskStalledUntil = s.now + stall
 					observeStatus(stall)
 				}

@@ -23,6 +23,8 @@ const (
 	stalledWriteTicks = 20
 	// singleWriteTicks (1.6 s) is the duration from which a write degrades its node without a second slow one.
 	singleWriteTicks = 80
+	// stallMemoryTicks is how long after a stalled write a further slow one is no single stall.
+	stallMemoryTicks = 30 * ticksPerSecond
 	// writeSampleTicks is how long those samples describe an idle disk.
 	writeSampleTicks = 2 * ticksPerSecond
 )
@@ -129,13 +131,21 @@ func (c *Core) recordWriteDuration() {
 	samples := &c.health.writeTicks
 	copy(samples[:], samples[1:])
 	samples[len(samples)-1], c.health.lastWriteTick = c.tick-c.appends.running.startedTick, c.tick
+	if samples[len(samples)-1] >= stalledWriteTicks {
+		c.health.stallEndTicks = [2]uint64{c.health.stallEndTicks[1], c.tick}
+	}
 }
 
 // isSingleDiskStall reports that the disk's delay comes from one write, which costs the clients less than a move would.
 func (c *Core) isSingleDiskStall() bool {
 	slowCount := 0
 	for _, durationTicks := range c.health.writeTicks {
-		if durationTicks >= slowDiskTicks {
+		if durationTicks >= slowDiskTicks && durationTicks < stalledWriteTicks {
+			slowCount++
+		}
+	}
+	for _, endTick := range c.health.stallEndTicks { // The samples cover only milliseconds of a busy disk.
+		if endTick != 0 && c.tick-endTick < stallMemoryTicks {
 			slowCount++
 		}
 	}

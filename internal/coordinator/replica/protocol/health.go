@@ -38,6 +38,8 @@ type healthState struct {
 	delays        Delays
 	writeTicks    [writeSampleCount]uint64
 	lastWriteTick uint64
+	// stallEndTicks holds when the last two writes of at least stalledWriteTicks ended, or 0.
+	stallEndTicks [2]uint64
 	lag           lagDetector
 	isDiverged    bool
 	// evidenceTicks is how long a delay has exceeded its limits without interruption.
