@@ -11,3 +11,4 @@ Found by the project's developers (models), on separate processes.
 - **Cost.** A studio whose new key was lost needs another invitation, as before.
 - **Left.** A removed studio returns as revoked and keeps its heads until the removal is repeated. A revoked invitation is valid again until
   it expires, because a roster holds no invitations. Both are among the writes that the warning announces as lost.
+- **Later.** [The comparison of the counts was wrong, and both remaining cases were fixed](bug-recovery-revives-ended-access.md).

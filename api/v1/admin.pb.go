@@ -1883,8 +1883,8 @@ type AcceptRecoveryRequest struct {
 	AuditEventCount uint64 `protobuf:"varint,3,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
 	// The earlier recoveries of that home that may have lost writes, and that the survivors predate.
 	RollbackCount uint32 `protobuf:"varint,4,opt,name=rollback_count,json=rollbackCount,proto3" json:"rollback_count,omitempty"`
-	// The keys that the home's latest roster shows as revoked, replaced or removed. Only id and key_fingerprint are set.
-	EndedKeys     []*Studio `protobuf:"bytes,5,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
+	// From the home's newest roster of each history.
+	EndedAccesses []*EndedAccess `protobuf:"bytes,6,rep,name=ended_accesses,json=endedAccesses,proto3" json:"ended_accesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1947,11 +1947,91 @@ func (x *AcceptRecoveryRequest) GetRollbackCount() uint32 {
 	return 0
 }
 
-func (x *AcceptRecoveryRequest) GetEndedKeys() []*Studio {
+func (x *AcceptRecoveryRequest) GetEndedAccesses() []*EndedAccess {
 	if x != nil {
-		return x.EndedKeys
+		return x.EndedAccesses
 	}
 	return nil
+}
+
+// EndedAccess is what one roster shows as ended for one studio.
+type EndedAccess struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Studio string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	// The keys that were revoked, replaced or removed.
+	KeyFingerprints [][]byte `protobuf:"bytes,2,rep,name=key_fingerprints,json=keyFingerprints,proto3" json:"key_fingerprints,omitempty"`
+	// When the studio last left or was removed, or 0.
+	RemovalUnixMs int64 `protobuf:"varint,3,opt,name=removal_unix_ms,json=removalUnixMs,proto3" json:"removal_unix_ms,omitempty"`
+	// The roster's audit_event_count and unix_ms. A join that follows both supersedes this message.
+	RosterAuditEventCount uint64 `protobuf:"varint,4,opt,name=roster_audit_event_count,json=rosterAuditEventCount,proto3" json:"roster_audit_event_count,omitempty"`
+	RosterUnixMs          int64  `protobuf:"varint,5,opt,name=roster_unix_ms,json=rosterUnixMs,proto3" json:"roster_unix_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *EndedAccess) Reset() {
+	*x = EndedAccess{}
+	mi := &file_api_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedAccess) ProtoMessage() {}
+
+func (x *EndedAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_api_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedAccess.ProtoReflect.Descriptor instead.
+func (*EndedAccess) Descriptor() ([]byte, []int) {
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *EndedAccess) GetStudio() string {
+	if x != nil {
+		return x.Studio
+	}
+	return ""
+}
+
+func (x *EndedAccess) GetKeyFingerprints() [][]byte {
+	if x != nil {
+		return x.KeyFingerprints
+	}
+	return nil
+}
+
+func (x *EndedAccess) GetRemovalUnixMs() int64 {
+	if x != nil {
+		return x.RemovalUnixMs
+	}
+	return 0
+}
+
+func (x *EndedAccess) GetRosterAuditEventCount() uint64 {
+	if x != nil {
+		return x.RosterAuditEventCount
+	}
+	return 0
+}
+
+func (x *EndedAccess) GetRosterUnixMs() int64 {
+	if x != nil {
+		return x.RosterUnixMs
+	}
+	return 0
 }
 
 type StartRecoveryRequest struct {
@@ -1964,7 +2044,7 @@ type StartRecoveryRequest struct {
 
 func (x *StartRecoveryRequest) Reset() {
 	*x = StartRecoveryRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2056,7 @@ func (x *StartRecoveryRequest) String() string {
 func (*StartRecoveryRequest) ProtoMessage() {}
 
 func (x *StartRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[28]
+	mi := &file_api_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2069,7 @@ func (x *StartRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*StartRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StartRecoveryRequest) GetTerm() uint64 {
@@ -2007,7 +2087,7 @@ type RecoveryResponse struct {
 
 func (x *RecoveryResponse) Reset() {
 	*x = RecoveryResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[29]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2099,7 @@ func (x *RecoveryResponse) String() string {
 func (*RecoveryResponse) ProtoMessage() {}
 
 func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[29]
+	mi := &file_api_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2112,7 @@ func (x *RecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryResponse.ProtoReflect.Descriptor instead.
 func (*RecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type AddNodeRequest struct {
@@ -2048,7 +2128,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2140,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[30]
+	mi := &file_api_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2153,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddNodeRequest) GetName() string {
@@ -2115,7 +2195,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2207,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[31]
+	mi := &file_api_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2220,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2166,7 +2246,7 @@ type MembershipResponse struct {
 
 func (x *MembershipResponse) Reset() {
 	*x = MembershipResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2258,7 @@ func (x *MembershipResponse) String() string {
 func (*MembershipResponse) ProtoMessage() {}
 
 func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[32]
+	mi := &file_api_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2271,7 @@ func (x *MembershipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipResponse.ProtoReflect.Descriptor instead.
 func (*MembershipResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MembershipResponse) GetMembers() []*NodeAddress {
@@ -2211,7 +2291,7 @@ type InstallCertificateRequest struct {
 
 func (x *InstallCertificateRequest) Reset() {
 	*x = InstallCertificateRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[33]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2303,7 @@ func (x *InstallCertificateRequest) String() string {
 func (*InstallCertificateRequest) ProtoMessage() {}
 
 func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[33]
+	mi := &file_api_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2316,7 @@ func (x *InstallCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateRequest.ProtoReflect.Descriptor instead.
 func (*InstallCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InstallCertificateRequest) GetChain() [][]byte {
@@ -2254,7 +2334,7 @@ type InstallCertificateResponse struct {
 
 func (x *InstallCertificateResponse) Reset() {
 	*x = InstallCertificateResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[34]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2346,7 @@ func (x *InstallCertificateResponse) String() string {
 func (*InstallCertificateResponse) ProtoMessage() {}
 
 func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[34]
+	mi := &file_api_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2359,7 @@ func (x *InstallCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCertificateResponse.ProtoReflect.Descriptor instead.
 func (*InstallCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type GetBackupRequest struct {
@@ -2290,7 +2370,7 @@ type GetBackupRequest struct {
 
 func (x *GetBackupRequest) Reset() {
 	*x = GetBackupRequest{}
-	mi := &file_api_v1_admin_proto_msgTypes[35]
+	mi := &file_api_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2382,7 @@ func (x *GetBackupRequest) String() string {
 func (*GetBackupRequest) ProtoMessage() {}
 
 func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[35]
+	mi := &file_api_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2395,7 @@ func (x *GetBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type GetBackupResponse struct {
@@ -2327,7 +2407,7 @@ type GetBackupResponse struct {
 
 func (x *GetBackupResponse) Reset() {
 	*x = GetBackupResponse{}
-	mi := &file_api_v1_admin_proto_msgTypes[36]
+	mi := &file_api_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2419,7 @@ func (x *GetBackupResponse) String() string {
 func (*GetBackupResponse) ProtoMessage() {}
 
 func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_v1_admin_proto_msgTypes[36]
+	mi := &file_api_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2432,7 @@ func (x *GetBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupResponse.ProtoReflect.Descriptor instead.
 func (*GetBackupResponse) Descriptor() ([]byte, []int) {
-	return file_api_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBackupResponse) GetData() []byte {
@@ -2503,14 +2583,19 @@ const file_api_v1_admin_proto_rawDesc = "" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x12 \n" +
-	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\xdb\x01\n" +
+	"\vdegradation\x18\x05 \x01(\tR\vdegradation\"\xee\x01\n" +
 	"\x15AcceptRecoveryRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12&\n" +
 	"\x0flast_mix_number\x18\x02 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x03 \x01(\x04R\x0fauditEventCount\x12%\n" +
-	"\x0erollback_count\x18\x04 \x01(\rR\rrollbackCount\x123\n" +
-	"\n" +
-	"ended_keys\x18\x05 \x03(\v2\x14.sketchmix.v1.StudioR\tendedKeys\"*\n" +
+	"\x0erollback_count\x18\x04 \x01(\rR\rrollbackCount\x12@\n" +
+	"\x0eended_accesses\x18\x06 \x03(\v2\x19.sketchmix.v1.EndedAccessR\rendedAccessesJ\x04\b\x05\x10\x06\"\xd7\x01\n" +
+	"\vEndedAccess\x12\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12)\n" +
+	"\x10key_fingerprints\x18\x02 \x03(\fR\x0fkeyFingerprints\x12&\n" +
+	"\x0fremoval_unix_ms\x18\x03 \x01(\x03R\rremovalUnixMs\x127\n" +
+	"\x18roster_audit_event_count\x18\x04 \x01(\x04R\x15rosterAuditEventCount\x12$\n" +
+	"\x0eroster_unix_ms\x18\x05 \x01(\x03R\frosterUnixMs\"*\n" +
 	"\x14StartRecoveryRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x12\n" +
 	"\x10RecoveryResponse\"\xa2\x01\n" +
@@ -2577,7 +2662,7 @@ func file_api_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                   // 0: sketchmix.v1.AuditAction
 	(*GetRosterRequest)(nil),           // 1: sketchmix.v1.GetRosterRequest
@@ -2608,53 +2693,54 @@ var file_api_v1_admin_proto_goTypes = []any{
 	(*ReplicaStatus)(nil),              // 26: sketchmix.v1.ReplicaStatus
 	(*ReplicaMember)(nil),              // 27: sketchmix.v1.ReplicaMember
 	(*AcceptRecoveryRequest)(nil),      // 28: sketchmix.v1.AcceptRecoveryRequest
-	(*StartRecoveryRequest)(nil),       // 29: sketchmix.v1.StartRecoveryRequest
-	(*RecoveryResponse)(nil),           // 30: sketchmix.v1.RecoveryResponse
-	(*AddNodeRequest)(nil),             // 31: sketchmix.v1.AddNodeRequest
-	(*RemoveNodeRequest)(nil),          // 32: sketchmix.v1.RemoveNodeRequest
-	(*MembershipResponse)(nil),         // 33: sketchmix.v1.MembershipResponse
-	(*InstallCertificateRequest)(nil),  // 34: sketchmix.v1.InstallCertificateRequest
-	(*InstallCertificateResponse)(nil), // 35: sketchmix.v1.InstallCertificateResponse
-	(*GetBackupRequest)(nil),           // 36: sketchmix.v1.GetBackupRequest
-	(*GetBackupResponse)(nil),          // 37: sketchmix.v1.GetBackupResponse
-	nil,                                // 38: sketchmix.v1.Roster.HistoriesEntry
-	nil,                                // 39: sketchmix.v1.Overview.EndedMixCountsEntry
-	(*Studio)(nil),                     // 40: sketchmix.v1.Studio
-	(*Settings)(nil),                   // 41: sketchmix.v1.Settings
-	(*Mix)(nil),                        // 42: sketchmix.v1.Mix
-	(*Manifest)(nil),                   // 43: sketchmix.v1.Manifest
-	(*Receipt)(nil),                    // 44: sketchmix.v1.Receipt
-	(*Model)(nil),                      // 45: sketchmix.v1.Model
-	(*ListMixesRequest)(nil),           // 46: sketchmix.v1.ListMixesRequest
-	(*MixReference)(nil),               // 47: sketchmix.v1.MixReference
-	(*LeaveResponse)(nil),              // 48: sketchmix.v1.LeaveResponse
-	(*ListMixesResponse)(nil),          // 49: sketchmix.v1.ListMixesResponse
+	(*EndedAccess)(nil),                // 29: sketchmix.v1.EndedAccess
+	(*StartRecoveryRequest)(nil),       // 30: sketchmix.v1.StartRecoveryRequest
+	(*RecoveryResponse)(nil),           // 31: sketchmix.v1.RecoveryResponse
+	(*AddNodeRequest)(nil),             // 32: sketchmix.v1.AddNodeRequest
+	(*RemoveNodeRequest)(nil),          // 33: sketchmix.v1.RemoveNodeRequest
+	(*MembershipResponse)(nil),         // 34: sketchmix.v1.MembershipResponse
+	(*InstallCertificateRequest)(nil),  // 35: sketchmix.v1.InstallCertificateRequest
+	(*InstallCertificateResponse)(nil), // 36: sketchmix.v1.InstallCertificateResponse
+	(*GetBackupRequest)(nil),           // 37: sketchmix.v1.GetBackupRequest
+	(*GetBackupResponse)(nil),          // 38: sketchmix.v1.GetBackupResponse
+	nil,                                // 39: sketchmix.v1.Roster.HistoriesEntry
+	nil,                                // 40: sketchmix.v1.Overview.EndedMixCountsEntry
+	(*Studio)(nil),                     // 41: sketchmix.v1.Studio
+	(*Settings)(nil),                   // 42: sketchmix.v1.Settings
+	(*Mix)(nil),                        // 43: sketchmix.v1.Mix
+	(*Manifest)(nil),                   // 44: sketchmix.v1.Manifest
+	(*Receipt)(nil),                    // 45: sketchmix.v1.Receipt
+	(*Model)(nil),                      // 46: sketchmix.v1.Model
+	(*ListMixesRequest)(nil),           // 47: sketchmix.v1.ListMixesRequest
+	(*MixReference)(nil),               // 48: sketchmix.v1.MixReference
+	(*LeaveResponse)(nil),              // 49: sketchmix.v1.LeaveResponse
+	(*ListMixesResponse)(nil),          // 50: sketchmix.v1.ListMixesResponse
 }
 var file_api_v1_admin_proto_depIdxs = []int32{
-	40, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
+	41, // 0: sketchmix.v1.Roster.studios:type_name -> sketchmix.v1.Studio
 	3,  // 1: sketchmix.v1.Roster.merged_rosters:type_name -> sketchmix.v1.RosterPosition
-	38, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
+	39, // 2: sketchmix.v1.Roster.histories:type_name -> sketchmix.v1.Roster.HistoriesEntry
 	24, // 3: sketchmix.v1.Roster.members:type_name -> sketchmix.v1.NodeAddress
 	5,  // 4: sketchmix.v1.Roster.address_changes:type_name -> sketchmix.v1.NodeAddressChange
 	24, // 5: sketchmix.v1.NodeAddressChange.from:type_name -> sketchmix.v1.NodeAddress
 	24, // 6: sketchmix.v1.NodeAddressChange.to:type_name -> sketchmix.v1.NodeAddress
-	41, // 7: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
+	42, // 7: sketchmix.v1.UpdateSettingsRequest.settings:type_name -> sketchmix.v1.Settings
 	0,  // 8: sketchmix.v1.AuditEvent.action:type_name -> sketchmix.v1.AuditAction
-	41, // 9: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
+	42, // 9: sketchmix.v1.AuditEvent.settings:type_name -> sketchmix.v1.Settings
 	16, // 10: sketchmix.v1.ListAuditEventsResponse.events:type_name -> sketchmix.v1.AuditEvent
-	40, // 11: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
-	42, // 12: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
-	39, // 13: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
-	41, // 14: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
-	43, // 15: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
+	41, // 11: sketchmix.v1.Overview.studios:type_name -> sketchmix.v1.Studio
+	43, // 12: sketchmix.v1.Overview.live_mixes:type_name -> sketchmix.v1.Mix
+	40, // 13: sketchmix.v1.Overview.ended_mix_counts:type_name -> sketchmix.v1.Overview.EndedMixCountsEntry
+	42, // 14: sketchmix.v1.Overview.settings:type_name -> sketchmix.v1.Settings
+	44, // 15: sketchmix.v1.Overview.manifests:type_name -> sketchmix.v1.Manifest
 	24, // 16: sketchmix.v1.Overview.members:type_name -> sketchmix.v1.NodeAddress
-	42, // 17: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
-	43, // 18: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
-	44, // 19: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
+	43, // 17: sketchmix.v1.Overview.ended_mixes:type_name -> sketchmix.v1.Mix
+	44, // 18: sketchmix.v1.ManifestList.manifests:type_name -> sketchmix.v1.Manifest
+	45, // 19: sketchmix.v1.ListReceiptsResponse.receipts:type_name -> sketchmix.v1.Receipt
 	24, // 20: sketchmix.v1.NodeStatus.members:type_name -> sketchmix.v1.NodeAddress
 	26, // 21: sketchmix.v1.NodeStatus.replica:type_name -> sketchmix.v1.ReplicaStatus
 	27, // 22: sketchmix.v1.ReplicaStatus.members:type_name -> sketchmix.v1.ReplicaMember
-	40, // 23: sketchmix.v1.AcceptRecoveryRequest.ended_keys:type_name -> sketchmix.v1.Studio
+	29, // 23: sketchmix.v1.AcceptRecoveryRequest.ended_accesses:type_name -> sketchmix.v1.EndedAccess
 	24, // 24: sketchmix.v1.MembershipResponse.members:type_name -> sketchmix.v1.NodeAddress
 	4,  // 25: sketchmix.v1.Roster.HistoriesEntry.value:type_name -> sketchmix.v1.StudioHistory
 	8,  // 26: sketchmix.v1.AdminService.GetRevision:input_type -> sketchmix.v1.GetRevisionRequest
@@ -2662,37 +2748,37 @@ var file_api_v1_admin_proto_depIdxs = []int32{
 	13, // 28: sketchmix.v1.AdminService.RevokeStudio:input_type -> sketchmix.v1.StudioReference
 	13, // 29: sketchmix.v1.AdminService.RemoveStudio:input_type -> sketchmix.v1.StudioReference
 	10, // 30: sketchmix.v1.AdminService.UpdateSettings:input_type -> sketchmix.v1.UpdateSettingsRequest
-	45, // 31: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
+	46, // 31: sketchmix.v1.AdminService.RegisterModel:input_type -> sketchmix.v1.Model
 	19, // 32: sketchmix.v1.AdminService.GetOverview:input_type -> sketchmix.v1.GetOverviewRequest
-	46, // 33: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
-	47, // 34: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
+	47, // 33: sketchmix.v1.AdminService.ListMixes:input_type -> sketchmix.v1.ListMixesRequest
+	48, // 34: sketchmix.v1.AdminService.ListReceipts:input_type -> sketchmix.v1.MixReference
 	17, // 35: sketchmix.v1.AdminService.ListAuditEvents:input_type -> sketchmix.v1.ListAuditEventsRequest
 	23, // 36: sketchmix.v1.AdminService.GetNodeStatus:input_type -> sketchmix.v1.GetNodeStatusRequest
-	31, // 37: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
-	32, // 38: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
+	32, // 37: sketchmix.v1.AdminService.AddNode:input_type -> sketchmix.v1.AddNodeRequest
+	33, // 38: sketchmix.v1.AdminService.RemoveNode:input_type -> sketchmix.v1.RemoveNodeRequest
 	28, // 39: sketchmix.v1.AdminService.AcceptRecovery:input_type -> sketchmix.v1.AcceptRecoveryRequest
-	29, // 40: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
-	34, // 41: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
-	36, // 42: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
+	30, // 40: sketchmix.v1.AdminService.StartRecovery:input_type -> sketchmix.v1.StartRecoveryRequest
+	35, // 41: sketchmix.v1.AdminService.InstallCertificate:input_type -> sketchmix.v1.InstallCertificateRequest
+	37, // 42: sketchmix.v1.AdminService.GetBackup:input_type -> sketchmix.v1.GetBackupRequest
 	1,  // 43: sketchmix.v1.AdminService.GetRoster:input_type -> sketchmix.v1.GetRosterRequest
 	6,  // 44: sketchmix.v1.AdminService.SetRevocationList:input_type -> sketchmix.v1.SetRevocationListRequest
 	9,  // 45: sketchmix.v1.AdminService.GetRevision:output_type -> sketchmix.v1.GetRevisionResponse
 	12, // 46: sketchmix.v1.AdminService.Invite:output_type -> sketchmix.v1.InviteResponse
 	14, // 47: sketchmix.v1.AdminService.RevokeStudio:output_type -> sketchmix.v1.RevokeStudioResponse
-	48, // 48: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
-	41, // 49: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
+	49, // 48: sketchmix.v1.AdminService.RemoveStudio:output_type -> sketchmix.v1.LeaveResponse
+	42, // 49: sketchmix.v1.AdminService.UpdateSettings:output_type -> sketchmix.v1.Settings
 	15, // 50: sketchmix.v1.AdminService.RegisterModel:output_type -> sketchmix.v1.RegisterModelResponse
 	20, // 51: sketchmix.v1.AdminService.GetOverview:output_type -> sketchmix.v1.Overview
-	49, // 52: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
+	50, // 52: sketchmix.v1.AdminService.ListMixes:output_type -> sketchmix.v1.ListMixesResponse
 	22, // 53: sketchmix.v1.AdminService.ListReceipts:output_type -> sketchmix.v1.ListReceiptsResponse
 	18, // 54: sketchmix.v1.AdminService.ListAuditEvents:output_type -> sketchmix.v1.ListAuditEventsResponse
 	25, // 55: sketchmix.v1.AdminService.GetNodeStatus:output_type -> sketchmix.v1.NodeStatus
-	33, // 56: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
-	33, // 57: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
-	30, // 58: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	30, // 59: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
-	35, // 60: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
-	37, // 61: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
+	34, // 56: sketchmix.v1.AdminService.AddNode:output_type -> sketchmix.v1.MembershipResponse
+	34, // 57: sketchmix.v1.AdminService.RemoveNode:output_type -> sketchmix.v1.MembershipResponse
+	31, // 58: sketchmix.v1.AdminService.AcceptRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	31, // 59: sketchmix.v1.AdminService.StartRecovery:output_type -> sketchmix.v1.RecoveryResponse
+	36, // 60: sketchmix.v1.AdminService.InstallCertificate:output_type -> sketchmix.v1.InstallCertificateResponse
+	38, // 61: sketchmix.v1.AdminService.GetBackup:output_type -> sketchmix.v1.GetBackupResponse
 	2,  // 62: sketchmix.v1.AdminService.GetRoster:output_type -> sketchmix.v1.Roster
 	7,  // 63: sketchmix.v1.AdminService.SetRevocationList:output_type -> sketchmix.v1.SetRevocationListResponse
 	45, // [45:64] is the sub-list for method output_type
@@ -2717,7 +2803,7 @@ func file_api_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_v1_admin_proto_rawDesc), len(file_api_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

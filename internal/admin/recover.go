@@ -243,24 +243,35 @@ func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryReque
 	}
 	// An unreadable roster must not prevent a recovery, and RollbackCount covers the mix numbers without it.
 	rosters, _ := backup.ReadRosters(pki.GetIdentityDirectory(c.home), c.home)
+	var ownRosters []*apiv1.Roster
 	for _, roster := range rosters {
 		request.LastMixNumber = max(request.LastMixNumber, roster.GetLastMixNumber())
 		request.AuditEventCount = max(request.AuditEventCount, roster.GetAuditEventCount())
+		if roster.GetAuthorityId() == c.credentials.GetAuthorityID() {
+			ownRosters = append(ownRosters, roster)
+		}
 	}
-	request.EndedKeys = listEndedKeys(rosters[getRosterPath(c.home)])
+	request.EndedAccesses = listEndedAccesses(ownRosters)
 	return request, errors.Join(err, readErr)
 }
 
-// listEndedKeys returns each key with which a studio has joined, and which it no longer has.
-func listEndedKeys(roster *apiv1.Roster) (ended []*apiv1.Studio) {
-	for _, studio := range roster.GetStudios() {
-		for _, fingerprint := range roster.GetHistories()[studio.GetId()].GetKeyFingerprints() {
-			if !bytes.Equal(fingerprint, studio.GetKeyFingerprint()) {
-				ended = append(ended, &apiv1.Studio{Id: studio.GetId(), KeyFingerprint: fingerprint})
+// listEndedAccesses returns the removals that rosters show, and each key with which a studio has joined and which it no longer has.
+func listEndedAccesses(rosters []*apiv1.Roster) (accesses []*apiv1.EndedAccess) {
+	for _, roster := range selectHeads(rosters) {
+		for _, studio := range roster.GetStudios() {
+			history := roster.GetHistories()[studio.GetId()]
+			endedKeys := slices.DeleteFunc(slices.Clone(history.GetKeyFingerprints()), func(fingerprint []byte) bool {
+				return bytes.Equal(fingerprint, studio.GetKeyFingerprint())
+			})
+			if len(endedKeys) > 0 || history.GetRemovalUnixMs() != 0 {
+				accesses = append(accesses, &apiv1.EndedAccess{
+					Studio: studio.GetId(), KeyFingerprints: endedKeys, RemovalUnixMs: history.GetRemovalUnixMs(),
+					RosterAuditEventCount: roster.GetAuditEventCount(), RosterUnixMs: roster.GetUnixMs(),
+				})
 			}
 		}
 	}
-	return ended
+	return accesses
 }
 
 func (c *Client) recordRecovery(plan *RecoveryPlan) error {

@@ -104,7 +104,7 @@ func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) error {
 	if len(plan.Risks) > 0 {
 		fmt.Fprintf(output, "\nWARNING: %s. Whatever was acknowledged after index %d of %s WILL BE LOST.\n",
 			strings.Join(plan.Risks, ", and "), plan.Source.Last.Index, plan.Source.Name)
-		fmt.Fprintln(output, "Unfinished mixes fail, and mix numbers continue in a new range.")
+		fmt.Fprintln(output, "Unfinished mixes fail, unused invitations end, and mix numbers continue in a new range.")
 	} else {
 		fmt.Fprintln(output, "\nIf that is true, the survivors hold every acknowledged write.")
 	}

@@ -35,13 +35,12 @@ func (s *Server) encodeRollbackTick(plan replica.RecoveryPlan, request *apiv1.Ac
 	if len(plan.Risks) == 0 {
 		return nil, nil
 	}
-	tick := &statepb.Tick{Term: plan.Term, UnixMs: s.config.Proposer.GetClusterTime().UnixMilli(), LostHistory: &statepb.LostHistory{
-		LastMixNumber: request.GetLastMixNumber(), AuditEventCount: request.GetAuditEventCount(), RollbackCount: request.GetRollbackCount(),
-		EndedKeys: request.GetEndedKeys(),
-	}}
+	tick := &statepb.Tick{Term: plan.Term, UnixMs: s.config.Proposer.GetClusterTime().UnixMilli()}
 	err := s.config.StateMachine.View(func(machine *state.Machine, store kv.Reader) error {
-		roster, err := machine.GetRoster(store)
-		tick.LostHistory.CommittedMixNumber = new(roster.GetLastMixNumber())
+		committed, err := s.auditIndex.GetRoster(machine, store)
+		if err == nil {
+			tick.LostHistory = state.BuildLostHistory(request, committed)
+		}
 		return err
 	})
 	if err != nil {

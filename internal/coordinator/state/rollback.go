@@ -2,6 +2,9 @@ package state
 
 import (
 	"bytes"
+	"maps"
+	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -9,6 +12,29 @@ import (
 	"github.com/sketchmix/sketchmix/internal/coordinator/replica/protocol"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
+
+// BuildLostHistory combines what the administrator's home knows with the roster of the state that a survivor knows to be
+// committed. The rest of the survivor's log may differ from the lost history, so its joins supersede nothing.
+func BuildLostHistory(request *apiv1.AcceptRecoveryRequest, committed *apiv1.Roster) *statepb.LostHistory {
+	lost := &statepb.LostHistory{
+		LastMixNumber: request.GetLastMixNumber(), AuditEventCount: request.GetAuditEventCount(), RollbackCount: request.GetRollbackCount(),
+		CommittedMixNumber: new(committed.LastMixNumber), CommittedAuditEventCount: new(committed.AuditEventCount),
+		CommittedChangeCount: new(committed.CountChanges()),
+	}
+	for _, ended := range request.GetEndedAccesses() {
+		// The count orders the events of one history without a clock. The time orders those of two histories.
+		if committed.AuditEventCount > ended.RosterAuditEventCount && committed.Histories[ended.Studio].GetJoinUnixMs() >= ended.RosterUnixMs {
+			continue
+		}
+		for _, fingerprint := range ended.KeyFingerprints {
+			lost.EndedKeys = append(lost.EndedKeys, &apiv1.Studio{Id: ended.Studio, KeyFingerprint: fingerprint})
+		}
+		if ended.RemovalUnixMs != 0 {
+			lost.Removals = append(lost.Removals, &statepb.LostRemoval{Studio: ended.Studio, UnixMs: ended.RemovalUnixMs})
+		}
+	}
+	return lost
+}
 
 // handleRollback separates this history from the one that a recovery may have lost, if tick is the first since that recovery.
 // Like a restore, it begins a cluster whose rosters are not ordered with the lost ones by their counters. It is not counted as
@@ -19,11 +45,14 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 	}
 	roster, err := t.GetRoster(t.batch)
 	t.recordError(err)
-	ancestry, err := proto.Marshal(&apiv1.Roster{MergedRosters: append(roster.MergedRosters, roster.GetPosition())})
+	lost, ancestor := tick.GetLostHistory(), roster.GetPosition()
+	if lost != nil && lost.CommittedChangeCount != nil { // A roster of the lost history may count other changes beyond it.
+		ancestor.ChangeCount = min(ancestor.ChangeCount, *lost.CommittedChangeCount)
+	}
+	ancestry, err := proto.Marshal(&apiv1.Roster{MergedRosters: append(roster.MergedRosters, ancestor)})
 	t.recordError(err)
 	t.writeRecord(newKey(lastRestorePrefix),
 		&statepb.StartEpoch{RestoreCount: roster.RestoreCount, UnixMs: max(tick.UnixMs, roster.RestoreUnixMs+1), Roster: ancestry})
-	lost := tick.GetLostHistory()
 	usedNumber := max(roster.LastMixNumber, lost.GetLastMixNumber()) + uint64(lost.GetRollbackCount())*mixRangeStride*mixRangeSize
 	t.globals.LastMixNumber = ComputeRestoredMixNumber(roster, usedNumber, roster.RestoreCount, tick.UnixMs)
 	t.globals.LastTick = tick
@@ -39,15 +68,71 @@ func (t *transaction) handleRollback(tick *statepb.Tick) {
 			t.forgetMix(live)
 		}
 	}
-	if lost.GetAuditEventCount() <= t.globals.AuditEventCount {
-		return // The home has seen nothing that this state lacks, and a key that it lists may have been enrolled again.
-	}
-	t.globals.AuditEventCount = lost.AuditEventCount
-	for _, ended := range lost.EndedKeys {
+	t.recordError(t.skipLostAuditEvents(lost))
+	t.recordError(t.repeatLostRemovals(lost.GetRemovals()))
+	for _, ended := range lost.GetEndedKeys() {
 		if member := t.studios[ended.Id]; member.isEnrolled() && bytes.Equal(member.Studio.KeyFingerprint, ended.KeyFingerprint) {
 			t.recordError(t.revokeStudio(ended.Id))
 		}
 	}
+	t.recordError(t.endInvitations())
+}
+
+// skipLostAuditEvents continues above the numbers that the home has seen. An event that may not have been committed moves
+// above them too, because the lost history may have given its number to another.
+func (t *transaction) skipLostAuditEvents(lost *statepb.LostHistory) error {
+	keptCount := t.globals.AuditEventCount
+	if lost != nil && lost.CommittedAuditEventCount != nil {
+		keptCount = min(keptCount, *lost.CommittedAuditEventCount)
+	}
+	if lost.GetAuditEventCount() <= keptCount {
+		return nil
+	}
+	events, err := t.ListAuditEvents(t.batch, keptCount, math.MaxInt)
+	for _, event := range events {
+		t.batch.Delete(newKey(auditEventPrefix, event.Number))
+	}
+	t.globals.AuditEventCount = lost.AuditEventCount
+	for _, event := range events {
+		t.globals.AuditEventCount++
+		if event.Number = t.globals.AuditEventCount; event.Action != apiv1.AuditAction_AUDIT_ACTION_LOST {
+			t.writeRecord(newKey(auditEventPrefix, event.Number), event)
+		}
+	}
+	return err
+}
+
+// repeatLostRemovals applies each of removals that is later than the studio's latest removal in this state.
+func (t *transaction) repeatLostRemovals(removals []*statepb.LostRemoval) error {
+	var index AuditIndex
+	for _, removal := range removals {
+		if err := index.addNewEventsLocked(t.Machine, t.batch); err != nil {
+			return err
+		}
+		if member := t.studios[removal.Studio]; member != nil && removal.UnixMs > index.studios[removal.Studio].removalUnixMs {
+			if err := t.repeatRemoval(member.Studio, removal.UnixMs, false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// endInvitations ends every unused invitation, because the lost history may have used, replaced or revoked it.
+func (t *transaction) endInvitations() error {
+	for _, studioID := range slices.Sorted(maps.Keys(t.studios)) {
+		switch invited := t.studios[studioID]; {
+		case invited.Invitation == nil:
+		case invited.isEnrolled():
+			invited.Invitation = nil
+			t.markStudioDirty(invited)
+		default:
+			if err := t.revokeStudio(studioID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // forgetMix deletes every record of a mix without a version that this command has ended, and frees its ID.

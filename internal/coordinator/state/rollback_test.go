@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state"
 	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
@@ -79,23 +80,109 @@ func TestRecoveryContinuesAboveTheNumbersOfTheLostHistory(t *testing.T) {
 	}
 }
 
+func (f *fixture) readRoster() *apiv1.Roster {
+	roster, err := new(state.AuditIndex).GetRoster(f.machine, f.store)
+	require.NoError(f.t, err)
+	return roster
+}
+
+// applyRollback recovers from a survivor that knows committed to be committed. The home's roster shows ended.
+func (f *fixture) applyRollback(committed *apiv1.Roster, auditEventCount uint64, ended ...*apiv1.EndedAccess) {
+	request := &apiv1.AcceptRecoveryRequest{AuditEventCount: auditEventCount, EndedAccesses: ended}
+	f.requireApplied(newRollbackTick(state.BuildLostHistory(request, committed)))
+	f.reloadMachine()
+}
+
 func TestRecoveryRevokesOnlyTheKeysThatTheLostHistoryHasEnded(t *testing.T) {
-	for _, isHomeAhead := range []bool{true, false} {
-		f := newFixture(t, 2, 1)
-		f.requireApplied(newRaiseLevel(3))
-		roster, err := f.machine.GetRoster(f.store)
-		require.NoError(t, err)
-		lost := &statepb.LostHistory{AuditEventCount: roster.AuditEventCount, EndedKeys: []*apiv1.Studio{
-			{Id: "a", KeyFingerprint: []byte("key")}, {Id: "b", KeyFingerprint: []byte("earlier")}, {Id: "unknown"},
-		}}
-		if isHomeAhead {
-			lost.AuditEventCount++
-		}
-		f.requireApplied(newRollbackTick(lost))
-		f.reloadMachine()
-		require.Equal(t, isHomeAhead, len(f.machine.GetStudio("a").KeyFingerprint) == 0)
-		require.NotEmpty(t, f.machine.GetStudio("b").KeyFingerprint)
+	const joinUnixMs = 500
+	for name, testCase := range map[string]struct {
+		// extraEventCount is by how many audit events the home's roster exceeds the state before the second join, which adds two.
+		extraEventCount uint64
+		rosterUnixMs    int64
+		isCommitted     bool
+		isRevoked       bool
+	}{
+		"the roster follows the join":                  {3, joinUnixMs, true, true},
+		"the roster has as many events":                {2, joinUnixMs, true, true},
+		"a later roster of another history has fewer":  {0, joinUnixMs + 1, true, true},
+		"a committed join follows the roster":          {0, joinUnixMs, true, false},
+		"only an uncommitted join follows that roster": {1, joinUnixMs, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2, 1)
+			f.requireApplied(newRaiseLevel(3))
+			f.requireApplied(&statepb.Command{Operation: &statepb.Command_Tick{Tick: &statepb.Tick{Term: 2, UnixMs: joinUnixMs}}})
+			committed := f.readRoster()
+			eventCount := committed.AuditEventCount + testCase.extraEventCount
+			f.requireApplied(newInvite("a", "second"))
+			f.requireApplied(newEnroll("a", "second", "key"))
+			if testCase.isCommitted {
+				committed = f.readRoster()
+			}
+			var accesses []*apiv1.EndedAccess
+			for studio, key := range map[string]string{"a": "key", "b": "earlier", "unknown": ""} {
+				accesses = append(accesses, &apiv1.EndedAccess{
+					Studio: studio, KeyFingerprints: [][]byte{[]byte(key)}, RosterAuditEventCount: eventCount, RosterUnixMs: testCase.rosterUnixMs,
+				})
+			}
+			f.applyRollback(committed, eventCount, accesses...)
+			require.Equal(t, testCase.isRevoked, len(f.machine.GetStudio("a").KeyFingerprint) == 0)
+			require.NotEmpty(t, f.machine.GetStudio("b").KeyFingerprint)
+		})
 	}
+}
+
+func TestRecoveryRepeatsOnlyTheRemovalsThatTheSurvivorLacks(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.requireApplied(newRaiseLevel(3))
+	committed := f.readRoster()
+	f.requireApplied(newRemove("b"))
+	f.requireApplied(newInvite("b", "second"))
+	f.requireApplied(newEnroll("b", "second", "new key"))
+	removalUnixMs := f.readRoster().Histories["b"].RemovalUnixMs
+	var accesses []*apiv1.EndedAccess
+	for _, studio := range []string{"a", "b", "unknown"} {
+		accesses = append(accesses, &apiv1.EndedAccess{Studio: studio, RemovalUnixMs: removalUnixMs, RosterAuditEventCount: 70})
+	}
+	f.applyRollback(committed, 70, accesses...)
+	require.True(t, f.machine.GetStudio("a").IsRemoved)
+	require.Equal(t, removalUnixMs, f.readRoster().Histories["a"].RemovalUnixMs)
+	require.NotEmpty(t, f.machine.GetStudio("b").KeyFingerprint)
+}
+
+func TestRecoveryEndsEveryUnusedInvitation(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.requireApplied(newRaiseLevel(3))
+	for _, studio := range []string{"a", "newcomer"} {
+		f.requireApplied(newInvite(studio, "second"))
+	}
+	f.applyRollback(f.readRoster(), 0)
+	require.NotEmpty(t, f.machine.GetStudio("a").KeyFingerprint)
+	for _, studio := range []string{"a", "newcomer"} {
+		f.requireRefused(newEnroll(studio, "second", "new key"), apiv1.RefusalCode_REFUSAL_CODE_INVITATION_INVALID)
+		f.requireApplied(newInvite(studio, "third"))
+		f.requireApplied(newEnroll(studio, "third", "new key"))
+	}
+}
+
+func TestUncommittedAuditEventsMoveAboveTheNumbersOfTheLostHistory(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.requireApplied(newRaiseLevel(3))
+	committed := f.readRoster()
+	f.requireApplied(newInvite("a", "second"))
+	f.requireApplied(newInvite("b", "second"))
+	f.applyRollback(committed, committed.AuditEventCount+1)
+	events, err := f.machine.ListAuditEvents(f.store, committed.AuditEventCount, 10)
+	require.NoError(t, err)
+	require.Len(t, events, 3)
+	require.Equal(t, apiv1.AuditAction_AUDIT_ACTION_LOST, events[0].Action)
+	for index, subject := range []string{"", "a", "b"} {
+		require.Equal(t, subject, events[index].Subject)
+		require.Equal(t, committed.AuditEventCount+1+uint64(index), events[index].Number)
+	}
+	lost := committed.GetPosition()
+	lost.ChangeCount++
+	require.False(t, f.readRoster().MergedRosters[0].Includes(lost), "a later restore must still apply the roster of the lost history")
 }
 
 func TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted(t *testing.T) {

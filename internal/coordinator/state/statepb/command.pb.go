@@ -725,12 +725,17 @@ type LostHistory struct {
 	AuditEventCount uint64                 `protobuf:"varint,2,opt,name=audit_event_count,json=auditEventCount,proto3" json:"audit_event_count,omitempty"`
 	// The earlier such recoveries that the log lacks. Each may have begun a range of mix numbers that no roster shows.
 	RollbackCount uint32 `protobuf:"varint,3,opt,name=rollback_count,json=rollbackCount,proto3" json:"rollback_count,omitempty"`
-	// Only id and key_fingerprint are set. A studio that still has such a key is revoked, if the log lacks audit events.
+	// Only id and key_fingerprint are set. A studio that still has such a key is revoked.
 	EndedKeys []*v1.Studio `protobuf:"bytes,4,rep,name=ended_keys,json=endedKeys,proto3" json:"ended_keys,omitempty"`
 	// The last mix number that the source knew to be committed. The lost history may have given the later ones to other mixes.
 	CommittedMixNumber *uint64 `protobuf:"varint,5,opt,name=committed_mix_number,json=committedMixNumber,proto3,oneof" json:"committed_mix_number,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Likewise, its number of audit events and its roster's change count.
+	CommittedAuditEventCount *uint64 `protobuf:"varint,6,opt,name=committed_audit_event_count,json=committedAuditEventCount,proto3,oneof" json:"committed_audit_event_count,omitempty"`
+	CommittedChangeCount     *uint64 `protobuf:"varint,7,opt,name=committed_change_count,json=committedChangeCount,proto3,oneof" json:"committed_change_count,omitempty"`
+	// Each is repeated, unless the log holds it or a later one.
+	Removals      []*LostRemoval `protobuf:"bytes,8,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostHistory) Reset() {
@@ -798,6 +803,80 @@ func (x *LostHistory) GetCommittedMixNumber() uint64 {
 	return 0
 }
 
+func (x *LostHistory) GetCommittedAuditEventCount() uint64 {
+	if x != nil && x.CommittedAuditEventCount != nil {
+		return *x.CommittedAuditEventCount
+	}
+	return 0
+}
+
+func (x *LostHistory) GetCommittedChangeCount() uint64 {
+	if x != nil && x.CommittedChangeCount != nil {
+		return *x.CommittedChangeCount
+	}
+	return 0
+}
+
+func (x *LostHistory) GetRemovals() []*LostRemoval {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+// LostRemoval is a removal or a departure of a studio that the administrator's home has seen.
+type LostRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Studio        string                 `protobuf:"bytes,1,opt,name=studio,proto3" json:"studio,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRemoval) Reset() {
+	*x = LostRemoval{}
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRemoval) ProtoMessage() {}
+
+func (x *LostRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRemoval.ProtoReflect.Descriptor instead.
+func (*LostRemoval) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LostRemoval) GetStudio() string {
+	if x != nil {
+		return x.Studio
+	}
+	return ""
+}
+
+func (x *LostRemoval) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // Presence lists the studios that a node has heard from since its last report. Every node that serves clients proposes
 // one every state.PresenceInterval, also an empty one, and at once when a studio that is offline connects.
 type Presence struct {
@@ -810,7 +889,7 @@ type Presence struct {
 
 func (x *Presence) Reset() {
 	*x = Presence{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +901,7 @@ func (x *Presence) String() string {
 func (*Presence) ProtoMessage() {}
 
 func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[4]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +914,7 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Presence.ProtoReflect.Descriptor instead.
 func (*Presence) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Presence) GetNode() string {
@@ -867,7 +946,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +958,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[5]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +971,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetStudio() string {
@@ -936,7 +1015,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1027,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[6]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1040,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Invite) GetInvitationFingerprint() []byte {
@@ -999,7 +1078,7 @@ type Enroll struct {
 
 func (x *Enroll) Reset() {
 	*x = Enroll{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1090,7 @@ func (x *Enroll) String() string {
 func (*Enroll) ProtoMessage() {}
 
 func (x *Enroll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[7]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1103,7 @@ func (x *Enroll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enroll.ProtoReflect.Descriptor instead.
 func (*Enroll) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Enroll) GetInvitationFingerprint() []byte {
@@ -1064,7 +1143,7 @@ type RevokeStudio struct {
 
 func (x *RevokeStudio) Reset() {
 	*x = RevokeStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1155,7 @@ func (x *RevokeStudio) String() string {
 func (*RevokeStudio) ProtoMessage() {}
 
 func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[8]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1168,7 @@ func (x *RevokeStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeStudio.ProtoReflect.Descriptor instead.
 func (*RevokeStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
 }
 
 // RemoveStudio revokes the studio, drops it from every live mix, and deletes its rows.
@@ -1102,7 +1181,7 @@ type RemoveStudio struct {
 
 func (x *RemoveStudio) Reset() {
 	*x = RemoveStudio{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1193,7 @@ func (x *RemoveStudio) String() string {
 func (*RemoveStudio) ProtoMessage() {}
 
 func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[9]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1206,7 @@ func (x *RemoveStudio) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStudio.ProtoReflect.Descriptor instead.
 func (*RemoveStudio) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveStudio) GetIsRequestedByStudio() bool {
@@ -1154,7 +1233,7 @@ type StartEpoch struct {
 
 func (x *StartEpoch) Reset() {
 	*x = StartEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1245,7 @@ func (x *StartEpoch) String() string {
 func (*StartEpoch) ProtoMessage() {}
 
 func (x *StartEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[10]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1258,7 @@ func (x *StartEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartEpoch.ProtoReflect.Descriptor instead.
 func (*StartEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartEpoch) GetUnixMs() int64 {
@@ -1220,7 +1299,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1311,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[11]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1324,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -1265,7 +1344,7 @@ type RetireModel struct {
 
 func (x *RetireModel) Reset() {
 	*x = RetireModel{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1356,7 @@ func (x *RetireModel) String() string {
 func (*RetireModel) ProtoMessage() {}
 
 func (x *RetireModel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[12]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1369,7 @@ func (x *RetireModel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireModel.ProtoReflect.Descriptor instead.
 func (*RetireModel) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetireModel) GetName() string {
@@ -1313,7 +1392,7 @@ type ClaimInstance struct {
 
 func (x *ClaimInstance) Reset() {
 	*x = ClaimInstance{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1404,7 @@ func (x *ClaimInstance) String() string {
 func (*ClaimInstance) ProtoMessage() {}
 
 func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[13]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1417,7 @@ func (x *ClaimInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimInstance.ProtoReflect.Descriptor instead.
 func (*ClaimInstance) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClaimInstance) GetPredecessors() []uint64 {
@@ -1368,7 +1447,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1459,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[14]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1472,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevocationList) GetSequence() uint64 {
@@ -1428,7 +1507,7 @@ type ClientEpoch struct {
 
 func (x *ClientEpoch) Reset() {
 	*x = ClientEpoch{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1519,7 @@ func (x *ClientEpoch) String() string {
 func (*ClientEpoch) ProtoMessage() {}
 
 func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[15]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1532,7 @@ func (x *ClientEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientEpoch.ProtoReflect.Descriptor instead.
 func (*ClientEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClientEpoch) GetToken() uint64 {
@@ -1484,7 +1563,7 @@ type ModelPiece struct {
 
 func (x *ModelPiece) Reset() {
 	*x = ModelPiece{}
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1575,7 @@ func (x *ModelPiece) String() string {
 func (*ModelPiece) ProtoMessage() {}
 
 func (x *ModelPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[16]
+	mi := &file_internal_coordinator_state_statepb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1588,7 @@ func (x *ModelPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModelPiece.ProtoReflect.Descriptor instead.
 func (*ModelPiece) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_coordinator_state_statepb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ModelPiece) GetDigest() []byte {
@@ -1605,15 +1684,23 @@ const file_internal_coordinator_state_statepb_command_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fmonotonic_ms\x18\x02 \x01(\x04R\vmonotonicMs\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12B\n" +
-	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\x8d\x02\n" +
+	"\flost_history\x18\x04 \x01(\v2\x1f.sketchmix.state.v1.LostHistoryR\vlostHistory\"\x84\x04\n" +
 	"\vLostHistory\x12&\n" +
 	"\x0flast_mix_number\x18\x01 \x01(\x04R\rlastMixNumber\x12*\n" +
 	"\x11audit_event_count\x18\x02 \x01(\x04R\x0fauditEventCount\x12%\n" +
 	"\x0erollback_count\x18\x03 \x01(\rR\rrollbackCount\x123\n" +
 	"\n" +
 	"ended_keys\x18\x04 \x03(\v2\x14.sketchmix.v1.StudioR\tendedKeys\x125\n" +
-	"\x14committed_mix_number\x18\x05 \x01(\x04H\x00R\x12committedMixNumber\x88\x01\x01B\x17\n" +
-	"\x15_committed_mix_number\"]\n" +
+	"\x14committed_mix_number\x18\x05 \x01(\x04H\x00R\x12committedMixNumber\x88\x01\x01\x12B\n" +
+	"\x1bcommitted_audit_event_count\x18\x06 \x01(\x04H\x01R\x18committedAuditEventCount\x88\x01\x01\x129\n" +
+	"\x16committed_change_count\x18\a \x01(\x04H\x02R\x14committedChangeCount\x88\x01\x01\x12;\n" +
+	"\bremovals\x18\b \x03(\v2\x1f.sketchmix.state.v1.LostRemovalR\bremovalsB\x17\n" +
+	"\x15_committed_mix_numberB\x1e\n" +
+	"\x1c_committed_audit_event_countB\x19\n" +
+	"\x17_committed_change_count\">\n" +
+	"\vLostRemoval\x12\x16\n" +
+	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"]\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12=\n" +
 	"\n" +
@@ -1681,79 +1768,81 @@ func file_internal_coordinator_state_statepb_command_proto_rawDescGZIP() []byte 
 	return file_internal_coordinator_state_statepb_command_proto_rawDescData
 }
 
-var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_coordinator_state_statepb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_coordinator_state_statepb_command_proto_goTypes = []any{
 	(*Command)(nil),               // 0: sketchmix.state.v1.Command
 	(*Upload)(nil),                // 1: sketchmix.state.v1.Upload
 	(*Tick)(nil),                  // 2: sketchmix.state.v1.Tick
 	(*LostHistory)(nil),           // 3: sketchmix.state.v1.LostHistory
-	(*Presence)(nil),              // 4: sketchmix.state.v1.Presence
-	(*Heartbeat)(nil),             // 5: sketchmix.state.v1.Heartbeat
-	(*Invite)(nil),                // 6: sketchmix.state.v1.Invite
-	(*Enroll)(nil),                // 7: sketchmix.state.v1.Enroll
-	(*RevokeStudio)(nil),          // 8: sketchmix.state.v1.RevokeStudio
-	(*RemoveStudio)(nil),          // 9: sketchmix.state.v1.RemoveStudio
-	(*StartEpoch)(nil),            // 10: sketchmix.state.v1.StartEpoch
-	(*RaiseLevel)(nil),            // 11: sketchmix.state.v1.RaiseLevel
-	(*RetireModel)(nil),           // 12: sketchmix.state.v1.RetireModel
-	(*ClaimInstance)(nil),         // 13: sketchmix.state.v1.ClaimInstance
-	(*RevocationList)(nil),        // 14: sketchmix.state.v1.RevocationList
-	(*ClientEpoch)(nil),           // 15: sketchmix.state.v1.ClientEpoch
-	(*ModelPiece)(nil),            // 16: sketchmix.state.v1.ModelPiece
-	(*v1.Offer)(nil),              // 17: sketchmix.v1.Offer
-	(*v1.Skip)(nil),               // 18: sketchmix.v1.Skip
-	(*v1.MixRequest)(nil),         // 19: sketchmix.v1.MixRequest
-	(*v1.MixReference)(nil),       // 20: sketchmix.v1.MixReference
-	(*v1.DropMembersRequest)(nil), // 21: sketchmix.v1.DropMembersRequest
-	(*v1.CompleteMixRequest)(nil), // 22: sketchmix.v1.CompleteMixRequest
-	(*v1.SetSharingRequest)(nil),  // 23: sketchmix.v1.SetSharingRequest
-	(*v1.Model)(nil),              // 24: sketchmix.v1.Model
-	(*v1.Settings)(nil),           // 25: sketchmix.v1.Settings
-	(*v1.StudioProfile)(nil),      // 26: sketchmix.v1.StudioProfile
-	(*v1.PauseMixesRequest)(nil),  // 27: sketchmix.v1.PauseMixesRequest
-	(*v1.DeltaHeader)(nil),        // 28: sketchmix.v1.DeltaHeader
-	(*v1.Studio)(nil),             // 29: sketchmix.v1.Studio
-	(*v1.Sharing)(nil),            // 30: sketchmix.v1.Sharing
+	(*LostRemoval)(nil),           // 4: sketchmix.state.v1.LostRemoval
+	(*Presence)(nil),              // 5: sketchmix.state.v1.Presence
+	(*Heartbeat)(nil),             // 6: sketchmix.state.v1.Heartbeat
+	(*Invite)(nil),                // 7: sketchmix.state.v1.Invite
+	(*Enroll)(nil),                // 8: sketchmix.state.v1.Enroll
+	(*RevokeStudio)(nil),          // 9: sketchmix.state.v1.RevokeStudio
+	(*RemoveStudio)(nil),          // 10: sketchmix.state.v1.RemoveStudio
+	(*StartEpoch)(nil),            // 11: sketchmix.state.v1.StartEpoch
+	(*RaiseLevel)(nil),            // 12: sketchmix.state.v1.RaiseLevel
+	(*RetireModel)(nil),           // 13: sketchmix.state.v1.RetireModel
+	(*ClaimInstance)(nil),         // 14: sketchmix.state.v1.ClaimInstance
+	(*RevocationList)(nil),        // 15: sketchmix.state.v1.RevocationList
+	(*ClientEpoch)(nil),           // 16: sketchmix.state.v1.ClientEpoch
+	(*ModelPiece)(nil),            // 17: sketchmix.state.v1.ModelPiece
+	(*v1.Offer)(nil),              // 18: sketchmix.v1.Offer
+	(*v1.Skip)(nil),               // 19: sketchmix.v1.Skip
+	(*v1.MixRequest)(nil),         // 20: sketchmix.v1.MixRequest
+	(*v1.MixReference)(nil),       // 21: sketchmix.v1.MixReference
+	(*v1.DropMembersRequest)(nil), // 22: sketchmix.v1.DropMembersRequest
+	(*v1.CompleteMixRequest)(nil), // 23: sketchmix.v1.CompleteMixRequest
+	(*v1.SetSharingRequest)(nil),  // 24: sketchmix.v1.SetSharingRequest
+	(*v1.Model)(nil),              // 25: sketchmix.v1.Model
+	(*v1.Settings)(nil),           // 26: sketchmix.v1.Settings
+	(*v1.StudioProfile)(nil),      // 27: sketchmix.v1.StudioProfile
+	(*v1.PauseMixesRequest)(nil),  // 28: sketchmix.v1.PauseMixesRequest
+	(*v1.DeltaHeader)(nil),        // 29: sketchmix.v1.DeltaHeader
+	(*v1.Studio)(nil),             // 30: sketchmix.v1.Studio
+	(*v1.Sharing)(nil),            // 31: sketchmix.v1.Sharing
 }
 var file_internal_coordinator_state_statepb_command_proto_depIdxs = []int32{
-	15, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
+	16, // 0: sketchmix.state.v1.Command.epoch:type_name -> sketchmix.state.v1.ClientEpoch
 	1,  // 1: sketchmix.state.v1.Command.upload:type_name -> sketchmix.state.v1.Upload
-	17, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
-	17, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
-	18, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
+	18, // 2: sketchmix.state.v1.Command.claim:type_name -> sketchmix.v1.Offer
+	18, // 3: sketchmix.state.v1.Command.release_claim:type_name -> sketchmix.v1.Offer
+	19, // 4: sketchmix.state.v1.Command.skip:type_name -> sketchmix.v1.Skip
 	2,  // 5: sketchmix.state.v1.Command.tick:type_name -> sketchmix.state.v1.Tick
-	4,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
-	19, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
-	20, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
-	21, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
-	20, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
-	22, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
-	23, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
-	6,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
-	7,  // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
-	8,  // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
-	9,  // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
-	24, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
-	25, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
-	10, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
-	11, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
-	12, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
-	13, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
-	26, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
-	27, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
-	20, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
-	14, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
-	16, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
-	28, // 28: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
+	5,  // 6: sketchmix.state.v1.Command.presence:type_name -> sketchmix.state.v1.Presence
+	20, // 7: sketchmix.state.v1.Command.create_mix:type_name -> sketchmix.v1.MixRequest
+	21, // 8: sketchmix.state.v1.Command.cancel_mix:type_name -> sketchmix.v1.MixReference
+	22, // 9: sketchmix.state.v1.Command.drop_members:type_name -> sketchmix.v1.DropMembersRequest
+	21, // 10: sketchmix.state.v1.Command.approve_mix:type_name -> sketchmix.v1.MixReference
+	23, // 11: sketchmix.state.v1.Command.complete_mix:type_name -> sketchmix.v1.CompleteMixRequest
+	24, // 12: sketchmix.state.v1.Command.set_sharing:type_name -> sketchmix.v1.SetSharingRequest
+	7,  // 13: sketchmix.state.v1.Command.invite:type_name -> sketchmix.state.v1.Invite
+	8,  // 14: sketchmix.state.v1.Command.enroll:type_name -> sketchmix.state.v1.Enroll
+	9,  // 15: sketchmix.state.v1.Command.revoke_studio:type_name -> sketchmix.state.v1.RevokeStudio
+	10, // 16: sketchmix.state.v1.Command.remove_studio:type_name -> sketchmix.state.v1.RemoveStudio
+	25, // 17: sketchmix.state.v1.Command.register_model:type_name -> sketchmix.v1.Model
+	26, // 18: sketchmix.state.v1.Command.update_settings:type_name -> sketchmix.v1.Settings
+	11, // 19: sketchmix.state.v1.Command.start_epoch:type_name -> sketchmix.state.v1.StartEpoch
+	12, // 20: sketchmix.state.v1.Command.raise_level:type_name -> sketchmix.state.v1.RaiseLevel
+	13, // 21: sketchmix.state.v1.Command.retire_model:type_name -> sketchmix.state.v1.RetireModel
+	14, // 22: sketchmix.state.v1.Command.claim_instance:type_name -> sketchmix.state.v1.ClaimInstance
+	27, // 23: sketchmix.state.v1.Command.set_profile:type_name -> sketchmix.v1.StudioProfile
+	28, // 24: sketchmix.state.v1.Command.pause_mixes:type_name -> sketchmix.v1.PauseMixesRequest
+	21, // 25: sketchmix.state.v1.Command.delete_mix:type_name -> sketchmix.v1.MixReference
+	15, // 26: sketchmix.state.v1.Command.set_revocation_list:type_name -> sketchmix.state.v1.RevocationList
+	17, // 27: sketchmix.state.v1.Command.model_piece:type_name -> sketchmix.state.v1.ModelPiece
+	29, // 28: sketchmix.state.v1.Upload.header:type_name -> sketchmix.v1.DeltaHeader
 	3,  // 29: sketchmix.state.v1.Tick.lost_history:type_name -> sketchmix.state.v1.LostHistory
-	29, // 30: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
-	5,  // 31: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
-	30, // 32: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 30: sketchmix.state.v1.LostHistory.ended_keys:type_name -> sketchmix.v1.Studio
+	4,  // 31: sketchmix.state.v1.LostHistory.removals:type_name -> sketchmix.state.v1.LostRemoval
+	6,  // 32: sketchmix.state.v1.Presence.heartbeats:type_name -> sketchmix.state.v1.Heartbeat
+	31, // 33: sketchmix.state.v1.Enroll.sharing:type_name -> sketchmix.v1.Sharing
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_state_statepb_command_proto_init() }
@@ -1791,16 +1880,16 @@ func file_internal_coordinator_state_statepb_command_proto_init() {
 		(*Command_ModelPiece)(nil),
 	}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[3].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_coordinator_state_statepb_command_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_coordinator_state_statepb_command_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_coordinator_state_statepb_command_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_state_statepb_command_proto_rawDesc), len(file_internal_coordinator_state_statepb_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
