@@ -10,5 +10,10 @@ load2/02, found by an independent tester (a model).
 - **Rejected.** Renumbering, or dropping the log's end. Those entries may have been acknowledged, and their mixes could have progressed.
 - **Test.** `TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted`.
 - **Cost.** A mix that was acknowledged just before the loss is unknown afterwards instead of failed.
-- **Left.** Read in the code, not shown: the log's end can also commit a version that differs from the lost history's, in a mix that then fails,
-  or end a mix that it has created, as by a withdrawal. That mix keeps its number.
+- **Left.** The log's end can also commit a version that differs from the lost history's, in a mix that then fails. The tester saw that once
+  in 7 recoveries under load. `TestKnownBugUncommittedDeltasOfASurvivorForkTheLastVersion` shows it. Read in the code, not shown: the log's
+  end can end a mix that it has created, as by a withdrawal, and that mix keeps its number.
+- **Why the version stays.** The survivor has the same log and the same commit index in two cases: the lost majority has committed the log's end
+  and acknowledged its deltas, or it has replaced that end. The home's roster holds no versions, so nothing tells them apart. Keeping
+  the receipt forks it in the second case. Deleting it loses, in the first, an acknowledged receipt before the entry that the command
+  names as kept. No rule satisfies both, so the receipt stays: its mix fails, and no later round builds on it.
