@@ -33,7 +33,11 @@ func newStudioShareCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		style, _ = apiv1.MatchName(consent.ListStyleNames(status.GetSharing()), style)
+		names := consent.ListStyleNames(status.GetSharing())
+		for _, listed := range status.GetStyles() {
+			names = append(names, listed.GetName())
+		}
+		style, _ = apiv1.MatchName(slices.Compact(slices.Sorted(slices.Values(names))), style)
 		request := &apiv1.SetLocalSharingRequest{Sharing: sharing, Style: style, IsDryRun: isDryRun}
 		if sharing.RequiresApproval = requiresApproval; !call.command.Flag("require-approval").Changed {
 			sharing.RequiresApproval = status.GetSharing().FindStyle(style).GetRequiresApproval()

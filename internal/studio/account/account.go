@@ -81,6 +81,8 @@ type file struct {
 	// OwnerSessions are valid only while the built-in owner's token has OwnerTokenHash.
 	OwnerSessions  [][]byte `json:"owner_sessions,omitempty"`
 	OwnerTokenHash []byte   `json:"owner_token_hash,omitempty"`
+	// RemovedMixes holds, by name, the IDs of the mixes that removed accounts have requested.
+	RemovedMixes map[string][]string `json:"removed_mixes,omitempty"`
 }
 
 // Registry is safe for concurrent use.
@@ -91,6 +93,8 @@ type Registry struct {
 	mutex sync.Mutex
 	// accounts begins with the built-in owner.
 	accounts []Account
+	// removedMixes is as in file.
+	removedMixes map[string][]string
 }
 
 // Open reads the accounts of home, and creates the owner token if there is none.
@@ -108,7 +112,9 @@ func Open(home string) (*Registry, error) {
 	if slices.Equal(stored.OwnerTokenHash, owner.TokenHash) {
 		owner.DurableSessions = stored.OwnerSessions
 	}
-	return &Registry{path: path, publishedToken: rand.Text(), accounts: append([]Account{owner}, stored.Accounts...)}, nil
+	return &Registry{
+		path: path, publishedToken: rand.Text(), accounts: append([]Account{owner}, stored.Accounts...), removedMixes: stored.RemovedMixes,
+	}, nil
 }
 
 func openOwnerToken(path string) (string, error) {
@@ -145,6 +151,7 @@ func (r *Registry) AddAccount(added Account) (string, error) {
 	}
 	token := rand.Text()
 	added.TokenHash = agentclient.HashToken(token)
+	added.PredecessorMixes = mergeIDs(added.PredecessorMixes, r.removedMixes[added.Name])
 	return token, r.storeAccounts(append(slices.Clone(r.accounts), added))
 }
 
@@ -172,8 +179,8 @@ var errBuiltIn = apiv1.NewInvalidRequest(
 	"account %q is built in; to replace its token, delete identity/owner-token and restart the agent", OwnerName)
 
 // RemoveAccount deletes an account. Its token and its sessions stop working at once. removeData runs first, so that an interrupted
-// removal leaves no data without an account, and can be repeated.
-func (r *Registry) RemoveAccount(name string, removeData func(accountID string) error) error {
+// removal leaves no data without an account, and can be repeated. No later account of that name owns the mixes with mixIDs.
+func (r *Registry) RemoveAccount(name string, mixIDs []string, removeData func(accountID string) error) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch index := r.findIndex(name); index {
@@ -185,8 +192,22 @@ func (r *Registry) RemoveAccount(name string, removeData func(accountID string) 
 		if err := removeData(r.accounts[index].GetID()); err != nil {
 			return err
 		}
+		r.addRemovedMixes(r.accounts[index].Name, mergeIDs(mixIDs, r.accounts[index].PredecessorMixes))
 		return r.storeAccounts(slices.Delete(slices.Clone(r.accounts), index, index+1))
 	}
+}
+
+func (r *Registry) addRemovedMixes(name string, mixIDs []string) {
+	if r.removedMixes == nil {
+		r.removedMixes = map[string][]string{}
+	}
+	if len(mixIDs) > 0 {
+		r.removedMixes[name] = mergeIDs(r.removedMixes[name], mixIDs)
+	}
+}
+
+func mergeIDs(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
 func newUnknownAccountError(name string) error {
@@ -212,7 +233,7 @@ func (r *Registry) findIndex(name string) int {
 func (r *Registry) storeAccounts(accounts []Account) error {
 	owner := accounts[0]
 	err := jsonfile.WriteFile(r.path, file{
-		FormatVersion: formatVersion, Accounts: accounts[1:],
+		FormatVersion: formatVersion, Accounts: accounts[1:], RemovedMixes: r.removedMixes,
 		OwnerDefaultStyle: owner.DefaultStyle, OwnerSessions: owner.DurableSessions, OwnerTokenHash: owner.TokenHash,
 	})
 	if err == nil {

@@ -68,6 +68,8 @@ type Result struct {
 	Revisions map[string]uint64
 	// Sources are the revisions that shaped what Style learned. They must pass Styles.CheckSources before every upload.
 	Sources []*apiv1.PairSource
+	// ExtraSources are the revisions that shaped the bases of ExtraStyles.
+	ExtraSources []*apiv1.PairSource
 	// IsClean is the argument that BuildTask received.
 	IsClean bool
 	// IsExternal is set if an external trainer ran the task.
@@ -234,6 +236,9 @@ func (a *attempt) prepareTask(entry catalogEntry) error {
 	}
 	if entry.isBuiltIn {
 		result.Sources = a.bases[request.Style].Sources
+		for _, style := range request.ExtraStyles {
+			result.ExtraSources = styles.MergeSources(result.ExtraSources, a.bases[style].Sources)
+		}
 	} else if entry.external != nil {
 		result.Sources = []*apiv1.PairSource{{Style: request.Style, Revision: result.Revisions[request.Style]}}
 	}

@@ -23,14 +23,7 @@ func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) 
 	if added.DefaultStyle, err = s.resolveStyle(request.Msg.GetDefaultStyle()); err != nil {
 		return nil, err
 	}
-	added.PredecessorMixes = s.mixes.ListUnansweredIDs(added.Name)
-	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
-		if s.hasRequested(added, record) {
-			added.PredecessorMixes = append(added.PredecessorMixes, record.GetMix().GetSpec().GetRequest().GetId())
-		}
-		return nil
-	})
-	if err != nil {
+	if added.PredecessorMixes, err = s.listRequestedIDs(added.Name); err != nil {
 		return nil, err
 	}
 	token, err := s.accounts.AddAccount(added)
@@ -38,6 +31,18 @@ func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) 
 		return nil, err
 	}
 	return s.buildTokenResponse(ctx, token)
+}
+
+// listRequestedIDs returns the IDs of the mixes that any account has requested under name.
+func (s *Server) listRequestedIDs(name string) ([]string, error) {
+	ids := s.mixes.ListUnansweredIDs(name)
+	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {
+		if s.hasRequested(account.Account{Name: name}, record) {
+			ids = append(ids, record.GetMix().GetSpec().GetRequest().GetId())
+		}
+		return nil
+	})
+	return ids, err
 }
 
 func (s *agentService) ResetToken(ctx context.Context, request *accountRequest) (*tokenResponse, error) {
@@ -86,7 +91,18 @@ func (s *agentService) ListAccounts(
 
 func (s *agentService) RemoveAccount(ctx context.Context, request *accountRequest) (*emptyResponse, error) {
 	defer s.calls.endInvalidCalls(ctx, s.accounts)
-	return buildResponse(&apiv1.EmptyResponse{}, s.accounts.RemoveAccount(request.Msg.GetName(), s.workspaces.RemoveWorkspace))
+	name := request.Msg.GetName()
+	for _, stored := range s.accounts.ListAccounts() {
+		if strings.EqualFold(stored.Name, name) {
+			name = stored.Name
+		}
+	}
+	// The store may lack these mixes when the name is added again.
+	mixIDs, err := s.listRequestedIDs(name)
+	if err != nil {
+		return nil, err
+	}
+	return buildResponse(&apiv1.EmptyResponse{}, s.accounts.RemoveAccount(name, mixIDs, s.workspaces.RemoveWorkspace))
 }
 
 func (s *agentService) GetSessionToken(

@@ -74,11 +74,16 @@ func (s *Server) newRevisionFilter(
 }
 
 // hasUnknownPairs reports whether the mix has trained on revisions that its record may not name, because the record predates
-// revisions, was rebuilt from the coordinator or was rolled back.
+// revisions, was rebuilt from the coordinator or was rolled back. It also covers a named revision that the
+// style's history has lost.
 func (s *Server) hasUnknownPairs(record *storepb.MixRecord) bool {
 	revisions, lastRevision := s.listRecordedRevisions(record), s.getOwnMember(record.GetMix()).GetStyleRevision()
 	isLast := func(used *storepb.StyleRevision) bool { return used.GetRevision() == lastRevision }
-	return record.GetHasUnrecordedUploads() || (lastRevision != 0 && !slices.ContainsFunc(revisions, isLast)) ||
+	isLost := func(used *storepb.StyleRevision) bool {
+		return !s.compute.Styles.HasRevision(used.GetStyle(), used.GetRevision())
+	}
+	return record.GetHasUnrecordedUploads() || slices.ContainsFunc(revisions, isLost) ||
+		(lastRevision != 0 && !slices.ContainsFunc(revisions, isLast)) ||
 		(len(revisions) == 0 && (s.measureDisclosure(record) > apiv1.Disclosure_DISCLOSURE_NOTHING || record.GetGenerator() != nil))
 }
 

@@ -143,7 +143,7 @@ func (r *Runner) createGenerator(ctx context.Context, kind scheduler.Kind, input
 		return r.group.CheckStoreError(fmt.Errorf("write the generator of mix %d: %w", number, err))
 	}
 	r.storeWarmStarts(number, result.Output.GetGenerator(), generator.GetInfo())
-	return r.publishGenerator(number, generator.GetInfo(), result.Sources)
+	return r.publishGenerator(number, generator.GetInfo(), slices.Concat(result.Sources, result.ExtraSources))
 }
 
 func (r *Runner) getGeneratorMutex(number uint64) *sync.Mutex {

@@ -104,6 +104,7 @@ func (r *Runner) trackMix(latest *apiv1.Mix) (*liveMix, error) {
 		// The client has merged only the statuses of this process.
 		record, latest = proto.CloneOf(mix.record), proto.CloneOf(latest)
 		latest.Status = client.MergeStatus(mix.getStatus(), latest.GetStatus())
+		mix.markUnrecordedUploads(record, latest.GetStatus())
 		mix.cancel()
 		delete(r.liveMixes, number)
 		r.compute.SetForecast(number, nil)

@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -43,12 +44,20 @@ type pageOrder struct {
 	ids []uint64
 }
 
-// ReadPage returns pairs for an external trainer. It waits until the style is usable. The first call for a revision and an
+// ReadPage returns pairs for an external trainer. It waits for a pending import, but fails while the style's files have a problem,
+// because the trainer also serves other styles. The first call for a revision and an
 // image size reads the whole style, and fails unless every file can be read.
 func (l *Library) ReadPage(ctx context.Context, request PageRequest) (*Page, error) {
-	current, err := l.waitForRevision(ctx, request.Style)
+	var current *revision
+	var problem string
+	err := l.waitUntil(ctx, func() bool {
+		current, problem = l.findRevision(request.Style), l.findDataProblem(cmp.Or(l.styles[request.Style], &style{name: request.Style}))
+		return current != nil || problem != ""
+	})
 	if err != nil {
 		return nil, err
+	} else if current == nil {
+		return nil, fmt.Errorf("the data set cannot be read now: %s", problem)
 	}
 	order, page := l.findPageOrder(request, current), &Page{}
 	options := l.buildLoadOptions(request.Size, request.ChannelCount, nil, "")

@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"context"
 	"image"
 	"image/color"
 	"image/draw"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,5 +87,23 @@ func TestTrackedSourcesCoverAPairThatWasAddedAndDeleted(t *testing.T) {
 		f.advanceToNextScan()
 		require.ErrorIs(t, f.checkSources("", listSources()), ErrInvalidSources)
 		require.NoError(t, f.checkSources("", f.TrackRevisions("")()))
+	})
+}
+
+func TestReaderOfAnAbsentStyleFailsWithoutWaiting(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writePairs("styles/flats", pairCount)
+		f.restartLibrary()
+		f.renameFile("styles/flats", "archived")
+		f.advanceToNextScan()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		request := PageRequest{Style: "flats", Size: 16, ChannelCount: 1, Count: 2}
+		_, err := f.ReadPage(ctx, request)
+		require.ErrorContains(t, err, `no style "flats"`)
+		f.renameFile("archived", "styles/flats")
+		f.advanceToNextScan()
+		_, err = f.ReadPage(t.Context(), request)
+		require.NoError(t, err)
 	})
 }

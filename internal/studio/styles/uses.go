@@ -10,7 +10,8 @@ import (
 )
 
 // ListRevisionsWithPairs returns, by style, the revisions that had a pair which is or was at or below one of paths, wherever it
-// was then. paths are as in dataset.NewPathSet. It fails if one of them has never had a photo.
+// was then, or an earlier version of such a pair. paths are as in dataset.NewPathSet.
+// It fails if one of them has never had a photo.
 func (l *Library) ListRevisionsWithPairs(ctx context.Context, paths []string) (map[string][]uint64, error) {
 	relativePaths := paths
 	if directory, isDirectory := l.config.Data.(DirectorySource); isDirectory {
@@ -39,19 +40,19 @@ func (l *Library) ListRevisionsWithPairs(ctx context.Context, paths []string) (m
 			idsByPath[photoPath] = append(idsByPath[photoPath], ids...)
 		}
 	}
-	isSelected, isMatched := map[uint64]bool{}, make([]bool, len(paths))
+	var selectedIDs []uint64
+	isMatched := make([]bool, len(paths))
 	for photoPath, ids := range idsByPath {
 		for _, index := range slices.Concat(set.FindContaining(photoPath)...) {
-			for _, id := range ids {
-				isSelected[id], isMatched[index] = true, true
-			}
+			selectedIDs, isMatched[index] = append(selectedIDs, ids...), isMatched[index] || len(ids) > 0
 		}
 	}
 	if index := slices.Index(isMatched, false); index >= 0 {
 		return nil, apiv1.NewInvalidRequest("the agent has no record of a photo at %q; expected a photo or a "+
 			"directory of photos, not of sketches, as an absolute path or relative to the data directory", paths[index])
 	}
-	revisions := map[string][]uint64{}
+	_, isPresent := l.listPresentPairs(histories)
+	revisions, isSelected := map[string][]uint64{}, findPredecessors(histories, isPresent).expandIDs(selectedIDs)
 	for name, content := range histories {
 		if found := content.listRevisions(func(id uint64) bool { return isSelected[id] }); len(found) > 0 {
 			revisions[name] = found
@@ -76,15 +77,36 @@ func (s Successors) ListStyles(styleName string, revision uint64) []string {
 	return append([]string{styleName}, s[revisionKey{styleName, 0}]...)
 }
 
-// FindSuccessors compares every revision with the latest one of each style that is in the data set.
-func (l *Library) FindSuccessors() Successors {
-	histories, successors := l.listHistories(), Successors{}
-	presentPairs, isPresent := map[string]map[uint64][]string{}, map[uint64][]string{}
+// HasRevision reports whether the style's history knows the pairs of a revision. It does not after the loss of its file.
+func (l *Library) HasRevision(styleName string, revision uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	target := l.styles[styleName]
+	return target != nil && slices.ContainsFunc(target.history.Changes, func(step change) bool { return step.Revision == revision })
+}
+
+// listPresentPairs returns the latest pairs of each style that is in the data set, and their union.
+func (l *Library) listPresentPairs(
+	histories map[string]*history,
+) (presentPairs map[string]map[uint64][]string, isPresent map[uint64][]string) {
+	presentPairs, isPresent = map[string]map[uint64][]string{}, map[uint64][]string{}
 	for _, status := range l.ListStyles() {
 		if content := histories[status.Name]; content != nil {
 			presentPairs[status.Name] = content.listLatestPairs()
 			maps.Copy(isPresent, presentPairs[status.Name])
 		}
+	}
+	return presentPairs, isPresent
+}
+
+// FindSuccessors compares every revision with the latest one of each style that is in the data set. An edited pair also
+// stands for its earlier versions.
+func (l *Library) FindSuccessors() Successors {
+	histories, successors := l.listHistories(), Successors{}
+	presentPairs, isPresent := l.listPresentPairs(histories)
+	links, idsByStyle := findPredecessors(histories, isPresent), map[string]map[uint64]bool{}
+	for name, pairs := range presentPairs {
+		idsByStyle[name] = links.expandIDs(slices.Collect(maps.Keys(pairs)))
 	}
 	for name, content := range histories {
 		addSuccessor := func(successor string, isSelected func(id uint64) bool) {
@@ -97,8 +119,8 @@ func (l *Library) FindSuccessors() Successors {
 			}
 		}
 		addSuccessor(name, func(id uint64) bool { return isPresent[id] == nil })
-		for successor, pairs := range presentPairs {
-			addSuccessor(successor, func(id uint64) bool { return pairs[id] != nil })
+		for successor, hasID := range idsByStyle {
+			addSuccessor(successor, func(id uint64) bool { return hasID[id] })
 		}
 	}
 	return successors

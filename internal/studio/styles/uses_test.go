@@ -1,6 +1,7 @@
 package styles
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,4 +53,37 @@ func TestSuccessorsAreTheStylesThatHaveARevisionsPairsNow(t *testing.T) {
 		f.advanceToNextScan()
 		require.ElementsMatch(t, []string{"", "anna"}, f.FindSuccessors().ListStyles("", revision))
 	})
+}
+
+func TestUsesFollowAPairThatWasEditedAndThenMoved(t *testing.T) {
+	for _, isDefinedWithEdit := range []bool{false, true} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.writeDirectory(".", "client", "secret")
+			f.restartLibrary()
+			revision := f.GetRevision("")
+			for _, seed := range []string{"first-edit", "second-edit"} {
+				f.writePairs(seed, smallPairCount)
+				for index := range smallPairCount {
+					f.renameFile(fmt.Sprintf("%s/sketches/%06d.png", seed, index), fmt.Sprintf("sketches/client/secret-%d.png", index))
+				}
+				if f.removeFiles(seed); isDefinedWithEdit {
+					f.writeDefinition("anna.txt", "client", "renamed")
+				}
+				f.advanceToNextScan()
+			}
+			f.renamePair("client", "renamed")
+			f.advanceToNextScan()
+			require.Contains(t, f.listRevisions("renamed")[""], revision)
+			f.writeDefinition("anna.txt", "renamed")
+			f.advanceToNextScan()
+			require.Contains(t, f.FindSuccessors().ListStyles("", revision), "anna")
+		})
+	}
+}
+
+func TestPairIsNoEditOfOneThatHasMovedFromItsPath(t *testing.T) {
+	moved := &history{Changes: []change{
+		{Added: map[uint64][]string{1: {"a"}}}, {Added: map[uint64][]string{1: {"b"}, 2: {"a"}}}, {Removed: []uint64{1}},
+	}}
+	require.Empty(t, findPredecessors(map[string]*history{"": moved}, map[uint64][]string{2: {"a"}}))
 }

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/gan"
+)
+
+func TestSharePrefersTheExactNameToAnAbsentStyleOfAnotherCase(t *testing.T) {
+	home, data := startStyledStudio(t, coordinatortest.StartCluster(t, 1, gan.ListDefinitions()...), "a", "Flats")
+	home.requireSuccess("studio", "share", "all", "--style", "Flats")
+	require.NoError(t, os.Rename(filepath.Join(data, "styles", "Flats"), filepath.Join(data, "styles", "flats")))
+	home.waitForOutput(`"flats"`, "studio", "style", "list", "--json")
+	require.Contains(t, home.requireSuccess("studio", "share", "all", "--style", "flats"), "Now sharing flats with")
+}
