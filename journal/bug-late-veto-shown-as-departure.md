@@ -1,5 +1,7 @@
 # A veto that came too late was shown as a departure
 
+consent2/09 shows this bug with a link that fails after the head was sent.
+
 Under load with faults, an independent tester (a model) counted 3 of 430 vetoes that exited with 0 and dropped nobody. Those records were not kept.
 A further run of that load had 119 vetoes, each of which dropped its studio, and no upload after any.
 

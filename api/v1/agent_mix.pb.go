@@ -143,8 +143,10 @@ func (MixScope) EnumDescriptor() ([]byte, []int) {
 // MixSelector identifies a mix by its ID, its name, or '#' and its number. The caller's own mixes take precedence.
 // A call that changes a mix refuses a selector that means several which the caller may change.
 type MixSelector struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mix           string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mix   string                 `protobuf:"bytes,1,opt,name=mix,proto3" json:"mix,omitempty"`
+	// Only ApproveMix reads it, and refuses a mix with has_key_changed unless it is set.
+	AcceptsNewKey bool `protobuf:"varint,2,opt,name=accepts_new_key,json=acceptsNewKey,proto3" json:"accepts_new_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *MixSelector) GetMix() string {
 		return x.Mix
 	}
 	return ""
+}
+
+func (x *MixSelector) GetAcceptsNewKey() bool {
+	if x != nil {
+		return x.AcceptsNewKey
+	}
+	return false
 }
 
 type CreateLocalMixRequest struct {
@@ -521,8 +530,10 @@ type LocalMix struct {
 	// The request predates feature level 3, and the agent has lost its record. It may have had further styles of this studio, whose
 	// share the first one now has.
 	IsBlendUnverified bool `protobuf:"varint,21,opt,name=is_blend_unverified,json=isBlendUnverified,proto3" json:"is_blend_unverified,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The mix needs approval because its requester's key is not the pinned one. An approval pins the mix's key for later mixes.
+	HasKeyChanged bool `protobuf:"varint,22,opt,name=has_key_changed,json=hasKeyChanged,proto3" json:"has_key_changed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocalMix) Reset() {
@@ -698,6 +709,13 @@ func (x *LocalMix) GetPreviewLabels() []string {
 func (x *LocalMix) GetIsBlendUnverified() bool {
 	if x != nil {
 		return x.IsBlendUnverified
+	}
+	return false
+}
+
+func (x *LocalMix) GetHasKeyChanged() bool {
+	if x != nil {
+		return x.HasKeyChanged
 	}
 	return false
 }
@@ -1749,9 +1767,10 @@ var File_api_v1_agent_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x10api/v1/mix.proto\"\x1f\n" +
+	"\x16api/v1/agent_mix.proto\x12\fsketchmix.v1\x1a\x10api/v1/mix.proto\"G\n" +
 	"\vMixSelector\x12\x10\n" +
-	"\x03mix\x18\x01 \x01(\tR\x03mix\"\xf0\x01\n" +
+	"\x03mix\x18\x01 \x01(\tR\x03mix\x12&\n" +
+	"\x0faccepts_new_key\x18\x02 \x01(\bR\racceptsNewKey\"\xf0\x01\n" +
 	"\x15CreateLocalMixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1773,7 +1792,7 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\fStudioWeight\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x14\n" +
-	"\x05style\x18\x03 \x01(\tR\x05style\"\xc1\x06\n" +
+	"\x05style\x18\x03 \x01(\tR\x05style\"\xe9\x06\n" +
 	"\bLocalMix\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -1801,7 +1820,8 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"is_deleted\x18\x12 \x01(\bR\tisDeleted\x12*\n" +
 	"\x11has_unknown_pairs\x18\x13 \x01(\bR\x0fhasUnknownPairs\x12%\n" +
 	"\x0epreview_labels\x18\x14 \x03(\tR\rpreviewLabels\x12.\n" +
-	"\x13is_blend_unverified\x18\x15 \x01(\bR\x11isBlendUnverifiedB\t\n" +
+	"\x13is_blend_unverified\x18\x15 \x01(\bR\x11isBlendUnverified\x12&\n" +
+	"\x0fhas_key_changed\x18\x16 \x01(\bR\rhasKeyChangedB\t\n" +
 	"\a_eta_ms\"\x8d\x01\n" +
 	"\bMixStyle\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +

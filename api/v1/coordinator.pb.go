@@ -302,9 +302,11 @@ type DeltaHeader struct {
 	// If it is not 0, it becomes the member's style_revision.
 	StyleRevision uint64 `protobuf:"varint,5,opt,name=style_revision,json=styleRevision,proto3" json:"style_revision,omitempty"`
 	// The member's CPU time for this mix so far, or 0. See MixUsage.
-	ComputeMs     uint64 `protobuf:"varint,6,opt,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ComputeMs uint64 `protobuf:"varint,6,opt,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
+	// From feature level 3, it becomes the member's ancestry_digest together with style_revision.
+	AncestryDigest uint32 `protobuf:"fixed32,7,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeltaHeader) Reset() {
@@ -375,6 +377,13 @@ func (x *DeltaHeader) GetStyleRevision() uint64 {
 func (x *DeltaHeader) GetComputeMs() uint64 {
 	if x != nil {
 		return x.ComputeMs
+	}
+	return 0
+}
+
+func (x *DeltaHeader) GetAncestryDigest() uint32 {
+	if x != nil {
+		return x.AncestryDigest
 	}
 	return 0
 }
@@ -2294,7 +2303,7 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x10status_checksums\x18\x03 \x03(\aR\x0fstatusChecksums\">\n" +
 	"\x10VersionReference\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"\xb4\x01\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\xdd\x01\n" +
 	"\vDeltaHeader\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\x04R\x03mix\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12!\n" +
@@ -2302,7 +2311,8 @@ const file_api_v1_coordinator_proto_rawDesc = "" +
 	"\x05phase\x18\x04 \x01(\rR\x05phase\x12%\n" +
 	"\x0estyle_revision\x18\x05 \x01(\x04R\rstyleRevision\x12\x1d\n" +
 	"\n" +
-	"compute_ms\x18\x06 \x01(\x04R\tcomputeMs\"t\n" +
+	"compute_ms\x18\x06 \x01(\x04R\tcomputeMs\x12'\n" +
+	"\x0fancestry_digest\x18\a \x01(\aR\x0eancestryDigest\"t\n" +
 	"\x06Upload\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x121\n" +

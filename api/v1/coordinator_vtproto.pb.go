@@ -143,6 +143,7 @@ func (m *DeltaHeader) CloneVT() *DeltaHeader {
 	r.Phase = m.Phase
 	r.StyleRevision = m.StyleRevision
 	r.ComputeMs = m.ComputeMs
+	r.AncestryDigest = m.AncestryDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -835,6 +836,12 @@ func (m *DeltaHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AncestryDigest != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.AncestryDigest))
+		i--
+		dAtA[i] = 0x3d
 	}
 	if m.ComputeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComputeMs))
@@ -1997,6 +2004,9 @@ func (m *DeltaHeader) SizeVT() (n int) {
 	}
 	if m.ComputeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ComputeMs))
+	}
+	if m.AncestryDigest != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3221,6 +3231,16 @@ func (m *DeltaHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestryDigest", wireType)
+			}
+			m.AncestryDigest = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestryDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6493,6 +6513,16 @@ func (m *DeltaHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestryDigest", wireType)
+			}
+			m.AncestryDigest = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestryDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

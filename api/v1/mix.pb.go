@@ -430,9 +430,12 @@ type MemberStatus struct {
 	// Why the member cannot work on this mix at present. See PauseMixes.
 	PauseReason string `protobuf:"bytes,10,opt,name=pause_reason,json=pauseReason,proto3" json:"pause_reason,omitempty"`
 	// Committed rounds in which the member's delta was scaled down to the norm limit.
-	ClippedCount  uint32 `protobuf:"varint,11,opt,name=clipped_count,json=clippedCount,proto3" json:"clipped_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClippedCount uint32 `protobuf:"varint,11,opt,name=clipped_count,json=clippedCount,proto3" json:"clipped_count,omitempty"`
+	// An opaque value that changes with the revisions of other styles from which the style's training started, or 0 if they are
+	// unknown. It is from the same upload as style_revision.
+	AncestryDigest uint32 `protobuf:"fixed32,12,opt,name=ancestry_digest,json=ancestryDigest,proto3" json:"ancestry_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberStatus) Reset() {
@@ -538,6 +541,13 @@ func (x *MemberStatus) GetPauseReason() string {
 func (x *MemberStatus) GetClippedCount() uint32 {
 	if x != nil {
 		return x.ClippedCount
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetAncestryDigest() uint32 {
+	if x != nil {
+		return x.AncestryDigest
 	}
 	return 0
 }
@@ -1280,7 +1290,7 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x18.sketchmix.v1.MixRequestR\arequest\x12!\n" +
 	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12#\n" +
-	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\x9c\x03\n" +
+	"\rfeature_level\x18\x05 \x01(\rR\ffeatureLevel\"\xc5\x03\n" +
 	"\fMemberStatus\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.sketchmix.v1.MemberRoleR\x04role\x12\x1f\n" +
 	"\vdrop_reason\x18\x02 \x01(\tR\n" +
@@ -1297,7 +1307,8 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\x0estyle_revision\x18\t \x01(\x04R\rstyleRevision\x12!\n" +
 	"\fpause_reason\x18\n" +
 	" \x01(\tR\vpauseReason\x12#\n" +
-	"\rclipped_count\x18\v \x01(\rR\fclippedCount\"\xa8\x03\n" +
+	"\rclipped_count\x18\v \x01(\rR\fclippedCount\x12'\n" +
+	"\x0fancestry_digest\x18\f \x01(\aR\x0eancestryDigest\"\xa8\x03\n" +
 	"\tMixStatus\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.sketchmix.v1.MixStateR\x05state\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +

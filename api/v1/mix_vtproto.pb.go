@@ -5,6 +5,7 @@
 package apiv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -118,6 +119,7 @@ func (m *MemberStatus) CloneVT() *MemberStatus {
 	r.StyleRevision = m.StyleRevision
 	r.PauseReason = m.PauseReason
 	r.ClippedCount = m.ClippedCount
+	r.AncestryDigest = m.AncestryDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -618,6 +620,12 @@ func (m *MemberStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AncestryDigest != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.AncestryDigest))
+		i--
+		dAtA[i] = 0x65
 	}
 	if m.ClippedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClippedCount))
@@ -1456,6 +1464,9 @@ func (m *MemberStatus) SizeVT() (n int) {
 	}
 	if m.ClippedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClippedCount))
+	}
+	if m.AncestryDigest != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2584,6 +2595,16 @@ func (m *MemberStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestryDigest", wireType)
+			}
+			m.AncestryDigest = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestryDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5280,6 +5301,16 @@ func (m *MemberStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestryDigest", wireType)
+			}
+			m.AncestryDigest = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestryDigest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

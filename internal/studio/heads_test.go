@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -69,7 +70,13 @@ func TestChangedKeyOfARequesterNeedsTheOwnersApproval(t *testing.T) {
 	deltas, _ := member.readLedger()
 	require.Len(t, deltas, testRoundCount)
 	require.True(t, callAgent(member, member.api.GetMix, getNumberSelector(mix)).GetNeedsApproval())
-	callAgent(member, member.api.ApproveMix, getNumberSelector(mix))
+	selector := getNumberSelector(mix)
+	require.True(t, callAgent(member, member.api.GetMix, selector).GetHasKeyChanged())
+	_, err := member.api.ApproveMix(member.ctx, connect.NewRequest(selector))
+	require.ErrorContains(t, err, "--accept-new-key")
+	require.True(t, member.agent.keyring.HasKeyChanged(mix.GetMix().GetSpec()))
+	selector.AcceptsNewKey = true
+	require.NotContains(t, callAgent(member, member.api.ApproveMix, selector).GetExplanation(), "must approve")
 	requester.requireFinalState("second", stateComplete)
 	requester.requireGenerator("second", "a", "b")
 }

@@ -311,6 +311,7 @@ func TestApprovingAnUnsealedMixKeepsThePinnedKey(t *testing.T) {
 	})
 	require.NoError(t, err)
 	selector := getNumberSelector(member.waitForPause("2", 1, mixes.ReasonKeyChanged))
+	selector.AcceptsNewKey = true
 	callAgent(member, member.api.ApproveMix, selector)
 	runExternalTrainers(studios...)
 	require.True(t, member.agent.keyring.HasKeyChanged(unsealed.GetSpec()), "a key is still pinned")

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
@@ -115,4 +116,34 @@ func TestAccountThatIsAddedBeforeItsPredecessorsMixReturnsDoesNotOwnIt(t *testin
 		strings.NewReader(`{"mix": "coats"}`))
 	require.NotEqual(t, http.StatusOK, statusCode)
 	require.Contains(t, string(body), "another account")
+}
+
+func TestWarmStartEndsWithThePairsOfAPartnersParentStyle(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member, directory := studios[0], studios[1], t.TempDir()
+	writeStyle(t, directory, 1, dataset.MinPairCount+1)
+	writeStyle(t, filepath.Join(directory, "styles", "flats"), 2, dataset.MinPairCount)
+	member.config.Data = styles.DirectorySource(directory)
+	startAgents(studios...)
+	base := member.waitForBase("flats", dataset.MinPairCount, hasSourceCount(2))
+	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Style: "flats", Sharing: &apiv1.Sharing{IsSharedWithAll: true}})
+	require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
+	getWarmStart := func(id string) []byte {
+		request := newCreateRequest(id, "b")
+		request.Weights[0].Style = "flats"
+		callAgent(requester, requester.api.CreateMix, request)
+		number := requester.requireFinalState(id, stateComplete).GetMix().GetSpec().GetNumber()
+		stored, err := requester.agent.mixes.ReadGenerator(number)
+		require.NoError(t, err)
+		task := &apiv1.GeneratorTask{}
+		require.NoError(t, proto.Unmarshal(stored.GetGenerator(), task))
+		return task.GetMembers()[1].GetWarmStart()
+	}
+	require.Empty(t, getWarmStart("first"))
+	require.NotEmpty(t, getWarmStart("second"))
+	require.NoError(t, os.Remove(filepath.Join(directory, "photos", "000000.png")))
+	member.waitForBase("flats", dataset.MinPairCount, func(sources []*apiv1.PairSource) bool {
+		return sources[len(sources)-1].GetRevision() != base.Sources[1].GetRevision()
+	})
+	require.Empty(t, getWarmStart("third"))
 }

@@ -260,3 +260,19 @@ func TestEnrollmentWithAConsentThatLevel1IgnoresNeedsLevel2(t *testing.T) {
 	command.GetEnroll().Sharing = &apiv1.Sharing{Styles: []*apiv1.StyleSharing{{Style: "flats"}}}
 	require.True(t, state.NeedsLevel2(command))
 }
+
+func TestAncestryDigestIsRecordedOnlyFromLevel3(t *testing.T) {
+	for level, expected := range map[uint32]uint32{2: 0, 3: 9} {
+		f := newFixture(t, 3, 1)
+		for next := uint32(2); next <= level; next++ {
+			f.requireApplied(newRaiseLevel(next))
+		}
+		create := newCreate("sealed", "a", "b")
+		create.GetCreateMix().HeadKey = []byte{1}
+		mix := f.requireApplied(create).Mix.Spec.Number
+		preview := f.newPreview("b", mix)
+		preview.GetUpload().Header.AncestryDigest = 9
+		f.requireApplied(preview)
+		require.Equal(t, expected, f.getStatus(mix).Members[1].AncestryDigest)
+	}
+}

@@ -132,6 +132,9 @@ func (t *transaction) recordUpload(mix *mixEntry, index int, upload *statepb.Upl
 	mix.Usage.ComputeMs[index] = max(mix.Usage.ComputeMs[index], upload.Header.ComputeMs)
 	if revision := upload.Header.StyleRevision; revision != 0 {
 		mix.Status.Members[index].StyleRevision = revision
+		if t.HasLevel3() {
+			mix.Status.Members[index].AncestryDigest = upload.Header.AncestryDigest
+		}
 	}
 }
 

@@ -114,6 +114,15 @@ func isPausedForApproval(member *apiv1.MemberStatus) bool {
 	return member.GetPauseReason() == mixes.ReasonKeyChanged || member.GetPauseReason() == mixes.ReasonNotApproved
 }
 
+func isPausedForKey(member *apiv1.MemberStatus) bool {
+	return member.GetPauseReason() == mixes.ReasonKeyChanged
+}
+
+// hasSentUpload also counts the committed deltas, because record may be older than an upload.
+func (d *Detector) hasSentUpload(record *storepb.MixRecord) bool {
+	return record.GetDisclosure() >= apiv1.Disclosure_DISCLOSURE_DELTAS || d.getOwnMember(record).GetContributionCount() > 0
+}
+
 // classifyChange returns the kind of event that a change of a mix is, or "".
 func (d *Detector) classifyChange(previous, current *storepb.MixRecord, isHistory bool) string {
 	state, member, previousMember := current.GetMix().GetStatus().GetState(), d.getOwnMember(current), d.getOwnMember(previous)
@@ -122,11 +131,11 @@ func (d *Detector) classifyChange(previous, current *storepb.MixRecord, isHistor
 		return ""
 	case (needsApproval(member) && state.IsFinal()) || (needsApproval(cmp.Or(previousMember, member)) && !member.IsActive()):
 		return kindApprovalExpired
-	case isPausedForApproval(previousMember) && state.IsFinal() && current.GetDisclosure() < apiv1.Disclosure_DISCLOSURE_DELTAS:
+	case isPausedForApproval(previousMember) && state.IsFinal() && !d.hasSentUpload(current):
 		return kindApprovalExpired
 	case isHistory && state.IsFinal():
 		return ""
-	case needsApproval(member) && !needsApproval(previousMember):
+	case needsApproval(member) && !needsApproval(previousMember), isPausedForKey(member) && !isPausedForKey(previousMember):
 		return kindApprovalRequested
 	case state.IsFinal() && current.GetMix().GetSpec().GetRequester() == d.studio:
 		return "mix_" + state.GetName()
@@ -202,8 +211,15 @@ func (d *Detector) DescribeMixEvent(event *storepb.Event, explanation string) st
 	subject := fmt.Sprintf("Mix %d of %s", spec.GetNumber(), spec.GetRequester())
 	switch event.GetEvent().GetKind() {
 	case kindApprovalRequested:
+		if isPausedForKey(d.getOwnMember(record)) {
+			return fmt.Sprintf("%s waits for your approval to use %s, with a changed key. First ask the owner of %s whether it has "+
+				"joined again.", subject, style, spec.GetRequester())
+		}
 		return fmt.Sprintf("%s waits for your approval to use %s.", subject, style)
 	case kindApprovalExpired:
+		if d.hasSentUpload(record) {
+			return fmt.Sprintf("%s no longer waits for your approval. It had already used %s; see `sketchmix studio mixes`.", subject, style)
+		}
 		return fmt.Sprintf("%s no longer waits for your approval, and has not used %s.", subject, style)
 	case kindStyleDelivered:
 		return fmt.Sprintf("%s was sent %s, and its requester can draw in it.", subject, style)

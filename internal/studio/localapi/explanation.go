@@ -19,6 +19,10 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 			sentences = append(sentences, fmt.Sprintf(format, subject))
 		}
 	}
+	if reason := s.getOwnMember(mix).GetPauseReason(); (reason == mixes.ReasonKeyChanged || reason == mixes.ReasonNotApproved) &&
+		!view.GetNeedsApproval() && s.getOwnMember(mix).IsActive() && !mix.GetStatus().GetState().IsFinal() {
+		sentences[0] = "It no longer needs the approval of this studio's owner. The coordinator has not confirmed that yet."
+	}
 	if mixes.IsOutcomeUnknown(record, s.studio) {
 		sentences = append(sentences, "It may have continued without this studio.")
 	}

@@ -105,7 +105,9 @@ func (s *agentService) ApproveMix(ctx context.Context, request *selectorRequest)
 	if err != nil {
 		return nil, err
 	}
-	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) { return s.mixes.ApproveMix(ctx, getMixNumber(record)) })
+	return s.changeMix(ctx, func(ctx context.Context) (*apiv1.Mix, error) {
+		return s.mixes.ApproveMix(ctx, getMixNumber(record), request.Msg.GetAcceptsNewKey())
+	})
 }
 
 // VetoMix records the veto first, so that uploads stop at once and the veto reaches a coordinator that is unreachable now.

@@ -33,7 +33,7 @@ func (s *Server) buildView(caller account.Account, record *storepb.MixRecord) *a
 		IsChangeable: s.hasRequested(caller, record) || (caller.IsOwner && s.isRequester(spec)),
 		NeedsApproval: (s.isApprovalRequested(record) || progress.HasKeyChanged || progress.IsApprovalPending) &&
 			progress.Departure == "" && !status.GetState().IsFinal(),
-		HasPreview: progress.Preview != nil, EtaMs: progress.RemainingMs,
+		HasPreview: progress.Preview != nil, EtaMs: progress.RemainingMs, HasKeyChanged: progress.HasKeyChanged,
 		IsDeleted: record.GetIsDeleted(), HasUnknownPairs: s.hasUnknownPairs(record), IsBlendUnverified: record.GetIsBlendUnverified(),
 	}
 	for _, style := range progress.Preview.GetInfo().GetStyles() {

@@ -100,11 +100,11 @@ func (r *Runner) LeaveModelMixes(modelName string) error {
 	})
 }
 
-// ApproveMix stores the approval of another studio's mix durably, and tells the coordinator. If the requester's key has changed
-// and the coordinator accepts the approval, the new key is pinned. A mix without a key leaves the pinned key as it is.
-func (r *Runner) ApproveMix(ctx context.Context, number uint64) (*apiv1.Mix, error) {
+// ApproveMix stores the approval of another studio's mix durably, and tells the coordinator. If the requester's key has changed,
+// it needs acceptsNewKey, and pins the new key once the coordinator accepts the approval. A mix without a key pins none.
+func (r *Runner) ApproveMix(ctx context.Context, number uint64, acceptsNewKey bool) (*apiv1.Mix, error) {
 	defer r.ReconcileMixes()
-	rekeyedSpec, err := r.storeApproval(number)
+	rekeyedSpec, err := r.storeApproval(number, acceptsNewKey)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (r *Runner) ApproveMix(ctx context.Context, number uint64) (*apiv1.Mix, err
 }
 
 // storeApproval returns the mix's spec if the approval also covers a new key.
-func (r *Runner) storeApproval(number uint64) (*apiv1.MixSpec, error) {
+func (r *Runner) storeApproval(number uint64, acceptsNewKey bool) (*apiv1.MixSpec, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	mix := r.liveMixes[number]
@@ -126,6 +126,10 @@ func (r *Runner) storeApproval(number uint64) (*apiv1.MixSpec, error) {
 	if departure, _ := mix.getOwnerDecision(); departure != "" {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_ELIGIBLE,
 			"studio %q has left mix %d: %s", r.studio, number, departure)
+	}
+	if mix.hasKeyChanged() && !acceptsNewKey {
+		return nil, apiv1.NewInvalidRequest("the key of %s has changed, so mix %d is not approved; ask its owner whether it has joined "+
+			"again, and then use `sketchmix studio approve %[2]d --accept-new-key`", mix.spec.GetRequester(), number)
 	}
 	err := r.updateOwnerDecisions(func(decisions ownerDecisions) { decisions.addApproval(mix.spec) })
 	if mix.reconcileWork(); err != nil || !mix.hasKeyChanged() {

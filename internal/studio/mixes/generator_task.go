@@ -155,7 +155,7 @@ func (r *Runner) trainGenerator(ctx context.Context, kind scheduler.Kind, inputs
 		}
 		if !isClean {
 			task.LocalState = inputs.training.localState
-			r.addWarmStarts(task, styles)
+			r.addWarmStarts(task, mix, styles)
 		}
 		return &apiv1.TrainingTask{Generator: task}, nil
 	}

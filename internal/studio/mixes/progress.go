@@ -73,10 +73,10 @@ func (r *Runner) GetProgress(number uint64) Progress {
 	}
 	progress := Progress{
 		Preview: mix.preview, GeneratorFraction: mix.generatorFraction, Problem: mix.findProblem(),
-		HasKeyChanged: mix.decision.reason == ReasonKeyChanged,
 	}
 	if inputs := mix.collectInputs(); mix.getMember().IsActive() {
 		progress.IsApprovalPending, progress.Departure = inputs.isApprovalPending && !inputs.hasFinishedUploads(), inputs.ownerRefusal
+		progress.HasKeyChanged = mix.hasKeyChanged() && !inputs.hasFinishedUploads() && inputs.ownerRefusal == ""
 	}
 	if progress.Problem == "" {
 		progress.RemainingMs = mix.estimateRemainingMs()

@@ -129,7 +129,10 @@ func (m *liveMix) uploadInSession(ctx context.Context, job *scheduler.Job, delta
 			err = errSessionEnded
 		}
 	}()
-	header := &apiv1.DeltaHeader{Mix: m.spec.GetNumber(), Phase: delta.GetPhase(), StyleRevision: delta.GetRevision()}
+	header := &apiv1.DeltaHeader{
+		Mix: m.spec.GetNumber(), Phase: delta.GetPhase(), StyleRevision: delta.GetRevision(),
+		AncestryDigest: m.runner.config.Keyring.DeriveAncestryDigest(m.getStyle(), delta.GetSources()),
+	}
 	err = m.runner.compute.RunOnUplink(ctx, job, len(delta.GetPayload()), func() error {
 		err := m.runner.runLocked(ctx, func() error {
 			if !m.runner.canUpload() {

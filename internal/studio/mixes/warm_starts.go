@@ -19,13 +19,25 @@ func matchStyles(earlierStyles, styles []*apiv1.GeneratorStyle) (indexes []int) 
 	return indexes
 }
 
+// hasSameAncestry reports whether each style of an earlier mix has started from the same pairs of other styles in mix. A style's
+// revision does not cover those, and they may have been deleted.
+func hasSameAncestry(earlier, mix *apiv1.Mix) bool {
+	for earlierIndex, share := range earlier.GetSpec().GetRequest().GetCohort() {
+		member, index := earlier.GetStatus().GetMembers()[earlierIndex], mix.GetSpec().FindMember(share.GetStudio())
+		if member.IsActive() && index >= 0 && member.GetAncestryDigest() != mix.GetStatus().GetMembers()[index].GetAncestryDigest() {
+			return false
+		}
+	}
+	return true
+}
+
 // addWarmStarts gives each member of task the newest warm start that it may use. styles describes the members.
-func (r *Runner) addWarmStarts(task *apiv1.GeneratorTask, styles []*apiv1.GeneratorStyle) {
+func (r *Runner) addWarmStarts(task *apiv1.GeneratorTask, mix *apiv1.Mix, styles []*apiv1.GeneratorStyle) {
 	numbers, _ := r.store.ListWarmStartMixes() // Training works without warm starts.
 	for _, number := range numbers {
 		record, _ := r.store.GetMix(number)
 		if record.GetMix().GetSpec().GetRequest().GetModel() != task.GetModel() ||
-			hasDroppedContributor(record.GetMix().GetStatus()) {
+			hasDroppedContributor(record.GetMix().GetStatus()) || !hasSameAncestry(record.GetMix(), mix) {
 			continue
 		}
 		indexes := matchStyles(record.GetGenerator().GetStyles(), styles)

@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -125,6 +126,19 @@ func (k *Keyring) GetPublicKey() []byte { return k.privateKeys[0].PublicKey().By
 // DeriveHeadSeed returns the seed of the studio's head in a mix. No other party can compute it.
 func (k *Keyring) DeriveHeadSeed(spec *apiv1.MixSpec) uint64 {
 	return binary.BigEndian.Uint64(deriveBytes(k.seedSecret, spec.GetGenesisHash()))
+}
+
+// DeriveAncestryDigest returns a digest of the sources that are not of style, which is never 0. It is keyed, so that it does not
+// tell whether there are any, or which.
+func (k *Keyring) DeriveAncestryDigest(style string, sources []*apiv1.PairSource) uint32 {
+	var ancestors []string
+	for _, source := range sources {
+		if source.GetStyle() != style {
+			ancestors = append(ancestors, fmt.Sprint(source.GetRevision()))
+		}
+	}
+	label := fmt.Appendf(nil, "ancestry %q %s", style, slices.Compact(slices.Sorted(slices.Values(ancestors))))
+	return max(1, binary.BigEndian.Uint32(deriveBytes(k.seedSecret, label)))
 }
 
 // HasKeyChanged reports whether the mix's requester has a pinned key other than the mix's. That includes a mix without a key,

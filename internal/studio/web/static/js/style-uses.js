@@ -21,10 +21,14 @@ function createStyleUseRow(ownStudio, created) {
   let latest = created;
   row.name.append(`${selector} · ${requester}, `, createElement("bdi", "", designer));
   row.approve.addEventListener("click", () => {
+    const acceptsNewKey = Boolean(latest.hasKeyChanged);
+    const keyWarning =
+      ` The key of ${requester} has changed, and this accepts it for later mixes too. First ask its owner whether it has joined again.`;
     const text =
-      `${formatShares(latest)}. ${requester} will be able to draw in ${label}, also unmixed. That cannot be taken back.`;
+      `${formatShares(latest)}. ${requester} will be able to draw in ${label}, also unmixed. That cannot be taken back.` +
+      (acceptsNewKey ? keyWarning : "");
     openDialog({ title: `Approve mix ${selector} of ${requester}?`, text, confirmLabel: "Approve" },
-      () => callAgent("ApproveMix", { mix: selector }));
+      () => callAgent("ApproveMix", { mix: selector, acceptsNewKey }));
   });
   row.veto.addEventListener("click", () => {
     const text =
