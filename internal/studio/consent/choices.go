@@ -34,13 +34,24 @@ type choices struct {
 	Approvals []string `json:"approvals,omitempty"`
 	// Policy is set if forbids_private_requests was turned off.
 	Policy bool `json:"policy,omitempty"`
+	// DirectoryID is that of the identity directory in which the choices were made, or 0 if that is unknown.
+	DirectoryID uint64 `json:"directory_id,omitempty"`
 }
 
 func getPendingSharingPath(home string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), PendingSharingFile)
 }
 
+func readDirectoryID(home string) (uint64, error) {
+	info, err := os.Stat(pki.GetIdentityDirectory(home))
+	if err != nil {
+		return 0, err
+	}
+	return getDirectoryID(info), nil
+}
+
 // readChoices returns the pending choices of home, whose consent is held. A damaged file counts as no choice, which shares less.
+// So does a copied one, because the original home may have sent its choices and then withdrawn them.
 func readChoices(home string, held *apiv1.Sharing) (stored choices, err error) {
 	switch info, err := os.Stat(getPendingSharingPath(home)); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -53,8 +64,13 @@ func readChoices(home string, held *apiv1.Sharing) (stored choices, err error) {
 	err = jsonfile.ReadFile(getPendingSharingPath(home), choicesFormatVersion, &stored)
 	if _, isDamaged := errors.AsType[*json.SyntaxError](err); isDamaged {
 		return choices{}, nil
+	} else if err != nil || stored.DirectoryID == 0 {
+		return stored, err
 	}
-	return stored, err
+	if directoryID, err := readDirectoryID(home); directoryID != stored.DirectoryID {
+		return choices{}, err
+	}
+	return stored, nil
 }
 
 func removeChoices(home string) error {
@@ -84,7 +100,10 @@ func (c choices) mergeChoices(other choices) choices {
 	mergeNames := func(first, second []string) []string {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 	}
-	return choices{choicesFormatVersion, mergeNames(c.Lists, other.Lists), mergeNames(c.Approvals, other.Approvals), c.Policy || other.Policy}
+	return choices{
+		FormatVersion: choicesFormatVersion, Policy: c.Policy || other.Policy,
+		Lists: mergeNames(c.Lists, other.Lists), Approvals: mergeNames(c.Approvals, other.Approvals),
+	}
 }
 
 // mergeSharing returns held in the chosen parts, and elsewhere what both held and remote allow.
@@ -110,13 +129,17 @@ func (c choices) mergeSharing(held, remote *apiv1.Sharing) *apiv1.Sharing {
 // crash they never apply to the previous consent.
 func storeSharing(home string, credentials *pki.Credentials, sharing *apiv1.Sharing, added choices) error {
 	stored, err := readChoices(home, credentials.GetProfile().Sharing)
+	merged := stored.mergeChoices(added)
+	if err == nil {
+		merged.DirectoryID, err = readDirectoryID(home)
+	}
 	if err == nil {
 		err = credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing })
 	}
 	if err != nil {
 		return err
 	}
-	return jsonfile.WriteFile(getPendingSharingPath(home), stored.mergeChoices(added))
+	return jsonfile.WriteFile(getPendingSharingPath(home), merged)
 }
 
 // StoreSharing stores an owner's decision in home, for the agent to send to the coordinator.

@@ -116,12 +116,17 @@ func (r *Registry) UpdateSharing(update func(*apiv1.Sharing) error, statedStyles
 	return r.updateSharing(update, choices{Lists: statedStyles})
 }
 
-// MakeStylePrivate is UpdateSharing with WithdrawStyle.
+// MakeStylePrivate is UpdateSharing with WithdrawStyle, for a style that is removed or replaced. It also deletes the description,
+// which a later style of that name would publish.
 func (r *Registry) MakeStylePrivate(style string) error {
-	return r.UpdateSharing(func(sharing *apiv1.Sharing) error {
+	err := r.UpdateSharing(func(sharing *apiv1.Sharing) error {
 		WithdrawStyle(sharing, style)
 		return nil
 	})
+	if err != nil || r.descriptions.Load().Styles[style] == "" {
+		return err
+	}
+	return r.updateDescriptions(&apiv1.StudioPolicy{StyleDescriptions: map[string]string{style: ""}})
 }
 
 func (r *Registry) updateSharing(update func(*apiv1.Sharing) error, stated choices) error {

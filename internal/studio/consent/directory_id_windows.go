@@ -1,0 +1,11 @@
+package consent
+
+import (
+	"io/fs"
+	"syscall"
+)
+
+// getDirectoryID returns a number that differs for a copy of a directory, and that a reboot or a rename keeps.
+func getDirectoryID(info fs.FileInfo) uint64 {
+	return uint64(info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds())
+}
