@@ -85,3 +85,17 @@ func TestClosingASessionEndsTheSessionsThatItOpened(t *testing.T) {
 		require.Equal(t, isKept, isValid(registry, candidate))
 	}
 }
+
+func TestRestoreKeepsTheMixesOfARemovedAccountFromItsSuccessor(t *testing.T) {
+	sourceHome, home := t.TempDir(), t.TempDir()
+	source := openRegistry(t, sourceHome)
+	_, err := source.AddAccount(Account{Name: "maria"})
+	require.NoError(t, err)
+	require.NoError(t, source.RemoveAccount("maria", []string{"coats"}, func(string) error { return nil }))
+	openRegistry(t, home)
+	require.NoError(t, RestoreWithoutTokens(sourceHome, home, false))
+	registry := openRegistry(t, home)
+	_, err = registry.AddAccount(Account{Name: "maria"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"coats"}, registry.ListAccounts()[1].PredecessorMixes)
+}

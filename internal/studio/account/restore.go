@@ -24,6 +24,9 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 	if !hasKeptKey {
 		destination.accounts[0].DefaultStyle = cmp.Or(destination.accounts[0].DefaultStyle, source.accounts[0].DefaultStyle)
 	}
+	for name, mixIDs := range source.removedMixes {
+		destination.addRemovedMixes(name, mixIDs)
+	}
 	for _, restored := range source.accounts {
 		restored.ID = restored.GetID()
 		hasSameID := func(other Account) bool { return other.GetID() == restored.ID }
