@@ -23,7 +23,9 @@ func (s *Server) explainMix(record *storepb.MixRecord, view *apiv1.LocalMix, pro
 		!view.GetNeedsApproval() && s.getOwnMember(mix).IsActive() && !mix.GetStatus().GetState().IsFinal() {
 		sentences[0] = "It no longer needs the approval of this studio's owner. The coordinator has not confirmed that yet."
 	}
-	if mixes.IsOutcomeUnknown(record, s.studio) {
+	if mixes.IsOutcomeUnknown(record, s.studio) && s.getOwnMember(mix).IsActive() {
+		sentences = append(sentences, "It may have ended with or without this studio's style.")
+	} else if mixes.IsOutcomeUnknown(record, s.studio) {
 		sentences = append(sentences, "It may have continued without this studio.")
 	}
 	if view.GetIsDeleted() {

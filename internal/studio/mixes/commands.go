@@ -68,7 +68,8 @@ func (r *Runner) EndLiveMixes(reason string) error {
 		if IsLocal(mix.spec) {
 			continue
 		}
-		if mix.memberIndex != 0 && mix.getMember().IsActive() {
+		// The stored status may be old, so a mix that has the studio's head may have completed with it.
+		if mix.memberIndex != 0 && mix.getMember().IsActive() && mix.record.GetDisclosure() < apiv1.Disclosure_DISCLOSURE_STYLE {
 			status := proto.CloneOf(mix.getStatus())
 			status.Members[mix.memberIndex].DropReason = "left the consortium"
 			err = errors.Join(err, mix.saveStatus(status))

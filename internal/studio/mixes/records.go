@@ -181,7 +181,8 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
 		r.deletions.markIfDeleted(record)
 	}
 	err = r.putRecord(previous, record)
-	if previous == nil || status.GetState().IsFinal() || status.GetVersion() > previous.GetMix().GetStatus().GetVersion() {
+	if held := previous.GetMix().GetStatus(); previous == nil || status.GetState().IsFinal() || status.GetVersion() > held.GetVersion() ||
+		status.CountActiveMembers() < held.CountActiveMembers() {
 		r.progressWriteCount = r.store.GetWriteCount()
 	}
 	return err

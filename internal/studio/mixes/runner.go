@@ -76,7 +76,8 @@ type Runner struct {
 	ownStyles ownStylesFile
 	// restartSession makes the client start again from the versions that the mixes hold.
 	restartSession context.CancelFunc
-	// progressWriteCount is the store's write count after the latest record that is new, has ended or has a newer version.
+	// progressWriteCount is the store's write count after the latest record that is new, has ended, or has a newer version or
+	// a further drop.
 	progressWriteCount uint64
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized    bool

@@ -1,0 +1,32 @@
+package mixes
+
+import (
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/studio/store"
+	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
+)
+
+func TestDropIsProgressThatMustBeDurableBeforeItIsShown(t *testing.T) {
+	records, err := store.Open(vfs.Default, filepath.Join(t.TempDir(), "store"), "b", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer records.Close()
+	runner := &Runner{studio: "b", store: records}
+	runner.config.OnChange = func(_, _ *storepb.MixRecord, _ bool) []*storepb.Event { return nil }
+	for _, dropReason := range []string{"", "the requester finished without it"} {
+		earlierCount := runner.progressWriteCount
+		require.NoError(t, runner.saveRecord(&storepb.MixRecord{Mix: &apiv1.Mix{
+			Spec: &apiv1.MixSpec{Number: 1, Request: &apiv1.MixRequest{Cohort: []*apiv1.Share{{Studio: "a"}, {Studio: "b"}}}},
+			Status: &apiv1.MixStatus{
+				State: apiv1.MixState_MIX_STATE_WAITING, Members: []*apiv1.MemberStatus{{}, {DropReason: dropReason}},
+			},
+		}}))
+		require.Greater(t, runner.progressWriteCount, earlierCount)
+	}
+}
