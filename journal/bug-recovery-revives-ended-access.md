@@ -13,6 +13,8 @@ Found by two independent testers (models), on separate processes. Both are gaps 
   state has a join that follows that roster, by both audit count and time. The recovery's tick then revokes the keys, repeats the
   removals that the log lacks, and ends every unused invitation, as a restore does. Audit events beyond the commit index move above the
   numbers that the home has seen, and the recorded ancestor is the committed roster.
+- **Follow-up.** A tester (a model) noticed that a second survivor's audit index could have read the moved events already, and counted them
+  twice. The index is now rebuilt after a rollback (`TestAuditIndexCountsAMovedEventOnce`).
 - **Rejected.** Always revoking an ended key: `studio join` keeps a home's key, so every studio that was ever revoked and invited again
   could be locked out.
 - **Tests.** `TestRecoveryRevokesOnlyTheKeysThatTheLostHistoryHasEnded` (rewritten: it asserted the comparison of the counts),

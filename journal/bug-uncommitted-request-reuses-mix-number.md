@@ -9,7 +9,9 @@ load2/02, found by an independent tester (a model).
   with its ID, so a repeated request gets a new number. A delta proves that the creation was committed.
 - **Rejected.** Renumbering, or dropping the log's end. Those entries may have been acknowledged, and their mixes could have progressed.
 - **Test.** `TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted`.
-- **Cost.** A mix that was acknowledged just before the loss is unknown afterwards instead of failed.
+- **Cost.** A mix that was acknowledged just before the loss is unknown afterwards instead of failed. A tester (a model) saw that for 2 of
+  343 mixes once, while the warning named only the last index. It now also names the index after which a mix is forgotten. Such a mix
+  has no delta and would fail anyway, whereas keeping it can give one number to two mixes for good.
 - **Left.** The log's end can also commit a version that differs from the lost history's, in a mix that then fails. The tester saw that once
   in 7 recoveries under load. `TestKnownBugUncommittedDeltasOfASurvivorForkTheLastVersion` shows it. Read in the code, not shown: the log's
   end can end a mix that it has created, as by a withdrawal, and that mix keeps its number.

@@ -105,6 +105,8 @@ func writeRecoveryPlan(output io.Writer, plan *admin.RecoveryPlan) error {
 		fmt.Fprintf(output, "\nWARNING: %s. Whatever was acknowledged after index %d of %s WILL BE LOST.\n",
 			strings.Join(plan.Risks, ", and "), plan.Source.Last.Index, plan.Source.Name)
 		fmt.Fprintln(output, "Unfinished mixes fail, unused invitations end, and mix numbers continue in a new range.")
+		fmt.Fprintf(output, "A mix without a delta that was requested after index %d is forgotten, even if it was acknowledged.\n",
+			min(plan.Source.CommitIndex, plan.Source.Applied.Index))
 	} else {
 		fmt.Fprintln(output, "\nIf that is true, the survivors hold every acknowledged write.")
 	}

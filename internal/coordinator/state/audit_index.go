@@ -8,6 +8,7 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 // AuditIndex derives facts about studios from the audit events, which every release keeps forever. It reads each event once.
@@ -17,6 +18,8 @@ type AuditIndex struct {
 	eventCount    uint64
 	restoreUnixMs int64
 	studios       map[string]auditedStudio
+	// epochUnixMs identifies the latest restore or rollback. A rollback can renumber events, so the index is then rebuilt.
+	epochUnixMs int64
 }
 
 type auditedStudio struct {
@@ -28,10 +31,14 @@ type auditedStudio struct {
 }
 
 func (x *AuditIndex) addNewEventsLocked(machine *Machine, store kv.Reader) error {
-	events, err := machine.ListAuditEvents(store, x.eventCount, math.MaxInt)
-	if x.studios == nil {
-		x.studios = map[string]auditedStudio{}
+	epoch, err := readRecord[statepb.StartEpoch](store, newKey(lastRestorePrefix))
+	if err != nil {
+		return err
 	}
+	if x.studios == nil || x.epochUnixMs != epoch.GetUnixMs() {
+		x.eventCount, x.restoreUnixMs, x.studios, x.epochUnixMs = 0, 0, map[string]auditedStudio{}, epoch.GetUnixMs()
+	}
+	events, err := machine.ListAuditEvents(store, x.eventCount, math.MaxInt)
 	for _, event := range events {
 		x.eventCount = event.Number
 		x.addEventLocked(event)

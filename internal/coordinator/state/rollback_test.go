@@ -185,6 +185,20 @@ func TestUncommittedAuditEventsMoveAboveTheNumbersOfTheLostHistory(t *testing.T)
 	require.False(t, f.readRoster().MergedRosters[0].Includes(lost), "a later restore must still apply the roster of the lost history")
 }
 
+// A second survivor may have applied more of the log than the source.
+func TestAuditIndexCountsAMovedEventOnce(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.requireApplied(newRaiseLevel(3))
+	committed, index := f.readRoster(), new(state.AuditIndex)
+	f.requireApplied(newRemove("b"))
+	before, err := index.GetRoster(f.machine, f.store)
+	require.NoError(t, err)
+	f.applyRollback(committed, committed.AuditEventCount+1)
+	after, err := index.GetRoster(f.machine, f.store)
+	require.NoError(t, err)
+	require.Equal(t, before.Histories["b"].RemovalUnixMs, after.Histories["b"].RemovalUnixMs)
+}
+
 func TestRecoveryForgetsTheMixesWhoseNumbersMayNotHaveBeenCommitted(t *testing.T) {
 	f := newFixture(t, 2, 1)
 	f.requireApplied(newRaiseLevel(3))
