@@ -34,9 +34,10 @@ func TestMalformedEventsDoNotEndTheAgent(t *testing.T) {
 func TestRemovedStudioReportsItsDropAndLearnsTheOutcomeAfterItRejoins(t *testing.T) {
 	cluster, studios := enrollStudios(t, 3)
 	requester, removed := studios[0], studios[1]
+	blocker := removed.blockRounds(1) // A studio that has sent its head reports no drop.
 	startAgents(requester, removed)
 	selector := getNumberSelector(requester.createMix("coats", "b", "c")).GetMix()
-	removed.waitForMix(selector, "is known", func(*apiv1.LocalMix) bool { return true })
+	blocker.waitUntilReached(t)
 	removed.stopAgent()
 	_, err := cluster.Admin.RemoveStudio(requester.ctx, "b")
 	require.NoError(t, err)
