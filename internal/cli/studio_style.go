@@ -122,8 +122,14 @@ func printStyles(output io.Writer, response *apiv1.ListStylesResponse) error {
 		if count := int(style.GetFileProblemCount()) - len(style.GetFileProblems()); count > 0 {
 			notes = append(notes, fmt.Sprintf("Style %s has %d more such problems; see `sketchmix dataset check`.", name, count))
 		}
-		if len(style.GetGroups()) > 0 {
-			notes = append(notes, fmt.Sprintf("Style %s has clearly different groups; see `sketchmix studio style split`.", name))
+		var pairCounts []string
+		for _, group := range style.GetGroups() {
+			pairCounts = append(pairCounts, fmt.Sprint(group.GetPairCount()))
+		}
+		if len(pairCounts) > 0 {
+			notes = append(notes,
+				fmt.Sprintf("Style %s has clearly different groups of about %s pairs; see `sketchmix studio style split`.",
+					name, strings.Join(pairCounts, " and ")))
 		}
 		for index, group := range style.GetGroups() {
 			notes = append(notes, formatGroup(index, int(group.GetPairCount()), group.GetSamplePath()))

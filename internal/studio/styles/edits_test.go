@@ -1,10 +1,14 @@
 package styles
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
 // replaceFiles gives the files of one side of the pairs "secret" in subdirectory other content, and the extension.
@@ -94,5 +98,25 @@ func TestWaitForUpdateCoversPairsThatNoScanHasSeen(t *testing.T) {
 		f.writeDirectory(".", "added", "added")
 		require.NoError(t, f.WaitForUpdate(t.Context(), smallModel, ""))
 		require.NotEqual(t, previous, f.getBaseText(smallModel, ""))
+	})
+}
+
+func TestWaitForUpdateCoversAStoredBaseThatIsNotLoaded(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.restartLibrary()
+		_, err := f.WaitForBase(t.Context(), largeModel, "")
+		require.NoError(t, err)
+		f.writeDirectory(".", "added", "added")
+		f.restartLibrary()
+		f.setPretrainHook(func(context.Context, func(*apiv1.PretrainProgress)) error {
+			time.Sleep(time.Minute)
+			return nil
+		})
+		require.NoError(t, f.WaitForUpdate(t.Context(), largeModel, ""))
+		base, err := f.WaitForBase(t.Context(), largeModel, "")
+		require.NoError(t, err)
+		require.Equal(t, f.GetRevision(""), base.GetRevision())
+		require.NoError(t, f.WaitForUpdate(t.Context(), "external", ""))
+		require.NoError(t, f.WaitForUpdate(t.Context(), largeModel, "absent"))
 	})
 }

@@ -48,14 +48,19 @@ func (l *Library) WaitForBase(ctx context.Context, modelName, styleName string) 
 	l.addWaiters(baseKey{modelName, styleName}, 1)
 	defer l.addWaiters(baseKey{modelName, styleName}, -1)
 	err = l.waitUntil(ctx, func() bool {
-		if target := l.styles[styleName]; target != nil && target.preparations[modelName] == nil {
-			l.getPreparation(target, modelName)
-			l.reconcileWork()
-		}
-		base = l.findBase(modelName, styleName)
+		base = l.requestBase(modelName, styleName)
 		return base != nil
 	})
 	return base, err
+}
+
+// requestBase is findBase, and first starts the preparation if there is none. It requires the mutex.
+func (l *Library) requestBase(modelName, styleName string) *Base {
+	if target := l.styles[styleName]; target != nil && target.preparations[modelName] == nil {
+		l.getPreparation(target, modelName)
+		l.reconcileWork()
+	}
+	return l.findBase(modelName, styleName)
 }
 
 func (l *Library) addWaiters(key baseKey, count int) {

@@ -3,6 +3,9 @@ package styles
 import (
 	"cmp"
 	"context"
+	"slices"
+
+	"github.com/sketchmix/sketchmix/internal/training"
 )
 
 // maxRunCount bounds a wait for imports or trainings, so that further additions cannot prolong it. A run in progress may predate the
@@ -39,9 +42,16 @@ func (l *Library) WaitForUpdate(ctx context.Context, modelName, styleName string
 	if err := l.waitForImport(ctx, styleName); err != nil {
 		return err
 	}
+	if !slices.ContainsFunc(l.config.Models, func(builtIn training.Model) bool { return builtIn.GetName() == modelName }) {
+		return nil
+	}
 	var latest *Base
 	runCount := -1
 	return l.waitUntil(ctx, func() bool {
+		// After a restart, the stored base is not in memory, and it may lack pairs too.
+		if l.requestBase(modelName, styleName) == nil {
+			return l.findRevision(styleName) == nil || l.styles[styleName].preparations[modelName].problem != ""
+		}
 		if base := l.findBase(modelName, styleName); base != latest {
 			latest, runCount = base, runCount+1
 		}
