@@ -51,6 +51,8 @@ type Style struct {
 	excludedPairs []filePair
 	// hasUnnamedSides is set if only the content tells which file of a pair is the photo.
 	hasUnnamedSides bool
+	// sampledStyle is set in a result of SelectSample. Its pairs decide the sides.
+	sampledStyle *Style
 	// unmatchedDefinition has a line inside this style that matches no pair, or is the zero value. If that line's files were
 	// renamed, they are now among this style's pairs.
 	unmatchedDefinition definition
@@ -260,7 +262,7 @@ func (s *Style) SelectSample(preferredPaths []string, count int) *Style {
 		}
 	}
 	sample := *s
-	sample.pairs = nil
+	sample.pairs, sample.sampledStyle = nil, s
 	for _, index := range slices.Sorted(slices.Values(indexes)) {
 		sample.pairs = append(sample.pairs, s.pairs[index])
 	}

@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -37,8 +38,8 @@ const (
 // not and the content is ambiguous, it returns no pair and a problem: a wrong guess would treat the sketches as photos, from
 // which uploaded weights are trained.
 func (s *Style) orientPairs(ctx context.Context) (pairs []filePair, problems, warnings []Problem, err error) {
-	sample, err := s.sampleAppearances(ctx)
-	if err != nil || len(sample) == 0 {
+	sample, err := cmp.Or(s.sampledStyle, s).sampleAppearances(ctx)
+	if err != nil || len(sample) == 0 || len(s.pairs) == 0 {
 		return s.pairs, nil, nil, err
 	}
 	if !s.hasUnnamedSides {

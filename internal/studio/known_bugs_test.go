@@ -4,18 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/lab/simagent/simdata"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/agentclient"
 	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/styles"
@@ -104,4 +108,29 @@ func TestKnownBugNewAuthorityAdoptsTheStoreOfAnUnrelatedConsortium(t *testing.T)
 		violation = errors.New("the credentials of an unrelated consortium open the store")
 	}
 	knownbug.ExpectFailure(t, "unrelated-authority", violation)
+}
+
+func TestKnownBugAccountThatIsReplacedBeforeItsMixReturnsPassesItOn(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, account := studios[0], &apiv1.Account{Name: "maria"}
+	startAgents(studios...)
+	token := callAgent(requester, requester.api.AddAccount, account).GetToken()
+	callAgent(requester, agentclient.New(requester.agent.GetURL(), token).CreateMix, newCreateRequest("coats", "b"))
+	requester.requireFinalState("coats", stateComplete)
+	requester.removeState()
+	cluster.StopNode("node-1")
+	requester.startAgent()
+	callAgent(requester, requester.api.RemoveAccount, account)
+	token = callAgent(requester, requester.api.AddAccount, account).GetToken()
+	cluster.StartNode("node-1")
+	requester.requireFinalState("coats", stateComplete)
+	var violation error
+	statusCode, body := requester.postWithToken(requester.ctx, apiv1connect.AgentServiceDeleteMixProcedure, token,
+		strings.NewReader(`{"mix": "coats"}`))
+	if statusCode == http.StatusOK {
+		violation = errors.New("the new account has deleted its predecessor's mix")
+	} else {
+		require.Contains(t, string(body), "another account")
+	}
+	knownbug.ExpectFailure(t, "account-replaced-offline", violation)
 }

@@ -2,6 +2,7 @@ package studio
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/sketchmix/sketchmix/api/v1/apiv1connect"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/backup"
 	"github.com/sketchmix/sketchmix/internal/studio/mixes"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
@@ -168,6 +170,7 @@ func TestGeneratorOfAMixThatARestoreFailedIsReportedAsLost(t *testing.T) {
 		record, err := requester.agent.store.GetMix(number)
 		return err == nil && record.GetRecoveryError() != ""
 	})
+	require.ErrorContains(t, backup.WriteArchive(io.Discard, requester.config.Home, requester.agent.store), "the generator of mix")
 }
 
 func TestRepetitionOfAnEarlierReleasesRequestKeepsItsOwnStyles(t *testing.T) {

@@ -1,6 +1,8 @@
 package studio
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,5 +46,26 @@ func TestReusedStyleNameHasNoDescription(t *testing.T) {
 	callAgent(member, member.api.UpdatePolicy, &apiv1.StudioPolicy{StyleDescriptions: map[string]string{"client": "For one client"}})
 	callAgent(member, member.api.RemoveStyle, &apiv1.RemoveStyleRequest{Name: "client", AllowsWiderSharing: true})
 	callAgent(member, member.api.DefineStyle, definition)
+	require.Empty(t, member.agent.consent.GetPolicy().GetStyleDescriptions())
+}
+
+func TestPrivateStyleWhoseDirectoryIsReplacedHasNoDescription(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	member, directory, replacement := studios[0], t.TempDir(), t.TempDir()
+	styleDirectory := filepath.Join(directory, "styles", "client")
+	writeStyle(t, directory, 1, dataset.MinPairCount)
+	writeStyle(t, styleDirectory, 2, dataset.MinPairCount)
+	member.config.Data = styles.DirectorySource(directory)
+	startAgents(member)
+	require.NoError(t, member.agent.compute.Styles.WaitUntilUsable(member.ctx, "client"))
+	callAgent(member, member.api.UpdatePolicy, &apiv1.StudioPolicy{StyleDescriptions: map[string]string{"client": "For one client"}})
+	member.stopAgent()
+	writeStyle(t, replacement, 3, dataset.MinPairCount)
+	for _, side := range []string{"photos", "sketches"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(styleDirectory, side)))
+		require.NoError(t, os.CopyFS(filepath.Join(styleDirectory, side, "other"), os.DirFS(filepath.Join(replacement, side))))
+	}
+	member.startAgent()
+	require.NoError(t, member.agent.compute.Styles.WaitUntilUsable(member.ctx, "client"))
 	require.Empty(t, member.agent.consent.GetPolicy().GetStyleDescriptions())
 }

@@ -83,6 +83,8 @@ type file struct {
 	OwnerTokenHash []byte   `json:"owner_token_hash,omitempty"`
 	// RemovedMixes holds, by name, the IDs of the mixes that removed accounts have requested.
 	RemovedMixes map[string][]string `json:"removed_mixes,omitempty"`
+	// OwnedMixes holds, by the ID of a removed account, those of RemovedMixes that it owned, because a restore can return it.
+	OwnedMixes map[string][]string `json:"owned_mixes,omitempty"`
 }
 
 // Registry is safe for concurrent use.
@@ -93,8 +95,8 @@ type Registry struct {
 	mutex sync.Mutex
 	// accounts begins with the built-in owner.
 	accounts []Account
-	// removedMixes is as in file.
-	removedMixes map[string][]string
+	// removedMixes and ownedMixes are as in file.
+	removedMixes, ownedMixes map[string][]string
 }
 
 // Open reads the accounts of home, and creates the owner token if there is none.
@@ -114,6 +116,7 @@ func Open(home string) (*Registry, error) {
 	}
 	return &Registry{
 		path: path, publishedToken: rand.Text(), accounts: append([]Account{owner}, stored.Accounts...), removedMixes: stored.RemovedMixes,
+		ownedMixes: stored.OwnedMixes,
 	}, nil
 }
 
@@ -193,6 +196,7 @@ func (r *Registry) RemoveAccount(name string, mixIDs []string, removeData func(a
 			return err
 		}
 		r.addRemovedMixes(r.accounts[index].Name, mergeIDs(mixIDs, r.accounts[index].PredecessorMixes))
+		r.addOwnedMixes(r.accounts[index].GetID(), subtractIDs(mixIDs, r.accounts[index].PredecessorMixes))
 		return r.storeAccounts(slices.Delete(slices.Clone(r.accounts), index, index+1))
 	}
 }
@@ -204,6 +208,19 @@ func (r *Registry) addRemovedMixes(name string, mixIDs []string) {
 	if len(mixIDs) > 0 {
 		r.removedMixes[name] = mergeIDs(r.removedMixes[name], mixIDs)
 	}
+}
+
+func (r *Registry) addOwnedMixes(accountID string, mixIDs []string) {
+	if r.ownedMixes == nil {
+		r.ownedMixes = map[string][]string{}
+	}
+	if len(mixIDs) > 0 {
+		r.ownedMixes[accountID] = mergeIDs(r.ownedMixes[accountID], mixIDs)
+	}
+}
+
+func subtractIDs(ids, excluded []string) []string {
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(excluded, id) })
 }
 
 func mergeIDs(first, second []string) []string {
@@ -233,7 +250,7 @@ func (r *Registry) findIndex(name string) int {
 func (r *Registry) storeAccounts(accounts []Account) error {
 	owner := accounts[0]
 	err := jsonfile.WriteFile(r.path, file{
-		FormatVersion: formatVersion, Accounts: accounts[1:], RemovedMixes: r.removedMixes,
+		FormatVersion: formatVersion, Accounts: accounts[1:], RemovedMixes: r.removedMixes, OwnedMixes: r.ownedMixes,
 		OwnerDefaultStyle: owner.DefaultStyle, OwnerSessions: owner.DurableSessions, OwnerTokenHash: owner.TokenHash,
 	})
 	if err == nil {

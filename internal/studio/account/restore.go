@@ -27,6 +27,9 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 	for name, mixIDs := range source.removedMixes {
 		destination.addRemovedMixes(name, mixIDs)
 	}
+	for id, mixIDs := range source.ownedMixes {
+		destination.addOwnedMixes(id, mixIDs)
+	}
 	for _, restored := range source.accounts {
 		restored.ID = restored.GetID()
 		hasSameID := func(other Account) bool { return other.GetID() == restored.ID }
@@ -41,6 +44,8 @@ func RestoreWithoutTokens(sourceHome, home string, hasKeptKey bool) error {
 		if destination.findIndex(restored.Name) >= 0 {
 			restored.Name = fmt.Sprintf("%.24s-restored-%.6s", restored.Name, restored.ID)
 		}
+		restored.PredecessorMixes = mergeIDs(restored.PredecessorMixes,
+			subtractIDs(destination.removedMixes[restored.Name], destination.ownedMixes[restored.ID]))
 		restored.replaceToken(rand.Text())
 		destination.accounts = append(destination.accounts, restored)
 	}

@@ -51,6 +51,7 @@ func checkIdentityFile(home, name string) error {
 }
 
 // visitIdentityFiles also visits the damaged files, which can be repaired by hand. It reports those and the unreadable ones.
+// An intact copy of a record of the styles replaces such a file.
 func visitIdentityFiles(
 	home string, excludedFiles []string, visit func(name string, content []byte) error, reportOmission func(error),
 ) error {
@@ -68,11 +69,19 @@ func visitIdentityFiles(
 			continue
 		}
 		content, err := os.ReadFile(filepath.Join(pki.GetIdentityDirectory(home), entry.Name()))
-		if err == nil {
+		isRead := err == nil
+		if isRead {
+			err = checkIdentityFile(home, entry.Name())
+		}
+		if err != nil {
+			if copied := styles.ReadRecordCopy(home, entry.Name()); copied != nil {
+				content, isRead = copied, true
+			}
+		}
+		if isRead {
 			if err := visit(entry.Name(), content); err != nil {
 				return err
 			}
-			err = checkIdentityFile(home, entry.Name())
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // The agent may have removed the file since the listing.
 			reportOmission(err)

@@ -28,6 +28,8 @@ func installIdentity(staging, home, owner, archiveDigest string) (bool, error) {
 	case errors.Is(err, pki.ErrNoIdentity) && archivedErr != nil:
 		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
 			"with a new invitation in this --home, and repeat the restore", owner)
+	case errors.Is(err, pki.ErrNoIdentity) && sealing.HasCommonKey(staging, home):
+		return true, restoreKey(staging, home)
 	case errors.Is(err, pki.ErrNoIdentity):
 		return true, restoreIdentity(staging, home, archiveDigest)
 	case err != nil:
@@ -63,6 +65,20 @@ func newOwnerError(home, archivedOwner string, existing *pki.Credentials) error 
 		"and if the authority has been replaced, join there with --new-authority", archivedOwner, home, store.FormatOwner(existing))
 }
 
+// restoreKey completes the identity of a home that continues the one in staging and has lost its credentials. Its other files stay.
+func restoreKey(staging, home string) error {
+	for _, name := range []string{profileFile, keyFile} {
+		if err := moveMissingFiles(pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home), name); err != nil {
+			return err
+		}
+	}
+	existing, err := pki.OpenCredentials(home)
+	if err != nil {
+		return err
+	}
+	return mergeIdentity(staging, home, existing, true)
+}
+
 // restoreIdentity installs the identity of staging in a home that has no credentials.
 func restoreIdentity(staging, home, archiveDigest string) error {
 	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
@@ -87,10 +103,21 @@ func mergeStyleRecords(staging, home string) error {
 	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
 	// A home that continues the backup lacks a definition because the owner has removed it.
 	_, err := os.Stat(filepath.Join(destination, styles.DefinitionsFile))
-	if err != nil || !styles.HasLaterMembership(staging, home) {
+	if err != nil || (!styles.HasLaterMembership(staging, home) && !hasFirstMembership(staging, home)) {
 		err = mergeFiles(source, destination, styles.DefinitionsFile)
 	}
-	return errors.Join(err, styles.MergeMemberships(staging, home))
+	if err := errors.Join(err, styles.MergeMemberships(staging, home)); err != nil {
+		return err
+	}
+	// Only a damaged record is still missing. It pauses training until the owner has checked the styles.
+	return errors.Join(moveMissingFiles(source, destination, styles.MembershipFile), moveMissingFiles(source, destination, styles.DefinitionsFile))
+}
+
+// hasFirstMembership reports whether home continues the identity in staging, which predates its membership, as a release's does.
+func hasFirstMembership(staging, home string) bool {
+	_, archivedErr := os.Stat(filepath.Join(pki.GetIdentityDirectory(staging), styles.MembershipFile))
+	_, err := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), styles.MembershipFile))
+	return errors.Is(archivedErr, os.ErrNotExist) && err == nil && sealing.HasCommonKey(staging, home)
 }
 
 // mergeIdentity adds the records of staging to the identity in home, whose credentials are existing.
@@ -104,13 +131,17 @@ func mergeIdentity(staging, home string, existing *pki.Credentials, hasKeptKey b
 	for _, pattern := range []string{"deleted-mixes.json", "mix-decisions.json", "own-styles.json", "revisions-*.json"} {
 		err = errors.Join(err, mergeFiles(source, destination, pattern))
 	}
-	err = errors.Join(err, moveMissingFiles(source, destination, "local-mix-*.json"))
-	// A home that has kept its key has also kept its settings.
-	if !hasKeptKey {
+	// The agent never deletes these, so a missing one is lost.
+	for _, pattern := range []string{"local-mix-*.json", "descriptions.json", "limits.json"} {
+		err = errors.Join(err, moveMissingFiles(source, destination, pattern))
+	}
+	// A home that has kept its key has also kept its consent and its models.
+	if hasKeptKey {
+		err = errors.Join(err, moveMissingFiles(source, destination, "authority.pem"))
+	} else {
 		if profile, readErr := readArchivedProfile(staging); readErr == nil {
 			err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
 		}
-		err = errors.Join(err, moveMissingFiles(source, destination, "descriptions.json"), moveMissingFiles(source, destination, "limits.json"))
 		// A join keeps the sealing keys. A home that has one of the backup's lacks a model's file because the model was disabled.
 		if !sealing.HasCommonKey(staging, home) {
 			err = errors.Join(err, moveMissingFiles(source, destination, "*.model"))
@@ -123,7 +154,8 @@ func mergeIdentity(staging, home string, existing *pki.Credentials, hasKeptKey b
 }
 
 // moveIdentity also works if a failed join has created destination. The marker is moved first and the key last, so that an
-// interrupted call leaves a home without credentials, and can be repeated with the same backup only.
+// interrupted call leaves a home without credentials, and can be repeated with the same backup only. The sealing keys directly
+// precede the key, because installIdentity takes a home that has them as otherwise complete.
 func moveIdentity(source, destination string) error {
 	if err := atomicfile.CreateDirectory(destination, 0o700); err != nil {
 		return err
@@ -132,10 +164,14 @@ func moveIdentity(source, destination string) error {
 		return err
 	}
 	entries, err := os.ReadDir(source)
+	keyringFile := filepath.Base(sealing.GetKeyringPath(""))
 	for _, entry := range entries {
-		if err == nil && entry.Name() != keyFile {
+		if err == nil && entry.Name() != keyFile && entry.Name() != keyringFile {
 			err = atomicfile.MoveFile(filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name()))
 		}
+	}
+	if _, statErr := os.Stat(filepath.Join(source, keyringFile)); err == nil && !errors.Is(statErr, os.ErrNotExist) {
+		err = atomicfile.MoveFile(filepath.Join(source, keyringFile), filepath.Join(destination, keyringFile))
 	}
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -13,7 +14,9 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -228,4 +231,110 @@ func TestRestoreGivesALaterWorkspaceAnAccount(t *testing.T) {
 	requireAccount(earlier, "restored-"+designer.GetID())
 	require.NoError(t, EndRestoredTokens(home))
 	requireAccount(later, designer.Name)
+}
+
+func TestRestoreOfALostKeyReplacesNoOtherFile(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	createKeyring(t, home)
+	writeFile(t, getIdentityPath(home, "limits.json"), `{"is_paused": false}`)
+	writeFile(t, getIdentityPath(home, "61.model"), "")
+	archive, designer := archiveHome(t, home), addDesigner(t, home)
+	const limits = `{"is_paused": true}`
+	writeFile(t, getIdentityPath(home, "limits.json"), limits)
+	for _, lostFiles := range [][]string{{"61.model", keyFile}, {keyFile, profileFile}} {
+		for _, name := range lostFiles {
+			require.NoError(t, os.Remove(getIdentityPath(home, name)))
+		}
+		restoreHome(t, archive, home)
+		_, err := pki.OpenCredentials(home)
+		require.NoError(t, err)
+		accounts, _ := openWorkspaces(t, home)
+		require.Contains(t, accounts.ListAccounts(), designer)
+		actual, err := os.ReadFile(getIdentityPath(home, "limits.json"))
+		require.NoError(t, err)
+		require.JSONEq(t, limits, string(actual))
+		require.NoFileExists(t, getIdentityPath(home, "61.model"))
+	}
+}
+
+func TestRestoreReturnsSingleLostFiles(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	writeFile(t, getIdentityPath(home, "limits.json"), "{}")
+	writeFile(t, getIdentityPath(home, "descriptions.json"), "{}")
+	archive := archiveHome(t, home)
+	for _, name := range []string{"limits.json", "descriptions.json", "authority.pem"} {
+		require.NoError(t, os.Remove(getIdentityPath(home, name)))
+		restoreHome(t, archive, home)
+		require.FileExists(t, getIdentityPath(home, name))
+	}
+}
+
+func TestDamagedRecordOfTheStylesIsReplacedByItsCopyOrStaysDamaged(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	for _, name := range []string{styles.MembershipFile, styles.DefinitionsFile} {
+		for copied, expected := range map[string]string{`{"styles": {"7": ["client"]}}`: "client", "damaged copy": "damaged record"} {
+			home := cluster.EnrollStudio("studio-a").Home
+			var archive bytes.Buffer
+			useStore(t, home, func(records *store.Store) {
+				writeFile(t, getIdentityPath(home, name), "damaged record")
+				writeFile(t, filepath.Join(pki.GetStateDirectory(home), name), copied)
+				require.ErrorContains(t, WriteArchive(&archive, home, records), name)
+			})
+			rejoined := cluster.EnrollStudio("studio-a").Home
+			restoreHome(t, archive.Bytes(), rejoined)
+			actual, err := os.ReadFile(getIdentityPath(rejoined, name))
+			require.NoError(t, err)
+			require.Contains(t, string(actual), expected)
+		}
+	}
+}
+
+func TestKnownBugBackupMissesDamageThatStillDecodes(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	addDesigner(t, home)
+	path := getIdentityPath(home, "accounts.json")
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(intact), `"token_hash"`)
+	writeFile(t, path, string(bytes.Replace(intact, []byte(`"token_hash"`), []byte(`"token_hasi"`), 1)))
+	var violation error
+	if err := WriteArchive(io.Discard, home, openStore(t, home)); err == nil {
+		violation = errors.New("the backup does not name accounts.json, in which one bit has changed")
+	} else {
+		require.ErrorContains(t, err, "accounts.json")
+	}
+	knownbug.ExpectFailure(t, "decodable-damage", violation)
+}
+
+func TestBackupWithoutAMembershipAddsDefinitionsOnlyToANewIdentity(t *testing.T) {
+	cluster := coordinatortest.StartCluster(t, 1)
+	home := cluster.EnrollStudio("studio-a").Home
+	createKeyring(t, home)
+	const archived, existing = `{"definitions": {"client": ["client"]}}`, `{"definitions": {}}`
+	writeFile(t, getIdentityPath(home, styles.DefinitionsFile), archived)
+	archive := archiveHome(t, home)
+	for restoredHome, expected := range map[string]string{home: existing, cluster.EnrollStudio("studio-a").Home: archived} {
+		writeFile(t, getIdentityPath(restoredHome, styles.DefinitionsFile), existing)
+		writeFile(t, getIdentityPath(restoredHome, styles.MembershipFile), `{"record_id": "a", "write_count": 1}`)
+		restoreHome(t, archive, restoredHome)
+		actual, err := os.ReadFile(getIdentityPath(restoredHome, styles.DefinitionsFile))
+		require.NoError(t, err)
+		require.JSONEq(t, expected, string(actual))
+	}
+}
+
+func TestRestoredAccountOwnsItsMixesAndNotItsSuccessors(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	designer := addDesigner(t, home)
+	archive := archiveHome(t, home)
+	accounts, workspaces := openWorkspaces(t, home)
+	require.NoError(t, accounts.RemoveAccount(designer.Name, []string{"own"}, workspaces.RemoveWorkspace))
+	_, err := accounts.AddAccount(account.Account{Name: designer.Name})
+	require.NoError(t, err)
+	require.NoError(t, accounts.RemoveAccount(designer.Name, []string{"own", "later"}, workspaces.RemoveWorkspace))
+	restoreHome(t, archive, home)
+	accounts, _ = openWorkspaces(t, home)
+	restored := accounts.ListAccounts()[1]
+	require.True(t, restored.HasRequested(&apiv1.MixRequest{Id: "own", Designer: designer.Name}))
+	require.False(t, restored.HasRequested(&apiv1.MixRequest{Id: "later", Designer: designer.Name}))
 }

@@ -22,6 +22,9 @@ const (
 	// PendingSharingFile exists in the identity directory while the coordinator may not have the owner's latest consent. It holds
 	// the owner's choices since the last confirmation. A backup omits it, so that a restored agent cannot undo a withdrawal.
 	PendingSharingFile = "sharing-pending"
+	// choicesMarkerFile is empty, and exists together with the pending choices. A copy of it has another change time. A backup omits
+	// names that start with a dot.
+	choicesMarkerFile = ".sharing-pending-marker"
 	// choicesFormatVersion follows version 1, an empty file that stood for every part of the consent.
 	choicesFormatVersion = 2
 )
@@ -36,6 +39,23 @@ type choices struct {
 	Policy bool `json:"policy,omitempty"`
 	// DirectoryID is that of the identity directory in which the choices were made, or 0 if that is unknown.
 	DirectoryID uint64 `json:"directory_id,omitempty"`
+	// MarkerTime is the change time of choicesMarkerFile in nanoseconds, or 0 if that is unknown.
+	MarkerTime int64 `json:"marker_time,omitempty"`
+}
+
+func getMarkerPath(home string) string {
+	return filepath.Join(pki.GetIdentityDirectory(home), choicesMarkerFile)
+}
+
+// createMarker returns the change time of the marker. It keeps an existing one, to which the stored choices may refer.
+func createMarker(home string) (int64, error) {
+	if changeTime, err := readChangeTime(getMarkerPath(home)); !errors.Is(err, fs.ErrNotExist) {
+		return changeTime, err
+	}
+	if err := atomicfile.WriteFile(getMarkerPath(home), nil); err != nil {
+		return 0, err
+	}
+	return readChangeTime(getMarkerPath(home))
 }
 
 func getPendingSharingPath(home string) string {
@@ -70,12 +90,22 @@ func readChoices(home string, held *apiv1.Sharing) (stored choices, err error) {
 	if directoryID, err := readDirectoryID(home); directoryID != stored.DirectoryID {
 		return choices{}, err
 	}
+	// A copy into the existing directory keeps its ID.
+	markerTime, err := readChangeTime(getMarkerPath(home))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return choices{}, err
+	}
+	if stored.MarkerTime != 0 && markerTime != stored.MarkerTime {
+		return choices{}, nil
+	}
 	return stored, nil
 }
 
 func removeChoices(home string) error {
-	if err := os.Remove(getPendingSharingPath(home)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, path := range []string{getMarkerPath(home), getPendingSharingPath(home)} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return atomicfile.SyncDirectory(pki.GetIdentityDirectory(home))
 }
@@ -132,6 +162,9 @@ func storeSharing(home string, credentials *pki.Credentials, sharing *apiv1.Shar
 	merged := stored.mergeChoices(added)
 	if err == nil {
 		merged.DirectoryID, err = readDirectoryID(home)
+	}
+	if err == nil {
+		merged.MarkerTime, err = createMarker(home)
 	}
 	if err == nil {
 		err = credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing })

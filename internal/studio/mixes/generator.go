@@ -189,7 +189,7 @@ func (r *Runner) ReadGenerator(number uint64) (*storepb.Generator, error) {
 	}
 	defer lifecycle.SendTrigger(r.recoveryTrigger)
 	return nil, r.UpdateRecord(number, func(record *storepb.MixRecord) error {
-		record.Generator = nil
+		record.Generator, record.IsGeneratorLost = nil, true
 		return nil
 	})
 }

@@ -104,14 +104,17 @@ func (s *Store) readGeneratorFile(mix uint64) (*storepb.GeneratorHeader, []byte,
 
 // ReportMissingGenerators calls reportOmission for each record that shows a generator whose file does not exist.
 func (s *Store) ReportMissingGenerators(reportOmission func(error)) error {
+	hadGenerator := func(record *storepb.MixRecord) bool {
+		return record.GetGenerator() != nil || record.GetIsGeneratorLost()
+	}
 	return s.VisitMixes(func(record *storepb.MixRecord) error {
 		mix := record.GetMix().GetSpec().GetNumber()
-		if record.GetGenerator() == nil || s.HasGeneratorFile(mix) {
+		if !hadGenerator(record) || s.HasGeneratorFile(mix) {
 			return nil
 		}
 		// A deletion changes the record before it removes the file, and may have run since the record was read.
 		record, err := s.GetMix(mix)
-		if record.GetGenerator() != nil && !record.GetIsDeleted() {
+		if hadGenerator(record) && !record.GetIsDeleted() {
 			reportOmission(fmt.Errorf("the generator of mix %d: %s is missing", mix, getMixPath(GetGeneratorDirectory(s.directory), mix)))
 		}
 		return err

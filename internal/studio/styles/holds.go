@@ -140,9 +140,9 @@ func (l *Library) applyMembership(ctx context.Context, snapshot *Snapshot) error
 	for _, name := range previous.listReplacedStyles(scanned, importedPaths) {
 		if !consent.IsPrivate(l.config.GetSharing(), name) {
 			l.config.Logger.Warn("a style has none of its earlier pairs, so it is private until it is shared again", "style", name)
-			if err := l.config.WithdrawStyle(name); err != nil {
-				return err
-			}
+		}
+		if err := l.config.WithdrawStyle(name); err != nil {
+			return err
 		}
 		previous = previous.cloneMembership()
 		for _, id := range previous.removeStyle(name) {

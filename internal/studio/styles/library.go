@@ -36,7 +36,7 @@ type Config struct {
 	PreparedModels []string
 	// GetSharing returns the owner's current consent. It must not call the library.
 	GetSharing func() *apiv1.Sharing
-	// WithdrawStyle durably makes a style private.
+	// WithdrawStyle durably makes a style private, and deletes its description.
 	WithdrawStyle func(name string) error
 	// IsConnected reports whether the agent has a session with the coordinator. It is called without a lock.
 	IsConnected func() bool
@@ -109,6 +109,9 @@ type style struct {
 
 // Open reads the styles' histories. The caller then calls Run.
 func Open(config Config) (*Library, error) {
+	if err := adoptLaterRecordCopies(config.Home); err != nil {
+		return nil, err
+	}
 	library := &Library{
 		config: config, cache: dataset.NewCache(filepath.Join(pki.GetStateDirectory(config.Home), "images")),
 		scanTrigger: make(chan struct{}, 1), changeTrigger: make(chan struct{}, 1),

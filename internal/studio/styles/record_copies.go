@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -59,7 +60,42 @@ func adoptRecordCopy(home, name string) error {
 	return atomicfile.WriteFile(path, copied)
 }
 
-// AdoptRecordCopies replaces the missing records of home with their copies. No agent may run in home.
+// ReadRecordCopy returns nil unless name is that of a record whose copy is intact.
+func ReadRecordCopy(home, name string) []byte {
+	if name != MembershipFile && name != DefinitionsFile {
+		return nil
+	}
+	copied, err := os.ReadFile(getRecordCopyPath(home, name))
+	if err != nil || !json.Valid(bytes.TrimPrefix(copied, []byte("\ufeff"))) {
+		return nil
+	}
+	return copied
+}
+
+// adoptLaterRecordCopies replaces both records if the copy of the membership is a later state, as after the identity directory was
+// replaced by an older one. A copy is written after its record, so it is never later otherwise.
+func adoptLaterRecordCopies(home string) error {
+	var copied, stored membership
+	readErr := errors.Join(jsonfile.ReadFile(getRecordCopyPath(home, MembershipFile), membershipFormatVersion, &copied),
+		jsonfile.ReadFile(getMembershipPath(home), membershipFormatVersion, &stored))
+	if isLater := readErr == nil && stored.isEarlierStateOf(&copied) && stored.WriteCount < copied.WriteCount; !isLater {
+		return nil
+	}
+	// The membership is last, so that an interrupted call is repeated.
+	for _, name := range []string{DefinitionsFile, MembershipFile} {
+		if content := ReadRecordCopy(home, name); content != nil {
+			if err := atomicfile.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), name), content); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// AdoptRecordCopies replaces the missing and the outdated records of home with their copies. No agent may run in home.
 func AdoptRecordCopies(home string) error {
+	if err := adoptLaterRecordCopies(home); err != nil {
+		return err
+	}
 	return errors.Join(adoptRecordCopy(home, MembershipFile), adoptRecordCopy(home, DefinitionsFile))
 }

@@ -1,11 +1,14 @@
 package styles
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 )
 
@@ -29,5 +32,45 @@ func TestLossOfEitherDirectoryReleasesNoPair(t *testing.T) {
 			f.requireSeeds("flats", "defined")
 			f.stopLibrary()
 		}
+	})
+}
+
+func TestOlderIdentityDirectoryReleasesNoPair(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startWithClient()
+		identityDirectory, olderDirectory := pki.GetIdentityDirectory(f.home), t.TempDir()
+		require.NoError(t, os.CopyFS(olderDirectory, os.DirFS(identityDirectory)))
+		f.writeDirectory(".", "listed", "defined")
+		f.writeDirectory("styles/anna", "moved", "held")
+		f.writeDefinition("flats.txt", "listed")
+		f.restartLibrary()
+		f.stopLibrary()
+		f.removeFiles("styles/flats.txt")
+		for _, side := range []string{"photos", "sketches"} {
+			f.renameFile("styles/anna/"+side+"/moved", side+"/moved")
+		}
+		require.NoError(t, os.RemoveAll(identityDirectory))
+		require.NoError(t, os.CopyFS(identityDirectory, os.DirFS(olderDirectory)))
+		f.restartLibrary()
+		f.requireSeeds("", "public")
+		f.requireSeeds("flats", "defined")
+	})
+}
+
+func TestKnownBugLossOfBothDirectoriesReleasesHeldPairs(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.startWithClient()
+		f.renamePair("client", "renamed")
+		f.writeDirectory(".", "client", "next")
+		f.requireSeeds("", "public")
+		f.stopLibrary()
+		f.home = t.TempDir()
+		require.NoError(t, os.Mkdir(pki.GetIdentityDirectory(f.home), 0o700))
+		f.restartLibrary()
+		var violation error
+		if slices.Contains(f.listSeeds(""), "secret") {
+			violation = errors.New("the shared default style uses the held pairs")
+		}
+		knownbug.ExpectFailure(t, "lost-holds", violation)
 	})
 }

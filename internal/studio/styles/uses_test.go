@@ -2,9 +2,12 @@ package styles
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 func (f *fixture) listRevisions(paths ...string) map[string][]uint64 {
@@ -86,4 +89,25 @@ func TestPairIsNoEditOfOneThatHasMovedFromItsPath(t *testing.T) {
 		{Added: map[uint64][]string{1: {"a"}}}, {Added: map[uint64][]string{1: {"b"}, 2: {"a"}}}, {Removed: []uint64{1}},
 	}}
 	require.Empty(t, findPredecessors(map[string]*history{"": moved}, map[uint64][]string{2: {"a"}}))
+}
+
+func TestKnownBugUsesMissAPairThatIsEditedAndMovedBetweenTwoImports(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.writeDirectory(".", "client", "secret")
+		f.restartLibrary()
+		revision := f.GetRevision("")
+		f.writePairs("edit", smallPairCount)
+		for index := range smallPairCount {
+			f.renameFile(fmt.Sprintf("edit/sketches/%06d.png", index), fmt.Sprintf("sketches/client/secret-%d.png", index))
+		}
+		f.removeFiles("edit")
+		f.renamePair("client", "renamed")
+		f.advanceToNextScan()
+		require.Contains(t, f.listRevisions("client")[""], revision)
+		var violation error
+		if !slices.Contains(f.listRevisions("renamed")[""], revision) {
+			violation = fmt.Errorf("revision %d is not listed for the present path", revision)
+		}
+		knownbug.ExpectFailure(t, "edited-and-moved", violation)
+	})
 }

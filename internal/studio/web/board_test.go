@@ -3,6 +3,7 @@ package web_test
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/base64"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -77,6 +78,17 @@ func TestPreviewDrawsTheStylesThatHaveArrived(t *testing.T) {
 	archive, err := zip.NewReader(bytes.NewReader(encoded), int64(len(encoded)))
 	require.NoError(t, err)
 	require.Equal(t, strings.Repeat("é", 100)+"-sketch.png", archive.File[0].Name)
+
+	// The board passes a photo that cannot be drawn if the photo's tile has no result yet.
+	require.Equal(t, 1, browsertest.Evaluate[int](page, fmt.Sprintf(`import("/js/downloads.js").then(({ downloadArchive }) =>
+		downloadArchive({ mix: "coats", weights: [{ studio: "lagos", weight: 1 }] }, { size: 64 },
+			[{ name: "notes.jpg", png: btoa("text") }, { name: "coat.jpg", png: %q }], "drawable"))`,
+		base64.StdEncoding.EncodeToString(encodePhoto(t, 0)))))
+	encoded = page.ReadDownload("drawable.zip")
+	archive, err = zip.NewReader(bytes.NewReader(encoded), int64(len(encoded)))
+	require.NoError(t, err)
+	require.Len(t, archive.File, 1)
+	require.Equal(t, "coat-sketch.png", archive.File[0].Name)
 
 	page.TypeInto(".slider [name=seoul]", kb.End)
 	page.WaitForText(".pending-note", "None of this blend’s styles has arrived")

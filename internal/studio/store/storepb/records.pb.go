@@ -52,8 +52,10 @@ type MixRecord struct {
 	UploadedRevisionCount uint32 `protobuf:"varint,13,opt,name=uploaded_revision_count,json=uploadedRevisionCount,proto3" json:"uploaded_revision_count,omitempty"`
 	// Neither the coordinator nor this home knows whether the requester's share was divided, so own_styles may lack styles.
 	IsBlendUnverified bool `protobuf:"varint,14,opt,name=is_blend_unverified,json=isBlendUnverified,proto3" json:"is_blend_unverified,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The agent has cleared generator, because its file was missing or damaged. It has no meaning while generator is set.
+	IsGeneratorLost bool `protobuf:"varint,15,opt,name=is_generator_lost,json=isGeneratorLost,proto3" json:"is_generator_lost,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MixRecord) Reset() {
@@ -180,6 +182,13 @@ func (x *MixRecord) GetUploadedRevisionCount() uint32 {
 func (x *MixRecord) GetIsBlendUnverified() bool {
 	if x != nil {
 		return x.IsBlendUnverified
+	}
+	return false
+}
+
+func (x *MixRecord) GetIsGeneratorLost() bool {
+	if x != nil {
+		return x.IsGeneratorLost
 	}
 	return false
 }
@@ -695,7 +704,7 @@ var File_internal_studio_store_storepb_records_proto protoreflect.FileDescriptor
 
 const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\n" +
-	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\x94\x05\n" +
+	"+internal/studio/store/storepb/records.proto\x12\x16sketchmix.studio.store\x1a\x16api/v1/agent_mix.proto\x1a\x10api/v1/mix.proto\x1a\x12api/v1/model.proto\x1a\x15api/v1/training.proto\"\xc0\x05\n" +
 	"\tMixRecord\x12#\n" +
 	"\x03mix\x18\x01 \x01(\v2\x11.sketchmix.v1.MixR\x03mix\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x129\n" +
@@ -715,7 +724,8 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\x12disclosure_unix_ms\x18\v \x01(\x03R\x10disclosureUnixMs\x124\n" +
 	"\x16has_unrecorded_uploads\x18\f \x01(\bR\x14hasUnrecordedUploads\x126\n" +
 	"\x17uploaded_revision_count\x18\r \x01(\rR\x15uploadedRevisionCount\x12.\n" +
-	"\x13is_blend_unverified\x18\x0e \x01(\bR\x11isBlendUnverified\"Y\n" +
+	"\x13is_blend_unverified\x18\x0e \x01(\bR\x11isBlendUnverified\x12*\n" +
+	"\x11is_generator_lost\x18\x0f \x01(\bR\x0fisGeneratorLost\"Y\n" +
 	"\rStyleRevision\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x14\n" +
 	"\x05style\x18\x02 \x01(\tR\x05style\x12\x1a\n" +

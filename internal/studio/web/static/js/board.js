@@ -150,9 +150,10 @@ export function createBoard(container, signal) {
     await waitForUploads();
     await updateWorkspace("GetWorkspace");
     const photos = listPhotos().filter((photo) => !photo.file && !sketches.get(photo.key)?.error);
-    const omittedCount = listPhotos().length - photos.length;
-    if (photos.length) await downloadArchive(settings, format, photos, mix.name || mix.id);
-    showToast(`Sketches saved: ${photos.length}.${omittedCount ? ` Photos that cannot be drawn: ${omittedCount}.` : ""}`);
+    const photoCount = listPhotos().length;
+    const savedCount = await downloadArchive(settings, format, photos, mix.name || mix.id);
+    const omittedCount = photoCount - savedCount;
+    showToast(`Sketches saved: ${savedCount}.${omittedCount ? ` Photos that cannot be drawn: ${omittedCount}.` : ""}`);
   }
 
   handleDrops(board.element, signal, addFiles);

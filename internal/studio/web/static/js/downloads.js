@@ -20,10 +20,13 @@ function getSketchStem(photo) {
 
 const getExtension = (format) => (format.isSvg ? "svg" : "png");
 
+async function drawSketches(settings, format, photos) {
+  return (await callAgent("Draw", { ...settings, ...selectPhotos(photos), format, allowsPreview: true })).sketches;
+}
+
 /** Returns the file of each photo's sketch in a SketchFormat, or throws. */
 async function drawFiles(settings, format, photos) {
-  const { sketches } = await callAgent("Draw", { ...settings, ...selectPhotos(photos), format, allowsPreview: true });
-  return sketches.map((sketch, index) => {
+  return (await drawSketches(settings, format, photos)).map((sketch, index) => {
     if (sketch.error) throw new Error(`${photos[index].name} cannot be drawn: ${sketch.error}.`);
     return decodeBase64(sketch.png ?? sketch.svg);
   });
@@ -40,22 +43,25 @@ export async function keepSketch(settings, format, photo, mixNumber) {
   showToast("Kept. You find it under Kept sketches.");
 }
 
-/** Saves the sketches of all photos as one ZIP file, or throws and saves nothing. */
+/** Saves the sketches of the photos that can be drawn as one ZIP file and returns their number, or throws and saves nothing. */
 export async function downloadArchive(settings, format, photos, archiveName) {
   // Lower case, because some file systems ignore it.
   const usedNames = new Set();
   const entries = [];
-  while (entries.length < photos.length) {
-    showToast(`Drawing sketch ${entries.length + 1} of ${photos.length}…`);
-    for (const bytes of await drawFiles(settings, format, photos.slice(entries.length, entries.length + BATCH_SIZE))) {
-      const stem = getSketchStem(photos[entries.length]);
+  for (let start = 0; start < photos.length; start += BATCH_SIZE) {
+    showToast(`Drawing sketch ${start + 1} of ${photos.length}…`);
+    const batch = photos.slice(start, start + BATCH_SIZE);
+    for (const [index, sketch] of (await drawSketches(settings, format, batch)).entries()) {
+      if (sketch.error) continue;
+      const stem = getSketchStem(batch[index]);
       let name = stem;
       for (let number = 2; usedNames.has(name.toLowerCase()); number++) name = `${stem}-${number}`;
       usedNames.add(name.toLowerCase());
-      entries.push({ name: `${name}.${getExtension(format)}`, bytes });
+      entries.push({ name: `${name}.${getExtension(format)}`, bytes: decodeBase64(sketch.png ?? sketch.svg) });
     }
   }
-  saveFile(`${archiveName}.zip`, encodeZip(entries));
+  if (entries.length) saveFile(`${archiveName}.zip`, encodeZip(entries));
+  return entries.length;
 }
 
 export async function exportGenerator(settings, name) {

@@ -1,0 +1,65 @@
+package studio
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
+	"github.com/sketchmix/sketchmix/internal/pki"
+	"github.com/sketchmix/sketchmix/internal/studio/consent"
+)
+
+// withdrawAfterPendingChoice stores the choice to share with all, and calls save. It then withdraws that choice, and starts the agent
+// after restore. It reports whether the coordinator shares with all again.
+func withdrawAfterPendingChoice(t *testing.T, save, restore func(member *testStudio)) bool {
+	_, studios := enrollStudios(t, 1)
+	member := studios[0]
+	credentials, err := pki.OpenCredentials(member.config.Home)
+	require.NoError(t, err)
+	for _, sharing := range []*apiv1.Sharing{{}, {IsSharedWithAll: true}} {
+		require.NoError(t, consent.StoreSharing(member.config.Home, credentials, sharing))
+	}
+	save(member)
+	startAgents(member)
+	callAgent(member, member.api.SetSharing, &apiv1.SetLocalSharingRequest{Sharing: &apiv1.Sharing{}})
+	require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
+	member.stopAgent()
+	restore(member)
+	member.startAgent()
+	require.True(t, member.agent.consent.WaitForConfirmation(member.ctx))
+	remote, err := member.agent.client.GetSharing(member.ctx)
+	require.NoError(t, err)
+	return remote.GetSharing().GetIsSharedWithAll()
+}
+
+func TestFilesThatAreCopiedBackDoNotUndoALaterWithdrawal(t *testing.T) {
+	var copiedDirectory string
+	require.False(t, withdrawAfterPendingChoice(t, func(member *testStudio) {
+		copiedDirectory = copyDirectory(t, pki.GetIdentityDirectory(member.config.Home))
+	}, func(member *testStudio) {
+		entries, err := os.ReadDir(copiedDirectory)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			content, err := os.ReadFile(filepath.Join(copiedDirectory, entry.Name()))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(member.config.Home), entry.Name()), content, 0o600))
+		}
+	}))
+}
+
+// The untouched first home stands for a snapshot, which keeps inodes and change times. A copy of it makes the later withdrawal.
+func TestKnownBugSnapshotWithAPendingChoiceUndoesALaterWithdrawal(t *testing.T) {
+	var snapshotHome string
+	var violation error
+	if withdrawAfterPendingChoice(t, func(member *testStudio) {
+		snapshotHome, member.config.Home = member.config.Home, copyDirectory(t, member.config.Home)
+	}, func(member *testStudio) { member.config.Home = snapshotHome }) {
+		violation = errors.New("the style is shared with all again")
+	}
+	knownbug.ExpectFailure(t, "review2-backup/03", violation)
+}
