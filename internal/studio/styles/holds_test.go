@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -230,12 +231,18 @@ func TestRestoredMembershipHoldsThePairsOnWhichTheRecordsDisagree(t *testing.T) 
 	})
 }
 
+// copyIdentityDirectory waits until the library is idle, because os.CopyFS fails if an import renames a temporary file meanwhile.
+func (f *fixture) copyIdentityDirectory(destination string) {
+	synctest.Wait()
+	require.NoError(f.t, os.CopyFS(destination, os.DirFS(pki.GetIdentityDirectory(f.home))))
+}
+
 func TestRestoredEarlierMembershipHoldsNoPair(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeDirectory(".", "flats", "flat")
 		f.startWithClient()
 		backupHome := t.TempDir()
-		require.NoError(t, os.CopyFS(pki.GetIdentityDirectory(backupHome), os.DirFS(pki.GetIdentityDirectory(f.home))))
+		f.copyIdentityDirectory(pki.GetIdentityDirectory(backupHome))
 		require.NoError(t, f.DefineStyle(t.Context(), "flats", []string{"flats"}))
 		f.shareStyles("", "flats")
 		f.requireSeeds("flats", "flat")

@@ -39,7 +39,7 @@ func TestOlderIdentityDirectoryReleasesNoPair(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.startWithClient()
 		identityDirectory, olderDirectory := pki.GetIdentityDirectory(f.home), t.TempDir()
-		require.NoError(t, os.CopyFS(olderDirectory, os.DirFS(identityDirectory)))
+		f.copyIdentityDirectory(olderDirectory)
 		f.writeDirectory(".", "listed", "defined")
 		f.writeDirectory("styles/anna", "moved", "held")
 		f.writeDefinition("flats.txt", "listed")
