@@ -2,6 +2,9 @@
 
 Found by an independent tester (a model). bug-guessed-sides.md and bug-patterned-garments-swap-sides.md have the earlier attempts.
 
+bug-paper-tones-swap-sides.md removes the first two signs of this fix as reasons to accept, so the figures below are those of 9c82f9e, and
+`TestSketchesWithFoldsAndAnOpenOutlineAreAccepted` is an expected failure again.
+
 **How it showed.** Colored photos beside ink sketches with five folds and no hem line gave no pairs, although 178d49d used them. So did
 real garments, cut out on white, beside a fineliner, and 4 of the 45 styles of `dataset generate`. Paintings without an outline were taken as
 the photos of white garments with dark piping.

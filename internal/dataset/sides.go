@@ -88,9 +88,10 @@ type sideSigns struct {
 	// The others do not depend on the other side. hasDenseLines holds for patterns and for hatching.
 	hasLines, hasDenseLines, hasOutline bool
 	// isVaried is set if the garments differ in color or tone from pair to pair, and those of the other side differ much less.
-	// A sketch is drawn from its photo, so it rarely has colors that the photo lacks.
+	// Markers can vary more than the garments, so it is never the only sign of photos.
 	isVaried bool
-	// lacksPaper is set if the backdrop is too dark for paper, or differs from pair to pair as isVaried describes.
+	// lacksPaper is set if the backdrop is too dark for white paper, or differs from pair to pair as isVaried describes. Two
+	// sketchbooks or dim light cause that too, so it only ever refuses a layout.
 	lacksPaper bool
 	// isBare is set for lines with nothing but paper between them. isPale is also set for a white garment with its shading.
 	isBare, isPale bool
@@ -138,39 +139,38 @@ func measureSideSigns(sample [][sideCount]appearance, side int) (signs sideSigns
 	return signs
 }
 
-// isPhotoSide reports whether side holds the photos. Signs that do not depend on the drawing style come first.
+// isPhotoSide reports whether side holds the photos.
 func isPhotoSide(sample [][sideCount]appearance, side int) bool {
 	photo, sketch := measureSideSigns(sample, side), measureSideSigns(sample, sideCount-1-side)
 	switch {
-	case photo.isFlat, isPhotoSideInAnyStyle(sketch, photo):
+	case photo.isFlat, isFilledOppositeBareLines(sketch, photo):
 		return false
-	case isPhotoSideInAnyStyle(photo, sketch):
+	case isFilledOppositeBareLines(photo, sketch):
 		return true
-	case !photo.lacksPaper && (sketch.lacksPaper || (sketch.isVaried && !photo.isVaried)), mayBePaintings(photo, sketch):
+	case mayBeSketchesByColor(photo, sketch), mayBePaintings(photo, sketch):
 		return false
 	}
 	return isPhotoSideByLines(photo, sketch)
 }
 
-// isPhotoSideInAnyStyle reports whether photo has what paper and one drawing style do not explain, and sketch has not.
-func isPhotoSideInAnyStyle(photo, sketch sideSigns) bool {
+// isFilledOppositeBareLines reports whether photo has filled garments, and sketch has lines on bare paper of any tone.
+func isFilledOppositeBareLines(photo, sketch sideSigns) bool {
 	isOutlined := photo.hasLines && photo.hasOutline
 	switch {
-	case sketch.lacksPaper:
+	case !sketch.isBare || !photo.isFilled || photo.isBare:
 		return false
-	case sketch.isBare && photo.isFilled && !photo.isBare && (!photo.isPale || !photo.hasLines || sketch.hasOutline):
-		// Bare lines can also be the pattern of an overexposed garment, opposite a wash.
-		if isOutlined {
-			return photo.isVaried && sketch.hasOutline
-		}
-		return !photo.isUniform || !sketch.hasStripes()
+	case sketch.hasDenseLines: // They can also be the pattern of an overexposed garment, opposite a painting.
+		return photo.isVaried && !photo.isPale && photo.hasStripes()
 	case isOutlined:
-		return false
-	case photo.lacksPaper:
-		return photo.isVaried || !photo.hasStrongerLines
+		return photo.isVaried && sketch.hasOutline
 	}
-	hasSketchLines := sketch.hasLines && (sketch.hasOutline || sketch.hasStrongerLines || !photo.hasLines)
-	return photo.isVaried && !photo.isPale && !sketch.isVaried && hasSketchLines
+	return !photo.isPale || !photo.hasLines || sketch.hasOutline
+}
+
+// mayBeSketchesByColor reports whether photo is on what may be paper, while the backdrops or garments of sketch suggest photos.
+func mayBeSketchesByColor(photo, sketch sideSigns) bool {
+	hasPhotoBackdrop := sketch.lacksPaper && !sketch.hasPlainOutline() && !photo.hasStripes()
+	return !photo.lacksPaper && (hasPhotoBackdrop || (sketch.isVaried && !photo.isVaried))
 }
 
 // mayBePaintings reports whether the sides may as well be sketches in one color, opposite white garments with a pattern or piping.

@@ -59,9 +59,56 @@ func drawOpenSketch(fabric uint8) image.Image {
 
 func TestSketchesWithFoldsAndAnOpenOutlineAreAccepted(t *testing.T) {
 	t.Parallel()
+	var violation error
 	for _, fabric := range []uint8{255, 238} {
-		require.Equal(t, "correct", classifySeries(t, drawColoredGarment, repeatImage(drawOpenSketch(fabric))), fabric)
-		require.Equal(t, "correct", classifySeries(t, drawGrayGarment, repeatImage(drawOpenSketch(fabric))), fabric)
+		for _, photos := range []imageSeries{drawColoredGarment, drawGrayGarment} {
+			result := classifySeries(t, photos, repeatImage(drawOpenSketch(fabric)))
+			require.NotEqual(t, "swapped", result)
+			if result == "refused" {
+				violation = errors.New("ink sketches with five folds and an open outline are refused beside plain garments")
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, "review-sixth/02", violation)
+}
+
+// tintPaper multiplies the images of sketches by each of papers in turn.
+func tintPaper(sketches imageSeries, papers ...color.RGBA) imageSeries {
+	return func(index int) image.Image {
+		sketch, paper := sketches(index).(*image.RGBA), papers[index%len(papers)]
+		tinted := image.NewRGBA(sketch.Rect)
+		for offset, value := range sketch.Pix {
+			tinted.Pix[offset] = uint8(int(value) * int([]uint8{paper.R, paper.G, paper.B, paper.A}[offset%4]) / 255)
+		}
+		return tinted
+	}
+}
+
+func TestPaperThatIsDarkOrVariesIsNoSignOfPhotos(t *testing.T) {
+	t.Parallel()
+	whitePaper, creamPaper := color.RGBA{255, 255, 255, 255}, color.RGBA{250, 238, 210, 255}
+	drawPatternedGarment := func(index int) image.Image {
+		return drawGarment(255, nil, func(x, y int) color.Color {
+			if y%10 < 2 {
+				return color.Black
+			}
+			return createColorFill(index)(x, y)
+		})
+	}
+	ink, pencil := repeatImage(drawGarment(255, color.Black, createFill(255))), repeatImage(drawOpenSketch(255))
+	for _, sketches := range []imageSeries{ink, pencil} {
+		require.Equal(t, "correct", classifySeries(t, drawPatternedGarment, tintPaper(sketches, whitePaper, creamPaper)))
+	}
+	paleGarments := repeatImage(drawGarment(255, nil, createFill(235)))
+	require.NotEqual(t, "swapped", classifySeries(t, paleGarments, tintPaper(drawColoredGarment, whitePaper, creamPaper)))
+	require.NotEqual(t, "swapped", classifySeries(t, paleGarments, tintPaper(drawColoredGarment, color.RGBA{120, 100, 80, 255})))
+}
+
+func TestPaintingsInSeveralColorsAreNotTakenAsPhotosOfStripedGarments(t *testing.T) {
+	t.Parallel()
+	for _, backdrop := range []uint8{238, 215} {
+		striped := repeatImage(drawGarment(backdrop, nil, createPattern(7, 0, 2)))
+		require.NotEqual(t, "swapped", classifySeries(t, striped, drawColoredGarment), backdrop)
 	}
 }
 
@@ -78,10 +125,10 @@ func TestCheckedGarmentsInSeveralColorsAreThePhotosOfInkSketches(t *testing.T) {
 	require.Equal(t, "correct", classifySeries(t, drawChecks, repeatImage(drawGarment(255, color.Black, createFill(255)))))
 }
 
-func TestDarkBackdropIsThatOfThePhotos(t *testing.T) {
+func TestGarmentsOnADarkBackdropAreNotTakenAsSketches(t *testing.T) {
 	t.Parallel()
 	photos := repeatImage(drawGarment(15, nil, createFill(200)))
-	require.Equal(t, "correct", classifySeries(t, photos, repeatImage(drawGarment(255, nil, createPattern(0, 8, 4)))))
+	require.NotEqual(t, "swapped", classifySeries(t, photos, repeatImage(drawGarment(255, nil, createPattern(0, 8, 4)))))
 }
 
 func TestPaintingsWithoutOutlineAreNotTakenAsPhotos(t *testing.T) {
