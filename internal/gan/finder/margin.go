@@ -7,12 +7,15 @@ import (
 )
 
 // A picture inside a plain margin, as on a lookbook page, looks much like a rectangular garment on a plain backdrop. It is taken
-// as a picture only if its four edges are straight, and the network finds a large, distinct object in it that is no rectangle.
+// as a picture only if its four edges are straight, its corners are sharp, and the network finds a large, distinct object in it that
+// is no rectangle.
 const (
 	// maxMarginDifference is the mean difference from the margin's color that compression causes in a row or column.
 	maxMarginDifference = 4.1 / 255
 	// minEdgeShare of the pixels along each edge of a picture differ from the margin by more than minEdgeDifference.
 	minEdgeShare, minEdgeDifference = 0.85, 8.1 / 255
+	// A sharp corner has minCornerShare of the difference from the margin that its two edges predict. One corner may lack it by chance.
+	minCornerShare, minSharpCornerCount = 0.7, 3
 	// minPictureSide is the smallest width and height of a picture, in pixels of Size.
 	minPictureSide = 40
 	// A garment covers minGarmentShare of its picture, and spans minGarmentExtent of its width or height. A motif is smaller.
@@ -53,6 +56,26 @@ func averageValues(values plane.Plane, area image.Rectangle) float64 {
 	return sum / float64(area.Dx()*area.Dy())
 }
 
+// countSharpCorners returns the number of corners of area that are not rounded, as those of a folded garment are. differences holds
+// each pixel's difference from the margin. The outermost pixels of area may be partly margin, so a corner is compared with its edges.
+func countSharpCorners(differences plane.Plane, area image.Rectangle) (count int) {
+	const blockSize, offset = 2, 4
+	averageBlock := func(x, y int) float64 { return averageValues(differences, image.Rect(x, y, x+blockSize, y+blockSize)) }
+	listPositions := func(start, end int) [2][2]int {
+		return [2][2]int{{start, start + offset}, {end - blockSize, end - blockSize - offset}}
+	}
+	for _, x := range listPositions(area.Min.X, area.Max.X) {
+		for _, y := range listPositions(area.Min.Y, area.Max.Y) {
+			corner, inner := averageBlock(x[0], y[0]), averageBlock(x[1], y[1])
+			edgeProduct := averageBlock(x[0], y[1]) * averageBlock(x[1], y[0])
+			if corner > maxMarginDifference && corner*inner > minCornerShare*edgeProduct {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // findPicture returns the rectangle with straight edges that a margin in the color of the first pixel surrounds on all sides,
 // without the pixels that it shares with the margin.
 func findPicture(photo []plane.Plane) (picture image.Rectangle, isFound bool) {
@@ -75,6 +98,9 @@ func findPicture(photo []plane.Plane) (picture image.Rectangle, isFound bool) {
 		if picture == start {
 			return picture, false
 		}
+	}
+	if countSharpCorners(differences, picture) < minSharpCornerCount {
+		return picture, false
 	}
 	picture = picture.Inset(1)
 	isDifferent := differences.SelectAbove(minEdgeDifference)

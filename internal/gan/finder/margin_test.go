@@ -67,3 +67,17 @@ func TestRectangleWithAMotifIsAGarment(t *testing.T) {
 	expected := fillOutside([]plane.Plane{plane.New(Size, Size).Invert()}, area, 0)[0]
 	require.Greater(t, measureMaskOverlap(t, fillOutside([]plane.Plane{fabric, fabric, fabric}, area, 1), expected), float32(0.9))
 }
+
+func TestFoldedShirtWithALargePrintIsAGarment(t *testing.T) {
+	const cornerRadius = 4
+	area, motif := image.Rect(22, 14, 106, 114), phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.45, Height: 0.5}
+	expected := plane.Generate(Size, Size, func(x, y int) float32 {
+		core := area.Inset(cornerRadius)
+		distance := math.Hypot(float64(max(core.Min.X-x, x-core.Max.X+1, 0)), float64(max(core.Min.Y-y, y-core.Max.Y+1, 0)))
+		return plane.ConvertBool(distance <= cornerRadius+0.3)
+	})
+	photo := plane.MapChannels(motif.DrawPhoto(Size), func(channel plane.Plane) plane.Plane {
+		return channel.CombineValues(expected, func(value, share float32) float32 { return share*value + 1 - share })
+	})
+	require.Greater(t, measureMaskOverlap(t, photo, expected), float32(0.9))
+}

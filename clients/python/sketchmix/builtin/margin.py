@@ -7,6 +7,7 @@ from sketchmix.builtin import plane
 
 BORDER_WIDTH = 3
 MAX_MARGIN_DIFFERENCE, MIN_EDGE_SHARE, MIN_EDGE_DIFFERENCE, MIN_PICTURE_SIDE = 4.1 / 255, 0.85, 8.1 / 255, 40
+MIN_CORNER_SHARE, MIN_SHARP_CORNER_COUNT = 0.7, 3
 MIN_GARMENT_SHARE, MIN_GARMENT_EXTENT, MAX_BOUNDS_SHARE = 0.15, 0.6, 0.93
 MAX_BORDER_SHARE, MAX_UNCERTAIN_SHARE, UNCERTAIN_LOGIT = 0.1, 0.45, 2
 
@@ -26,12 +27,25 @@ def shrink_area(area: Area, width: int) -> Area:
     return slice(area[0].start + width, area[0].stop - width), slice(area[1].start + width, area[1].stop - width)
 
 
+def count_sharp_corners(differences: Tensor) -> int:
+    """Returns the number of corners that are not rounded. differences holds each pixel's difference from the margin."""
+    block_size, offset = 2, 4
+    count = 0
+    for flipped_axes in ((), (0,), (1,), (0, 1)):
+        flipped = differences.double().flip(flipped_axes)
+        corner, top, left, inner = (
+            flipped[y : y + block_size, x : x + block_size].mean() for y in (0, offset) for x in (0, offset)
+        )
+        count += bool(corner > MAX_MARGIN_DIFFERENCE and corner * inner > MIN_CORNER_SHARE * left * top)
+    return count
+
+
 def find_picture(photo: Tensor) -> Area | None:
     """Returns the rectangle with straight edges that a margin in the color of the first pixel surrounds on all sides."""
     differences = (photo - photo[:, :1, :1]).abs().amax(0)
     columns = find_content(differences.double().mean(0))
     rows = None if columns is None else find_content(differences[:, columns].double().mean(1))
-    if rows is None or columns is None:
+    if rows is None or columns is None or count_sharp_corners(differences[rows, columns]) < MIN_SHARP_CORNER_COUNT:
         return None
     picture = shrink_area((rows, columns), 1)
     is_different = (differences[picture] > MIN_EDGE_DIFFERENCE).double()
