@@ -36,7 +36,7 @@ have passed one, because it ignored contrasts below 0.08. A teacher that keeps u
 A partner's generator drew such folds as a fine texture or an even gray, with a good verdict. The head predicts their mean tone, because
 the photo does not determine their position, and the exact distance prefers that tone.
 
-**Fix.** If the generator has less than 0.75 of a faint contrast that the head's variance predicts, a second one is trained from smooth noise
+**Attempt (66acae7, undone; see bug-even-fills-marked-poor.md).** If the generator has less than 0.75 of a faint contrast that the head's variance predicts, a second one is trained from smooth noise
 with the distance that wide stripes use. It is kept if its contrast is nearer and its bias lower. A fill that is still even is poor.
 These are pattern contrasts of one run each. The diagonal folds were made after the rule was chosen.
 
@@ -52,10 +52,6 @@ These are pattern contrasts of one run each. The diagonal folds were made after 
 poor. Both now skip a generator with a fine hatch. Afterwards none of the 11 styles of `freehand pairs` and a shaded one, at 128 and 256 pixels, and
 none of 5 striped styles at 128, is trained again by this rule or marked poor. A search for a regular wave found none in folds.
 
-**Cost.** Such a style takes twice as long to train at the requester.
-
-**Tests.** `TestGeneratorWithoutItsFoldsIsTrainedAgain`, `TestPartnerVerdictReportsAnEvenFillInPlaceOfFaintStrokes`.
-
-**Still open.** `ruled` loses its rules to the texture of its other thin lines, with a good verdict. The second training restores them, but blurs those
+**Still open.** Soft folds; `TestPartnerVerdictReportsAnEvenFillInPlaceOfFaintStrokes` is the expected failure. `ruled` loses its rules to the texture of its other thin lines, with a good verdict. The second training restores them, but blurs those
 lines, and no measure of the requester tells which is better: the first generator has 0.97 of the expected contrast.
 `TestPartnerVerdictReportsAFineTextureInPlaceOfRuledLines` is the expected failure.

@@ -24,4 +24,4 @@ proportions, like the many people who drew the shoes, are one group; the generat
 
 The teacher trains on the largest group. Conditioning it on the group was considered and not built: it would use all pairs, but
 every later stage would still draw one group. A group below the minimum pair count is filled with the most similar other sketches,
-because the leakage measurement holds only from that count. Such a style can still mix two hands, and is then reported as poor.
+because the leakage measurement holds only from that count. Such a style can still mix two hands, and is then reported as poor (bug-one-hand-marked-as-several.md has the exception).

@@ -49,22 +49,11 @@ func TestPartnerVerdictReportsAnEvenFillInPlaceOfFaintStrokes(t *testing.T) {
 	task := trainPartner(t, folded.config, folded)
 	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
 	require.NoError(t, err)
-	require.Contains(t, w.measurePartnerFit(foldDrawer(0), folded.base.samples, discriminator).describePartnerProblem(), "even inside")
-	require.False(t, w.measurePartnerFit(foldDrawer(0.15), folded.base.samples, discriminator).IsFlat)
-	require.False(t, w.measurePartnerFit(stripeDrawer(4), folded.base.samples, discriminator).IsFlat, "a fine hatch")
-}
-
-func TestGeneratorWithoutItsFoldsIsTrainedAgain(t *testing.T) {
-	folded, w := createFoldedTrainer(t)
-	task, samples := trainPartner(t, folded.config, folded), folded.base.samples
-	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
-	require.NoError(t, err)
-	folded.config.GeneratorStepCount = 40
-	flat := w.newGenerator()
-	generator, err := w.learnMissingFolds(t.Context(), flat, samples, discriminator)
-	require.NoError(t, err)
-	require.NotSame(t, flat, generator)
-	require.Greater(t, w.measurePatternContrast(generator, samples), w.measurePatternContrast(flat, samples)+0.005)
+	var violation error
+	if measured := w.measurePartnerFit(foldDrawer(0), folded.base.samples, discriminator); measured.describePartnerProblem() == "" {
+		violation = fmt.Errorf("an even gray fill has a good verdict for a style of soft folds: %+v", measured)
+	}
+	knownbug.ExpectFailure(t, "K4", violation)
 }
 
 func TestPartnerVerdictReportsAFineTextureInPlaceOfRuledLines(t *testing.T) {
@@ -95,4 +84,28 @@ func (d ruleDrawer) Draw(prepared []uint8, seed uint64) []uint8 {
 		isRule := d.hasRules && (y+5*int(seed))%rulePeriod == 0
 		return mask.GetPixel(x, y) * max(plane.ConvertBool((x+y)%linePeriod == 0), 0.5*plane.ConvertBool(isRule))
 	}))
+}
+
+// fillDrawer fills the garment evenly, in a gray that depends on the seed and not on the photo.
+type fillDrawer struct{}
+
+func (fillDrawer) ListParameters() nn.Parameters { return nil }
+
+func (fillDrawer) Draw(prepared []uint8, seed uint64) []uint8 {
+	const size = 128
+	ink := 0.2 + 0.05*float32(seed%3)
+	mask := plane.DecodeBytes(prepared, size)[0].SelectAbove(0.5)
+	return plane.EncodeBytes(mask.CombineValues(mask.Erode(2), func(garment, interior float32) float32 { return garment - (1-ink)*interior }))
+}
+
+func TestPartnerVerdictAcceptsEvenFillsOfSeveralGrays(t *testing.T) {
+	filled, w := createStripedTrainer(t)
+	samples := filled.base.samples
+	for index := range samples.getCount() {
+		copy(samples.getSketch(index), fillDrawer{}.Draw(samples.getPhoto(index), uint64(index)))
+	}
+	task := trainPartner(t, filled.config, filled)
+	discriminator, err := w.loadFrozenDiscriminator(task.GetShared(), task.GetMembers()[1].GetRow())
+	require.NoError(t, err)
+	require.Empty(t, w.measurePartnerFit(fillDrawer{}, samples, discriminator).describePartnerProblem())
 }

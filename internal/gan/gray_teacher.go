@@ -80,7 +80,7 @@ func (p *pretraining) trainGrayTeacher(ctx context.Context) error {
 	})
 	if err == nil {
 		p.Fit = p.measureTeacherFit(generator, reals, reals.countHeldOut())
-		p.Fit.OtherHandShare = groups.MeasureOtherHandShare(sampled)
+		p.Fit.OtherHandShare = groups.MeasureOtherHandShare(sampled, p.drawWithTeacher)
 	}
 	return err
 }

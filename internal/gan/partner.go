@@ -36,9 +36,6 @@ func (t *trainer) learnPartnerStyle(
 	if err = w.fitGenerator(ctx, student, samples, discriminator, stepCount); err == nil && !task.GetIsPreview() {
 		generator, err = w.learnMissingStripes(ctx, generator, samples, discriminator)
 	}
-	if err == nil && !task.GetIsPreview() {
-		generator, err = w.learnMissingFolds(ctx, generator, samples, discriminator)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -13,10 +13,6 @@ const (
 	maxPatternLoss = 0.45
 	// patternSampleCount garments show a pattern that belongs to the style.
 	patternSampleCount = 8
-	// minFoldContrast is the pattern contrast of the faintest folds that a style must keep.
-	minFoldContrast = 0.035
-	// Prints and folds cause about photoContrast, so less is no wide pattern of the style.
-	photoContrast = 0.08
 )
 
 // estimatePatternContrast predicts measurePatternContrast for a partner's sketches from its trained variance. A photo does not
@@ -32,6 +28,7 @@ func (c *Config) estimatePatternContrast(discriminator *network.Discriminator) f
 
 // measurePatternLoss returns the share of expectedContrast that style lacks.
 func (w *workspace) measurePatternLoss(style drawer, samples *sampleSet, expectedContrast float64) float64 {
+	const photoContrast = 0.08 // Prints and folds cause about this much, so less is no pattern of the style.
 	if !w.isColor() || !(expectedContrast > photoContrast) {
 		return 0
 	}
@@ -41,26 +38,14 @@ func (w *workspace) measurePatternLoss(style drawer, samples *sampleSet, expecte
 // isFillFlat reports whether style lacks most of expectedContrast, even if that is too faint for measurePatternLoss.
 func (w *workspace) isFillFlat(style drawer, samples *sampleSet, expectedContrast float64) bool {
 	// Good teachers keep 0.6 or more of a contrast of 0.04 to 0.16.
-	const minKeptShare = 0.25
-	return expectedContrast > minFoldContrast && w.measurePatternContrast(style, samples) < minKeptShare*expectedContrast
+	const minContrast, minKeptShare = 0.035, 0.25
+	return expectedContrast > minContrast && w.measurePatternContrast(style, samples) < minKeptShare*expectedContrast
 }
 
 // measurePatternContrast returns the RMS of the ink inside the garments at periods of about 10 to 30 pixels, in the sketches of
 // style or, if that is nil, of samples. The embeddings span 5 pixels, and cannot tell such stripes from a fine texture.
 func (w *workspace) measurePatternContrast(style drawer, samples *sampleSet) float64 {
 	const fineSigma, coarseSigma = 2, 6
-	return w.measureBandContrast(style, samples, fineSigma, coarseSigma)
-}
-
-// hasFineHatch reports whether style has lines at periods below those of measurePatternContrast, which are strong enough to
-// explain estimatedContrast. They leave a variance in the head too, because a photo does not determine their phase.
-func (w *workspace) hasFineHatch(style drawer, samples *sampleSet, estimatedContrast float64) bool {
-	const fineSigma, coarseSigma, minQuotient = 0.3, 2, 1.5
-	return w.measureBandContrast(style, samples, fineSigma, coarseSigma) > minQuotient*estimatedContrast
-}
-
-// measureBandContrast is measurePatternContrast for the difference of two blurs, whose deviations are in pixels.
-func (w *workspace) measureBandContrast(style drawer, samples *sampleSet, fineSigma, coarseSigma float64) float64 {
 	energy, area := float32(0), float32(1e-9)
 	for index := 0; w.isColor() && index < min(samples.getCount(), patternSampleCount); index++ {
 		photo, sketch := samples.getPhoto(index), samples.getSketch(index)

@@ -116,8 +116,13 @@ func (p *pretraining) trainColorTeacher(ctx context.Context) error {
 		copy(reals.getSketch(index), trained.MatchProportions(views.GetSketch(pairIndex), reals.getPhoto(index)))
 	}
 	p.Fit = p.measureTeacherFit(p.teacher, reals, reals.getCount())
-	p.Fit.OtherHandShare = groups.MeasureOtherHandShare(views)
+	p.Fit.OtherHandShare = groups.MeasureOtherHandShare(views, p.drawWithTeacher)
 	return nil
+}
+
+// drawWithTeacher takes a photo of the style's pairs, which is not prepared.
+func (p *pretraining) drawWithTeacher(photo []uint8, seed uint64) []uint8 {
+	return p.teacher.Draw(p.preparer.Prepare(photo), seed)
 }
 
 // drawSamples has the teacher draw the photos of the rounds. No later stage reads a real sketch.

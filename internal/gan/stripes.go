@@ -23,6 +23,7 @@ func averageOverStripes(tape *nn.Tape, residuals *nn.Tensor) *nn.Tensor {
 func (w *workspace) learnMissingStripes(
 	ctx context.Context, trained *network.Generator, samples *sampleSet, discriminator *network.Discriminator,
 ) (*network.Generator, error) {
+	const amplitude = 1.5 // Twice the RMS of the noise
 	if w.measurePatternLoss(trained, samples, w.estimatePatternContrast(discriminator)) <= maxPatternLoss {
 		return trained, nil
 	}
@@ -30,14 +31,6 @@ func (w *workspace) learnMissingStripes(
 	if wave.Values == nil {
 		return trained, nil
 	}
-	return w.fitGeneratorFromWave(ctx, wave, samples, discriminator)
-}
-
-// fitGeneratorFromWave trains a new generator whose last noise plane starts as wave, with the distance of averageOverStripes.
-func (w *workspace) fitGeneratorFromWave(
-	ctx context.Context, wave plane.Plane, samples *sampleSet, discriminator *network.Discriminator,
-) (*network.Generator, error) {
-	const amplitude = 1.5 // Twice the RMS of the noise
 	generator := w.newGenerator()
 	generator.Initialize(w.random)
 	nn.CombineValues(generator.Planes.Values[len(generator.Planes.Values)-len(wave.Values):], wave.Values, amplitude, wave.Values, 0)

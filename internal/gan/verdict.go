@@ -19,7 +19,7 @@ type fit struct {
 	TargetRMS float64 `json:"target_rms"`
 	// PatternLoss is the result of measurePatternLoss.
 	PatternLoss float64 `json:"pattern_loss,omitempty"`
-	// IsFlat is the result of isFillFlat.
+	// IsFlat is the result of isFillFlat. It is measured for teachers only, because it needs real sketches.
 	IsFlat bool `json:"is_flat,omitempty"`
 	// OtherHandShare is the result of groups.MeasureOtherHandShare for a teacher's pairs.
 	OtherHandShare float64 `json:"other_hand_share,omitempty"`
@@ -91,7 +91,6 @@ func (w *workspace) measurePartnerFit(style drawer, samples *sampleSet, discrimi
 	embed := func(b batch) *nn.Tensor { return discriminator.EmbedPhotos(w.tape, b.photos) }
 	result := w.measureFit(style, samples, min(samples.countHeldOut(), 16), sigma, embed)
 	result.PatternLoss = w.measurePatternLoss(style, samples, patternContrast)
-	result.IsFlat = w.isFillFlat(style, samples, patternContrast) && !w.hasFineHatch(style, samples, patternContrast)
 	return result
 }
 
@@ -125,8 +124,6 @@ func (f fit) describePartnerProblem() string {
 		return fmt.Sprintf("its sketches do not match the partner's training result (error %.2f, limit %.2f)", f.Error, maxPartnerError)
 	case f.PatternLoss > maxPatternLoss:
 		return f.describePatternLoss()
-	case f.IsFlat:
-		return "its sketches are even inside the garment, where the partner's training result describes folds or strokes"
 	}
 	return ""
 }

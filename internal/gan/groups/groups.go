@@ -190,10 +190,31 @@ func SelectOneHand(pairs *dataset.Pairs) *dataset.Pairs {
 	return pairs.SelectPairs(selected)
 }
 
-// MeasureOtherHandShare returns the share of the result of SelectOneHand that is not from the largest group.
-func MeasureOtherHandShare(pairs *dataset.Pairs) float64 {
-	selected, groupSize := describer{pairs, map[int]descriptor{}}.selectOneHand()
-	return float64(len(selected)-groupSize) / float64(max(1, len(selected)))
+// MeasureOtherHandShare returns the share of the result of SelectOneHand that is not from the largest group. It is 0 if drawSketch,
+// the teacher, reproduces the groups from the photos: they are then one hand's rule, such as a fill for dark garments.
+func MeasureOtherHandShare(pairs *dataset.Pairs, drawSketch func(photo []uint8, seed uint64) []uint8) float64 {
+	// Teachers of a rule keep 0.95 or more of the difference between the groups, and those of two hands up to 0.4.
+	const minReproducedShare = 0.7
+	d := describer{pairs, map[int]descriptor{}}
+	selected, groupSize := d.selectOneHand()
+	if len(selected) == groupSize {
+		return 0
+	}
+	var drawn cluster
+	for _, index := range selected {
+		// A teacher can memorize the group of a photo, but does not recognize it upside down.
+		rows := slices.Collect(slices.Chunk(pairs.GetPhoto(index), pairs.Size*pairs.GetChannelCount()))
+		slices.Reverse(rows)
+		drawn = append(drawn, describeSketch(plane.DecodeBytes(drawSketch(slices.Concat(rows...), uint64(index)), pairs.Size)[0]))
+	}
+	computeOffset := func(c cluster) descriptor {
+		return c[groupSize:].computeMean().computeDifference(c[:groupSize].computeMean())
+	}
+	expected := computeOffset(d.describePairs(selected...))
+	if computeOffset(drawn).computeDot(expected) >= minReproducedShare*expected.computeDot(expected) {
+		return 0
+	}
+	return float64(len(selected)-groupSize) / float64(len(selected))
 }
 
 // selectOneHand returns the indices of SelectOneHand, of which groupSize are the largest group, or nil if there is one group.

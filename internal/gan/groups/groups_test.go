@@ -40,7 +40,32 @@ func TestSelectOneHandTakesTheLargestGroupButNeverLessThanTheMinimum(t *testing.
 }
 
 func TestOtherHandShareIsThatOfThePairsThatFillASmallGroup(t *testing.T) {
-	require.InDelta(t, 0.3, MeasureOtherHandShare(drawTwoHands(dataset.MinPairCount*3/4, 40)), 0.06)
-	require.Zero(t, MeasureOtherHandShare(drawTwoHands(dataset.MinPairCount+20, 40)))
-	require.Zero(t, MeasureOtherHandShare(drawTwoHands(30, 0)))
+	drawThinOutline := func([]uint8, uint64) []uint8 { return drawTwoHands(1, 0).Sketches }
+	require.InDelta(t, 0.3, MeasureOtherHandShare(drawTwoHands(dataset.MinPairCount*3/4, 40), drawThinOutline), 0.06)
+	require.Zero(t, MeasureOtherHandShare(drawTwoHands(dataset.MinPairCount+20, 40), drawThinOutline))
+	require.Zero(t, MeasureOtherHandShare(drawTwoHands(30, 0), drawThinOutline))
+}
+
+func TestGroupsThatThePhotosDetermineAreOneHand(t *testing.T) {
+	const thinCount = dataset.MinPairCount * 3 / 4
+	pairs := drawTwoHands(thinCount, 40)
+	thin, thick := pairs.GetSketch(0), pairs.GetSketch(thinCount)
+	drawMemorized := func(photo []uint8, _ uint64) []uint8 {
+		for index := range pairs.GetCount() {
+			if slices.Equal(photo, pairs.GetPhoto(index)) {
+				return pairs.GetSketch(index)
+			}
+		}
+		return thin
+	}
+	require.Greater(t, MeasureOtherHandShare(pairs, drawMemorized), 0.2)
+
+	clear(pairs.Photos[thinCount*len(pairs.GetPhoto(0)):])
+	drawByRule := func(photo []uint8, _ uint64) []uint8 {
+		if slices.Max(photo) == 0 {
+			return thick
+		}
+		return thin
+	}
+	require.Zero(t, MeasureOtherHandShare(pairs, drawByRule))
 }
