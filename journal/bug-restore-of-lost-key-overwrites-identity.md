@@ -6,4 +6,4 @@ review2-backup/01, found by an independent tester (a model).
 - **Cause.** A home without credentials counted as empty.
 - **Fix.** A home that has one of the backup's sealing keys gets only the key and a missing profile, and then the usual merge. A full restore moves the sealing keys directly before the key, so an interrupted one is still complete after its repetition.
 - **Test.** `TestRestoreOfALostKeyReplacesNoOtherFile`.
-- **Cost.** A home that has lost its sealing keys too cannot be told from another studio's, and gets the backup's whole identity.
+- **Cost.** Without a common sealing key or a kept store, a home cannot be told from another studio's, and gets the backup's whole identity.

@@ -4,5 +4,5 @@ review2-backup/05, found by an independent tester (a model).
 
 - **How it showed.** A home with its key had lost `limits.json`, `descriptions.json` or `authority.pem`. The restore reported success without them.
 - **Cause.** A kept key was taken as proof that the settings were kept too.
-- **Fix.** The agent never deletes these files, so the restore installs the missing ones. `workers.json` and the models stay as they are, because their absence can be a decision.
+- **Fix.** The agent never deletes these files, so the restore installs the missing ones, except the [descriptions](bug-restore-publishes-outdated-description.md). `workers.json` and the models stay as they are, because their absence can be a decision.
 - **Test.** `TestRestoreReturnsSingleLostFiles`.

@@ -106,6 +106,8 @@ func prepareProfile(request JoinRequest, token *pki.Token) (profile pki.Profile,
 		}
 	} else if !errors.Is(err, pki.ErrNoIdentity) {
 		return profile, nil, err
+	} else if request.MergeSharing != nil {
+		profile.Sharing = pki.ReadSharing(request.Home) // A home that has lost its key may have an unsent withdrawal.
 	}
 	if request.DataDirectory != "" {
 		if info, err := os.Stat(request.DataDirectory); err != nil || !info.IsDir() {

@@ -1,6 +1,8 @@
 package enrollment_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,6 +16,14 @@ import (
 )
 
 func TestJoiningAgainKeepsTheRestrictionsThatTheCoordinatorLacks(t *testing.T) {
+	requireRestrictionsAfterJoin(t, false)
+}
+
+func TestJoiningAfterTheLossOfTheKeyKeepsTheRestrictions(t *testing.T) {
+	requireRestrictionsAfterJoin(t, true)
+}
+
+func requireRestrictionsAfterJoin(t *testing.T, isKeyLost bool) {
 	cluster, ctx := coordinatortest.StartCluster(t, 1), coordinatortest.NewContext(t)
 	studio, remote, held := cluster.EnrollStudio("a"), &apiv1.Sharing{}, &apiv1.Sharing{ForbidsPrivateRequests: true}
 	consent.ReplaceStyle(remote, "flats", &apiv1.Sharing{IsSharedWithAll: true})
@@ -21,6 +31,9 @@ func TestJoiningAgainKeepsTheRestrictionsThatTheCoordinatorLacks(t *testing.T) {
 	consent.ReplaceStyle(held, "coats", &apiv1.Sharing{IsSharedWithAll: true, RequiresApproval: true})
 	require.NoError(t, studio.NewClient(t).SetSharing(ctx, remote))
 	require.NoError(t, studio.Credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = held }))
+	if isKeyLost {
+		require.NoError(t, os.Remove(filepath.Join(pki.GetIdentityDirectory(studio.Home), "credentials.pem")))
+	}
 
 	invitation, err := cluster.Admin.InviteAgain(ctx, "a", time.Hour)
 	require.NoError(t, err)

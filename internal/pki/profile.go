@@ -126,6 +126,15 @@ func (c *Credentials) loadProfile() Profile {
 	return c.profile
 }
 
+// ReadSharing returns the consent in the profile of home, or nil if that cannot be read. It needs no credentials.
+func ReadSharing(home string) *apiv1.Sharing {
+	profile, err := readProfile(home)
+	if err != nil {
+		return nil
+	}
+	return profile.Sharing
+}
+
 func readProfile(home string) (profile Profile, err error) {
 	err = jsonfile.ReadFile(filepath.Join(GetIdentityDirectory(home), profileFile), profileFormatVersion, &profile)
 	return profile, err

@@ -52,7 +52,7 @@ func TestFilesThatAreCopiedBackDoNotUndoALaterWithdrawal(t *testing.T) {
 	}))
 }
 
-// The untouched first home stands for a snapshot, which keeps inodes and change times. A copy of it makes the later withdrawal.
+// The untouched first home stands for a snapshot, which keeps inodes and their times. A copy of it makes the later withdrawal.
 func TestKnownBugSnapshotWithAPendingChoiceUndoesALaterWithdrawal(t *testing.T) {
 	var snapshotHome string
 	var violation error
@@ -62,4 +62,20 @@ func TestKnownBugSnapshotWithAPendingChoiceUndoesALaterWithdrawal(t *testing.T) 
 		violation = errors.New("the style is shared with all again")
 	}
 	knownbug.ExpectFailure(t, "review2-backup/03", violation)
+}
+
+func TestPendingChoiceDoesNotApplyToAnOlderProfile(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	home := studios[0].config.Home
+	credentials, err := pki.OpenCredentials(home)
+	require.NoError(t, err)
+	chosen, older := &apiv1.Sharing{}, &apiv1.Sharing{}
+	consent.ReplaceStyle(chosen, "flats", &apiv1.Sharing{Studios: []string{"c"}})
+	consent.ReplaceStyle(older, "flats", &apiv1.Sharing{IsSharedWithAll: true})
+	require.NoError(t, consent.StoreSharing(home, credentials, chosen))
+	for held, isShared := range map[*apiv1.Sharing]bool{chosen: true, older: false} {
+		merged, err := consent.MergeEnrolledSharing(home, held, &apiv1.Sharing{})
+		require.NoError(t, err)
+		require.Equal(t, isShared, !consent.IsPrivate(merged, "flats"))
+	}
 }

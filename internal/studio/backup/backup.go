@@ -134,7 +134,7 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if result.DamagedFiles, err = renameDamagedFiles(staging); err != nil {
 		return result, err
 	}
-	if result.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest); err != nil {
+	if result.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest, result.IsStoreKept); err != nil {
 		return result, err
 	}
 	if err := restoreWorkspaces(staging, home); err != nil {

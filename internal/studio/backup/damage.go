@@ -51,7 +51,7 @@ func checkIdentityFile(home, name string) error {
 }
 
 // visitIdentityFiles also visits the damaged files, which can be repaired by hand. It reports those and the unreadable ones.
-// An intact copy of a record of the styles replaces such a file.
+// An intact copy of a record of the styles replaces such a file, and a missing one.
 func visitIdentityFiles(
 	home string, excludedFiles []string, visit func(name string, content []byte) error, reportOmission func(error),
 ) error {
@@ -85,6 +85,14 @@ func visitIdentityFiles(
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // The agent may have removed the file since the listing.
 			reportOmission(err)
+		}
+	}
+	for _, name := range []string{styles.MembershipFile, styles.DefinitionsFile} {
+		isListed := slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == name })
+		if copied := styles.ReadRecordCopy(home, name); !isListed && copied != nil {
+			if err := visit(name, copied); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -18,7 +18,7 @@ import (
 )
 
 // installIdentity takes the owner of the archived store, which identifies the studio if the archived credentials are damaged.
-func installIdentity(staging, home, owner, archiveDigest string) (bool, error) {
+func installIdentity(staging, home, owner, archiveDigest string, isStoreKept bool) (bool, error) {
 	archived, archivedErr := pki.OpenCredentials(staging)
 	if errors.Is(archivedErr, jsonfile.ErrNewerFormat) {
 		return false, archivedErr
@@ -28,7 +28,7 @@ func installIdentity(staging, home, owner, archiveDigest string) (bool, error) {
 	case errors.Is(err, pki.ErrNoIdentity) && archivedErr != nil:
 		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
 			"with a new invitation in this --home, and repeat the restore", owner)
-	case errors.Is(err, pki.ErrNoIdentity) && sealing.HasCommonKey(staging, home):
+	case errors.Is(err, pki.ErrNoIdentity) && (sealing.HasCommonKey(staging, home) || (isStoreKept && hasAgentFiles(home))):
 		return true, restoreKey(staging, home)
 	case errors.Is(err, pki.ErrNoIdentity):
 		return true, restoreIdentity(staging, home, archiveDigest)
@@ -63,6 +63,13 @@ func matchConsortium(home string, existing, archived *pki.Credentials) error {
 func newOwnerError(home, archivedOwner string, existing *pki.Credentials) error {
 	return fmt.Errorf("the backup is of %s, but %s belongs to %s; restore into another --home, "+
 		"and if the authority has been replaced, join there with --new-authority", archivedOwner, home, store.FormatOwner(existing))
+}
+
+// hasAgentFiles reports whether the identity directory of home has files that an agent has written, and not an interrupted restore.
+func hasAgentFiles(home string) bool {
+	_, keyringErr := os.Stat(sealing.GetKeyringPath(home))
+	_, accountsErr := os.Stat(filepath.Join(pki.GetIdentityDirectory(home), "accounts.json"))
+	return keyringErr == nil || (accountsErr == nil && !HasRestoredTokens(home))
 }
 
 // restoreKey completes the identity of a home that continues the one in staging and has lost its credentials. Its other files stay.
@@ -132,16 +139,17 @@ func mergeIdentity(staging, home string, existing *pki.Credentials, hasKeptKey b
 		err = errors.Join(err, mergeFiles(source, destination, pattern))
 	}
 	// The agent never deletes these, so a missing one is lost.
-	for _, pattern := range []string{"local-mix-*.json", "descriptions.json", "limits.json"} {
+	for _, pattern := range []string{"local-mix-*.json", "limits.json"} {
 		err = errors.Join(err, moveMissingFiles(source, destination, pattern))
 	}
-	// A home that has kept its key has also kept its consent and its models.
+	// A home that has kept its key has also kept its consent and its models, and takes lost descriptions from the coordinator.
 	if hasKeptKey {
 		err = errors.Join(err, moveMissingFiles(source, destination, "authority.pem"))
 	} else {
 		if profile, readErr := readArchivedProfile(staging); readErr == nil {
 			err = errors.Join(err, consent.RestrictSharing(home, existing, profile.Sharing))
 		}
+		err = errors.Join(err, moveMissingFiles(source, destination, "descriptions.json"))
 		// A join keeps the sealing keys. A home that has one of the backup's lacks a model's file because the model was disabled.
 		if !sealing.HasCommonKey(staging, home) {
 			err = errors.Join(err, moveMissingFiles(source, destination, "*.model"))

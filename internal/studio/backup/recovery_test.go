@@ -262,11 +262,14 @@ func TestRestoreReturnsSingleLostFiles(t *testing.T) {
 	writeFile(t, getIdentityPath(home, "limits.json"), "{}")
 	writeFile(t, getIdentityPath(home, "descriptions.json"), "{}")
 	archive := archiveHome(t, home)
-	for _, name := range []string{"limits.json", "descriptions.json", "authority.pem"} {
+	for _, name := range []string{"limits.json", "authority.pem"} {
 		require.NoError(t, os.Remove(getIdentityPath(home, name)))
 		restoreHome(t, archive, home)
 		require.FileExists(t, getIdentityPath(home, name))
 	}
+	require.NoError(t, os.Remove(getIdentityPath(home, "descriptions.json")))
+	restoreHome(t, archive, home)
+	require.NoFileExists(t, getIdentityPath(home, "descriptions.json"), "the coordinator has the later texts")
 }
 
 func TestDamagedRecordOfTheStylesIsReplacedByItsCopyOrStaysDamaged(t *testing.T) {
@@ -337,4 +340,33 @@ func TestRestoredAccountOwnsItsMixesAndNotItsSuccessors(t *testing.T) {
 	restored := accounts.ListAccounts()[1]
 	require.True(t, restored.HasRequested(&apiv1.MixRequest{Id: "own", Designer: designer.Name}))
 	require.False(t, restored.HasRequested(&apiv1.MixRequest{Id: "later", Designer: designer.Name}))
+}
+
+func TestBackupWithoutSealingKeysReplacesOnlyALostKey(t *testing.T) {
+	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
+	var archive bytes.Buffer
+	writeFile(t, getIdentityPath(home, "limits.json"), "{}")
+	useStore(t, home, func(records *store.Store) { require.NoError(t, WriteArchive(&archive, home, records)) })
+	createKeyring(t, home)
+	const limits = `{"is_paused": true}`
+	writeFile(t, getIdentityPath(home, "limits.json"), limits)
+	require.NoError(t, os.Remove(getIdentityPath(home, keyFile)))
+	restoreHome(t, archive.Bytes(), home)
+	require.FileExists(t, getIdentityPath(home, keyFile))
+	actual, err := os.ReadFile(getIdentityPath(home, "limits.json"))
+	require.NoError(t, err)
+	require.JSONEq(t, limits, string(actual))
+}
+
+func TestBackupHasTheCopyOfAMissingRecordOfTheStyles(t *testing.T) {
+	home, restoredHome := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home, t.TempDir()
+	names := []string{styles.MembershipFile, styles.DefinitionsFile}
+	require.NoError(t, os.MkdirAll(pki.GetStateDirectory(home), 0o700))
+	for _, name := range names {
+		writeFile(t, filepath.Join(pki.GetStateDirectory(home), name), "{}")
+	}
+	restoreHome(t, archiveHome(t, home), restoredHome)
+	for _, name := range names {
+		require.FileExists(t, getIdentityPath(restoredHome, name))
+	}
 }

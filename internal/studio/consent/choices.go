@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,7 +23,7 @@ const (
 	// PendingSharingFile exists in the identity directory while the coordinator may not have the owner's latest consent. It holds
 	// the owner's choices since the last confirmation. A backup omits it, so that a restored agent cannot undo a withdrawal.
 	PendingSharingFile = "sharing-pending"
-	// choicesMarkerFile is empty, and exists together with the pending choices. A copy of it has another change time. A backup omits
+	// choicesMarkerFile is empty, and exists together with the pending choices. A copy of it has another creation time. A backup omits
 	// names that start with a dot.
 	choicesMarkerFile = ".sharing-pending-marker"
 	// choicesFormatVersion follows version 1, an empty file that stood for every part of the consent.
@@ -37,9 +38,11 @@ type choices struct {
 	Approvals []string `json:"approvals,omitempty"`
 	// Policy is set if forbids_private_requests was turned off.
 	Policy bool `json:"policy,omitempty"`
+	// ChosenLists holds the value of each of Lists, so that a choice does not apply to a consent that was put back from a copy.
+	ChosenLists map[string]string `json:"chosen_lists,omitempty"`
 	// DirectoryID is that of the identity directory in which the choices were made, or 0 if that is unknown.
 	DirectoryID uint64 `json:"directory_id,omitempty"`
-	// MarkerTime is the change time of choicesMarkerFile in nanoseconds, or 0 if that is unknown.
+	// MarkerTime is the creation time of choicesMarkerFile in nanoseconds, or 0 if that is unknown.
 	MarkerTime int64 `json:"marker_time,omitempty"`
 }
 
@@ -47,15 +50,15 @@ func getMarkerPath(home string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), choicesMarkerFile)
 }
 
-// createMarker returns the change time of the marker. It keeps an existing one, to which the stored choices may refer.
+// createMarker returns the creation time of the marker. It keeps an existing one, to which the stored choices may refer.
 func createMarker(home string) (int64, error) {
-	if changeTime, err := readChangeTime(getMarkerPath(home)); !errors.Is(err, fs.ErrNotExist) {
-		return changeTime, err
+	if creationTime, err := readCreationTime(getMarkerPath(home)); !errors.Is(err, fs.ErrNotExist) {
+		return creationTime, err
 	}
 	if err := atomicfile.WriteFile(getMarkerPath(home), nil); err != nil {
 		return 0, err
 	}
-	return readChangeTime(getMarkerPath(home))
+	return readCreationTime(getMarkerPath(home))
 }
 
 func getPendingSharingPath(home string) string {
@@ -87,11 +90,15 @@ func readChoices(home string, held *apiv1.Sharing) (stored choices, err error) {
 	} else if err != nil || stored.DirectoryID == 0 {
 		return stored, err
 	}
+	stored.Lists = slices.DeleteFunc(stored.Lists, func(style string) bool {
+		chosen, isStored := stored.ChosenLists[style]
+		return isStored && chosen != formatList(held, style)
+	})
 	if directoryID, err := readDirectoryID(home); directoryID != stored.DirectoryID {
 		return choices{}, err
 	}
 	// A copy into the existing directory keeps its ID.
-	markerTime, err := readChangeTime(getMarkerPath(home))
+	markerTime, err := readCreationTime(getMarkerPath(home))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return choices{}, err
 	}
@@ -99,6 +106,24 @@ func readChoices(home string, held *apiv1.Sharing) (stored choices, err error) {
 		return choices{}, nil
 	}
 	return stored, nil
+}
+
+// formatList returns the same text for lists of a style that allow the same studios.
+func formatList(sharing *apiv1.Sharing, style string) string {
+	if sharing.FindStyle(style).GetIsSharedWithAll() {
+		return "*"
+	}
+	return strings.Join(slices.Compact(slices.Sorted(slices.Values(sharing.FindStyle(style).GetStudios()))), ",")
+}
+
+// bindToSharing records the chosen values of sharing. It omits the settings that sharing restricts again, which need no choice.
+func (c *choices) bindToSharing(sharing *apiv1.Sharing) {
+	c.ChosenLists = map[string]string{}
+	for _, style := range c.Lists {
+		c.ChosenLists[style] = formatList(sharing, style)
+	}
+	c.Approvals = slices.DeleteFunc(c.Approvals, func(style string) bool { return sharing.FindStyle(style).GetRequiresApproval() })
+	c.Policy = c.Policy && !sharing.GetForbidsPrivateRequests()
 }
 
 func removeChoices(home string) error {
@@ -160,6 +185,7 @@ func (c choices) mergeSharing(held, remote *apiv1.Sharing) *apiv1.Sharing {
 func storeSharing(home string, credentials *pki.Credentials, sharing *apiv1.Sharing, added choices) error {
 	stored, err := readChoices(home, credentials.GetProfile().Sharing)
 	merged := stored.mergeChoices(added)
+	merged.bindToSharing(sharing)
 	if err == nil {
 		merged.DirectoryID, err = readDirectoryID(home)
 	}

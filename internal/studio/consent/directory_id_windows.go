@@ -11,8 +11,8 @@ func getDirectoryID(info fs.FileInfo) uint64 {
 	return uint64(info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds())
 }
 
-// readChangeTime returns the creation time of a file in nanoseconds, which differs for a copy.
-func readChangeTime(path string) (int64, error) {
+// readCreationTime returns the creation time of a file in nanoseconds, which differs for a copy.
+func readCreationTime(path string) (int64, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return 0, err
