@@ -57,6 +57,20 @@ func drawOpenSketch(fabric uint8) image.Image {
 	return sketch
 }
 
+func TestOpenSketchOfOneColoredGarmentIsAccepted(t *testing.T) {
+	t.Parallel()
+	sketch := drawGarment(255, color.Black, createPattern(8, 0, 1)).(*image.RGBA)
+	draw.Draw(sketch, image.Rect(0, 100, 96, 128), image.White, image.Point{}, draw.Src)
+	draw.Draw(sketch, image.Rect(0, 0, 96, 28), image.White, image.Point{}, draw.Src)
+	var violation error
+	result := classifySides(t, [sideCount]string{"trainA", "trainB"}, drawColoredGarment(0), sketch)
+	require.NotEqual(t, "swapped", result)
+	if result == "refused" {
+		violation = errors.New("an ink sketch with five folds and an open outline is refused beside a garment of one color")
+	}
+	knownbug.ExpectFailure(t, "review-sixth/02", violation)
+}
+
 func TestSketchesWithFoldsAndAnOpenOutlineAreAccepted(t *testing.T) {
 	t.Parallel()
 	var violation error
