@@ -766,7 +766,7 @@ type MixUsage struct {
 	AcceptedBytes []uint64 `protobuf:"varint,4,rep,packed,name=accepted_bytes,json=acceptedBytes,proto3" json:"accepted_bytes,omitempty"`
 	// By member index: the largest CPU time that the member has reported for the mix.
 	ComputeMs []uint64 `protobuf:"varint,5,rep,packed,name=compute_ms,json=computeMs,proto3" json:"compute_ms,omitempty"`
-	// The indexes of the members of a sealed mix that have stored a preview or have a committed final head.
+	// The indexes of the members of a sealed mix whose preview or final head the coordinator has accepted.
 	HeadMembers   []uint32 `protobuf:"varint,6,rep,packed,name=head_members,json=headMembers,proto3" json:"head_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -48,6 +48,8 @@ func mergeRosters(
 			case latest == nil || hasNeverJoined(latest):
 				studios[other.Id] = proto.CloneOf(other)
 			case hasNeverJoined(other) || findJoinTime(rosters, latest) > head.UnixMs:
+			case len(latest.KeyFingerprint) == 0 && heads[0].Histories[other.Id].GetJoinUnixMs() > head.UnixMs:
+				// The studio has joined after head, and its key has been revoked since.
 			default:
 				// A restore of version 1 has not recorded what it applied, but each join and each consent raises the revision.
 				isLater := hasUnrecordedRestoreAfter(heads[0], head) && latest.SharingRevision > other.SharingRevision

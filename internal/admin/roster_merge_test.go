@@ -74,6 +74,25 @@ func TestMergeAfterARestoreThatRecordedNoRosters(t *testing.T) {
 	}
 }
 
+func TestMergeDoesNotRemoveAStudioThatWasReadmittedAndThenRevoked(t *testing.T) {
+	lost := &apiv1.Roster{
+		FormatVersion: apiv1.RosterFormatVersion, AuditEventCount: 3, UnixMs: 100,
+		Studios: []*apiv1.Studio{{Id: "a", IsRemoved: true, SharingRevision: 1}},
+	}
+	newest := &apiv1.Roster{
+		FormatVersion: apiv1.RosterFormatVersion, RestoreCount: 1, RestoreUnixMs: 150, UnixMs: 300,
+		Studios: []*apiv1.Studio{newTestStudio("", 2)},
+	}
+	lost.GetOrAddHistory("a").RemovalUnixMs = 50
+	newest.GetOrAddHistory("a").RemovalUnixMs = 50
+	for joinUnixMs, isRemoved := range map[int64]bool{10: true, 200: false} {
+		newest.GetOrAddHistory("a").JoinUnixMs = joinUnixMs
+		merged, _ := mergeRosters(newest, []*apiv1.Roster{lost}, 2, 400)
+		require.Equal(t, isRemoved, merged.Studios[0].IsRemoved)
+		require.Empty(t, merged.Studios[0].KeyFingerprint)
+	}
+}
+
 // The same two rosters result if the studio was revoked first and joined afterwards.
 func TestMergeKeepsAMissedRevocationOfAKeyThatNoEarlierRecordHolds(t *testing.T) {
 	revoked, restored := newVersion1Roster(0, 0, 3, newTestStudio("", 1)), newVersion1Roster(1, 60_000, 3, newTestStudio("old", 2))

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/kv"
@@ -55,6 +56,30 @@ func (t *transaction) chainHeads(mix *mixEntry, receipt *apiv1.Receipt) {
 			t.recordStyleHolder(mix.Spec, index)
 		}
 	}
+}
+
+// listHeadMembers returns the members of a sealed mix that have sent a head, also to a round that has not committed.
+func (mix *mixEntry) listHeadMembers(store kv.Reader) (indexes []uint32, err error) {
+	for index, record := range mix.MemberRecords {
+		if record.Head != nil || (mix.hasOpenRound() && mix.Status.IsCatchUp && mix.hasDelivered(index)) {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	// The catch-up rounds are the last ones. An open round has no receipt.
+	for round := mix.Status.Round; round > 0 && len(indexes) < len(mix.MemberRecords); round-- {
+		receipt, err := readRecord[apiv1.Receipt](store, mix.getReceiptKey(round))
+		if err != nil {
+			return nil, err
+		} else if receipt.GetIsCatchUp() {
+			for _, contribution := range receipt.Contributions {
+				indexes = append(indexes, contribution.MemberIndex)
+			}
+			indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
+		} else if receipt != nil || round < mix.Status.Round {
+			break
+		}
+	}
+	return indexes, nil
 }
 
 // readHeads returns the stored heads that the receipts of firstVersion to lastVersion name.

@@ -36,12 +36,10 @@ func (m *Machine) GetMix(store kv.Reader, viewer string, number uint64) (*apiv1.
 	}
 	snapshot := mix.takeSnapshot()
 	snapshot.Usage = mix.Usage.CloneVT()
-	for index, record := range mix.MemberRecords {
-		if record.Head != nil && snapshot.Usage != nil {
-			snapshot.Usage.HeadMembers = append(snapshot.Usage.HeadMembers, uint32(index))
-		}
+	if snapshot.Usage != nil && mix.Spec.IsSealed() {
+		snapshot.Usage.HeadMembers, err = mix.listHeadMembers(store)
 	}
-	return snapshot, nil
+	return snapshot, err
 }
 
 // ListLiveMixes returns the unfinished mixes that viewer may see, oldest first.
