@@ -7,5 +7,4 @@ manual2/05, found by an independent tester (a model).
 - **Fix.** The restore refuses if the backup and the rosters both list keys of studios, and share none. Both hold every earlier key too.
 - **Rejected.** Verifying the backup's revocation list: that of a replaced authority fails too, and many backups have none.
 - **Test.** `TestRestoreRefusesTheBackupOfAnotherConsortium`.
-- **Cost.** A right backup is refused if every roster comes from a cluster that was restored to before the first join. The message says how to proceed.
-  A home that has seen no studio's key cannot notice a foreign backup.
+- **Cost.** A home that has seen no studio's key cannot notice a foreign backup.

@@ -134,9 +134,16 @@ func (r *restoreRecords) isBackupForeign() bool {
 				return false
 			}
 		}
-		hasEvidence = hasEvidence || roster.FormatVersion >= 2 && len(keys) > 0
+		hasEvidence = hasEvidence || roster.FormatVersion >= 2 && len(keys) > 0 && hasKeyFromBeforeItsRestore(roster)
 	}
 	return hasEvidence && len(backupKeys) > 0
+}
+
+// hasKeyFromBeforeItsRestore is false for a restored cluster whose studios have all joined since, so that no earlier backup knows them.
+func hasKeyFromBeforeItsRestore(roster *apiv1.Roster) bool {
+	return roster.RestoreCount == 0 || slices.ContainsFunc(roster.Studios, func(studio *apiv1.Studio) bool {
+		return len(studio.KeyFingerprint) > 0 && roster.Histories[studio.Id].GetJoinUnixMs() < roster.RestoreUnixMs
+	})
 }
 
 func collectStudioKeys(roster *apiv1.Roster) map[string]bool {
