@@ -142,7 +142,10 @@ func (r *restoreRecords) isBackupForeign() bool {
 // hasKeyFromBeforeItsRestore is false for a restored cluster whose studios have all joined since, so that no earlier backup knows them.
 func hasKeyFromBeforeItsRestore(roster *apiv1.Roster) bool {
 	return roster.RestoreCount == 0 || slices.ContainsFunc(roster.Studios, func(studio *apiv1.Studio) bool {
-		return len(studio.KeyFingerprint) > 0 && roster.Histories[studio.Id].GetJoinUnixMs() < roster.RestoreUnixMs
+		history := roster.Histories[studio.Id]
+		hasKey := len(studio.KeyFingerprint)+len(history.GetKeyFingerprints()) > 0
+		// Only the time of the latest join is known. After a new authority, every studio has joined twice.
+		return len(history.GetKeyFingerprints()) > 1 || (hasKey && history.GetJoinUnixMs() < roster.RestoreUnixMs)
 	})
 }
 

@@ -142,7 +142,13 @@ func TestCheckedGarmentsInSeveralColorsAreThePhotosOfInkSketches(t *testing.T) {
 func TestGarmentsOnADarkBackdropAreNotTakenAsSketches(t *testing.T) {
 	t.Parallel()
 	photos := repeatImage(drawGarment(15, nil, createFill(200)))
-	require.NotEqual(t, "swapped", classifySeries(t, photos, repeatImage(drawGarment(255, nil, createPattern(0, 8, 4)))))
+	result := classifySeries(t, photos, repeatImage(drawGarment(255, nil, createPattern(0, 8, 4))))
+	require.NotEqual(t, "swapped", result)
+	var violation error
+	if result != "correct" {
+		violation = errors.New("hatched sketches are refused beside garments on a dark backdrop")
+	}
+	knownbug.ExpectFailure(t, "review-sixth/02", violation)
 }
 
 func TestPaintingsWithoutOutlineAreNotTakenAsPhotos(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
 	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
@@ -50,6 +51,30 @@ func TestFilesThatAreCopiedBackDoNotUndoALaterWithdrawal(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(member.config.Home), entry.Name()), content, 0o600))
 		}
 	}))
+}
+
+func TestFilesThatAreCopiedBackDoNotUndoAnUnsentWithdrawal(t *testing.T) {
+	_, studios := enrollStudios(t, 1)
+	home := studios[0].config.Home
+	credentials, err := pki.OpenCredentials(home)
+	require.NoError(t, err)
+	shared := &apiv1.Sharing{}
+	consent.ReplaceStyle(shared, "flats", &apiv1.Sharing{IsSharedWithAll: true})
+	require.NoError(t, consent.StoreSharing(home, credentials, shared))
+	pendingPath := filepath.Join(pki.GetIdentityDirectory(home), consent.PendingSharingFile)
+	copied, err := os.ReadFile(pendingPath)
+	require.NoError(t, err)
+	copiedInfo, err := os.Stat(pendingPath)
+	require.NoError(t, err)
+	coordinatortest.WaitUntil(t, "the file system's clock has advanced", func() bool {
+		info, err := os.Stat(t.TempDir())
+		return err == nil && info.ModTime().After(copiedInfo.ModTime())
+	})
+	require.NoError(t, consent.StoreSharing(home, credentials, &apiv1.Sharing{}))
+	require.NoError(t, os.WriteFile(pendingPath, copied, 0o600))
+	merged, err := consent.MergeEnrolledSharing(home, shared, &apiv1.Sharing{})
+	require.NoError(t, err)
+	require.True(t, consent.IsPrivate(merged, "flats"))
 }
 
 // The untouched first home stands for a snapshot, which keeps inodes and their times. A copy of it makes the later withdrawal.

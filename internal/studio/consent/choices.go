@@ -50,9 +50,10 @@ func getMarkerPath(home string) string {
 	return filepath.Join(pki.GetIdentityDirectory(home), choicesMarkerFile)
 }
 
-// createMarker returns the creation time of the marker. It keeps an existing one, to which the stored choices may refer.
-func createMarker(home string) (int64, error) {
-	if creationTime, err := readCreationTime(getMarkerPath(home)); !errors.Is(err, fs.ErrNotExist) {
+// createMarker returns the creation time of the marker. It keeps an existing one, to which the stored choices may refer, except
+// at a withdrawal, which no copy of earlier choices may undo.
+func createMarker(home string, isWithdrawal bool) (int64, error) {
+	if creationTime, err := readCreationTime(getMarkerPath(home)); !isWithdrawal && !errors.Is(err, fs.ErrNotExist) {
 		return creationTime, err
 	}
 	if err := atomicfile.WriteFile(getMarkerPath(home), nil); err != nil {
@@ -190,7 +191,8 @@ func storeSharing(home string, credentials *pki.Credentials, sharing *apiv1.Shar
 		merged.DirectoryID, err = readDirectoryID(home)
 	}
 	if err == nil {
-		merged.MarkerTime, err = createMarker(home)
+		withdrawn := findChoices(sharing, credentials.GetProfile().Sharing)
+		merged.MarkerTime, err = createMarker(home, len(withdrawn.Lists)+len(withdrawn.Approvals) > 0 || withdrawn.Policy)
 	}
 	if err == nil {
 		err = credentials.UpdateProfile(func(profile *pki.Profile) { profile.Sharing = sharing })
