@@ -175,8 +175,13 @@ type MixRequest struct {
 	// If the requester's share is divided among several of its styles: their names and weights, encrypted so that only the
 	// requester can read them, in at most 4,096 bytes. One zero byte states that it is not divided. Dropped below feature level 3.
 	SealedOwnStyles []byte `protobuf:"bytes,8,opt,name=sealed_own_styles,json=sealedOwnStyles,proto3" json:"sealed_own_styles,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Distinguishes the accounts that have had the name in designer. At most 128 bytes. Dropped below feature level 3.
+	DesignerId string `protobuf:"bytes,9,opt,name=designer_id,json=designerId,proto3" json:"designer_id,omitempty"`
+	// The mix refreshes or retries an earlier one, so each member first trains on the pairs that it has added. A repeated request may
+	// differ in it. Dropped below feature level 3.
+	IsRefresh     bool `protobuf:"varint,10,opt,name=is_refresh,json=isRefresh,proto3" json:"is_refresh,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MixRequest) Reset() {
@@ -263,6 +268,20 @@ func (x *MixRequest) GetSealedOwnStyles() []byte {
 		return x.SealedOwnStyles
 	}
 	return nil
+}
+
+func (x *MixRequest) GetDesignerId() string {
+	if x != nil {
+		return x.DesignerId
+	}
+	return ""
+}
+
+func (x *MixRequest) GetIsRefresh() bool {
+	if x != nil {
+		return x.IsRefresh
+	}
+	return false
 }
 
 // Share is one member's part of a blend.
@@ -1268,7 +1287,7 @@ var File_api_v1_mix_proto protoreflect.FileDescriptor
 
 const file_api_v1_mix_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\x86\x02\n" +
+	"\x10api/v1/mix.proto\x12\fsketchmix.v1\"\xc6\x02\n" +
 	"\n" +
 	"MixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1279,7 +1298,12 @@ const file_api_v1_mix_proto_rawDesc = "" +
 	"\bhead_key\x18\x06 \x01(\fR\aheadKey\x12\x1f\n" +
 	"\vround_count\x18\a \x01(\rR\n" +
 	"roundCount\x12*\n" +
-	"\x11sealed_own_styles\x18\b \x01(\fR\x0fsealedOwnStyles\"T\n" +
+	"\x11sealed_own_styles\x18\b \x01(\fR\x0fsealedOwnStyles\x12\x1f\n" +
+	"\vdesigner_id\x18\t \x01(\tR\n" +
+	"designerId\x12\x1d\n" +
+	"\n" +
+	"is_refresh\x18\n" +
+	" \x01(\bR\tisRefresh\"T\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06studio\x18\x01 \x01(\tR\x06studio\x12\x1d\n" +
 	"\n" +

@@ -90,8 +90,9 @@ func (m *Machine) normalizeRequest(callerID string, received *apiv1.MixRequest) 
 		request.Cohort = append(request.Cohort, &apiv1.Share{Studio: share.Studio, WeightPpm: share.WeightPpm})
 	}
 	if m.HasLevel3() {
-		request.SealedOwnStyles = received.SealedOwnStyles
-		if err := checkLength("sealed_own_styles", len(request.SealedOwnStyles), maxSealedOwnStylesBytes); err != nil {
+		request.SealedOwnStyles, request.DesignerId, request.IsRefresh = received.SealedOwnStyles, received.DesignerId, received.IsRefresh
+		if err := cmp.Or(checkLength("sealed_own_styles", len(request.SealedOwnStyles), maxSealedOwnStylesBytes),
+			checkLength("designer_id", len(request.DesignerId), maxDesignerBytes)); err != nil {
 			return nil, err
 		}
 	}
@@ -125,6 +126,9 @@ func (t *transaction) findRepeatedMix(request *apiv1.MixRequest, number uint64) 
 	}
 	if existing != nil && len(existing.Spec.Request.SealedOwnStyles) == 0 {
 		request.SealedOwnStyles = nil // The first attempt may have preceded an upgrade, so the agent compares the styles.
+	}
+	if existing != nil {
+		request.AlignWithRecorded(existing.Spec.Request)
 	}
 	if existing == nil || !proto.Equal(existing.Spec.Request, request) {
 		return nil, apiv1.NewRefusal(apiv1.RefusalCode_REFUSAL_CODE_MIX_ID_USED,

@@ -70,6 +70,9 @@ func TestOnlyAnOlderFormatMayOmitTheSealedOwnStyles(t *testing.T) {
 					case request != nil:
 						request.SealedOwnStyles = []byte("sealed")
 					}
+					if request := record.Spec.GetRequest(); request != nil && (record.Studio != studio || testCase.formatVersion >= 3) {
+						request.DesignerId, request.IsRefresh = "owner", true
+					}
 				})
 				if testCase.isFork {
 					requireViolation(t, path, RuleFork)

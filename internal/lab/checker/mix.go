@@ -73,14 +73,15 @@ func (m *mixChecker) completeOldRecords(assumedLevel uint32) {
 	}
 }
 
-// completeOldSpecs supplies sealed_own_styles, which format versions 1 and 2 omit, from the first spec of a newer agent.
+// completeOldSpecs supplies the request's fields of level 3, which format versions 1 and 2 omit, from the first spec of a newer agent.
 // The specs of newer agents stay as they are, so that a difference between them remains a fork.
 func (m *mixChecker) completeOldSpecs() {
 	isNewer := func(current *event) bool { return m.index.formatVersions[current.Source] >= 3 }
 	index := slices.IndexFunc(m.events, func(current *event) bool { return current.Spec != nil && isNewer(current) })
 	for _, current := range m.events {
 		if request := current.Spec.GetRequest(); index >= 0 && request != nil && !isNewer(current) && len(request.SealedOwnStyles) == 0 {
-			request.SealedOwnStyles = m.events[index].Spec.GetRequest().GetSealedOwnStyles()
+			newer := m.events[index].Spec.GetRequest()
+			request.SealedOwnStyles, request.DesignerId, request.IsRefresh = newer.GetSealedOwnStyles(), newer.GetDesignerId(), newer.GetIsRefresh()
 		}
 	}
 }

@@ -42,8 +42,11 @@ type Account struct {
 	DefaultStyle string `json:"default_style,omitempty"`
 	// ID is empty while the account has its first token, from which GetID derives it.
 	ID string `json:"id,omitempty"`
-	// PredecessorMixes holds the IDs of the mixes that earlier accounts requested under the same name.
+	// PredecessorMixes holds the IDs of the mixes that earlier accounts requested under the same name, and without a designer_id.
 	PredecessorMixes []string `json:"predecessor_mixes,omitempty"`
+	// IsPredecessorListPending is set until PredecessorMixes covers the coordinator's list of mixes. The account sends no request to
+	// the coordinator before then.
+	IsPredecessorListPending bool `json:"is_predecessor_list_pending,omitempty"`
 	// DurableSessions and transientSessions hold token hashes, oldest first. The latter end with the agent.
 	DurableSessions   [][]byte `json:"sessions,omitempty"`
 	transientSessions [][]byte
@@ -71,7 +74,10 @@ func (a Account) GetID() string {
 
 // HasRequested reports whether this account made a request of its studio.
 func (a Account) HasRequested(request *apiv1.MixRequest) bool {
-	return request.GetDesigner() == a.Name && !slices.Contains(a.PredecessorMixes, request.GetId())
+	if id := request.GetDesignerId(); id != "" {
+		return id == a.GetID()
+	}
+	return request.GetDesigner() == a.Name && !a.IsPredecessorListPending && !slices.Contains(a.PredecessorMixes, request.GetId())
 }
 
 type file struct {
@@ -158,6 +164,17 @@ func (r *Registry) AddAccount(added Account) (string, error) {
 	return token, r.storeAccounts(append(slices.Clone(r.accounts), added))
 }
 
+// CompletePredecessorList adds mixIDs to the PredecessorMixes of pending. Only the first call has an effect, because the mixIDs of a
+// later one can include the account's own mixes.
+func (r *Registry) CompletePredecessorList(pending Account, mixIDs []string) (Account, error) {
+	return r.updateAccount(pending.Name, func(changed *Account) {
+		if changed.IsPredecessorListPending && changed.GetID() == pending.GetID() {
+			changed.PredecessorMixes = mergeIDs(changed.PredecessorMixes, subtractIDs(mixIDs, r.ownedMixes[changed.GetID()]))
+			changed.IsPredecessorListPending = false
+		}
+	})
+}
+
 // ResetToken gives an account a new token and ends its sessions. It keeps its ID and its mixes.
 func (r *Registry) ResetToken(name string) (string, error) {
 	if strings.EqualFold(name, OwnerName) {
@@ -196,7 +213,9 @@ func (r *Registry) RemoveAccount(name string, mixIDs []string, removeData func(a
 			return err
 		}
 		r.addRemovedMixes(r.accounts[index].Name, mergeIDs(mixIDs, r.accounts[index].PredecessorMixes))
-		r.addOwnedMixes(r.accounts[index].GetID(), subtractIDs(mixIDs, r.accounts[index].PredecessorMixes))
+		if !r.accounts[index].IsPredecessorListPending {
+			r.addOwnedMixes(r.accounts[index].GetID(), subtractIDs(mixIDs, r.accounts[index].PredecessorMixes))
+		}
 		return r.storeAccounts(slices.Delete(slices.Clone(r.accounts), index, index+1))
 	}
 }

@@ -23,6 +23,7 @@ func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) 
 	if added.DefaultStyle, err = s.resolveStyle(request.Msg.GetDefaultStyle()); err != nil {
 		return nil, err
 	}
+	added.IsPredecessorListPending = !s.tryCopyMixList(ctx)
 	if added.PredecessorMixes, err = s.listRequestedIDs(added.Name); err != nil {
 		return nil, err
 	}
@@ -33,7 +34,32 @@ func (s *agentService) AddAccount(ctx context.Context, request *accountRequest) 
 	return s.buildTokenResponse(ctx, token)
 }
 
-// listRequestedIDs returns the IDs of the mixes that any account has requested under name.
+// tryCopyMixList reports whether the store now holds every mix that the coordinator has of this studio.
+func (s *Server) tryCopyMixList(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	return s.mixes.GetSessionStatus().IsConnected && s.mixes.CopyMixList(ctx) == nil
+}
+
+// completePredecessorList must precede each request of caller to the coordinator, which drops designer_id below feature level 3. It
+// returns the updated account.
+func (s *Server) completePredecessorList(ctx context.Context, caller account.Account) (account.Account, error) {
+	if !caller.IsPredecessorListPending {
+		return caller, nil
+	}
+	mixIDs, err := callCoordinator(ctx, codeCoordinatorUnavailable, func(ctx context.Context) ([]string, error) {
+		if err := s.mixes.CopyMixList(ctx); err != nil {
+			return nil, err
+		}
+		return s.listRequestedIDs(caller.Name)
+	})
+	if err != nil {
+		return caller, err
+	}
+	return s.accounts.CompletePredecessorList(caller, mixIDs)
+}
+
+// listRequestedIDs returns the IDs of the mixes that any account has requested under name, and that may have no designer_id.
 func (s *Server) listRequestedIDs(name string) ([]string, error) {
 	ids := s.mixes.ListUnansweredIDs(name)
 	err := s.store.VisitMixes(func(record *storepb.MixRecord) error {

@@ -50,7 +50,14 @@ func (s *Server) createMix(
 		return nil, err
 	}
 	complete := buildMixRequest(request, plan, getCaller(ctx).Name)
-	complete.RepeatedMix = repeatedMix
+	complete.RepeatedMix, complete.Mix.DesignerId = repeatedMix, getCaller(ctx).GetID()
+	if len(complete.Mix.GetCohort()) > 1 {
+		caller, err := s.completePredecessorList(ctx, getCaller(ctx))
+		if err != nil {
+			return nil, err
+		}
+		ctx = context.WithValue(ctx, callerKey{}, caller)
+	}
 	mix, err := callCoordinator(ctx, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
 		return s.mixes.CreateMix(ctx, complete)
 	})

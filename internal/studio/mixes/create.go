@@ -62,7 +62,7 @@ func (r *Runner) CreateMix(ctx context.Context, request Request) (*apiv1.Mix, er
 }
 
 func (r *Runner) sendRequest(ctx context.Context, request Request) (_ *apiv1.Mix, err error) {
-	request.Mix.HeadKey = r.config.Keyring.GetPublicKey()
+	request.Mix.HeadKey, request.Mix.IsRefresh = r.config.Keyring.GetPublicKey(), request.RepeatedMix != 0
 	if request.Mix.SealedOwnStyles, err = r.config.Keyring.SealOwnStyles(request.Mix.GetId(), request.OwnStyles); err != nil {
 		return nil, err
 	}
@@ -139,6 +139,7 @@ func areOwnStylesEqual(first, second []*apiv1.StudioWeight) bool {
 // isSameRequest ignores the fields that the agent and the coordinator add.
 func isSameRequest(record *storepb.MixRecord, request Request) bool {
 	recorded, requested := proto.CloneOf(record.GetMix().GetSpec().GetRequest()), proto.CloneOf(request.Mix)
+	requested.AlignWithRecorded(recorded)
 	for _, compared := range []*apiv1.MixRequest{recorded, requested} {
 		compared.HeadKey, compared.SealedOwnStyles = nil, nil
 		compared.BudgetBytes = cmp.Or(compared.GetBudgetBytes(), apiv1.MaxBudgetBytes)

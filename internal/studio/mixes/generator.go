@@ -63,7 +63,7 @@ func (m *liveMix) deliverGenerator(ctx context.Context) error {
 
 // waitForUpdates keeps a refresh from using the studio's previous revisions, which it is meant to replace.
 func (m *liveMix) waitForUpdates(ctx context.Context, record *storepb.MixRecord) error {
-	if record.GetRepeatedMix() == 0 {
+	if record.GetRepeatedMix() == 0 && !m.spec.GetRequest().GetIsRefresh() {
 		return nil
 	}
 	for _, style := range ListStyles(record) {
@@ -85,6 +85,27 @@ func (m *liveMix) waitForUpdates(ctx context.Context, record *storepb.MixRecord)
 		m.reconcileWork()
 		return nil
 	})
+}
+
+// waitForPartnerUpdate is waitForUpdates before a partner's first round, because every round trains its head. The wait runs once and
+// outlives ctx, which the mix's own pause can end: restarting it would let further additions prolong it without a bound.
+func (m *liveMix) waitForPartnerUpdate(ctx context.Context) error {
+	if m.memberIndex == 0 || !m.spec.GetRequest().GetIsRefresh() {
+		return nil
+	}
+	m.partnerUpdateOnce.Do(func() {
+		m.runner.mutex.Lock()
+		record := m.record
+		m.runner.mutex.Unlock()
+		m.partnerUpdateDone = make(chan struct{})
+		m.runner.group.StartGoroutine(func() {
+			// waitForUpdates fails only when m.ctx ends.
+			if m.waitForUpdates(m.ctx, record) == nil {
+				close(m.partnerUpdateDone)
+			}
+		})
+	})
+	return lifecycle.WaitForTrigger(ctx, m.partnerUpdateDone)
 }
 
 func (m *liveMix) completeMix(ctx context.Context, status *apiv1.MixStatus) error {

@@ -2,6 +2,7 @@ package mixes
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -58,6 +59,9 @@ type liveMix struct {
 
 	// awaitedUpdate is the style for which waitForUpdates waits, or nil.
 	awaitedUpdate *string
+	// partnerUpdateOnce creates partnerUpdateDone, which is closed when waitForPartnerUpdate has no more to wait for.
+	partnerUpdateOnce sync.Once
+	partnerUpdateDone chan struct{}
 
 	training    trainingState
 	hasSentHead bool

@@ -27,6 +27,9 @@ func (m *liveMix) deliverPayload(ctx context.Context, key workKey, job *schedule
 		delta.GetPhase() == key.phase && delta.GetBase() == key.base
 	for ; ; isStored = false {
 		if !isStored {
+			if err := m.waitForPartnerUpdate(ctx); err != nil {
+				return err
+			}
 			m.requestSkip(ctx, job)
 			if delta, err = m.computePayload(ctx, key, job, false); err != nil {
 				return err

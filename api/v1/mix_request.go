@@ -1,0 +1,10 @@
+package apiv1
+
+// AlignWithRecorded copies from recorded the fields in which a repetition of that request may differ. A request has no designer_id if
+// it preceded an upgrade.
+func (x *MixRequest) AlignWithRecorded(recorded *MixRequest) {
+	x.IsRefresh = recorded.GetIsRefresh()
+	if recorded.GetDesignerId() == "" {
+		x.DesignerId = ""
+	}
+}
