@@ -125,6 +125,9 @@ func (c *Client) RevokeCertificate(ctx context.Context, role pki.Role, name stri
 	}
 	for {
 		_, err := c.publishRevocation(ctx, entry, 0)
+		if err == nil {
+			_, _ = c.refreshRoster(ctx) // It is the home's second copy of the list. A failure does not affect the revocation.
+		}
 		if err == nil || role != pki.RoleAdmin || name != c.credentials.GetIdentity().Name {
 			return err
 		}

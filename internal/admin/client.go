@@ -37,6 +37,7 @@ func NewClient(home string, dial client.DialFunc) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	restoreRevocationList(home, credentials)
 	pool := nodepool.New(credentials.GetClientTLS(), dial, credentials.GetAddresses)
 	pool.CheckCaller = credentials.CheckOwnRevocation
 	return &Client{home: home, credentials: credentials, dial: dial, pool: pool}, nil

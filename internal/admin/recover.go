@@ -76,6 +76,9 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 	if err == nil {
 		plan.RecoveryPlan, err = protocol.BuildRecoveryPlan(summaries, records, time.Now())
 	}
+	if err == nil {
+		_, err = c.readRecoveryRosters(plan)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -241,8 +244,7 @@ func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryReque
 			request.RollbackCount++
 		}
 	}
-	// An unreadable roster must not prevent a recovery, and RollbackCount covers the mix numbers without it.
-	rosters, _ := backup.ReadRosters(pki.GetIdentityDirectory(c.home), c.home)
+	rosters, rostersErr := c.readRecoveryRosters(plan)
 	var ownRosters []*apiv1.Roster
 	for _, roster := range rosters {
 		request.LastMixNumber = max(request.LastMixNumber, roster.GetLastMixNumber())
@@ -252,7 +254,18 @@ func (c *Client) buildAcceptance(plan *RecoveryPlan) (*apiv1.AcceptRecoveryReque
 		}
 	}
 	request.EndedAccesses = listEndedAccesses(ownRosters)
-	return request, errors.Join(err, readErr)
+	return request, errors.Join(err, readErr, rostersErr)
+}
+
+// readRecoveryRosters returns the rosters of the home. An unreadable one is an error only if plan may lose acknowledged writes.
+func (c *Client) readRecoveryRosters(plan *RecoveryPlan) (map[string]*apiv1.Roster, error) {
+	rosters, failures := backup.ReadRosters(pki.GetIdentityDirectory(c.home), c.home)
+	if len(failures) > 0 && len(plan.Risks) > 0 {
+		return nil, fmt.Errorf("%w\nan unreadable roster may hold revocations and removals of studios that the survivors lack: replace it "+
+			"with another administrator's or a node's backups/NODE.roster, or move it away and repeat those after the recovery",
+			errors.Join(failures...))
+	}
+	return rosters, nil
 }
 
 // listEndedAccesses returns the removals that rosters show, and each key with which a studio has joined and which it no longer has.

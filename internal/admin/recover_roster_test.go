@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -37,4 +38,35 @@ func TestHomeKeepsTheMixNumbersOfARecoveryThatWarned(t *testing.T) {
 	roster, err := backup.ReadRoster(filepath.Join(pki.GetIdentityDirectory(home), "latest.roster"), home)
 	require.NoError(t, err)
 	require.Greater(t, roster.GetLastMixNumber(), uint64(5_000_000))
+}
+
+func TestRecoveryThatMayLoseWritesRefusesADamagedRoster(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := coordinatortest.StartCluster(t, 3), coordinatortest.NewContext(t)
+	for _, node := range cluster.Nodes {
+		cluster.StopNode(node.Name)
+	}
+	cluster.StartNode("node-3")
+	plan := waitForPlan(t, cluster, 1)
+	require.NotEmpty(t, plan.Risks)
+	path := filepath.Join(pki.GetIdentityDirectory(cluster.GetHome(admin.AdminHomeName)), "latest.roster")
+	require.NoError(t, os.WriteFile(path, []byte{0}, 0o600))
+	_, err := cluster.Admin.PlanRecovery(ctx)
+	require.ErrorContains(t, err, path)
+	require.ErrorContains(t, cluster.Admin.RecoverCluster(ctx, plan), "no node was changed: "+path)
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, cluster.Admin.RecoverCluster(ctx, waitForPlan(t, cluster, 1)))
+}
+
+func TestHomeWithADamagedRevocationListTakesThatOfItsRoster(t *testing.T) {
+	t.Parallel()
+	cluster := coordinatortest.StartCluster(t, 1)
+	home := cluster.GetHome(admin.AdminHomeName)
+	require.NoError(t, cluster.Admin.RevokeCertificate(coordinatortest.NewContext(t), pki.RoleMonitor, "monitor"))
+	cluster.StopNode("node-1")
+	require.NoError(t, os.WriteFile(filepath.Join(pki.GetIdentityDirectory(home), "revocations.der"), []byte{0}, 0o600))
+	reopened, err := admin.NewClient(home, nil)
+	require.NoError(t, err)
+	defer reopened.Close()
+	require.Contains(t, reopened.ListCertificates(), admin.CertificateReport{Subject: "monitor monitor", HasRevocation: true})
 }

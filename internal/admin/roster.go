@@ -35,6 +35,19 @@ func (c *Client) refreshRoster(ctx context.Context) (*apiv1.Roster, error) {
 	return roster, nil
 }
 
+// restoreRevocationList replaces a lost or damaged list with the newest one in the rosters of home, because the nodes that survive
+// a loss may have an older one.
+func restoreRevocationList(home string, credentials *pki.Credentials) {
+	if credentials.GetRevocationList().Signed != nil {
+		return
+	}
+	rosters, _ := backup.ReadRosters(pki.GetIdentityDirectory(home), home) // A recovery and a restore report an unreadable one.
+	for _, roster := range rosters {
+		// The list of another authority is void, and one that cannot be stored still takes effect.
+		_ = credentials.InstallRevocationList(roster.GetRevocationList())
+	}
+}
+
 // storeRoster keeps the newest roster of each cluster, because a restore may not have applied that of the replaced one.
 func (c *Client) storeRoster(roster *apiv1.Roster) error {
 	c.rosterMutex.Lock()
