@@ -50,6 +50,7 @@ func restoreStudio(command *cobra.Command, path string) error {
 		return fmt.Errorf("%s is not a studio backup: %w", path, err)
 	}
 	result, err := backup.RestoreArchive(archive, getHome(command))
+	printRepairs(command, result)
 	if err != nil {
 		return err
 	}
@@ -81,6 +82,19 @@ func restoreStudio(command *cobra.Command, path string) error {
 		getHome(command),
 	)
 	return err
+}
+
+func printRepairs(command *cobra.Command, result backup.RestoreResult) {
+	for _, name := range result.RepairedFiles {
+		command.PrintErrf("Warning: this home's identity/%s was damaged, and is treated as lost. Check the settings that it held.\n", name)
+	}
+	for _, name := range result.UnrepairedFiles {
+		command.PrintErrf("Warning: this home's identity/%s is damaged, and the restore has not repaired it.\n", name)
+	}
+	if result.IsConsentWithdrawn {
+		command.PrintErrln("Warning: a change of the consent was lost before the coordinator confirmed it. The studio now shares " +
+			"nothing, requires approval and forbids requests with unshared styles. See `studio share` and `studio policy`.")
+	}
 }
 
 // endRestoredTokens precedes a join, so that no token of a lost machine is ever valid together with the studio's new key.

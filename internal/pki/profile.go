@@ -10,7 +10,8 @@ import (
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 )
 
-// profileFormatVersion 2 adds is_trial and the pending changes, and marks the homes of a restore that has merged its rosters.
+// profileFormatVersion 2 adds the checksum, is_trial and the pending changes, and marks the homes of a restore that has merged its
+// rosters.
 const profileFormatVersion = 2
 
 // ReplacementPeriod is how long the addresses of replaced nodes are contacted. In time, they pass to other machines.
@@ -140,10 +141,21 @@ func readProfile(home string) (profile Profile, err error) {
 	return profile, err
 }
 
+// MigrateStudioProfile gives a studio's profile a checksum from now on. An earlier release then refuses the home.
+func (c *Credentials) MigrateStudioProfile() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return jsonfile.ReadAndMigrateFile(filepath.Join(GetIdentityDirectory(c.home), profileFile), profileFormatVersion, &Profile{})
+}
+
 func writeProfile(home string, profile Profile) error {
-	profile.FormatVersion = 1 // During an upgrade, either release may open a home that needs no more.
-	if !profile.RestoreTime.IsZero() || profile.IsTrial || len(profile.PendingRevocations)+len(profile.PendingAdmissions) > 0 {
+	path := filepath.Join(GetIdentityDirectory(home), profileFile)
+	isMigratedStudio := profile.FormatVersion == profileFormatVersion && len(profile.Addresses) > 0
+	if isMigratedStudio || !profile.RestoreTime.IsZero() || profile.IsTrial ||
+		len(profile.PendingRevocations)+len(profile.PendingAdmissions) > 0 {
 		profile.FormatVersion = profileFormatVersion
+		return jsonfile.WriteFile(path, profile)
 	}
-	return jsonfile.WriteFile(filepath.Join(GetIdentityDirectory(home), profileFile), profile)
+	profile.FormatVersion = 1 // During an upgrade, either release may open a home that needs no more.
+	return jsonfile.WriteFileWithoutChecksum(path, profile)
 }

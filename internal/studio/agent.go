@@ -95,6 +95,9 @@ func (a *Agent) openComponents() error {
 	if err := backup.RemoveStagingDirectories(a.config.Home); err != nil {
 		return err
 	}
+	if err := a.credentials.MigrateStudioProfile(); err != nil {
+		return err
+	}
 	for _, open := range []func() error{a.openKeyring, a.openClient, a.openConsent, a.openCompute, a.openMixes, a.openLocalAPI} {
 		if err := open(); err != nil {
 			return err

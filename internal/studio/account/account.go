@@ -26,8 +26,8 @@ import (
 const (
 	// OwnerName is the name of the built-in account.
 	OwnerName = "owner"
-	// formatVersion 2 adds default styles, predecessors' mixes and durable sessions.
-	formatVersion = 2
+	// formatVersion 2 adds default styles, predecessors' mixes and durable sessions, and 3 the checksum.
+	formatVersion = 3
 	// maxNameBytes is the coordinator's limit on MixRequest.designer.
 	maxNameBytes = 128
 	// maxAccountCount bounds the search that each request makes.
@@ -113,7 +113,7 @@ func Open(home string) (*Registry, error) {
 	}
 	path := filepath.Join(pki.GetIdentityDirectory(home), "accounts.json")
 	var stored file
-	if err := jsonfile.ReadFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadAndMigrateFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	owner := Account{Name: OwnerName, IsOwner: true, TokenHash: agentclient.HashToken(token), DefaultStyle: stored.OwnerDefaultStyle}

@@ -92,6 +92,10 @@ type RestoreResult struct {
 	IsIdentityRestored, IsStoreKept bool
 	// DamagedFiles names the identity files that were damaged before the backup.
 	DamagedFiles []string
+	// RepairedFiles names the home's damaged identity files that were replaced or set aside, and UnrepairedFiles the others.
+	RepairedFiles, UnrepairedFiles []string
+	// IsConsentWithdrawn is true if the home shares nothing, because its latest consent is unknown.
+	IsConsentWithdrawn bool
 }
 
 // RestoreArchive restores an archive into home, which must have no store, or a later state of the archive's. It replaces no intact
@@ -134,7 +138,7 @@ func RestoreArchive(input io.Reader, home string) (result RestoreResult, err err
 	if result.DamagedFiles, err = renameDamagedFiles(staging); err != nil {
 		return result, err
 	}
-	if result.IsIdentityRestored, err = installIdentity(staging, home, owner, archiveDigest, result.IsStoreKept); err != nil {
+	if err := result.repairAndInstallIdentity(staging, home, owner, archiveDigest); err != nil {
 		return result, err
 	}
 	if err := restoreWorkspaces(staging, home); err != nil {

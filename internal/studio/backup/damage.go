@@ -3,6 +3,7 @@ package backup
 // This file finds damaged identity files. A running agent has their contents in memory, so nothing else reports them.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,11 +13,10 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
+	"github.com/sketchmix/sketchmix/internal/studio/external"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
 	"github.com/sketchmix/sketchmix/internal/studio/store"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
@@ -24,30 +24,59 @@ import (
 )
 
 const (
-	keyFile     = "credentials.pem"
-	profileFile = "profile.json"
+	keyFile       = "credentials.pem"
+	profileFile   = "profile.json"
+	damagedSuffix = ".unreadable"
 )
 
-// checkIdentityFile returns the error of a file that the agent could not decode. pki.OpenCredentials checks keyFile and profileFile.
+// checkIdentityFile returns the error of a file that does not decode, or fails its checksum or its signatures.
 func checkIdentityFile(home, name string) error {
 	switch path := filepath.Join(pki.GetIdentityDirectory(home), name); {
-	case name == profileFile:
-	case path == sealing.GetKeyringPath(home):
-		return sealing.CheckKeyring(home)
-	case name == "accounts.json":
-		return account.CheckFile(path)
-	case filepath.Ext(name) == ".json":
-		return jsonfile.ReadFile(path, math.MaxInt, &struct{}{})
+	case name == keyFile, name == "lan.pem", name == "authority.pem":
+		return checkCertificateFile(path, name != "authority.pem")
 	case filepath.Ext(name) == ".model":
-		encoded, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		if err := proto.Unmarshal(encoded, &storepb.ModelFile{}); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+		_, err := external.ReadModelFile(path)
+		return err
+	case name == profileFile:
+		return jsonfile.ReadFile(path, math.MaxInt, &pki.Profile{})
+	case path == sealing.GetKeyringPath(home):
+		// The checksum takes precedence, so that a damaged format_version does not count as a newer one.
+		return cmp.Or(jsonfile.CheckFile(path), sealing.CheckKeyring(home))
+	case name == "accounts.json":
+		return cmp.Or(jsonfile.CheckFile(path), account.CheckFile(path))
+	case filepath.Ext(name) == ".json":
+		return jsonfile.CheckFile(path)
 	}
 	return nil
+}
+
+// isDamageError reports whether err, a result of checkIdentityFile, proves that the file's contents are invalid.
+func isDamageError(err error) bool {
+	_, isPathError := errors.AsType[*fs.PathError](err)
+	return err != nil && !isPathError && !errors.Is(err, jsonfile.ErrNewerFormat)
+}
+
+func isStyleRecord(name string) bool {
+	return name == styles.MembershipFile || name == styles.DefinitionsFile
+}
+
+// listDamagedFiles returns the names of the damaged identity files of home. It fails for an unreadable file and a newer format.
+func listDamagedFiles(home string) (names []string, err error) {
+	entries, err := os.ReadDir(pki.GetIdentityDirectory(home))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if entry.IsDir() || strings.HasPrefix(entry.Name(), ".") {
+			continue
+		}
+		if err := checkIdentityFile(home, entry.Name()); isDamageError(err) {
+			names = append(names, entry.Name())
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return names, err
 }
 
 // visitIdentityFiles also visits the damaged files, which can be repaired by hand. It reports those and the unreadable ones.
@@ -55,10 +84,10 @@ func checkIdentityFile(home, name string) error {
 func visitIdentityFiles(
 	home string, excludedFiles []string, visit func(name string, content []byte) error, reportOmission func(error),
 ) error {
-	if _, err := pki.OpenCredentials(home); errors.Is(err, pki.ErrNoIdentity) {
-		reportOmission(fmt.Errorf("%s is missing", filepath.Join(pki.GetIdentityDirectory(home), keyFile)))
-	} else if err != nil {
-		reportOmission(err)
+	for _, name := range []string{keyFile, profileFile} {
+		if errors.Is(checkIdentityFile(home, name), fs.ErrNotExist) {
+			reportOmission(fmt.Errorf("%s is missing", filepath.Join(pki.GetIdentityDirectory(home), name)))
+		}
 	}
 	entries, err := os.ReadDir(pki.GetIdentityDirectory(home))
 	if err != nil {
@@ -115,18 +144,10 @@ func reportMissingKeyring(home string, records *store.Store, reportOmission func
 // renameDamagedFiles gives a suffix to the damaged identity files of an extracted backup, with which no agent would start. It returns
 // their names. The records of the styles keep theirs: their damage pauses training, and their absence would release held pairs.
 func renameDamagedFiles(staging string) (names []string, err error) {
-	directory := pki.GetIdentityDirectory(staging)
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		name := entry.Name()
-		checkErr := checkIdentityFile(staging, name)
-		if _, isPathError := errors.AsType[*fs.PathError](checkErr); isPathError || errors.Is(checkErr, jsonfile.ErrNewerFormat) {
-			return nil, checkErr
-		} else if checkErr == nil {
-			continue
-		}
-		if names = append(names, name); name != styles.MembershipFile && name != styles.DefinitionsFile {
-			err = errors.Join(err, os.Rename(filepath.Join(directory, name), filepath.Join(directory, name+".unreadable")))
+	names, err = listDamagedFiles(staging)
+	for _, name := range names {
+		if !isStyleRecord(name) {
+			err = errors.Join(err, setAsideFile(staging, name, nil))
 		}
 	}
 	return names, err

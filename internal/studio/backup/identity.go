@@ -28,7 +28,7 @@ func installIdentity(staging, home, owner, archiveDigest string, isStoreKept boo
 	case errors.Is(err, pki.ErrNoIdentity) && archivedErr != nil:
 		return false, fmt.Errorf("the backup of %s has no intact credentials.pem and profile.json; run `sketchmix studio join` "+
 			"with a new invitation in this --home, and repeat the restore", owner)
-	case errors.Is(err, pki.ErrNoIdentity) && (sealing.HasCommonKey(staging, home) || (isStoreKept && hasAgentFiles(home))):
+	case errors.Is(err, pki.ErrNoIdentity) && continuesIdentity(staging, home, isStoreKept):
 		return true, restoreKey(staging, home)
 	case errors.Is(err, pki.ErrNoIdentity):
 		return true, restoreIdentity(staging, home, archiveDigest)
@@ -63,6 +63,11 @@ func matchConsortium(home string, existing, archived *pki.Credentials) error {
 func newOwnerError(home, archivedOwner string, existing *pki.Credentials) error {
 	return fmt.Errorf("the backup is of %s, but %s belongs to %s; restore into another --home, "+
 		"and if the authority has been replaced, join there with --new-authority", archivedOwner, home, store.FormatOwner(existing))
+}
+
+// continuesIdentity reports whether the identity of home is a later state of the one in staging. It needs no credentials.
+func continuesIdentity(staging, home string, isStoreKept bool) bool {
+	return sealing.HasCommonKey(staging, home) || (isStoreKept && hasAgentFiles(home))
 }
 
 // hasAgentFiles reports whether the identity directory of home has files that an agent has written, and not an interrupted restore.
@@ -130,6 +135,9 @@ func hasFirstMembership(staging, home string) bool {
 // mergeIdentity adds the records of staging to the identity in home, whose credentials are existing.
 func mergeIdentity(staging, home string, existing *pki.Credentials, hasKeptKey bool) error {
 	source, destination := pki.GetIdentityDirectory(staging), pki.GetIdentityDirectory(home)
+	if err := repairFiles(staging, home); err != nil {
+		return err
+	}
 	if err := styles.AdoptRecordCopies(home); err != nil {
 		return err
 	}

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -26,12 +26,20 @@ func mergeFiles(sourceDirectory, destinationDirectory, pattern string) error {
 		}
 		existing, readErr := readObject(destination)
 		if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) {
-			return fmt.Errorf("%s: %w", destination, readErr)
+			return readErr
+		}
+		if existing != nil {
+			delete(archived, jsonfile.ChecksumField) // The format version of existing decides whether the result has a checksum.
 		}
 		for key, value := range existing {
 			archived[key] = mergeValues(archived[key], value)
 		}
-		err = errors.Join(err, jsonfile.WriteFile(destination, archived))
+		write := jsonfile.WriteFile
+		if archived[jsonfile.ChecksumField] == nil {
+			write = jsonfile.WriteFileWithoutChecksum
+		}
+		delete(archived, jsonfile.ChecksumField)
+		err = errors.Join(err, write(destination, archived))
 	}
 	return err
 }
@@ -49,8 +57,8 @@ func moveMissingFiles(sourceDirectory, destinationDirectory, pattern string) err
 }
 
 func readObject(path string) (object map[string]any, err error) {
-	encoded, err := os.ReadFile(path)
-	if err != nil {
+	var encoded json.RawMessage
+	if err := jsonfile.ReadFile(path, math.MaxInt, &encoded); err != nil {
 		return nil, err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(encoded))

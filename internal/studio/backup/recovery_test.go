@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -14,7 +13,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/account"
 	"github.com/sketchmix/sketchmix/internal/studio/sealing"
@@ -292,7 +290,7 @@ func TestDamagedRecordOfTheStylesIsReplacedByItsCopyOrStaysDamaged(t *testing.T)
 	}
 }
 
-func TestKnownBugBackupMissesDamageThatStillDecodes(t *testing.T) {
+func TestBackupNamesDamageThatStillDecodes(t *testing.T) {
 	home := coordinatortest.StartCluster(t, 1).EnrollStudio("studio-a").Home
 	addDesigner(t, home)
 	path := getIdentityPath(home, "accounts.json")
@@ -300,13 +298,7 @@ func TestKnownBugBackupMissesDamageThatStillDecodes(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(intact), `"token_hash"`)
 	writeFile(t, path, string(bytes.Replace(intact, []byte(`"token_hash"`), []byte(`"token_hasi"`), 1)))
-	var violation error
-	if err := WriteArchive(io.Discard, home, openStore(t, home)); err == nil {
-		violation = errors.New("the backup does not name accounts.json, in which one bit has changed")
-	} else {
-		require.ErrorContains(t, err, "accounts.json")
-	}
-	knownbug.ExpectFailure(t, "decodable-damage", violation)
+	require.ErrorContains(t, WriteArchive(io.Discard, home, openStore(t, home)), "accounts.json")
 }
 
 func TestBackupWithoutAMembershipAddsDefinitionsOnlyToANewIdentity(t *testing.T) {

@@ -47,7 +47,7 @@ func (e *Engine) getLimitsPath() string {
 
 func (e *Engine) openLimits() error {
 	file := limitsFile{Limits: &apiv1.ComputeLimits{}}
-	if err := jsonfile.ReadFile(e.getLimitsPath(), limitsFormatVersion, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadAndMigrateFile(e.getLimitsPath(), limitsFormatVersion, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	defaults := &apiv1.ComputeLimits{

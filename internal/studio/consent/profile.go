@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	descriptionsFormatVersion = 1
+	descriptionsFormatVersion = 2
 	// maxDescriptionBytes is the coordinator's limit.
 	maxDescriptionBytes = 1024
 )
@@ -37,7 +37,7 @@ func (r *Registry) getDescriptionsPath() string {
 func (r *Registry) loadDescriptions() error {
 	var stored descriptions
 	r.descriptions.Store(&stored)
-	if err := jsonfile.ReadFile(r.getDescriptionsPath(), descriptionsFormatVersion, &stored); !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadAndMigrateFile(r.getDescriptionsPath(), descriptionsFormatVersion, &stored); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

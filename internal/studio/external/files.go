@@ -2,22 +2,28 @@ package external
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
 const (
-	modelFormatVersion = 1
+	modelFormatVersion = 2
 	modelFileSuffix    = ".model"
+	// checksumFieldNumber is that of ModelFile.checksum.
+	checksumFieldNumber = 3
 )
 
 // getModelPath is in the identity directory, which a wipe keeps and a backup includes. The name is in hexadecimal,
@@ -32,6 +38,8 @@ func WriteModel(home string, definition *apiv1.Model) error {
 	if err != nil {
 		return err
 	}
+	encoded = protowire.AppendTag(encoded, checksumFieldNumber, protowire.Fixed32Type)
+	encoded = protowire.AppendFixed32(encoded, crc32.ChecksumIEEE(encoded))
 	return atomicfile.WriteFile(getModelPath(home, definition.GetManifest().GetName()), encoded)
 }
 
@@ -44,26 +52,43 @@ func RemoveModel(home, name string) error {
 	return os.Remove(path + ".removed")
 }
 
-// ReadModels returns the enabled models.
+// ReadModels returns the enabled models, and gives each file of format version 1 a checksum.
 func ReadModels(home string) (definitions []*apiv1.Model, err error) {
 	entries, err := os.ReadDir(pki.GetIdentityDirectory(home))
 	for _, entry := range entries {
 		if !strings.HasSuffix(entry.Name(), modelFileSuffix) {
 			continue
 		}
-		path, file := filepath.Join(pki.GetIdentityDirectory(home), entry.Name()), &storepb.ModelFile{}
-		encoded, err := os.ReadFile(path)
-		if err == nil {
-			err = proto.Unmarshal(encoded, file)
-		}
-		if file.GetFormatVersion() > modelFormatVersion {
-			err = fmt.Errorf("format_version %d is newer than %d; install a newer sketchmix",
-				file.GetFormatVersion(), modelFormatVersion)
-		}
+		path := filepath.Join(pki.GetIdentityDirectory(home), entry.Name())
+		file, err := ReadModelFile(path)
 		if err != nil {
-			return nil, fmt.Errorf("enabled model %s: %w", path, err)
+			return nil, err
+		}
+		if file.Checksum == nil && path == getModelPath(home, file.GetModel().GetManifest().GetName()) {
+			_ = WriteModel(home, file.GetModel()) // After a failure, the file is still valid and the next call migrates it.
 		}
 		definitions = append(definitions, file.GetModel())
 	}
 	return definitions, err
+}
+
+// ReadModelFile decodes path. The error of a newer format wraps jsonfile.ErrNewerFormat.
+func ReadModelFile(path string) (*storepb.ModelFile, error) {
+	file := &storepb.ModelFile{}
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = proto.Unmarshal(encoded, file)
+	}
+	switch {
+	case err != nil:
+	case file.Checksum != nil && file.GetChecksum() != crc32.ChecksumIEEE(encoded[:len(encoded)-crc32.Size]),
+		file.Checksum == nil && file.GetFormatVersion() == modelFormatVersion:
+		err = errors.New("the contents do not match the checksum")
+	case file.GetFormatVersion() > modelFormatVersion:
+		err = fmt.Errorf("format_version %d is newer than %d; %w", file.GetFormatVersion(), modelFormatVersion, jsonfile.ErrNewerFormat)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("enabled model %s: %w", path, err)
+	}
+	return file, nil
 }

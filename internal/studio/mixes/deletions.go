@@ -15,7 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/store/storepb"
 )
 
-const deletionsFormatVersion = 1
+const deletionsFormatVersion = 2
 
 // deletions lists the mixes that designers have deleted. It is a file in the identity directory, because a state directory
 // that is lost or rolled back is rebuilt from the coordinator, which still lists them.
@@ -32,7 +32,7 @@ func (r *Runner) getDeletionsPath() string {
 
 // loadDeletions also repeats the deletions that the store has lost.
 func (r *Runner) loadDeletions() error {
-	if err := jsonfile.ReadFile(
+	if err := jsonfile.ReadAndMigrateFile(
 		r.getDeletionsPath(),
 		deletionsFormatVersion,
 		&r.deletions,

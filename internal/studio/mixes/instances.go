@@ -86,7 +86,7 @@ func RegisterInstance(home string) (*Instance, error) {
 	instance := &Instance{Numbers: next.Instances}
 	previousInode, inode := inodePattern.FindStringSubmatch(previous.Location), inodePattern.FindStringSubmatch(location)
 	instance.isTentative.Store(len(next.Instances) == 1 && previousInode != nil && inode != nil && previousInode[1] == inode[1])
-	return instance, jsonfile.WriteFile(path, next)
+	return instance, jsonfile.WriteFileWithoutChecksum(path, next)
 }
 
 // runConflictLoop tells the owner of the acting agent that the coordinator keeps refusing another one. It compares no clocks.

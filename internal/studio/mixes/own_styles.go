@@ -49,7 +49,7 @@ func (r *Runner) getOwnStylesPath() string {
 }
 
 func (r *Runner) loadOwnStyles() error {
-	if err := jsonfile.ReadFile(r.getOwnStylesPath(), ownStylesFormatVersion, &r.ownStyles); !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadAndMigrateFile(r.getOwnStylesPath(), ownStylesFormatVersion, &r.ownStyles); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -33,7 +33,7 @@ const (
 	// OverheadBytes bounds what SealHead adds: an encapsulated key of 32 bytes, a tag of 16, and the head's frame.
 	OverheadBytes = model.SealingOverheadBytes
 
-	keyringFormatVersion = 1
+	keyringFormatVersion = 2
 	secretBytes          = 32
 )
 
@@ -66,7 +66,7 @@ func GetKeyringPath(home string) string {
 }
 
 func readKeyringFile(home string) (keyringFile, error) {
-	file := keyringFile{FormatVersion: keyringFormatVersion}
+	var file keyringFile
 	err := jsonfile.ReadFile(GetKeyringPath(home), keyringFormatVersion, &file)
 	if file.PinnedKeys == nil {
 		file.PinnedKeys = map[string][]byte{}
@@ -77,6 +77,11 @@ func readKeyringFile(home string) (keyringFile, error) {
 	return file, err
 }
 
+func writeKeyringFile(home string, file keyringFile) error {
+	file.FormatVersion = keyringFormatVersion
+	return jsonfile.WriteFile(GetKeyringPath(home), file)
+}
+
 func getKEM() hpke.KEM { return hpke.DHKEM(ecdh.X25519()) }
 
 // OpenKeyring reads the keyring of the studio in home, and creates its first key if it has none.
@@ -85,7 +90,9 @@ func OpenKeyring(home string) (*Keyring, error) {
 	if err == nil && len(file.Secrets) == 0 {
 		file.Secrets = [][]byte{make([]byte, secretBytes)}
 		_, _ = rand.Read(file.Secrets[0]) // It never fails.
-		err = jsonfile.WriteFile(GetKeyringPath(home), file)
+		err = writeKeyringFile(home, file)
+	} else if err == nil {
+		err = jsonfile.ReadAndMigrateFile(GetKeyringPath(home), keyringFormatVersion, &keyringFile{})
 	}
 	if err != nil {
 		return nil, err
@@ -111,7 +118,7 @@ func MergeKeyrings(sourceHome, home string) error {
 	}
 	maps.Copy(source.PinnedKeys, merged.PinnedKeys)
 	merged.Secrets, merged.PinnedKeys = append(merged.Secrets, source.Secrets...), source.PinnedKeys
-	return jsonfile.WriteFile(GetKeyringPath(home), merged)
+	return writeKeyringFile(home, merged)
 }
 
 func deriveBytes(secret, label []byte) []byte {
@@ -175,7 +182,7 @@ func (k *Keyring) storePin(spec *apiv1.MixSpec) error {
 	next := *k.file.Load()
 	next.PinnedKeys = maps.Clone(next.PinnedKeys)
 	next.PinnedKeys[spec.GetRequester()] = spec.GetRequest().GetHeadKey()
-	err := jsonfile.WriteFile(GetKeyringPath(k.home), next)
+	err := writeKeyringFile(k.home, next)
 	if err == nil {
 		k.file.Store(&next)
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
 
-const definitionsFormatVersion = 1
+const definitionsFormatVersion = 2
 
 // storedDefinitions is the agent's copy of the data set's definitions. It keeps a definition in force if its file is deleted
 // by anything but RemoveStyle, whose caller obtains the owner's consent.
@@ -34,7 +34,7 @@ func (l *Library) readDefinitions() (dataset.Definitions, error) {
 		return nil, err
 	}
 	var stored storedDefinitions
-	if err := jsonfile.ReadFile(l.getDefinitionsPath(), definitionsFormatVersion, &stored); errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadAndMigrateFile(l.getDefinitionsPath(), definitionsFormatVersion, &stored); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, addRepairAdvice(err, "no file styles/NAME.txt is missing", l.getDefinitionsPath())

@@ -43,7 +43,7 @@ func readHistories(home string, logger *slog.Logger) (map[string]*history, error
 			continue
 		}
 		path, content := filepath.Join(pki.GetIdentityDirectory(home), entry.Name()), &history{}
-		if err := jsonfile.ReadFile(path, historyFormatVersion, content); errors.Is(err, jsonfile.ErrNewerFormat) {
+		if err := jsonfile.ReadAndMigrateFile(path, historyFormatVersion, content); errors.Is(err, jsonfile.ErrNewerFormat) {
 			return nil, err
 		} else if err != nil {
 			logger.Error("cannot read a style's revisions", "renamed_to", path+".unreadable", "error", err)

@@ -9,7 +9,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/dataset"
 )
 
-const historyFormatVersion = 1
+const historyFormatVersion = 2
 
 // history records which pairs each revision of one style had. It is immutable once it is loaded.
 type history struct {

@@ -5,7 +5,6 @@ package styles
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -49,7 +48,7 @@ func adoptRecordCopy(home, name string) error {
 		return nil
 	}
 	if err == nil {
-		err = json.Unmarshal(bytes.TrimPrefix(copied, []byte("\ufeff")), new(json.RawMessage))
+		err = jsonfile.CheckFile(getRecordCopyPath(home, name))
 	}
 	if err != nil {
 		return addRepairAdvice(err, "every pair is in its intended style", getRecordCopyPath(home, name))
@@ -66,7 +65,7 @@ func ReadRecordCopy(home, name string) []byte {
 		return nil
 	}
 	copied, err := os.ReadFile(getRecordCopyPath(home, name))
-	if err != nil || !json.Valid(bytes.TrimPrefix(copied, []byte("\ufeff"))) {
+	if err != nil || jsonfile.CheckFile(getRecordCopyPath(home, name)) != nil {
 		return nil
 	}
 	return copied

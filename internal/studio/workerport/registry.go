@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	formatVersion  = 1
+	formatVersion  = 2
 	maxWorkerCount = 1000
 )
 
@@ -50,7 +50,7 @@ type connectionState struct {
 func OpenRegistry(home string) (*Registry, error) {
 	path := filepath.Join(pki.GetIdentityDirectory(home), "workers.json")
 	var stored file
-	if err := jsonfile.ReadFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := jsonfile.ReadAndMigrateFile(path, formatVersion, &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	return &Registry{path: path, records: stored.Workers, connections: map[net.Conn]*connectionState{}}, nil

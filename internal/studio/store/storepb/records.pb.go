@@ -564,6 +564,8 @@ type ModelFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Model         *v1.Model              `protobuf:"bytes,2,opt,name=model,proto3" json:"model,omitempty"`
+	// CRC-32 of all bytes of the file before this value, which ends the file. Format version 2.
+	Checksum      *uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *ModelFile) GetModel() *v1.Model {
 		return x.Model
 	}
 	return nil
+}
+
+func (x *ModelFile) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
 }
 
 // BackupRecord is one record of a backup. The first holds format_version and owner, and each later one a file or a key.
@@ -751,10 +760,12 @@ const file_internal_studio_store_storepb_records_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\x04R\brevision\"Z\n" +
 	"\tGenerator\x12/\n" +
 	"\x04info\x18\x01 \x01(\v2\x1b.sketchmix.v1.GeneratorInfoR\x04info\x12\x1c\n" +
-	"\tgenerator\x18\x02 \x01(\fR\tgenerator\"]\n" +
+	"\tgenerator\x18\x02 \x01(\fR\tgenerator\"\x8b\x01\n" +
 	"\tModelFile\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
-	"\x05model\x18\x02 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\"\xde\x01\n" +
+	"\x05model\x18\x02 \x01(\v2\x13.sketchmix.v1.ModelR\x05model\x12\x1f\n" +
+	"\bchecksum\x18\x03 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
+	"\t_checksum\"\xde\x01\n" +
 	"\fBackupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
@@ -817,6 +828,7 @@ func file_internal_studio_store_storepb_records_proto_init() {
 	if File_internal_studio_store_storepb_records_proto != nil {
 		return
 	}
+	file_internal_studio_store_storepb_records_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
