@@ -11,5 +11,7 @@ head. The requester never received it.
 
 **Test.** `TestUsageNamesAHeadWhoseRoundHasNotCommitted`.
 
-**Cost.** Reading a sealed mix that lacks a head reads one or more receipts. A head that the coordinator discarded before its
-round closed, as at a veto, is in no receipt, so only the agent's store records it.
+**Cost.** Reading a sealed mix that lacks a head reads one or more receipts.
+
+A head that a veto discards was thought to be in no receipt. That was wrong: its slot stays until the round closes, so the receipt
+names it. `TestUsageNamesAHeadThatAVetoHasDiscarded` passes without a further change.

@@ -26,3 +26,27 @@ func TestUsageNamesAHeadWhoseRoundHasNotCommitted(t *testing.T) {
 	f.requireApplied(newCancel("a", mix))
 	require.Equal(t, []uint32{1}, listHeadMembers())
 }
+
+func TestUsageNamesAHeadThatAVetoHasDiscarded(t *testing.T) {
+	// The veto fails the mix of two members.
+	for _, partners := range [][]string{{"b"}, {"b", "c"}} {
+		f := newFixture(t, 1, 1)
+		f.requireApplied(newRaiseLevel(2))
+		f.requireApplied(newRaiseLevel(3))
+		cohort := append([]string{"a"}, partners...)
+		create := newCreate("sealed", cohort...)
+		create.GetCreateMix().HeadKey = []byte{1}
+		mix := f.requireApplied(create).Mix.Spec.Number
+		f.uploadDeltas(mix, cohort...)
+		f.uploadDeltas(mix, "b")
+		require.EqualValues(t, 1, f.getStatus(mix).Version)
+		f.requireApplied(newDrop("b", mix, "b"))
+		if len(partners) > 1 {
+			f.uploadDeltas(mix, "a", "c")
+			require.True(t, f.getStatus(mix).HasFinishedRounds)
+		}
+		stored, err := f.machine.GetMix(f.store, "b", mix)
+		require.NoError(t, err)
+		require.Contains(t, stored.Usage.HeadMembers, uint32(1))
+	}
+}
