@@ -1309,8 +1309,10 @@ func (x *ExportGeneratorRequest) GetSeed() uint64 {
 }
 
 type ExportGeneratorResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Safetensors   []byte                 `protobuf:"bytes,1,opt,name=safetensors,proto3" json:"safetensors,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Safetensors []byte                 `protobuf:"bytes,1,opt,name=safetensors,proto3" json:"safetensors,omitempty"`
+	// The number of the mix whose generator this is.
+	Mix           uint64 `protobuf:"varint,2,opt,name=mix,proto3" json:"mix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1350,6 +1352,13 @@ func (x *ExportGeneratorResponse) GetSafetensors() []byte {
 		return x.Safetensors
 	}
 	return nil
+}
+
+func (x *ExportGeneratorResponse) GetMix() uint64 {
+	if x != nil {
+		return x.Mix
+	}
+	return 0
 }
 
 type DrawRequest struct {
@@ -1863,9 +1872,10 @@ const file_api_v1_agent_mix_proto_rawDesc = "" +
 	"\x16ExportGeneratorRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x124\n" +
 	"\aweights\x18\x02 \x03(\v2\x1a.sketchmix.v1.StudioWeightR\aweights\x12\x12\n" +
-	"\x04seed\x18\x03 \x01(\x04R\x04seed\";\n" +
+	"\x04seed\x18\x03 \x01(\x04R\x04seed\"M\n" +
 	"\x17ExportGeneratorResponse\x12 \n" +
-	"\vsafetensors\x18\x01 \x01(\fR\vsafetensors\"\xaf\x02\n" +
+	"\vsafetensors\x18\x01 \x01(\fR\vsafetensors\x12\x10\n" +
+	"\x03mix\x18\x02 \x01(\x04R\x03mix\"\xaf\x02\n" +
 	"\vDrawRequest\x12\x10\n" +
 	"\x03mix\x18\x01 \x01(\tR\x03mix\x12\x16\n" +
 	"\x06photos\x18\x02 \x03(\fR\x06photos\x124\n" +

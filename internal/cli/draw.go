@@ -101,12 +101,7 @@ func (o *drawOptions) drawWithAgent(call agentCall) error {
 	if err != nil {
 		return err
 	}
-	if problem := mix.Msg.GetQualityProblem(); problem != "" {
-		call.printNotice("Warning: this mix gave a poor result: %s.", problem)
-	}
-	if mix.Msg.GetIsBlendUnverified() {
-		call.printNotice("Warning: this mix may lack some of this studio's requested styles; see `sketchmix mix status`.")
-	}
+	printGeneratorWarnings(call, mix.Msg)
 	o.outputDirectory = cmp.Or(o.outputDirectory, mix.Msg.GetMix().GetSpec().GetRequest().GetId()+"-sketches")
 	return o.drawPhotos(call, func(ctx context.Context, request *apiv1.DrawRequest) ([]*apiv1.Sketch, error) {
 		response, err := call.agent.Draw(ctx, connect.NewRequest(request))
@@ -115,6 +110,15 @@ func (o *drawOptions) drawWithAgent(call agentCall) error {
 		}
 		return response.Msg.GetSketches(), nil
 	})
+}
+
+func printGeneratorWarnings(call agentCall, mix *apiv1.LocalMix) {
+	if problem := mix.GetQualityProblem(); problem != "" {
+		call.printNotice("Warning: this mix gave a poor result: %s.", problem)
+	}
+	if mix.GetIsBlendUnverified() {
+		call.printNotice("Warning: this mix may lack some of this studio's requested styles; see `sketchmix mix status`.")
+	}
 }
 
 func (o *drawOptions) drawWithExport(call agentCall) error {

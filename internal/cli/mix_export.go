@@ -47,12 +47,22 @@ func downloadGenerator(call agentCall, request *apiv1.ExportGeneratorRequest, fi
 		return err
 	}
 	defer stream.Close()
+	var mixNumber uint64
 	for stream.Receive() {
+		mixNumber = stream.Msg().GetMix()
 		if _, err := file.Write(stream.Msg().GetSafetensors()); err != nil {
 			return err
 		}
 	}
-	return stream.Err()
+	// The agent of an earlier release sends no number.
+	if err := stream.Err(); err != nil || mixNumber == 0 {
+		return err
+	}
+	mix, err := call.agent.GetMix(call.ctx, connect.NewRequest(&apiv1.MixSelector{Mix: fmt.Sprintf("#%d", mixNumber)}))
+	if err == nil {
+		printGeneratorWarnings(call, mix.Msg)
+	}
+	return err
 }
 
 func checkFileAbsent(path string) error {

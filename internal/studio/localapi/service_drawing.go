@@ -154,7 +154,7 @@ func (s *agentService) Draw(
 
 // exportGenerator calls send with the consecutive parts of the file.
 func (s *Server) exportGenerator(
-	ctx context.Context, request *apiv1.ExportGeneratorRequest, send func(parts [][]byte) error,
+	ctx context.Context, request *apiv1.ExportGeneratorRequest, send func(mixNumber uint64, parts [][]byte) error,
 ) error {
 	found, err := s.findGenerator(ctx, request.GetMix(), false)
 	if err != nil {
@@ -165,7 +165,7 @@ func (s *Server) exportGenerator(
 		if err != nil {
 			return err
 		}
-		return send(parts)
+		return send(found.key.mix, parts)
 	})
 }
 
@@ -173,12 +173,12 @@ func (s *agentService) ExportGenerator(
 	ctx context.Context, request *connect.Request[apiv1.ExportGeneratorRequest],
 ) (*connect.Response[apiv1.ExportGeneratorResponse], error) {
 	response := &apiv1.ExportGeneratorResponse{}
-	return buildResponse(response, s.exportGenerator(ctx, request.Msg, func(parts [][]byte) error {
+	return buildResponse(response, s.exportGenerator(ctx, request.Msg, func(mixNumber uint64, parts [][]byte) error {
 		if sizeBytes := len(parts[len(parts)-1]); sizeBytes > maxUnaryExportBytes {
 			return apiv1.NewInvalidRequest("the generator has %d bytes, and ExportGenerator returns at most %d; call DownloadGenerator",
 				sizeBytes, maxUnaryExportBytes)
 		}
-		response.Safetensors = slices.Concat(parts...)
+		response.Mix, response.Safetensors = mixNumber, slices.Concat(parts...)
 		return nil
 	}))
 }
@@ -187,10 +187,10 @@ func (s *agentService) DownloadGenerator(
 	ctx context.Context, request *connect.Request[apiv1.ExportGeneratorRequest],
 	stream *connect.ServerStream[apiv1.ExportGeneratorResponse],
 ) error {
-	return s.exportGenerator(ctx, request.Msg, func(parts [][]byte) error {
+	return s.exportGenerator(ctx, request.Msg, func(mixNumber uint64, parts [][]byte) error {
 		for _, part := range parts {
 			for chunk := range slices.Chunk(part, streamChunkBytes) {
-				if err := stream.Send(&apiv1.ExportGeneratorResponse{Safetensors: chunk}); err != nil {
+				if err := stream.Send(&apiv1.ExportGeneratorResponse{Mix: mixNumber, Safetensors: chunk}); err != nil {
 					return err
 				}
 			}
