@@ -8,9 +8,8 @@ compared with the promises. Unless a test or a run is named, the reasons below a
 - **K11: an old copy of a home shows an older version until the agent connects** (promise 3, for views; nothing trains on that version).
   With a copy of the whole home and no connection, the agent has exactly the inputs that it had when the copy was made, and then the
   same answer was right. So only showing no mix while offline would avoid it, and `TestNoOlderVersionIsShownAfterPowerLoss` and offline
-  drawing require the opposite. For a copy of `state/` alone, a second record outside it would work. It was not built: it needs an
-  entry for every mix that has ever been shown, and a further sync before each view. One counter would only detect the copy, and the agent
-  would then have to hide its live mixes, also from the owner's list of what has left. The view says that it may be out of date.
+  drawing require the opposite. A copy of `state/` alone is [fixed](bug-old-state-shows-older-version.md).
+  The view says that it may be out of date.
   Test: `TestKnownBugOldCopyOfAHomeShowsAnOlderVersionUntilItConnects`.
 
 ## Fixed

@@ -133,3 +133,24 @@ func TestResponseAheadOfTheSessionIsNotFollowedByAnOlderView(t *testing.T) {
 		callAgent(requester, requester.api.GetMix, &apiv1.MixSelector{Mix: "coats"}).GetMix().GetStatus().GetVersion(),
 	)
 }
+
+func TestNoOlderVersionIsShownWithAnOldCopyOfTheStateDirectory(t *testing.T) {
+	cluster, studios := enrollStudios(t, 2)
+	requester, stateDirectory := studios[0], pki.GetStateDirectory(studios[0].config.Home)
+	blocker := studios[1].blockRounds(2)
+	startAgents(requester)
+	selector := getNumberSelector(requester.createMix("coats", "b"))
+	requester.stopAgent()
+	oldState := copyDirectory(t, stateDirectory)
+	startAgents(studios...)
+	requester.waitForMix("coats", "has version 2", func(mix *apiv1.LocalMix) bool { return mix.GetMix().GetStatus().GetVersion() == 2 })
+	requester.stopAgent()
+	cluster.StopNode("node-1")
+	require.NoError(t, os.RemoveAll(stateDirectory))
+	require.NoError(t, os.Rename(oldState, stateDirectory))
+	requester.startAgent()
+	require.EqualValues(t, 2, callAgent(requester, requester.api.GetMix, selector).GetMix().GetStatus().GetVersion())
+	cluster.StartNode("node-1")
+	close(blocker.opened)
+	requester.requireFinalState("coats", stateComplete)
+}

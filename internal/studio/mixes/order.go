@@ -3,7 +3,11 @@ package mixes
 // This file keeps promise 3 across restarts: the agent neither trains on nor shows a version that is older than one
 // that it trained on or showed before. journal/version-order.md compares the designs.
 
-import apiv1 "github.com/sketchmix/sketchmix/api/v1"
+import (
+	"errors"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+)
 
 // deliverVersion makes the weights' version available to the mix's work. After a crash, or with a lost or old state
 // directory, the weights are behind what an earlier process used. resumeVersion is not, because it comes from a linearizable
@@ -20,10 +24,14 @@ func (m *liveMix) deliverVersion() {
 }
 
 // SyncProgress makes the versions of all records durable. It must precede the display of a mix, because a restarted agent
-// shows its stored records until it has connected. The fsync of any upload since then has the same effect, and saves this one.
+// shows its stored records until it has connected. The fsync of any upload since then saves that of the store.
 func (r *Runner) SyncProgress() error {
+	r.versionLogMutex.Lock()
 	r.mutex.Lock()
-	writeCount := r.progressWriteCount
+	writeCount, versions := r.progressWriteCount, r.unloggedVersions
+	r.unloggedVersions = map[mixKey]uint32{}
 	r.mutex.Unlock()
-	return r.group.CheckStoreError(r.store.SyncThrough(writeCount))
+	err := appendVersionLog(r.config.Home, versions)
+	r.versionLogMutex.Unlock()
+	return r.group.CheckStoreError(errors.Join(err, r.store.SyncThrough(writeCount)))
 }

@@ -38,6 +38,9 @@ func (r *Runner) loadLiveMixes() error {
 	if err := r.reconcileLocalMixes(); err != nil {
 		return err
 	}
+	if err := r.reconcileVersionLog(); err != nil {
+		return err
+	}
 	records, err := r.store.ListLiveMixes()
 	if err != nil {
 		return err
@@ -181,6 +184,9 @@ func (r *Runner) saveRecord(record *storepb.MixRecord) (err error) {
 		r.deletions.markIfDeleted(record)
 	}
 	err = r.putRecord(previous, record)
+	if status.GetVersion() > previous.GetMix().GetStatus().GetVersion() {
+		r.unloggedVersions[getMixKey(spec)] = status.GetVersion()
+	}
 	if held := previous.GetMix().GetStatus(); previous == nil || status.GetState().IsFinal() || status.GetVersion() > held.GetVersion() ||
 		status.CountActiveMembers() < held.CountActiveMembers() {
 		r.progressWriteCount = r.store.GetWriteCount()

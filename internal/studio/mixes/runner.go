@@ -65,6 +65,8 @@ type Runner struct {
 
 	// enforcementMutex makes each EnforceOwnerDecisions wait for the abort of an earlier one. It is taken before mutex.
 	enforcementMutex sync.Mutex
+	// versionLogMutex makes each SyncProgress wait for the append of an earlier one. It is taken before mutex.
+	versionLogMutex sync.Mutex
 
 	// mutex guards the fields below, every liveMix, and each read-modify-write of a mix record.
 	mutex sync.Mutex
@@ -79,6 +81,8 @@ type Runner struct {
 	// progressWriteCount is the store's write count after the latest record that is new, has ended, or has a newer version or
 	// a further drop.
 	progressWriteCount uint64
+	// unloggedVersions holds the versions that SyncProgress has yet to append to the version log.
+	unloggedVersions map[mixKey]uint32
 	// hasSynchronized stays set once isConnected has been.
 	isConnected, hasSynchronized    bool
 	sessionProblem, conflictProblem string
@@ -91,6 +95,7 @@ func Open(config Config) (*Runner, error) {
 		client: config.Client, compute: config.Compute, logger: config.Logger,
 		historyTrigger: make(chan struct{}, 1), recoveryTrigger: make(chan struct{}, 1), pauseTrigger: make(chan struct{}, 1),
 		liveMixes: map[uint64]*liveMix{}, watchers: map[*Watcher]struct{}{}, restartSession: func() {},
+		unloggedVersions: map[mixKey]uint32{},
 	}
 	if err := errors.Join(runner.loadOwnerDecisions(), runner.loadOwnStyles(), runner.loadDeletions()); err != nil {
 		return nil, err
