@@ -59,6 +59,8 @@ type Config struct {
 	fileSystem vfs.FS
 	// conflictCheckInterval is that of mixes.Config. Tests shorten it.
 	conflictCheckInterval time.Duration
+	// coordinatorTimeout is that of localapi.Config. Tests shorten it.
+	coordinatorTimeout time.Duration
 }
 
 // Model is a built-in model.

@@ -3,6 +3,7 @@ package studio
 import (
 	"context"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -10,17 +11,13 @@ import (
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 )
 
-// newShortRequest sets a deadline only for the agent, so that the client receives the agent's answer.
-func newShortRequest[Request any](message *Request) *connect.Request[Request] {
-	request := connect.NewRequest(message)
-	request.Header().Set("Connect-Timeout-Ms", "500")
-	return request
-}
+// shortCoordinatorTimeout is for an agent whose local API calls only a stopped coordinator.
+const shortCoordinatorTimeout = 500 * time.Millisecond
 
 func callWithShortTimeout[Request, Response any](
 	t *testing.T, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
 ) string {
-	_, err := method(t.Context(), newShortRequest(request))
+	_, err := method(t.Context(), connect.NewRequest(request))
 	require.ErrorContains(t, err, "the coordinator did not answer")
 	return err.Error()
 }
@@ -28,6 +25,7 @@ func callWithShortTimeout[Request, Response any](
 func TestOnlyAChangeHasAnUnknownOutcomeWithoutTheCoordinator(t *testing.T) {
 	cluster, studios := enrollStudios(t, 2)
 	blocker := studios[1].blockRounds(0)
+	studios[1].config.coordinatorTimeout = shortCoordinatorTimeout
 	startAgents(studios...)
 	mix := studios[0].createMix("coats", "b")
 	blocker.waitUntilReached(t)
@@ -36,7 +34,7 @@ func TestOnlyAChangeHasAnUnknownOutcomeWithoutTheCoordinator(t *testing.T) {
 	require.NotContains(t, callWithShortTimeout(t, service.ListPartners, &apiv1.ListPartnersRequest{}), "taken effect")
 	require.NotContains(t, callWithShortTimeout(t, service.EnableModel, &apiv1.ModelSelector{Name: "external"}), "taken effect")
 	require.Contains(t, callWithShortTimeout(t, service.CreateMix, newCreateRequest("own", "a")), "may or may not have taken effect")
-	vetoed, err := service.VetoMix(t.Context(), newShortRequest(getNumberSelector(mix)))
+	vetoed, err := service.VetoMix(t.Context(), connect.NewRequest(getNumberSelector(mix)))
 	require.NoError(t, err)
 	require.True(t, vetoed.Msg.GetIsVetoed())
 	require.Contains(t, vetoed.Msg.GetExplanation(), "already enforces the veto")

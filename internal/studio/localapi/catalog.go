@@ -49,7 +49,7 @@ func removeAbsentStyles(profile *apiv1.StudioProfile) {
 }
 
 func (s *Server) fetchCatalog(ctx context.Context) (*apiv1.ListPartnersResponse, error) {
-	response, err := callCoordinator(ctx, codeCoordinatorUnavailable, s.client.ListPartners)
+	response, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, s.client.ListPartners)
 	if err == nil {
 		profiles, revisions := map[string]*apiv1.StudioProfile{}, map[string]uint64{}
 		for _, partner := range response.GetPartners() {

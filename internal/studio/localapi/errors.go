@@ -85,11 +85,11 @@ func isUnanswered(err error) bool {
 		errors.Is(err, client.ErrClosed) || errors.Is(err, client.ErrWrongAuthority)
 }
 
-// callCoordinator returns an error with timeoutCode if call gets no answer.
+// callCoordinator returns an error with timeoutCode if call gets no answer. timeout is Config.CoordinatorTimeout.
 func callCoordinator[T any](
-	ctx context.Context, timeoutCode apiv1.AgentErrorCode, call func(context.Context) (T, error),
+	ctx context.Context, timeout time.Duration, timeoutCode apiv1.AgentErrorCode, call func(context.Context) (T, error),
 ) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(timeout, coordinatorTimeout))
 	defer cancel()
 	result, err := call(ctx)
 	switch {

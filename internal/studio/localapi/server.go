@@ -5,6 +5,7 @@ package localapi
 import (
 	"cmp"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -35,6 +36,8 @@ type Config struct {
 	HookCommand string
 	// WorkspaceQuotaBytes bounds each account's photos and sketches. 0 selects workspace.DefaultQuotaBytes.
 	WorkspaceQuotaBytes uint64
+	// CoordinatorTimeout bounds a coordinator call. 0 selects coordinatorTimeout.
+	CoordinatorTimeout time.Duration
 
 	Group *lifecycle.Group
 	// Store is only read. Mix records are changed through Mixes.

@@ -47,7 +47,7 @@ func (s *Server) completePredecessorList(ctx context.Context, caller account.Acc
 	if !caller.IsPredecessorListPending {
 		return caller, nil
 	}
-	mixIDs, err := callCoordinator(ctx, codeCoordinatorUnavailable, func(ctx context.Context) ([]string, error) {
+	mixIDs, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeCoordinatorUnavailable, func(ctx context.Context) ([]string, error) {
 		if err := s.mixes.CopyMixList(ctx); err != nil {
 			return nil, err
 		}

@@ -145,7 +145,7 @@ func (s *agentService) Leave(
 	if err != nil {
 		return nil, err
 	}
-	holders, err := callCoordinator(ctx, codeOutcomeUnknown, s.client.Leave)
+	holders, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, s.client.Leave)
 	if err != nil {
 		return nil, err
 	}

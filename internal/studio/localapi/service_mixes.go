@@ -15,7 +15,7 @@ import (
 
 // changeMix makes a coordinator call that returns a mix, and returns the view of that state.
 func (s *Server) changeMix(ctx context.Context, call func(context.Context) (*apiv1.Mix, error)) (*localMixResponse, error) {
-	mix, err := callCoordinator(ctx, codeOutcomeUnknown, call)
+	mix, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, call)
 	if err == nil {
 		err = s.mixes.RecordResponse(mix)
 	}
@@ -58,7 +58,7 @@ func (s *Server) createMix(
 		}
 		ctx = context.WithValue(ctx, callerKey{}, caller)
 	}
-	mix, err := callCoordinator(ctx, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
+	mix, err := callCoordinator(ctx, s.config.CoordinatorTimeout, codeOutcomeUnknown, func(ctx context.Context) (*apiv1.Mix, error) {
 		return s.mixes.CreateMix(ctx, complete)
 	})
 	if err != nil {
