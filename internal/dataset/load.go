@@ -47,6 +47,9 @@ type Index struct {
 	ReadErrorCount int
 	// DecodedFileCount is the number of files that were decoded and not taken from the cache.
 	DecodedFileCount int
+
+	// swappedIDs holds the ID that each entry would have with its sides exchanged. It is empty if the layout names the sides.
+	swappedIDs []uint64
 }
 
 // loadedPair holds an image or a failure for each side.
@@ -99,6 +102,10 @@ func (s *Style) Import(ctx context.Context, options LoadOptions) (*Index, error)
 	for position, pair := range pairs {
 		if index.addPair(files[position], pair); pair.isComplete() {
 			distinctSketches[sketchDigests[position]] = true
+			if s.hasUnnamedSides {
+				slices.Reverse(pair.images[:])
+				index.swappedIDs = append(index.swappedIDs, pair.computeID())
+			}
 		}
 	}
 	index.DistinctSketchCount = len(distinctSketches)

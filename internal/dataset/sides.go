@@ -61,6 +61,20 @@ func (s *Style) orientPairs(ctx context.Context) (pairs []filePair, problems, wa
 	return pairs, nil, nil, nil
 }
 
+// RefuseChangedSides replaces the entries with a problem if the layout does not name the sides, and an earlier import took them
+// the other way round. One of the two guesses is wrong, and the content does not say which. wasSwapped reports whether a pair was
+// last imported under swappedID, which is its ID with the sides exchanged.
+func (i *Index) RefuseChangedSides(wasSwapped func(id, swappedID uint64) bool) {
+	for index, swappedID := range i.swappedIDs {
+		if entry := i.Entries[index]; wasSwapped(entry.ID, swappedID) {
+			problem := Problem{path.Dir(entry.Path), fmt.Sprintf("cannot tell the photos from the sketches, because an earlier import "+
+				"took them the other way round; put the images in directories named %s and %s", PhotosDirectory, SketchesDirectory)}
+			*i = Index{Problems: []Problem{problem}, ReadErrorCount: i.ReadErrorCount, DecodedFileCount: i.DecodedFileCount}
+			return
+		}
+	}
+}
+
 func describeAmbiguousSides(pair filePair) Problem {
 	cause := "cannot tell the photos from the sketches, because their filled areas, color and lines disagree or point to neither side"
 	if pair[0].part != wholeImage {

@@ -194,6 +194,7 @@ func (l *Library) importRevision(ctx context.Context, target *style, next *revis
 	if next.index, err = next.snapshot.Import(ctx, options); err != nil {
 		return nil, err
 	}
+	l.refuseChangedSides(next.index)
 	extended := previous.addRevision(next.index.Entries)
 	next.number, next.isIntact = computeRevision(dataset.ListIDs(next.index.Entries)), extended.listIntactRevisions()
 	next.defaultModel, next.importTime, next.entriesByID = selected.GetName(), time.Now(), map[uint64]dataset.Entry{}
