@@ -30,6 +30,8 @@ const (
 	minSeparation = 6.0
 	// minDeviation is added to each cluster's spread, so that garment categories in one exact style are not groups.
 	minDeviation = 0.04
+	// Teachers of a rule keep 0.8 or more of the difference between the groups, and those of two hands up to 0.4.
+	minReproducedShare = 0.7
 )
 
 // cluster holds descriptors that are close to each other.
@@ -193,28 +195,52 @@ func SelectOneHand(pairs *dataset.Pairs) *dataset.Pairs {
 // MeasureOtherHandShare returns the share of the result of SelectOneHand that is not from the largest group. It is 0 if drawSketch,
 // the teacher, reproduces the groups from the photos: they are then one hand's rule, such as a fill for dark garments.
 func MeasureOtherHandShare(pairs *dataset.Pairs, drawSketch func(photo []uint8, seed uint64) []uint8) float64 {
-	// Teachers of a rule keep 0.95 or more of the difference between the groups, and those of two hands up to 0.4.
-	const minReproducedShare = 0.7
 	d := describer{pairs, map[int]descriptor{}}
 	selected, groupSize := d.selectOneHand()
 	if len(selected) == groupSize {
 		return 0
 	}
-	var drawn cluster
-	for _, index := range selected {
-		// A teacher can memorize the group of a photo, but does not recognize it upside down.
-		rows := slices.Collect(slices.Chunk(pairs.GetPhoto(index), pairs.Size*pairs.GetChannelCount()))
-		slices.Reverse(rows)
-		drawn = append(drawn, describeSketch(plane.DecodeBytes(drawSketch(slices.Concat(rows...), uint64(index)), pairs.Size)[0]))
-	}
-	computeOffset := func(c cluster) descriptor {
-		return c[groupSize:].computeMean().computeDifference(c[:groupSize].computeMean())
-	}
-	expected := computeOffset(d.describePairs(selected...))
-	if computeOffset(drawn).computeDot(expected) >= minReproducedShare*expected.computeDot(expected) {
+	if d.measureReproducedShare([][]int{selected[:groupSize], selected[groupSize:]}, drawSketch) >= minReproducedShare {
 		return 0
 	}
 	return float64(len(selected)-groupSize) / float64(len(selected))
+}
+
+// ReproducesGroups reports whether drawSketch, a teacher of all the pairs, draws each photo in the manner of its own group.
+func ReproducesGroups(pairs *dataset.Pairs, drawSketch func(photo []uint8, seed uint64) []uint8) bool {
+	const maxDrawnCount = 64
+	d := describer{pairs, map[int]descriptor{}}
+	var samples [][]int
+	for _, group := range d.findGroups() {
+		sample := make([]int, min(len(group), maxDrawnCount))
+		for index := range sample {
+			sample[index] = group[index*len(group)/len(sample)]
+		}
+		samples = append(samples, sample)
+	}
+	return d.measureReproducedShare(samples, drawSketch) >= minReproducedShare
+}
+
+// measureReproducedShare returns the share of the difference between two groups that drawSketch keeps, for the two with the lowest.
+func (d describer) measureReproducedShare(groups [][]int, drawSketch func(photo []uint8, seed uint64) []uint8) float64 {
+	lowestShare := math.Inf(1)
+	realMeans, drawnMeans := make([]descriptor, len(groups)), make([]descriptor, len(groups))
+	for groupIndex, group := range groups {
+		var drawn cluster
+		for _, index := range group {
+			// A teacher can memorize the group of a photo, but does not recognize it upside down.
+			rows := slices.Collect(slices.Chunk(d.pairs.GetPhoto(index), d.pairs.Size*d.pairs.GetChannelCount()))
+			slices.Reverse(rows)
+			drawn = append(drawn, describeSketch(plane.DecodeBytes(drawSketch(slices.Concat(rows...), uint64(index)), d.pairs.Size)[0]))
+		}
+		realMeans[groupIndex], drawnMeans[groupIndex] = d.describePairs(group...).computeMean(), drawn.computeMean()
+		for otherIndex := range groupIndex {
+			expected := realMeans[groupIndex].computeDifference(realMeans[otherIndex])
+			actual := drawnMeans[groupIndex].computeDifference(drawnMeans[otherIndex])
+			lowestShare = min(lowestShare, actual.computeDot(expected)/expected.computeDot(expected))
+		}
+	}
+	return lowestShare
 }
 
 // selectOneHand returns the indices of SelectOneHand, of which groupSize are the largest group, or nil if there is one group.

@@ -88,11 +88,53 @@ func Train(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher
 		return nil, fmt.Errorf("teacher needs color pairs; got %d pairs with %d channels",
 			pairs.GetCount(), pairs.GetChannelCount())
 	}
-	r, err := newRun(groups.SelectOneHand(pairs), options)
+	oneHand := groups.SelectOneHand(pairs)
+	r, err := newRun(oneHand, options)
 	if err != nil {
 		return nil, err
 	}
-	if r.restoreCheckpoint(options.Checkpoint) {
+	isResumed := r.restoreCheckpoint(options.Checkpoint)
+	if oneHand.GetCount() == pairs.GetCount() {
+		return r.trainTeacher(ctx, isResumed)
+	}
+	// The groups may be one hand's rule, such as a fill for dark garments, which only a teacher of all pairs can show. A checkpoint
+	// of r means that this teacher has been rejected.
+	if !isResumed {
+		if trained, err := trainOnAllGroups(ctx, pairs, options.scaleProgress(0, 0.5)); trained != nil || err != nil {
+			return trained, err
+		}
+	}
+	r.options = options.scaleProgress(0.5, 1)
+	return r.trainTeacher(ctx, isResumed)
+}
+
+// scaleProgress returns options that report the fractions from start to end.
+func (o Options) scaleProgress(start, end float64) Options {
+	if report := o.Report; report != nil {
+		o.Report = func(fraction float64, encodeCheckpoint func() []byte) error {
+			return report(start+fraction*(end-start), encodeCheckpoint)
+		}
+	}
+	return o
+}
+
+// trainOnAllGroups returns nil if the teacher does not reproduce the groups of the sketches from their photos.
+func trainOnAllGroups(ctx context.Context, pairs *dataset.Pairs, options Options) (*Teacher, error) {
+	r, err := newRun(pairs, options)
+	if err != nil {
+		return nil, err
+	}
+	trained, err := r.trainTeacher(ctx, r.restoreCheckpoint(options.Checkpoint))
+	drawSketch := func(photo []uint8, seed uint64) []uint8 { return trained.Draw(trained.Finder.Prepare(photo), seed) }
+	if err != nil || !groups.ReproducesGroups(pairs, drawSketch) {
+		return nil, err
+	}
+	return trained, nil
+}
+
+// trainTeacher runs the remaining steps. isResumed is the result of restoreCheckpoint.
+func (r *run) trainTeacher(ctx context.Context, isResumed bool) (_ *Teacher, err error) {
+	if isResumed {
 		err = r.preparePairs(ctx)
 	} else {
 		err = r.analyzePairs(ctx)
