@@ -51,3 +51,18 @@ It costs a second clustering in the one-time training. `TestVerdictReportsATeach
 of four components. The fork in `github.com/kovidgoyal/imaging` has the same code for both, and no other decoder without cgo was available.
 `golang.org/x/image` has no JPEG decoder. No note of a later Go release that changes either was found.
 Both variants are reported and skipped, and docs/datasets.md lists them. `TestJPEGVariantsThatImageJPEGLacksAreRead` is an expected failure.
+
+A second attempt looked for a decoder to use only where `image/jpeg` fails. `github.com/gen2brain/jpegli` and `github.com/gen2brain/jpegn` could
+not be obtained, so they are untested and remain the next thing to try. `github.com/klippa-app/go-pdfium` v1.21.5 embeds PDFium as WebAssembly. A prototype
+decoded variants of one real photo with it:
+
+| File | Error returned | Mean difference from the original, of 255 |
+|---|---|---|
+| Progressive with restart markers, two intervals | None | 1.0 |
+| Subsampled CMYK, YCCK | None | 13.7, 15.4 |
+| Progressive, cut in half or with 2 KB of zeros | None | 126 |
+| CMYK, cut in half, with 2 KB of zeros | None | 32, 77 |
+
+It was not kept. It reads both variants, but also returns wrong pixels for damaged files without an error, so a reported refusal would become a silent
+misread unless we validated the scans ourselves. It also takes about 4 s and 330 MB to start, needs a newer runtime under the HEIC and AVIF decoders,
+and its module lacks the licences of the libraries that it embeds.

@@ -20,3 +20,25 @@ two fewer blends pass, which three runs do not separate from the noise. So the f
 Most of the benchmark's further 8 s
 come after its load, when it removes its studios and the nodes stop. We did not look for the cause. Larger images were not measured. Each
 `bug-*.md` has the costs of its own fix.
+
+## Quality
+
+Both ablation tables of docs/method.md were run once at 178d49d and once at 4d6a645. Every error and byte count is the same in both, and as documented.
+The commands of docs/real-photos.md ran alternately, three times each, on one set of pairs from 4d6a645, while the machine was busy. No mix was poor.
+
+| Partner's style | Score | 178d49d | 4d6a645 |
+|---|---|---|---|
+| Fineliner | Margin | 0.298, 0.297, 0.294 | 0.296, 0.298, 0.289 |
+| Fineliner | Style distance | 0.166, 0.159, 0.107 | 0.117, 0.107, 0.105 |
+| Fineliner | Gray share | 0.008, 0.014, 0.007 | 0.013, 0.017, 0.014 |
+| Brush | Margin | 0.322, 0.324, 0.323 | 0.326, 0.322, 0.324 |
+| Brush | Style distance | 0.158, 0.146, 0.138 | 0.137, 0.155, 0.156 |
+| Brush | Gray share | 0.014, 0.013, 0.014 | 0.013, 0.013, 0.016 |
+| Hatch | Margin | 0.159, 0.157, 0.156 | 0.158, 0.156, 0.158 |
+| Hatch | Style distance | 0.128, 0.144, 0.147 | 0.145, 0.143, 0.175 |
+| Hatch | Gray share | 0.008, 0.008, 0.008 | 0.007, 0.007, 0.007 |
+| All three | User CPU time of the whole simulation, s | 452, 430, 424 | 434, 438, 443 |
+
+The fineliner's median style distance fell from 0.16 to 0.11, and its gray share rose from 0.008 to 0.014. Its training changed in
+bug-fineliner-dots.md; that change was not measured alone here. The other medians are within 0.01 of each other. The counts under the two pages'
+limits, and the figures of 1dd2685, were not measured again. bug-rule-lost-with-large-groups.md has the later cost for a color style of several hands.

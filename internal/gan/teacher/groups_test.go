@@ -1,6 +1,7 @@
 package teacher
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/sketchmix/sketchmix/internal/gan/groups"
 	"github.com/sketchmix/sketchmix/internal/gan/phototest"
 	"github.com/sketchmix/sketchmix/internal/gan/plane"
+	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 const groupImageSize, outlinedPairCount, filledPairCount = 32, dataset.MinPairCount + 16, 40
@@ -41,18 +43,21 @@ func drawTwoGroups(hasRule bool) *dataset.Pairs {
 	return pairs
 }
 
+// measureFill returns the mean ink inside the sketch of a new shirt.
+func measureFill(trained *Teacher, isWhite bool) float32 {
+	shirt := phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.7, Height: 0.7}
+	sketch := plane.DecodeBytes(trained.Draw(trained.Finder.Prepare(drawShirtPhoto(shirt, isWhite)), 0), groupImageSize)[0]
+	ink, _ := sketch.ComputeWeightedMoments(shirt.DrawMask(groupImageSize).Erode(3))
+	return ink
+}
+
 func TestTeacherKeepsARuleThatFormsLargeGroups(t *testing.T) {
 	t.Parallel()
 	pairs := drawTwoGroups(true)
 	require.Equal(t, outlinedPairCount, groups.SelectOneHand(pairs).GetCount())
-	trained, shirt := trainTeacher(t, pairs, Options{StepCount: 120}), phototest.Shirt{CenterX: 0.5, CenterY: 0.5, Width: 0.7, Height: 0.7}
-	measureFill := func(isWhite bool) float32 {
-		sketch := plane.DecodeBytes(trained.Draw(trained.Finder.Prepare(drawShirtPhoto(shirt, isWhite)), 0), groupImageSize)[0]
-		ink, _ := sketch.ComputeWeightedMoments(shirt.DrawMask(groupImageSize).Erode(3))
-		return ink
-	}
-	require.Greater(t, measureFill(false), float32(0.7))
-	require.Less(t, measureFill(true), float32(0.3))
+	trained := trainTeacher(t, pairs, Options{StepCount: 120})
+	require.Greater(t, measureFill(trained, false), float32(0.7))
+	require.Less(t, measureFill(trained, true), float32(0.3))
 }
 
 func TestTeacherOfTwoHandsIsThatOfTheLargerOneFromAnyCheckpoint(t *testing.T) {
@@ -73,4 +78,18 @@ func TestTeacherOfTwoHandsIsThatOfTheLargerOneFromAnyCheckpoint(t *testing.T) {
 		require.Equal(t, expected, trainTeacher(t, pairs, options).Encode())
 		require.Equal(t, expectedFractions[index:], fractions)
 	}
+}
+
+func TestTeacherKeepsARuleBesideASecondHand(t *testing.T) {
+	t.Parallel()
+	pairs, pencil := drawTwoGroups(true), phototest.DrawPairs(2, 20, groupImageSize, 1, false)
+	for index, value := range pencil.Sketches {
+		pencil.Sketches[index] = value / 3
+	}
+	pairs.Photos, pairs.Sketches = append(pairs.Photos, pencil.Photos...), append(pairs.Sketches, pencil.Sketches...)
+	var violation error
+	if ink := measureFill(trainTeacher(t, pairs, Options{StepCount: 120}), false); ink <= 0.7 {
+		violation = fmt.Errorf("the mean ink inside a blue shirt is %.2f, expected more than 0.7", ink)
+	}
+	knownbug.ExpectFailure(t, "K34", violation)
 }
