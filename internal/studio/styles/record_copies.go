@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/sketchmix/sketchmix/internal/atomicfile"
 	"github.com/sketchmix/sketchmix/internal/jsonfile"
@@ -72,11 +73,15 @@ func ReadRecordCopy(home, name string) []byte {
 }
 
 // adoptLaterRecordCopies replaces both records if the copy of the membership is a later state, as after the identity directory was
-// replaced by an older one. A copy is written after its record, so it is never later otherwise.
+// replaced by an older one. A copy is written after its record, so it is never later otherwise. Records with different IDs have
+// no order, and are merged.
 func adoptLaterRecordCopies(home string) error {
 	var copied, stored membership
 	readErr := errors.Join(jsonfile.ReadFile(getRecordCopyPath(home, MembershipFile), membershipFormatVersion, &copied),
 		jsonfile.ReadFile(getMembershipPath(home), membershipFormatVersion, &stored))
+	if readErr == nil && stored.RecordID != copied.RecordID {
+		return mergeRecordCopies(home, stored.cloneMembership(), &copied)
+	}
 	if isLater := readErr == nil && stored.isEarlierStateOf(&copied) && stored.WriteCount < copied.WriteCount; !isLater {
 		return nil
 	}
@@ -89,6 +94,25 @@ func adoptLaterRecordCopies(home string) error {
 		}
 	}
 	return nil
+}
+
+// mergeRecordCopies writes the membership last, so that an interrupted call is repeated.
+func mergeRecordCopies(home string, stored, copied *membership) error {
+	var definitions, copiedDefinitions storedDefinitions
+	path := filepath.Join(pki.GetIdentityDirectory(home), DefinitionsFile)
+	// readDefinitions replaces a missing record with its copy, and reports a damaged one.
+	readErr := errors.Join(jsonfile.ReadFile(path, definitionsFormatVersion, &definitions),
+		jsonfile.ReadFile(getRecordCopyPath(home, DefinitionsFile), definitionsFormatVersion, &copiedDefinitions))
+	if merged := copiedDefinitions.Definitions; readErr == nil && len(merged) > 0 {
+		for name, lines := range definitions.Definitions {
+			merged[name] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(merged[name], lines))))
+		}
+		if err := jsonfile.WriteFile(path, &storedDefinitions{definitionsFormatVersion, merged}); err != nil {
+			return err
+		}
+	}
+	stored.addMembership(copied)
+	return writeMembership(home, stored)
 }
 
 // AdoptRecordCopies replaces the missing and the outdated records of home with their copies. No agent may run in home.
