@@ -96,6 +96,10 @@ func newStudioUsesCommand() *cobra.Command {
 						mix.GetMix().GetSpec().GetNumber())
 				}
 			}
+			if numbers := response.GetUncertainMixNumbers(); len(numbers) > 0 {
+				call.printNotice("The mixes %v may also have used these pairs: they used pairs that are gone or await an import, and "+
+					"the agent cannot tell a deleted pair from one that was both edited and moved. Ask for the earlier paths too.", numbers)
+			}
 			var rows [][]any
 			for _, holder := range response.GetHolders() {
 				rows = append(rows, []any{

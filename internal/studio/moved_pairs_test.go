@@ -1,6 +1,8 @@
 package studio
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,4 +33,26 @@ func TestHolderIsListedUnderTheStyleThatHasThePairsNow(t *testing.T) {
 		require.Len(t, uses.GetHolders(), 1)
 		require.Equal(t, "anna", uses.GetHolders()[0].GetStyle())
 	}
+}
+
+func TestUsesNameTheMixOfAPairThatWasEditedAndMovedAsUncertain(t *testing.T) {
+	_, studios := enrollStudios(t, 2)
+	requester, member, directory, editDirectory := studios[0], studios[1], t.TempDir(), t.TempDir()
+	writeStyle(t, directory, 1, dataset.MinPairCount)
+	writeStyle(t, editDirectory, 2, 1)
+	member.config.Data = styles.DirectorySource(directory)
+	startAgents(studios...)
+	requester.createMix("coats", "b")
+	number := requester.requireFinalState("coats", stateComplete).GetMix().GetSpec().GetNumber()
+	member.stopAgent()
+	require.NoError(t, os.Rename(filepath.Join(directory, "photos/000000.png"), filepath.Join(directory, "photos/moved.png")))
+	require.NoError(t, os.Rename(filepath.Join(editDirectory, "sketches/000000.png"), filepath.Join(directory, "sketches/moved.png")))
+	require.NoError(t, os.Remove(filepath.Join(directory, "sketches/000000.png")))
+	startAgents(member)
+	coordinatortest.WaitUntil(t, "the pairs are imported", func() bool { return member.agent.compute.Styles.GetRevision("") != 0 })
+	uses := callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos/moved.png"}})
+	require.Equal(t, []uint64{number}, uses.GetUncertainMixNumbers())
+	uses = callAgent(member, member.api.ListUses, &apiv1.ListUsesRequest{Paths: []string{"photos/000000.png"}})
+	require.Len(t, uses.GetMixes(), 1)
+	require.Empty(t, uses.GetUncertainMixNumbers())
 }

@@ -33,13 +33,19 @@ func (s *agentService) ListUses(
 		return nil, err
 	}
 	response, holders := &apiv1.ListUsesResponse{}, map[[2]string]*apiv1.StyleHolder{}
-	styleNames := s.listStyleNames()
+	styleNames, uncertainRevisions := s.listStyleNames(), s.compute.Styles.ListUncertainRevisions()
+	isUncertain := func(used *storepb.StyleRevision) bool {
+		candidates := uncertainRevisions[used.GetStyle()]
+		return slices.Contains(candidates, used.GetRevision()) || (used.GetRevision() == 0 && len(candidates) > 0)
+	}
 	err = s.store.VisitMixes(func(record *storepb.MixRecord) error {
 		revisions := s.listUsedRevisions(record, styleNames)
 		if slices.ContainsFunc(revisions, isSelected) {
 			if limit := int(request.Msg.GetLimit()); limit == 0 || len(response.Mixes) < limit {
 				response.Mixes = append(response.Mixes, s.buildView(getCaller(ctx), record))
 			}
+		} else if slices.ContainsFunc(revisions, isUncertain) {
+			response.UncertainMixNumbers = append(response.UncertainMixNumbers, record.GetMix().GetSpec().GetNumber())
 		}
 		if slices.ContainsFunc(removeGeneratorRevisions(revisions, record), isSelected) {
 			s.addHolders(holders, record, successors)

@@ -99,6 +99,27 @@ func (l *Library) listPresentPairs(
 	return presentPairs, isPresent
 }
 
+// ListUncertainRevisions returns, by style, the revisions with a pair that is in no style now, or that may be gone because its
+// style awaits an import. An edit with a move changes both a pair's ID and its path, so any present pair may be its new version.
+func (l *Library) ListUncertainRevisions() map[string][]uint64 {
+	histories, isVerified := map[string]*history{}, map[string]bool{}
+	l.mutex.Lock()
+	for name, target := range l.styles {
+		histories[name], isVerified[name] = target.history, target.isVerified
+	}
+	l.mutex.Unlock()
+	presentPairs, revisions := map[uint64][]string{}, map[string][]uint64{}
+	for name, content := range histories {
+		if isVerified[name] {
+			maps.Copy(presentPairs, content.listLatestPairs())
+		}
+	}
+	for name, content := range histories {
+		revisions[name] = content.listRevisions(func(id uint64) bool { return presentPairs[id] == nil })
+	}
+	return revisions
+}
+
 // FindSuccessors compares every revision with the latest one of each style that is in the data set. An edited pair also
 // stands for its earlier versions.
 func (l *Library) FindSuccessors() Successors {

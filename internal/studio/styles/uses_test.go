@@ -2,12 +2,9 @@ package styles
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 )
 
 func (f *fixture) listRevisions(paths ...string) map[string][]uint64 {
@@ -91,23 +88,28 @@ func TestPairIsNoEditOfOneThatHasMovedFromItsPath(t *testing.T) {
 	require.Empty(t, findPredecessors(map[string]*history{"": moved}, map[uint64][]string{2: {"a"}}))
 }
 
-func TestKnownBugUsesMissAPairThatIsEditedAndMovedBetweenTwoImports(t *testing.T) {
+func TestRevisionOfAPairThatIsEditedAndMovedBetweenTwoImportsIsUncertain(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		f.writeDirectory(".", "client", "secret")
+		f.removeFiles(".")
+		f.writeDirectory(".", "first", "secret")
 		f.restartLibrary()
-		revision := f.GetRevision("")
+		revisions := f.listRevisions("first")[""]
+		require.Len(t, revisions, 1)
+		f.renamePair("first", "client")
+		f.advanceToNextScan()
+		require.Empty(t, f.ListUncertainRevisions()[""])
+		f.setPaused(true)
 		f.writePairs("edit", smallPairCount)
 		for index := range smallPairCount {
 			f.renameFile(fmt.Sprintf("edit/sketches/%06d.png", index), fmt.Sprintf("sketches/client/secret-%d.png", index))
 		}
 		f.removeFiles("edit")
 		f.renamePair("client", "renamed")
-		f.advanceToNextScan()
-		require.Contains(t, f.listRevisions("client")[""], revision)
-		var violation error
-		if !slices.Contains(f.listRevisions("renamed")[""], revision) {
-			violation = fmt.Errorf("revision %d is not listed for the present path", revision)
+		for _, isPaused := range []bool{true, false} {
+			f.setPaused(isPaused)
+			f.advanceToNextScan()
+			require.Equal(t, revisions, f.listRevisions("client")[""])
+			require.Equal(t, revisions, f.ListUncertainRevisions()[""])
 		}
-		knownbug.ExpectFailure(t, "edited-and-moved", violation)
 	})
 }
