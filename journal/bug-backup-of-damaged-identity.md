@@ -11,3 +11,4 @@ manual2/01
 - **Rejected.** Renaming the damaged records of the styles too. Their absence would release held pairs, and their damage only pauses training.
 - **Test.** `TestDamagedIdentityFileIsNamedAndCostsOnlyItself`, `TestBackupNamesAMissingGeneratorAndMissingSealingKeys`.
 - **Cost.** None. Identity files have no checksum, so damage that still decodes is not found.
+- **Checked later.** The tests that c19ce61 added in `recovery_test.go` and `record_copies_test.go` all fail on its parent. To compile there, they needed four file name constants, and lost one assertion on a new field.

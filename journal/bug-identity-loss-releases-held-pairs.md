@@ -8,3 +8,4 @@ consent2/06
 - **Fix.** `state/` has a copy of both records, which replaces a missing one. A restore merges the backup into that copy.
 - **Test.** `TestLossOfEitherDirectoryReleasesNoPair`, `TestRestoreKeepsTheLaterRecordsOfTheStyles`.
 - **Cost.** Each change of a record is written twice. The loss of both directories without a backup still loses the holds.
+- **Checked later.** The tests that c19ce61 added in `recovery_test.go` and `record_copies_test.go` all fail on its parent. To compile there, they needed four file name constants, and lost one assertion on a new field.

@@ -8,3 +8,4 @@ manual2/03
 - **Fix.** It holds the store's lock while it ends the tokens. `--new-authority` tests the same lock.
 - **Test.** `TestRestoredTokensDoNotEndBesideAnAgentThatDoesNotRespond`.
 - **Cost.** None.
+- **Checked later.** The tests that c19ce61 added in `recovery_test.go` and `record_copies_test.go` all fail on its parent. To compile there, they needed four file name constants, and lost one assertion on a new field.

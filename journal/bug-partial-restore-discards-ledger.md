@@ -10,3 +10,4 @@ manual2/04
 - **Rejected.** Keeping every store of the same owner. One that was filled again from the coordinator would hide the backup's names and ledger.
 - **Test.** `TestRestoreKeepsOnlyAStoreThatContinuesTheBackup`, `TestRestoreGivesALaterWorkspaceAnAccount`.
 - **Cost.** The refusal of any other store now follows the reading of the archive.
+- **Checked later.** The tests that c19ce61 added in `recovery_test.go` and `record_copies_test.go` all fail on its parent. To compile there, they needed four file name constants, and lost one assertion on a new field.

@@ -8,3 +8,4 @@ consent2/10
 - **Fix.** The home keeps its definitions if its membership continues the backup's.
 - **Test.** `TestRestoreKeepsTheLaterRecordsOfTheStyles`.
 - **Cost.** None.
+- **Checked later.** The tests that c19ce61 added in `recovery_test.go` and `record_copies_test.go` all fail on its parent. To compile there, they needed four file name constants, and lost one assertion on a new field.

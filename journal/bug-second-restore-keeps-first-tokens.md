@@ -10,3 +10,4 @@ manual2/02
 - **Rejected.** Ending the tokens and continuing. The first backup's consent, models and decisions would still take precedence.
 - **Test.** `TestRestoredHomeAcceptsOnlyItsBackupAndItsOwn`.
 - **Cost.** Another backup needs another home, or a join first.
+- **Checked later.** The tests that c19ce61 added in `recovery_test.go` and `record_copies_test.go` all fail on its parent. To compile there, they needed four file name constants, and lost one assertion on a new field.
