@@ -145,13 +145,19 @@ func (c *Client) SetSharing(ctx context.Context, sharing *apiv1.Sharing) error {
 	for {
 		current, err := c.GetSharing(ctx)
 		if err == nil {
-			_, err = callUnary(ctx, c, service.SetSharing,
-				&apiv1.SetSharingRequest{Sharing: sharing, BaseRevision: new(current.GetRevision())})
+			err = c.SetSharingAtRevision(ctx, sharing, current.GetRevision())
 		}
 		if apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
 			return err
 		}
 	}
+}
+
+// SetSharingAtRevision replaces the studio's consent if GetSharing still returns baseRevision. Otherwise it is refused as a
+// conflict, also if an attempt of this call without a reply has raised the revision.
+func (c *Client) SetSharingAtRevision(ctx context.Context, sharing *apiv1.Sharing, baseRevision uint64) error {
+	_, err := callUnary(ctx, c, service.SetSharing, &apiv1.SetSharingRequest{Sharing: sharing, BaseRevision: &baseRevision})
+	return err
 }
 
 // ListPartners returns the other studios and the studio's own consent.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/sketchmix/sketchmix/client"
 	"github.com/sketchmix/sketchmix/internal/dataset"
 	"github.com/sketchmix/sketchmix/internal/enrollment"
 	"github.com/sketchmix/sketchmix/internal/pki"
@@ -104,15 +105,31 @@ func (o *joinOptions) joinConsortium(command *cobra.Command, arguments []string)
 	if err != nil {
 		return err
 	}
-	// An enrollment keeps the need for approval, so the agent must send the owner's decision to end it.
-	sharing := proto.CloneOf(credentials.GetProfile().Sharing)
-	if isApprovalStated && sharing.GetRequiresApproval() != o.requiresApproval {
-		sharing.RequiresApproval = o.requiresApproval
-		if err := consent.StoreSharing(request.Home, credentials, sharing); err != nil {
+	if isApprovalStated && credentials.GetProfile().Sharing.GetRequiresApproval() != o.requiresApproval {
+		if err := storeApprovalSetting(ctx, request, credentials); err != nil {
 			return err
 		}
 	}
 	return printJoinResult(command, credentials)
+}
+
+// storeApprovalSetting leaves the setting of request for the agent to send, because an enrollment keeps the need for approval.
+func storeApprovalSetting(ctx context.Context, request enrollment.JoinRequest, credentials *pki.Credentials) error {
+	coordinator, err := client.New(client.Config{Addresses: credentials.GetAddresses(), TLS: credentials.GetClientTLS(), Dial: request.Dial})
+	if err != nil {
+		return err
+	}
+	defer coordinator.Close()
+	remote, err := coordinator.GetSharing(ctx)
+	if err != nil {
+		return err
+	}
+	sharing := proto.CloneOf(credentials.GetProfile().Sharing)
+	if err := consent.AdoptRevision(request.Home, sharing, remote); err != nil {
+		return err
+	}
+	sharing.RequiresApproval = request.Sharing.GetRequiresApproval()
+	return consent.StoreSharing(request.Home, credentials, sharing)
 }
 
 func printJoinResult(command *cobra.Command, credentials *pki.Credentials) error {

@@ -1,7 +1,6 @@
 package studio
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/internal/coordinator/coordinatortest"
-	"github.com/sketchmix/sketchmix/internal/knownbug"
 	"github.com/sketchmix/sketchmix/internal/pki"
 	"github.com/sketchmix/sketchmix/internal/studio/consent"
 )
@@ -78,15 +76,11 @@ func TestFilesThatAreCopiedBackDoNotUndoAnUnsentWithdrawal(t *testing.T) {
 }
 
 // The untouched first home stands for a snapshot, which keeps inodes and their times. A copy of it makes the later withdrawal.
-func TestKnownBugSnapshotWithAPendingChoiceUndoesALaterWithdrawal(t *testing.T) {
+func TestSnapshotWithAPendingChoiceDoesNotUndoALaterWithdrawal(t *testing.T) {
 	var snapshotHome string
-	var violation error
-	if withdrawAfterPendingChoice(t, func(member *testStudio) {
+	require.False(t, withdrawAfterPendingChoice(t, func(member *testStudio) {
 		snapshotHome, member.config.Home = member.config.Home, copyDirectory(t, member.config.Home)
-	}, func(member *testStudio) { member.config.Home = snapshotHome }) {
-		violation = errors.New("the style is shared with all again")
-	}
-	knownbug.ExpectFailure(t, "review2-backup/03", violation)
+	}, func(member *testStudio) { member.config.Home = snapshotHome }))
 }
 
 func TestPendingChoiceDoesNotApplyToAnOlderProfile(t *testing.T) {

@@ -212,6 +212,9 @@ func StoreSharing(home string, credentials *pki.Credentials, sharing *apiv1.Shar
 // answer, whose list for the default style the owner has just stated. It widens nothing else.
 func MergeEnrolledSharing(home string, held, enrolled *apiv1.Sharing) (*apiv1.Sharing, error) {
 	pending, err := readChoices(home, held)
+	if err == nil {
+		err = recordSentSharing(home, enrolled)
+	}
 	if err != nil {
 		return nil, err
 	}

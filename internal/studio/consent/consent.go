@@ -77,6 +77,11 @@ type Registry struct {
 	descriptions atomic.Pointer[descriptions]
 	// sessionCount counts the calls of BeginSession. comparedSession is its value at the start of the latest successful comparison.
 	sessionCount, comparedSession atomic.Uint64
+	// endedSession is the value of sessionCount at the latest EndSession.
+	endedSession atomic.Uint64
+	// recentChoices holds the owner's unconfirmed choices in session number recentSession. Both require mutex.
+	recentChoices choices
+	recentSession uint64
 	// comparisonError is the result of the latest comparison.
 	comparisonError atomic.Pointer[error]
 }
@@ -166,6 +171,7 @@ func (r *Registry) storeConsent(sharing *apiv1.Sharing, added choices) error {
 		r.config.OnChange() // PrepareChange may have left mixes.
 		return err
 	}
+	r.recentChoices, r.recentSession = r.getRecentChoices().mergeChoices(added), max(r.sessionCount.Load(), 1)
 	r.applyConsent(next)
 	r.RequestSynchronization()
 	return nil

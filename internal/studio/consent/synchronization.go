@@ -25,6 +25,18 @@ func (r *Registry) BeginSession() {
 	r.RequestSynchronization()
 }
 
+// EndSession records that another agent of the studio may change the consent from now on. It takes no lock.
+func (r *Registry) EndSession() { r.endedSession.Store(r.sessionCount.Load()) }
+
+// getRecentChoices returns the owner's unconfirmed choices in the open session, or since the start if no session has ended. They
+// count as later than any consent of the coordinator. It requires mutex.
+func (r *Registry) getRecentChoices() choices {
+	if r.recentSession <= r.endedSession.Load() {
+		return choices{}
+	}
+	return r.recentChoices
+}
+
 // IsComparedInSession reports whether a comparison that started after the latest BeginSession has succeeded.
 func (r *Registry) IsComparedInSession() bool {
 	comparedSession := r.comparedSession.Load()
@@ -95,16 +107,20 @@ func (r *Registry) WaitForConfirmation(ctx context.Context) bool {
 // synchronizeConsent leaves the agent and the coordinator with one consent. Apart from the owner's pending choices, either
 // may be the outdated one, as after a restore or a new enrollment, so both get what both allow.
 func (r *Registry) synchronizeConsent(ctx context.Context) error {
-	session := r.sessionCount.Load()
-	remote, err := r.config.Client.GetSharing(ctx)
-	if err == nil {
-		err = r.narrowConsent(remote.GetSharing())
+	for {
+		session := r.sessionCount.Load()
+		remote, err := r.config.Client.GetSharing(ctx)
+		if err == nil {
+			err = r.narrowConsent(remote)
+		}
+		if r.comparisonError.Store(&err); err != nil {
+			return err
+		}
+		r.markCompared(session)
+		if err := r.pushConsent(ctx, remote.GetRevision()); apiv1.FindRefusal(err).GetCode() != apiv1.RefusalCode_REFUSAL_CODE_CONFLICT {
+			return err
+		}
 	}
-	if r.comparisonError.Store(&err); err != nil {
-		return err
-	}
-	r.markCompared(session)
-	return r.pushConsent(ctx)
 }
 
 func (r *Registry) markCompared(session uint64) {
@@ -115,13 +131,16 @@ func (r *Registry) markCompared(session uint64) {
 	}
 }
 
-func (r *Registry) narrowConsent(remote *apiv1.Sharing) error {
+func (r *Registry) narrowConsent(response *apiv1.GetSharingResponse) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.reloadSharing(); err != nil { // The call that returned remote may have waited for a new enrollment.
 		return err
 	}
-	held := r.GetState()
+	held, remote := r.GetState(), response.GetSharing()
+	if err := adoptRevision(r.config.Home, held.Sharing, response, r.getRecentChoices()); err != nil {
+		return err
+	}
 	pending, err := readChoices(r.config.Home, held.Sharing)
 	if err != nil {
 		return err
@@ -136,13 +155,24 @@ func (r *Registry) narrowConsent(remote *apiv1.Sharing) error {
 	return r.storeConsent(merged, choices{})
 }
 
-// pushConsent sends the consent until the coordinator has the latest one.
-func (r *Registry) pushConsent(ctx context.Context) error {
-	for sent := r.GetState(); sent.IsPending; sent = r.GetState() {
-		err := r.config.Client.SetSharing(ctx, sent.Sharing)
+// sendSharing replaces the coordinator's consent if that still has baseRevision.
+func (r *Registry) sendSharing(ctx context.Context, sharing *apiv1.Sharing, baseRevision uint64) error {
+	if err := recordSentSharing(r.config.Home, sharing); err != nil {
+		return err
+	}
+	if err := r.config.Client.SetSharingAtRevision(ctx, sharing, baseRevision); err != nil {
+		return err
+	}
+	return writeRevision(r.config.Home, revisionRecord{Revision: baseRevision + 1})
+}
+
+// pushConsent sends the consent until the coordinator has the latest one. revision is the one with which it was compared.
+func (r *Registry) pushConsent(ctx context.Context, revision uint64) error {
+	for sent := r.GetState(); sent.IsPending; sent, revision = r.GetState(), revision+1 {
+		err := r.sendSharing(ctx, sent.Sharing, revision)
 		if apiv1.FindRefusal(err).GetCode() == apiv1.RefusalCode_REFUSAL_CODE_UPGRADE_REQUIRED {
 			// The rest stays pending. A new feature level ends the session, and so causes another synchronization.
-			return r.config.Client.SetSharing(ctx, ExtractStyle(sent.Sharing, ""))
+			return r.sendSharing(ctx, ExtractStyle(sent.Sharing, ""), revision)
 		}
 		if err == nil {
 			err = r.confirmConsent(sent)
@@ -163,6 +193,7 @@ func (r *Registry) confirmConsent(sent State) error {
 	if err := removeChoices(r.config.Home); err != nil {
 		return err
 	}
+	r.recentChoices = choices{}
 	r.applyConsent(State{Sharing: sent.Sharing})
 	return nil
 }

@@ -1,0 +1,110 @@
+package consent
+
+// This file detects a change of the coordinator's consent that this home has not made. It may be a withdrawal that is later than
+// the pending choices, as in a home from a disk image, so those choices no longer count.
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
+	"github.com/sketchmix/sketchmix/internal/jsonfile"
+	"github.com/sketchmix/sketchmix/internal/pki"
+)
+
+const (
+	revisionFile          = "sharing-revision.json"
+	revisionFormatVersion = 1
+	// firstRevision is the revision of the consent after a studio's first enrollment.
+	firstRevision = 1
+)
+
+// revisionRecord holds the latest revision of the coordinator's consent that this home has read or written.
+type revisionRecord struct {
+	FormatVersion int    `json:"format_version"`
+	Revision      uint64 `json:"revision"`
+	// SentDigests identifies the consents that this home may have stored as Revision+1.
+	SentDigests []string `json:"sent_digests,omitempty"`
+}
+
+func getRevisionPath(home string) string {
+	return filepath.Join(pki.GetIdentityDirectory(home), revisionFile)
+}
+
+// readRevision returns firstRevision for a missing or damaged file, which shares less.
+func readRevision(home string) (record revisionRecord, err error) {
+	err = jsonfile.ReadFile(getRevisionPath(home), revisionFormatVersion, &record)
+	if err == nil || errors.Is(err, jsonfile.ErrNewerFormat) {
+		return record, err
+	}
+	return revisionRecord{Revision: firstRevision}, nil
+}
+
+func writeRevision(home string, record revisionRecord) error {
+	record.FormatVersion = revisionFormatVersion
+	return jsonfile.WriteFile(getRevisionPath(home), record)
+}
+
+// computeDigest returns the same text for equivalent consents.
+func computeDigest(sharing *apiv1.Sharing) string {
+	encoded := fmt.Append(nil, sharing.GetForbidsPrivateRequests())
+	for _, style := range ListStyleNames(intersectSharing(sharing, sharing)) {
+		encoded = fmt.Appendf(encoded, " %q %s", style, ComputeTag(sharing, style))
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(encoded))
+}
+
+// recordSentSharing marks sharing as this home's own change, if the coordinator has it at the next revision.
+func recordSentSharing(home string, sharing *apiv1.Sharing) error {
+	record, err := readRevision(home)
+	digest := computeDigest(sharing)
+	if err != nil || slices.Contains(record.SentDigests, digest) {
+		return err
+	}
+	record.SentDigests = append(record.SentDigests, digest)
+	return writeRevision(home, record)
+}
+
+func (r revisionRecord) hasForeignChange(remote *apiv1.GetSharingResponse) bool {
+	if remote.GetRevision() == r.Revision+1 {
+		return !slices.Contains(r.SentDigests, computeDigest(remote.GetSharing()))
+	}
+	return remote.GetRevision() > r.Revision
+}
+
+// AdoptRevision records remote in home, whose consent is held, so that a following StoreSharing counts as the later decision.
+func AdoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingResponse) error {
+	return adoptRevision(home, held, remote, choices{})
+}
+
+// adoptRevision records the revision of remote. After a foreign change, it first discards the pending choices that recent lacks.
+func adoptRevision(home string, held *apiv1.Sharing, remote *apiv1.GetSharingResponse, recent choices) error {
+	record, err := readRevision(home)
+	if err == nil && record.hasForeignChange(remote) {
+		err = retainChoices(home, held, recent)
+	}
+	if err != nil || record.Revision == remote.GetRevision() {
+		return err
+	}
+	return writeRevision(home, revisionRecord{Revision: remote.GetRevision()})
+}
+
+// retainChoices keeps only the pending choices that are in retained. It keeps a file of version 1, whose release recorded no revision.
+func retainChoices(home string, held *apiv1.Sharing, retained choices) error {
+	if info, err := os.Stat(getPendingSharingPath(home)); errors.Is(err, fs.ErrNotExist) || (err == nil && info.Size() == 0) {
+		return nil
+	}
+	stored, err := readChoices(home, held)
+	if err != nil {
+		return err
+	}
+	stored.Lists = slices.DeleteFunc(stored.Lists, func(style string) bool { return !slices.Contains(retained.Lists, style) })
+	stored.Approvals = slices.DeleteFunc(stored.Approvals, func(style string) bool { return !slices.Contains(retained.Approvals, style) })
+	stored.FormatVersion, stored.Policy = choicesFormatVersion, stored.Policy && retained.Policy
+	return jsonfile.WriteFile(getPendingSharingPath(home), stored)
+}
