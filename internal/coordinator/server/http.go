@@ -94,7 +94,7 @@ func (s *Server) admitCall(ctx context.Context, request *http.Request, cancel co
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkTentativeClaim(studio, request.Header.Get(apiv1.TentativeInstanceHeader)); err != nil {
+	if err := s.checkTentativeClaim(ctx, studio, request.Header.Get(apiv1.TentativeInstanceHeader)); err != nil {
 		return nil, err
 	}
 	keyPrefix := state.GetKeyPrefix(identity.KeyFingerprint)

@@ -2,10 +2,14 @@ package server_test
 
 import (
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	apiv1 "github.com/sketchmix/sketchmix/api/v1"
 	"github.com/sketchmix/sketchmix/client"
+	"github.com/sketchmix/sketchmix/internal/coordinator/state/statepb"
 )
 
 func TestTentativeAgentIsFencedWithoutAConflictAndReplacesADeadOne(t *testing.T) {
@@ -20,4 +24,26 @@ func TestTentativeAgentIsFencedWithoutAConflictAndReplacesADeadOne(t *testing.T)
 	original.Close()
 	cluster.waitUntil(func() bool { return rebooted.getSynchronizationCount() > 0 })
 	require.Zero(t, cluster.getStudioRecord(original.id).GetInstanceConflictUnixMs())
+}
+
+func TestTentativeAgentIsNotFencedByAStaleState(t *testing.T) {
+	runOnSimulatedClock(t, func(t *testing.T) {
+		cluster := startCluster(t, 3)
+		studio, leader, lagging := cluster.startStudios(1)[0], cluster.findNode(true), cluster.findNode(false)
+		claimInstance := func(instance uint64) {
+			_, err := leader.server.Propose(cluster.ctx, &statepb.Command{Studio: studio.id, Instance: instance,
+				Operation: &statepb.Command_ClaimInstance{ClaimInstance: &statepb.ClaimInstance{Predecessors: []uint64{1}}}})
+			require.NoError(t, err)
+		}
+		claimInstance(1)
+		time.Sleep(settleDelay)
+		lagging.applyDelay.Store(int64(settleDelay))
+		defer lagging.applyDelay.Store(0)
+		claimInstance(2)
+		request := connect.NewRequest(&apiv1.GetSharingRequest{})
+		request.Header().Set(apiv1.InstanceHeader, "2")
+		request.Header().Set(apiv1.TentativeInstanceHeader, "2")
+		_, err := studio.newRawClient(lagging).GetSharing(cluster.ctx, request)
+		require.NoError(t, err)
+	})
 }
